@@ -1,0 +1,1 @@
+//! Source and newsroom clients of qmix.

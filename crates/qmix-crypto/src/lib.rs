@@ -1,0 +1,1 @@
+//! Envelopes, signatures and the common coin of qmix.

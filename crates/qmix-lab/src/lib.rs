@@ -1,0 +1,1 @@
+//! Scenarios, simulator, attacks and benchmarks for qmix.

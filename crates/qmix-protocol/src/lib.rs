@@ -1,0 +1,1 @@
+//! The qmix protocol as state machines without I/O.

@@ -1,0 +1,1 @@
+//! Sockets, disks, threads and clocks around the qmix protocol.

@@ -1,0 +1,1 @@
+//! An anonymous tip line on a cascade of replicated mix groups.
