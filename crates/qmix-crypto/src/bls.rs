@@ -1,0 +1,75 @@
+//! BLS12-381 multi-signatures: signatures in G1, keys in G2, proof-of-possession ciphersuite.
+
+use blst::{BLST_ERROR, min_sig};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{CryptoError, Digest, PublicIdentity};
+
+pub(crate) const SIGNATURE_CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+pub(crate) const POSSESSION_CIPHERSUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// A compressed signature or aggregate. Decoding does not validate it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlsSignature(pub [u8; 48]);
+
+impl BlsSignature {
+    pub(crate) fn decompress(&self) -> Option<min_sig::Signature> {
+        min_sig::Signature::uncompress(&self.0).ok()
+    }
+}
+
+/// A decompressed public key that passed the subgroup check.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlsVerifyingKey(pub(crate) min_sig::PublicKey);
+
+impl BlsVerifyingKey {
+    /// Decompresses the identity's key. The proof of possession, without which aggregates can be
+    /// forged, is checked by [`PublicIdentity::validate`] and not here.
+    pub fn from_identity(identity: &PublicIdentity) -> Result<Self, CryptoError> {
+        Self::from_bytes(&identity.bls_key)
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8; 96]) -> Result<Self, CryptoError> {
+        min_sig::PublicKey::key_validate(bytes).map(Self).map_err(|_| CryptoError::InvalidBlsKey)
+    }
+
+    pub(crate) fn verify(
+        &self,
+        ciphersuite: &[u8],
+        message: &[u8],
+        signature: &BlsSignature,
+    ) -> bool {
+        signature.decompress().is_some_and(|point| {
+            point.verify(true, message, ciphersuite, &[], &self.0, false)
+                == BLST_ERROR::BLST_SUCCESS
+        })
+    }
+}
+
+/// Adds `signatures` without verifying them. Returns `None` if the slice is empty or one of them
+/// is not a curve point.
+pub fn aggregate_bls(signatures: &[BlsSignature]) -> Option<BlsSignature> {
+    let points: Vec<_> = signatures.iter().map(BlsSignature::decompress).collect::<Option<_>>()?;
+    let references: Vec<_> = points.iter().collect();
+    let aggregate = min_sig::AggregateSignature::aggregate(&references, false).ok()?;
+    Some(BlsSignature(aggregate.to_signature().compress()))
+}
+
+/// Returns whether `signature` is the aggregate of one signature on `digest` from each of `keys`.
+/// An empty `keys` never verifies. Runs on the calling thread.
+pub fn verify_bls(keys: &[&BlsVerifyingKey], digest: &Digest, signature: &BlsSignature) -> bool {
+    let points: Vec<_> = keys.iter().map(|key| &key.0).collect();
+    min_sig::AggregatePublicKey::aggregate(&points, false).is_ok_and(|aggregate| {
+        BlsVerifyingKey(aggregate.to_public_key()).verify(
+            SIGNATURE_CIPHERSUITE,
+            &digest.0,
+            signature,
+        )
+    })
+}
+
+/// Derives a secret key from `seed` with the BLS draft's KeyGen, after hashing under `domain`.
+pub(crate) fn derive_bls_secret(domain: &str, seed: &[u8; 32]) -> min_sig::SecretKey {
+    let key_material = zeroize::Zeroizing::new(blake3::derive_key(domain, seed));
+    min_sig::SecretKey::key_gen(&*key_material, &[]).expect("KeyGen accepts 32 bytes")
+}

@@ -1,0 +1,24 @@
+//! The crate's error type.
+
+/// A key or parameter that the requested operation cannot use.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CryptoError {
+    #[error(
+        "fault count {fault_count} is unsupported (layers per group: {layer_count}); use 1 (4 layers) or 2 (21 layers)"
+    )]
+    UnsupportedFaultCount { fault_count: usize, layer_count: String },
+    #[error("signing_key is not an Ed25519 point of prime order")]
+    InvalidSigningKey,
+    #[error("the BLS public key is not a BLS12-381 G2 point of prime order")]
+    InvalidBlsKey,
+    #[error("possession_proof is not a valid proof of possession of bls_key")]
+    InvalidPossessionProof,
+    #[error("the tip has {length} bytes; the limit is {limit}")]
+    TipTooLong { length: usize, limit: usize },
+    #[error("the mailbox public key is an X25519 point of low order")]
+    InvalidMailboxKey,
+    #[error("the layer public key is not a canonical X25519 point of prime order")]
+    InvalidLayerKey,
+    #[error("received {key_count} coin public keys; expected {layer_count}, one per layer")]
+    CoinKeyCount { key_count: usize, layer_count: usize },
+}

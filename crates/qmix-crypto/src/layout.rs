@@ -1,0 +1,74 @@
+//! Which members hold which layer, and the packet lengths that follow from the layer count.
+
+use crate::{BUCKET_ENTRY_BYTES, CryptoError};
+
+/// Length of the X25519 element that starts an envelope.
+pub(crate) const ELEMENT_BYTES: usize = 32;
+/// Length of the AES-GCM tag that each layer appends.
+pub(crate) const TAG_BYTES: usize = 16;
+
+/// For each layer in peeling order, the members that are not holders.
+const EXCLUDED_MEMBERS_ONE_FAULT: &[&[u8]] = &[&[0], &[1], &[2], &[3]];
+/// This order keeps the number of attestation delays in sequence low, also with members down.
+#[rustfmt::skip]
+const EXCLUDED_MEMBERS_TWO_FAULTS: &[&[u8]] = &[
+    &[2, 5], &[1, 5], &[1, 2], &[2, 4], &[1, 4], &[4, 5], &[0, 4],
+    &[0, 5], &[0, 2], &[2, 3], &[2, 6], &[3, 6], &[5, 6], &[3, 5],
+    &[3, 4], &[4, 6], &[0, 6], &[1, 6], &[0, 1], &[1, 3], &[0, 3],
+];
+
+/// The layers of a group of 3f+1 members: one for each set of f members, held by all the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LayerLayout {
+    excluded_members: &'static [&'static [u8]],
+}
+
+impl LayerLayout {
+    /// Supports a `fault_count` of 1 or 2.
+    pub fn new(fault_count: usize) -> Result<Self, CryptoError> {
+        match fault_count {
+            1 => Ok(Self { excluded_members: EXCLUDED_MEMBERS_ONE_FAULT }),
+            2 => Ok(Self { excluded_members: EXCLUDED_MEMBERS_TWO_FAULTS }),
+            _ => Err(CryptoError::UnsupportedFaultCount {
+                fault_count,
+                layer_count: count_layers(fault_count)
+                    .map_or_else(|| "over 2^64".to_owned(), |count| count.to_string()),
+            }),
+        }
+    }
+
+    pub fn fault_count(&self) -> usize {
+        self.excluded_members[0].len()
+    }
+
+    pub fn layer_count(&self) -> usize {
+        self.excluded_members.len()
+    }
+
+    pub fn member_count(&self) -> usize {
+        3 * self.fault_count() + 1
+    }
+
+    /// Returns a mask in which bit i is set if member i holds `layer`.
+    ///
+    /// # Panics
+    /// If `layer` is not below the layer count.
+    pub fn get_holder_mask(&self, layer: usize) -> u8 {
+        let all_members = (1 << self.member_count()) - 1;
+        self.excluded_members[layer].iter().fold(all_members, |mask, member| mask & !(1 << member))
+    }
+
+    /// Returns the length of a bucket entry inside `envelope_count` whole envelopes.
+    pub fn get_packet_length(&self, envelope_count: usize) -> usize {
+        BUCKET_ENTRY_BYTES + envelope_count * (ELEMENT_BYTES + self.layer_count() * TAG_BYTES)
+    }
+}
+
+/// Returns the binomial coefficient C(3f+1, f), or `None` if it exceeds `u64::MAX`.
+fn count_layers(fault_count: usize) -> Option<u64> {
+    let fault_count = fault_count as u128;
+    (1..=fault_count).try_fold(1_u64, |count, index| {
+        let product = u128::from(count).checked_mul(2 * fault_count + 1 + index)?;
+        u64::try_from(product / index).ok()
+    })
+}
