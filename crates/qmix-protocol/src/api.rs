@@ -1,0 +1,187 @@
+//! The public HTTPS interface for sources and operators. Bodies are Borsh-encoded.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use qmix_crypto::{BlsSignature, Digest, MerkleProof, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::certificate::EpochKeysCertificate;
+use crate::committee::{Certificate, Committee, Statement};
+use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet};
+
+/// A request that needs the entry member's state machine.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// `packet_hash` is `hash_packet(&packet)`, computed by the driver.
+    Submit { epoch: Epoch, packet: Bytes, packet_hash: Digest },
+    QueryInclusion(InclusionQuery),
+}
+
+#[derive(Clone, Debug)]
+pub enum Response {
+    Submit(SubmitResponse),
+    Inclusion(InclusionResponse),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SubmitResponse {
+    Saved(LaneReceipt),
+    /// The packet may be in a lane nevertheless.
+    Refused(Refusal),
+    /// The packet's epoch admits no more packets; the source must query inclusion.
+    EpochClosed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Refusal {
+    pub reason: RefusalReason,
+    pub retry_after_ms: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub enum RefusalReason {
+    #[error("the relay is starting or catching up")]
+    NotReady,
+    #[error("group {group} has fewer than 2f+1 reachable members")]
+    NoQuorum { group: GroupIndex },
+    #[error("the backlog is too large to deliver in time")]
+    Overloaded,
+    #[error("disk space is low in group {group}")]
+    DiskLow { group: GroupIndex },
+    #[error("the cascade is not active")]
+    Inactive,
+    #[error("packet length {length} is not {expected_length}")]
+    WrongLength { length: u32, expected_length: u32 },
+    #[error("epoch {epoch} is not open yet")]
+    UnknownEpoch { epoch: Epoch },
+}
+
+/// States that the signer's next report is in `epoch` and covers this block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptStatement {
+    pub epoch: Epoch,
+    pub lane: MemberIndex,
+    /// The first block of a lane has height 1.
+    pub height: u64,
+    /// Merkle root of the hashes of the block's packets.
+    pub root: Digest,
+}
+
+impl Statement for ReceiptStatement {
+    const DOMAIN: &'static str = "qmix/receipt";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneReceipt {
+    pub certificate: Certificate<ReceiptStatement>,
+    pub path: MerkleProof,
+}
+
+/// Proof that a packet is saved.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Receipt {
+    Lane(LaneReceipt),
+    /// Aggregated by the source from [`InclusionResponse::Included`] answers.
+    Decided(Certificate<IncludedStatement>),
+}
+
+impl Receipt {
+    /// Requires 2f+1 signatures of `entry_committee` that cover the packet in `query.epoch`.
+    pub fn verify(&self, entry_committee: &Committee, query: InclusionQuery) -> bool {
+        match self {
+            Self::Lane(LaneReceipt { certificate, path }) => {
+                certificate.statement.epoch == query.epoch
+                    && path.compute_root(query.packet_hash) == Some(certificate.statement.root)
+                    && entry_committee.verify_certificate(certificate)
+            }
+            Self::Decided(certificate) => {
+                certificate.statement.0 == query && entry_committee.verify_certificate(certificate)
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InclusionQuery {
+    pub epoch: Epoch,
+    pub packet_hash: Digest,
+}
+
+/// States that a decided batch of the epoch holds the packet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IncludedStatement(pub InclusionQuery);
+
+impl Statement for IncludedStatement {
+    const DOMAIN: &'static str = "qmix/included";
+}
+
+/// States that the epoch is closed and that none of its batches holds the packet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExcludedStatement(pub InclusionQuery);
+
+impl Statement for ExcludedStatement {
+    const DOMAIN: &'static str = "qmix/excluded";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum InclusionResponse {
+    /// A signature on [`IncludedStatement`].
+    Included(BlsSignature),
+    /// A signature on [`ExcludedStatement`].
+    Excluded(Signature),
+    /// The epoch is not closed at this member, and no decided batch holds the packet yet.
+    Pending,
+    /// The member does not hold the epoch's hashes.
+    Unknown,
+}
+
+/// An entry member's answer to a health request.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Health {
+    /// New packets should be built for `epoch`.
+    Accepting { epoch: Epoch },
+    Refusing(Refusal),
+}
+
+/// The keys of every group for one epoch, entry group first.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochKeys {
+    pub certificates: Vec<EpochKeysCertificate>,
+}
+
+/// A member's view of itself and its group.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub cascade: CascadeId,
+    pub group: GroupIndex,
+    pub member: MemberIndex,
+    /// The start-up recovery check has not finished.
+    pub is_recovering: bool,
+    /// The disk was old or empty, and the member does not sign everything yet.
+    pub is_abstaining: bool,
+    /// The first undecided batch.
+    pub open_batch: BatchNumber,
+    /// The leader of the open batch's current view, or of its first view during coin views.
+    pub leader: MemberIndex,
+    /// The epoch of the open batch.
+    pub epoch: Epoch,
+    /// Every batch up to this one is accepted downstream, or certified at the exit.
+    pub retired_batch: BatchNumber,
+    pub unreachable_members: MemberSet,
+    pub slow_members: MemberSet,
+    pub lying_members: MemberSet,
+    pub suspended_leaders: MemberSet,
+    /// Members whose seed dealing is missing while the key ceremony runs.
+    pub missing_dealers: MemberSet,
+    /// The number of times that the layers were seeded.
+    pub seed_generation: u64,
+    /// The reason for which the gateway refuses packets, in the entry group.
+    pub refusal: Option<Refusal>,
+    /// The epoch for new packets, in the entry group.
+    pub submission_epoch: Option<Epoch>,
+    /// The keys of the whole cascade for each open epoch, in the entry group.
+    #[serde(skip)]
+    pub epoch_keys: std::collections::BTreeMap<Epoch, std::sync::Arc<EpochKeys>>,
+    pub alarms: Vec<String>,
+}

@@ -1,0 +1,64 @@
+//! Statements that cross group boundaries.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::{Digest, LayerPublicKey};
+
+use crate::committee::{Certificate, Statement};
+use crate::ids::{BatchNumber, Epoch};
+
+/// Position of a batch in the sequence of epochs, as the entry group decided it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchPosition {
+    pub number: BatchNumber,
+    pub epoch: Epoch,
+    pub is_last_of_epoch: bool,
+}
+
+/// A group's output for one batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchStatement {
+    pub position: BatchPosition,
+    pub packet_count: u32,
+    /// Digest of the output blob.
+    pub output_digest: Digest,
+    /// Digest of the blob of input hashes that passed the replay filter.
+    pub hashes_digest: Digest,
+    /// Digest of the group's ledger after this batch's decision.
+    pub ledger_digest: Digest,
+    /// Root of the bucket index, in the exit group only.
+    pub bucket_root: Option<Digest>,
+}
+
+impl Statement for BatchStatement {
+    const DOMAIN: &'static str = "qmix/batch";
+}
+
+pub type BatchCertificate = Certificate<BatchStatement>;
+
+/// States that the signer has fsynced the upstream output with this digest.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AcceptanceStatement {
+    pub position: BatchPosition,
+    pub digest: Digest,
+}
+
+impl Statement for AcceptanceStatement {
+    const DOMAIN: &'static str = "qmix/acceptance";
+}
+
+pub type AcceptanceCertificate = Certificate<AcceptanceStatement>;
+
+/// A group's layer keys for one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochKeysStatement {
+    pub epoch: Epoch,
+    /// A directory version that the group agreed on, and that an honest member held or exceeded.
+    pub directory_version: u64,
+    pub layer_keys: Vec<LayerPublicKey>,
+}
+
+impl Statement for EpochKeysStatement {
+    const DOMAIN: &'static str = "qmix/epoch-keys";
+}
+
+pub type EpochKeysCertificate = Certificate<EpochKeysStatement>;

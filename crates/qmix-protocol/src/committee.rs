@@ -1,0 +1,227 @@
+//! Signing and verification for one group.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::{Arc, Mutex};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::{
+    BlsSignature, BlsVerifyingKey, CryptoError, Digest, IdentitySecret, LayerLayout,
+    PublicIdentity, Signature, aggregate_bls, hash_value, verify_bls,
+};
+
+use crate::ids::{CascadeId, GroupIndex, MemberIndex, MemberSet};
+
+/// Number of successful verifications that a [`Committee`] remembers per generation.
+const CACHE_GENERATION_SIZE: usize = 4096;
+
+/// A value that members sign. The signature also covers the network, cascade and group.
+pub trait Statement: BorshSerialize {
+    /// Domain separator, unique to the type.
+    const DOMAIN: &'static str;
+}
+
+/// Ed25519 signatures of distinct members on one statement.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignatureSet(pub BTreeMap<MemberIndex, Signature>);
+
+/// An aggregated BLS signature of distinct members on one statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MultiSignature {
+    pub signers: MemberSet,
+    pub signature: BlsSignature,
+}
+
+/// A statement with a BLS multi-signature. Decoding does not verify it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate<S> {
+    pub statement: S,
+    pub signature: MultiSignature,
+}
+
+/// The public keys of one group, with a cache of successful verifications.
+#[derive(Debug)]
+pub struct Committee {
+    pub network: Digest,
+    pub cascade: CascadeId,
+    pub group: GroupIndex,
+    pub layout: LayerLayout,
+    identities: Vec<PublicIdentity>,
+    bls_keys: Vec<BlsVerifyingKey>,
+    /// The current and the previous generation.
+    verified: Mutex<[HashSet<Digest>; 2]>,
+}
+
+impl Committee {
+    /// `identities` must have 3f+1 entries whose proofs of possession were checked.
+    pub fn new(
+        network: Digest,
+        cascade: CascadeId,
+        group: GroupIndex,
+        identities: Vec<PublicIdentity>,
+    ) -> Result<Self, CryptoError> {
+        let layout = LayerLayout::new(identities.len().saturating_sub(1) / 3)?;
+        let bls_keys =
+            identities.iter().map(BlsVerifyingKey::from_identity).collect::<Result<_, _>>()?;
+        let verified = Mutex::default();
+        Ok(Self { network, cascade, group, layout, identities, bls_keys, verified })
+    }
+
+    /// Returns n.
+    pub fn member_count(&self) -> usize {
+        self.identities.len()
+    }
+
+    /// Returns f.
+    pub fn fault_count(&self) -> usize {
+        (self.member_count() - 1) / 3
+    }
+
+    /// Returns 2f+1.
+    pub fn quorum_size(&self) -> usize {
+        2 * self.fault_count() + 1
+    }
+
+    pub fn members(&self) -> MemberSet {
+        MemberSet::all(self.member_count())
+    }
+
+    /// Returns the members that hold the key of `layer`.
+    pub fn get_holders(&self, layer: usize) -> MemberSet {
+        MemberSet(self.layout.get_holder_mask(layer))
+    }
+
+    /// Returns the digest that a signature on `statement` covers.
+    pub fn hash_statement<S: Statement>(&self, statement: &S) -> Digest {
+        hash_value(S::DOMAIN, &(self.network, self.cascade, self.group, statement))
+    }
+
+    /// Verifies one member's Ed25519 signature. An unknown `member` fails.
+    pub fn verify<S: Statement>(
+        &self,
+        member: MemberIndex,
+        statement: &S,
+        signature: &Signature,
+    ) -> bool {
+        let digest = self.hash_statement(statement);
+        self.identities.get(member.index()).is_some_and(|identity| {
+            self.verify_cached(&(0u8, member, digest, signature), || {
+                identity.verify(&digest, signature)
+            })
+        })
+    }
+
+    /// Requires at least 2f+1 signatures, all of them valid.
+    pub fn verify_quorum<S: Statement>(&self, statement: &S, signatures: &SignatureSet) -> bool {
+        signatures.0.len() >= self.quorum_size()
+            && signatures.0.iter().all(|(&member, item)| self.verify(member, statement, item))
+    }
+
+    /// Requires a valid aggregate of at least 2f+1 members.
+    pub fn verify_certificate<S: Statement>(&self, certificate: &Certificate<S>) -> bool {
+        certificate.signature.signers.len() >= self.quorum_size()
+            && self.verify_aggregate(&certificate.statement, &certificate.signature)
+    }
+
+    /// Verifies an aggregate of any nonzero number of members.
+    pub fn verify_aggregate<S: Statement>(&self, statement: &S, multi: &MultiSignature) -> bool {
+        let digest = self.hash_statement(statement);
+        let keys: Option<Vec<_>> =
+            multi.signers.iter().map(|member| self.bls_keys.get(member.index())).collect();
+        keys.filter(|keys| !keys.is_empty()).is_some_and(|keys| {
+            self.verify_cached(&(1u8, digest, multi), || {
+                verify_bls(&keys, &digest, &multi.signature)
+            })
+        })
+    }
+
+    fn verify_cached(&self, claim: &impl BorshSerialize, verify: impl FnOnce() -> bool) -> bool {
+        let key = hash_value("qmix/verification-cache", claim);
+        let lock = || self.verified.lock().expect("no code panics while holding the cache lock");
+        if lock().iter().any(|generation| generation.contains(&key)) {
+            return true;
+        }
+        let is_valid = verify();
+        if is_valid {
+            let mut generations = lock();
+            if generations[0].len() >= CACHE_GENERATION_SIZE {
+                generations[1] = std::mem::take(&mut generations[0]);
+            }
+            generations[0].insert(key);
+        }
+        is_valid
+    }
+}
+
+/// One member's signing key, bound to its committee.
+#[derive(Clone, Debug)]
+pub struct Signer {
+    pub committee: Arc<Committee>,
+    pub index: MemberIndex,
+    pub secret: Arc<IdentitySecret>,
+}
+
+impl Signer {
+    pub fn sign<S: Statement>(&self, statement: &S) -> Signature {
+        self.secret.sign(&self.committee.hash_statement(statement))
+    }
+
+    pub fn sign_bls<S: Statement>(&self, statement: &S) -> BlsSignature {
+        self.secret.sign_bls(&self.committee.hash_statement(statement))
+    }
+}
+
+/// Collects unverified BLS signatures for one slot, in which each member signs one statement.
+///
+/// It verifies the aggregate first and single signatures only if that fails, so a member can cause
+/// one extra round of verifications per slot.
+#[derive(Debug)]
+pub struct CertificateCollector<S> {
+    shares: BTreeMap<MemberIndex, (S, BlsSignature)>,
+    rejected: MemberSet,
+}
+
+impl<S> Default for CertificateCollector<S> {
+    fn default() -> Self {
+        Self { shares: BTreeMap::new(), rejected: MemberSet::EMPTY }
+    }
+}
+
+impl<S: Statement + Clone + PartialEq> CertificateCollector<S> {
+    /// Keeps the first signature of `member`, and returns a verified certificate once 2f+1 members
+    /// have signed `statement`.
+    pub fn insert(
+        &mut self,
+        committee: &Committee,
+        member: MemberIndex,
+        statement: S,
+        signature: BlsSignature,
+    ) -> Option<Certificate<S>> {
+        if self.rejected.contains(member) || self.shares.contains_key(&member) {
+            return None;
+        }
+        self.shares.insert(member, (statement.clone(), signature));
+        let matching = self.shares.iter().filter(|(_, share)| share.0 == statement);
+        let mut shares: Vec<_> = matching.map(|(&member, share)| (member, share.1)).collect();
+        if shares.len() < committee.quorum_size() {
+            return None;
+        }
+        let aggregate = |shares: &[(MemberIndex, BlsSignature)]| {
+            let (signers, signatures): (Vec<_>, Vec<_>) = shares.iter().copied().unzip();
+            let signers = signers.into_iter().collect();
+            let multi = MultiSignature { signers, signature: aggregate_bls(&signatures)? };
+            committee.verify_aggregate(&statement, &multi).then_some(multi)
+        };
+        let signature = aggregate(&shares).or_else(|| {
+            shares.retain(|&share| {
+                let is_valid = aggregate(&[share]).is_some();
+                if !is_valid {
+                    self.shares.remove(&share.0);
+                    self.rejected.insert(share.0);
+                }
+                is_valid
+            });
+            (shares.len() >= committee.quorum_size()).then(|| aggregate(&shares))?
+        })?;
+        Some(Certificate { statement, signature })
+    }
+}

@@ -1,0 +1,143 @@
+//! What every module of a member receives with each call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::committee::{Committee, Signer};
+use crate::directory::{Directory, Parameters};
+use crate::driver::{Action, BlobReader, Event, Job, JobOutput, RecordKey, Table};
+use crate::ids::{GroupIndex, MemberIndex, MemberSet, Peer, Time};
+use crate::message::Message;
+
+/// Upper bound on the time between two polls of a member.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A member's identity and its view of the network.
+#[derive(Clone, Debug)]
+pub struct MemberConfig {
+    pub signer: Signer,
+    /// The committees of the whole cascade, entry group first.
+    pub committees: Vec<Arc<Committee>>,
+    /// The cascade's parameters, which never change.
+    pub parameters: Parameters,
+    pub directory: Arc<Directory>,
+}
+
+/// The clock, the random generator and the action queue of one member.
+#[derive(Debug)]
+pub struct Context {
+    pub config: MemberConfig,
+    pub now: Time,
+    pub rng: ChaCha20Rng,
+    pub actions: Vec<Action>,
+    deadline: Time,
+}
+
+impl Context {
+    /// `seed` must be secret, and fresh for each start.
+    pub fn new(config: MemberConfig, seed: [u8; 32], now: Time) -> Self {
+        let rng = ChaCha20Rng::from_seed(seed);
+        Self { config, now, rng, actions: Vec::new(), deadline: now + MAX_POLL_INTERVAL }
+    }
+
+    pub fn signer(&self) -> &Signer {
+        &self.config.signer
+    }
+
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.config.signer.committee
+    }
+
+    pub fn own_index(&self) -> MemberIndex {
+        self.config.signer.index
+    }
+
+    pub fn own_group(&self) -> GroupIndex {
+        self.committee().group
+    }
+
+    /// Returns the other members of this group.
+    pub fn other_members(&self) -> MemberSet {
+        self.committee().members().difference(MemberSet::of(self.own_index()))
+    }
+
+    pub fn upstream(&self) -> Option<&Arc<Committee>> {
+        self.config.committees.get(self.own_group().previous()?.index())
+    }
+
+    pub fn downstream(&self) -> Option<&Arc<Committee>> {
+        self.config.committees.get(self.own_group().next().index())
+    }
+
+    pub fn send(&mut self, to: Peer, message: impl Into<Message>) {
+        self.actions.push(Action::Send { to, message: message.into() });
+    }
+
+    /// Sends to another member of this group.
+    pub fn send_to_member(&mut self, member: MemberIndex, message: impl Into<Message>) {
+        self.send(Peer { group: self.own_group(), member }, message);
+    }
+
+    /// Sends to every member of `group` but this one.
+    pub fn send_to_group(&mut self, group: GroupIndex, message: impl Into<Message>) {
+        let message = message.into();
+        let members = if group == self.own_group() {
+            self.other_members()
+        } else {
+            self.config.committees[group.index()].members()
+        };
+        for member in members.iter() {
+            self.send(Peer { group, member }, message.clone());
+        }
+    }
+
+    /// Sends to the other members of this group.
+    pub fn broadcast(&mut self, message: impl Into<Message>) {
+        self.send_to_group(self.own_group(), message);
+    }
+
+    pub fn put_record(&mut self, table: Table, key: &impl BorshSerialize, value: &impl BorshSerialize) {
+        let key = RecordKey { table, key: encode(key) };
+        self.actions.push(Action::PutRecord { key, value: encode(value).into() });
+    }
+
+    pub fn delete_record(&mut self, table: Table, key: &impl BorshSerialize) {
+        self.actions.push(Action::DeleteRecord(RecordKey { table, key: encode(key) }));
+    }
+
+    pub fn run_job(
+        &mut self,
+        priority: u64,
+        function: impl FnOnce(&dyn BlobReader) -> JobOutput + Send + 'static,
+    ) {
+        self.actions.push(Action::RunJob(Job { priority, function: Box::new(function) }));
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.actions.push(Action::Emit(event));
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise schedules a poll for it. Schedules are
+    /// cleared after each poll, so a module calls this in every poll for each running timer.
+    pub fn is_due(&mut self, deadline: Time) -> bool {
+        if deadline > self.now {
+            self.deadline = self.deadline.min(deadline);
+        }
+        deadline <= self.now
+    }
+
+    /// Returns the queued actions and the time of the next poll, and clears both.
+    pub fn take_actions(&mut self) -> (Vec<Action>, Time) {
+        let deadline = std::mem::replace(&mut self.deadline, self.now + MAX_POLL_INTERVAL);
+        (std::mem::take(&mut self.actions), deadline)
+    }
+}
+
+/// Returns the Borsh encoding of `value`.
+pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("protocol values have fewer than 2^32 elements")
+}

@@ -1,0 +1,91 @@
+//! The signed list of relays, cascades, mailboxes and parameters.
+
+mod parameters;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::{CryptoError, Digest, MailboxPublicKey, PublicIdentity};
+use serde::{Deserialize, Serialize};
+
+pub use parameters::Parameters;
+
+use crate::committee::Committee;
+use crate::ids::{BucketIndex, CascadeId, GroupIndex};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Directory {
+    /// Random identifier of the network, which every signature covers.
+    pub network: Digest,
+    pub version: u64,
+    pub cascades: Vec<Cascade>,
+    /// Buckets are numbered `0..bucket_count`. The count never decreases.
+    pub bucket_count: u32,
+    pub mailboxes: Vec<Mailbox>,
+}
+
+/// Only `state` and the members' addresses may change between directory versions. To replace a
+/// member, the authority adds a cascade with the new membership and drains the old one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cascade {
+    pub id: CascadeId,
+    pub state: CascadeState,
+    pub parameters: Parameters,
+    /// The members of each group, entry group first. A relay may serve several cascades.
+    pub groups: Vec<Vec<RelayDescriptor>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CascadeState {
+    /// Sources choose it for new packets.
+    Active,
+    /// It keeps its keys current and accepts packets, but sources do not choose it.
+    Standby,
+    /// It refuses new packets, closes its epoch and serves its buckets.
+    Draining,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayDescriptor {
+    pub name: String,
+    pub identity: PublicIdentity,
+    /// `host:port` for other relays.
+    pub peer_address: String,
+    /// `host:port` of the HTTPS interface.
+    pub public_address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mailbox {
+    pub name: String,
+    /// The bucket never changes.
+    pub bucket: BucketIndex,
+    pub sealing_key: MailboxPublicKey,
+    /// The Ed25519 key that signs the newsroom's acknowledgements.
+    pub acknowledgement_key: [u8; 32],
+    /// Sources refuse a retired mailbox, and it no longer holds back deletion.
+    pub is_retired: bool,
+}
+
+impl Directory {
+    pub fn get_cascade(&self, id: CascadeId) -> Option<&Cascade> {
+        self.cascades.iter().find(|cascade| cascade.id == id)
+    }
+
+    pub fn get_mailbox(&self, name: &str) -> Option<&Mailbox> {
+        self.mailboxes.iter().find(|mailbox| mailbox.name == name)
+    }
+}
+
+impl Cascade {
+    /// Builds the committee of every group. Keep the result: it caches verifications.
+    pub fn build_committees(&self, network: Digest) -> Result<Vec<Arc<Committee>>, CryptoError> {
+        let build = |(group, members): (u8, &Vec<RelayDescriptor>)| {
+            let identities = members.iter().map(|member| member.identity.clone()).collect();
+            Committee::new(network, self.id, GroupIndex(group), identities).map(Arc::new)
+        };
+        (0..).zip(&self.groups).map(build).collect()
+    }
+}

@@ -1,0 +1,54 @@
+//! Protocol parameters of a cascade.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The default values are the production parameters.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Parameters {
+    /// No smaller output is certified. It also sets the size of a cover block.
+    pub min_batch_size: u32,
+    /// Bound on a link's delay plus processing. Agreement timeouts are multiples of it.
+    pub delta_ms: u32,
+    /// An entry member flags its report once the epoch is this old.
+    pub epoch_seconds: u32,
+    /// An entry member flags its report once the epoch has this many packets.
+    pub epoch_packet_count: u32,
+    /// Layers are reseeded after this many epochs.
+    pub reseed_epoch_count: u32,
+    /// Entry members keep the packet hashes of this many closed epochs.
+    pub retained_epoch_count: u32,
+    /// Time for which packets wait for a batch when there are few.
+    pub max_batch_wait_ms: u32,
+    /// Minimum time between two reports of an entry member.
+    pub min_batch_interval_ms: u32,
+    /// Cap on the packets of one lane that are not in a batch yet.
+    pub max_lane_backlog: u32,
+    /// Cap on the packets of decided batches that the exit group has not certified yet.
+    pub max_undelivered_packet_count: u32,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            min_batch_size: 1000,
+            delta_ms: 350,
+            epoch_seconds: 600,
+            epoch_packet_count: 1 << 24,
+            reseed_epoch_count: 144,
+            retained_epoch_count: 1008,
+            max_batch_wait_ms: 4000,
+            min_batch_interval_ms: 1500,
+            max_lane_backlog: 30_000,
+            max_undelivered_packet_count: 450_000,
+        }
+    }
+}
+
+impl Parameters {
+    /// Returns the number of packets in a cover block: f+1 blocks exceed `min_batch_size` by 5%.
+    pub fn get_cover_packet_count(&self, fault_count: usize) -> usize {
+        (self.min_batch_size as usize * 21).div_ceil(20 * (fault_count + 1))
+    }
+}

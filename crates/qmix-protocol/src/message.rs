@@ -1,0 +1,30 @@
+//! Messages between members.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{agreement, entry, keys, recovery};
+
+/// Upper bound on an encoded message for which [`Message::is_bulk`] is false.
+pub const MAX_CONTROL_MESSAGE_BYTES: usize = 512 << 10;
+/// Upper bound on an encoded message for which [`Message::is_bulk`] is true.
+pub const MAX_BULK_MESSAGE_BYTES: usize = qmix_crypto::MAX_CHUNK_BYTES + (64 << 10);
+
+/// A message on an authenticated link. Cloning does not copy packet data.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, derive_more::From)]
+pub enum Message {
+    Recovery(recovery::Message),
+    Agreement(agreement::Message),
+    Entry(entry::Message),
+    Keys(keys::Message),
+}
+
+impl Message {
+    /// Bulk messages may be reordered. Control messages to one peer stay in order and never queue
+    /// behind bulk messages.
+    pub fn is_bulk(&self) -> bool {
+        match self {
+            Self::Entry(message) => message.is_bulk(),
+            _ => false,
+        }
+    }
+}

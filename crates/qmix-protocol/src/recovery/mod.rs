@@ -1,0 +1,6 @@
+//! The start-up recovery check.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Message;
