@@ -13,7 +13,11 @@ use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberS
 #[derive(Clone, Debug)]
 pub enum Request {
     /// `packet_hash` is `hash_packet(&packet)`, computed by the driver.
-    Submit { epoch: Epoch, packet: Bytes, packet_hash: Digest },
+    Submit {
+        epoch: Epoch,
+        packet: Bytes,
+        packet_hash: Digest,
+    },
     QueryInclusion(InclusionQuery),
 }
 
@@ -38,8 +42,17 @@ pub struct Refusal {
     pub retry_after_ms: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub enum RefusalReason {
     #[error("the relay is starting or catching up")]
     NotReady,
@@ -140,7 +153,9 @@ pub enum InclusionResponse {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Health {
     /// New packets should be built for `epoch`.
-    Accepting { epoch: Epoch },
+    Accepting {
+        epoch: Epoch,
+    },
     Refusing(Refusal),
 }
 

@@ -10,7 +10,9 @@ use crate::ids::{BatchNumber, Epoch, MemberIndex};
 pub const CHUNK_PACKET_COUNT: usize = 64;
 
 /// Names a blob on a member's disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum BlobId {
     /// A lane block. A cheating gateway may sign several at one height, so the root is included.
     Block { epoch: Epoch, lane: MemberIndex, height: u64, root: Digest },

@@ -100,7 +100,12 @@ impl Context {
         self.send_to_group(self.own_group(), message);
     }
 
-    pub fn put_record(&mut self, table: Table, key: &impl BorshSerialize, value: &impl BorshSerialize) {
+    pub fn put_record(
+        &mut self,
+        table: Table,
+        key: &impl BorshSerialize,
+        value: &impl BorshSerialize,
+    ) {
         let key = RecordKey { table, key: encode(key) };
         self.actions.push(Action::PutRecord { key, value: encode(value).into() });
     }

@@ -36,11 +36,17 @@ pub struct RequestId(pub u64);
 #[derive(Debug)]
 pub enum Input {
     /// `from` is authenticated, and is in this group or an adjacent one.
-    Message { from: Peer, message: Message },
+    Message {
+        from: Peer,
+        message: Message,
+    },
     /// Messages sent to this peer earlier may have been lost, and later ones will arrive.
     Connected(Peer),
     /// A client's request. The member answers each one, possibly after the client has left.
-    Request { id: RequestId, request: Request },
+    Request {
+        id: RequestId,
+        request: Request,
+    },
     /// An [`Action::StoreBlob`] is durable.
     BlobStored(BlobId),
     /// An [`Action::StoreOutput`] is durable.
@@ -60,19 +66,34 @@ pub enum Input {
 #[derive(Debug)]
 pub enum Action {
     /// `to` is never the member itself.
-    Send { to: Peer, message: Message },
-    Respond { id: RequestId, response: Response },
-    PutRecord { key: RecordKey, value: Bytes },
+    Send {
+        to: Peer,
+        message: Message,
+    },
+    Respond {
+        id: RequestId,
+        response: Response,
+    },
+    PutRecord {
+        key: RecordKey,
+        value: Bytes,
+    },
     DeleteRecord(RecordKey),
     /// Atomically replaces the secrets file and erases its old content.
     WriteSecrets(Secrets),
     /// Starts at once; the driver answers with [`Input::BlobStored`]. Operations on one `id` keep
     /// their order.
-    StoreBlob { id: BlobId, blob: Blob },
+    StoreBlob {
+        id: BlobId,
+        blob: Blob,
+    },
     DeleteBlob(BlobId),
     /// Gives an exit group's output to the bucket store, which owns it from then on. The driver
     /// answers with [`Input::OutputStored`].
-    StoreOutput { batch: BatchNumber, output: Blob },
+    StoreOutput {
+        batch: BatchNumber,
+        output: Blob,
+    },
     /// Gives a verified exit certificate to the bucket store. Certificates may repeat or skip
     /// batches, and the output may follow later or never; the store refills gaps from its peers.
     PublishOutput(BatchCertificate),
@@ -82,7 +103,9 @@ pub enum Action {
 }
 
 /// The module that owns a record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum Table {
     Recovery,
     Agreement,

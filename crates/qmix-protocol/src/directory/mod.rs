@@ -35,7 +35,9 @@ pub struct Cascade {
     pub groups: Vec<Vec<RelayDescriptor>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum CascadeState {
     /// Sources choose it for new packets.
