@@ -17,8 +17,6 @@ pub enum CryptoError {
     TipTooLong { length: usize, limit: usize },
     #[error("the mailbox public key is an X25519 point of low order")]
     InvalidMailboxKey,
-    #[error("the layer public key is not a canonical X25519 point of prime order")]
-    InvalidLayerKey,
     #[error("received {key_count} coin public keys; expected {layer_count}, one per layer")]
     CoinKeyCount { key_count: usize, layer_count: usize },
 }

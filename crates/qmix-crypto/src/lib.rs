@@ -4,21 +4,35 @@
 //! parameter, so a seeded generator makes a run reproducible.
 
 mod bls;
+mod buffer_pool;
 mod chunk;
+mod coin;
 mod digest;
 mod error;
+mod hpke;
 mod identity;
+mod layer_cipher;
 mod layer_key;
 mod layout;
 mod mailbox;
 mod merkle;
+mod peel;
+mod secret;
+mod wrap;
+mod x25519;
 
 pub use bls::{BlsSignature, BlsVerifyingKey, aggregate_bls, verify_bls};
 pub use chunk::{Chunk, MAX_CHUNK_BYTES};
+pub use coin::{CoinPublicKey, CoinSecret, CoinSigner, CoinVerifier};
 pub use digest::{Digest, hash_bytes, hash_packet, hash_value};
 pub use error::CryptoError;
 pub use identity::{IdentitySecret, PublicIdentity, Signature};
-pub use layer_key::LayerPublicKey;
+pub use layer_key::{EnvelopeKeys, LayerContext, LayerPublicKey, LayerSecret, LayerSeed};
 pub use layout::LayerLayout;
-pub use mailbox::{BUCKET_ENTRY_BYTES, MAX_TIP_BYTES, MailboxPublicKey};
+pub use mailbox::{
+    BUCKET_ENTRY_BYTES, MAX_TIP_BYTES, MailboxPublicKey, MailboxSecret, SealContext, TipId,
+    get_entry_bucket, open_entries, seal_cover, seal_tip,
+};
 pub use merkle::{MerkleProof, MerkleTree};
+pub use peel::{Peeled, peel_layers, peel_packet};
+pub use wrap::wrap_packets;
