@@ -12,6 +12,7 @@ pub mod context;
 pub mod directory;
 pub mod driver;
 pub mod entry;
+pub mod filter;
 pub mod ids;
 pub mod keys;
 pub mod message;

@@ -1,0 +1,215 @@
+//! The exact replay filter: the hashes of every packet that an epoch's batches contained.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::sync::{Arc, RwLock};
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use qmix_crypto::{Digest, hash_packet};
+use rayon::prelude::*;
+
+use crate::blob::{Blob, BlobId};
+use crate::driver::BlobReader;
+use crate::ids::{BatchNumber, Epoch};
+
+const HASH_BYTES: usize = 32;
+const HASH_CHUNK_BYTES: usize = 8192 * HASH_BYTES;
+const LOCK_INVARIANT: &str = "no code panics while holding the filter lock";
+
+type Hash = [u8; HASH_BYTES];
+
+/// What a member knows about a packet in an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    Included,
+    /// The epoch is closed, the member has all its hashes, and the packet is not among them.
+    Excluded,
+    Pending,
+    /// The epoch's hashes are on disk: call [`search_archive`].
+    Archived,
+    Unknown,
+}
+
+/// The packets of one batch that passed the filter.
+#[derive(Debug)]
+pub struct FilteredBatch {
+    /// Slices of the input, each holding whole packets.
+    pub packets: Vec<Bytes>,
+    /// Their hashes, sorted.
+    pub hashes: Blob,
+}
+
+/// The hash lists of one epoch. Jobs and the member share it.
+#[derive(Clone, Debug, Default)]
+pub struct ReplayFilter(Arc<RwLock<HashLists>>);
+
+#[derive(Debug, Default)]
+struct HashLists {
+    lists: Vec<(BatchNumber, Blob)>,
+    /// Maps the first 4 bytes of each hash to an index in `lists`; the list has the whole hash.
+    index: HashTable<(u32, u32)>,
+    hasher: RandomState,
+}
+
+impl HashLists {
+    fn contains(&self, hash: &Hash, below: BatchNumber) -> bool {
+        let prefix = get_prefix(hash);
+        let is_match = |&(entry_prefix, list_index): &(u32, u32)| {
+            entry_prefix == prefix && {
+                let (batch, list) = &self.lists[list_index as usize];
+                *batch < below && search_list(list, hash)
+            }
+        };
+        self.index.find(self.hasher.hash_one(prefix), is_match).is_some()
+    }
+}
+
+fn get_prefix(hash: &Hash) -> u32 {
+    u32::from_be_bytes([hash[0], hash[1], hash[2], hash[3]])
+}
+
+fn iter_hashes(list: &Blob) -> impl Iterator<Item = &Hash> {
+    list.chunks.iter().flat_map(|chunk| chunk.bytes().as_chunks().0)
+}
+
+fn search_list(list: &Blob, hash: &Hash) -> bool {
+    let mut chunks = list.chunks.iter().map(|chunk| chunk.bytes().as_chunks::<HASH_BYTES>().0);
+    chunks.find(|hashes| hashes.last() >= Some(hash)).is_some_and(|h| h.binary_search(hash).is_ok())
+}
+
+fn build_list(sorted_hashes: Vec<Hash>) -> Blob {
+    Blob::split(sorted_hashes.into_flattened().into(), HASH_CHUNK_BYTES)
+}
+
+impl ReplayFilter {
+    /// Adds the hash list of `batch`, unless it is present.
+    pub fn insert(&self, batch: BatchNumber, list: Blob) {
+        let HashLists { lists, index, hasher } = &mut *self.0.write().expect(LOCK_INVARIANT);
+        if lists.iter().any(|(number, _)| *number == batch) {
+            return;
+        }
+        for prefix in iter_hashes(&list).map(get_prefix) {
+            let entry = (prefix, lists.len() as u32);
+            index.insert_unique(hasher.hash_one(prefix), entry, |entry| hasher.hash_one(entry.0));
+        }
+        lists.push((batch, list));
+    }
+
+    /// Keeps one copy of each packet of `input` that no earlier batch contained, and adds the
+    /// result to the filter. The filter must hold every earlier batch of the epoch.
+    pub fn filter_batch(
+        &self,
+        batch: BatchNumber,
+        input: &[Bytes],
+        packet_length: usize,
+    ) -> FilteredBatch {
+        let packets: Vec<&[u8]> =
+            input.iter().flat_map(|slice| slice.chunks_exact(packet_length)).collect();
+        let hashed = packets.par_iter().with_min_len(256).map(|packet| hash_packet(packet).0);
+        let mut entries: Vec<(Hash, usize)> = hashed.zip(0..packets.len()).collect();
+        entries.sort_unstable();
+        entries.dedup_by_key(|entry| entry.0);
+        let lists = self.0.read().expect(LOCK_INVARIANT);
+        entries.retain(|(hash, _)| !lists.contains(hash, batch));
+        drop(lists);
+
+        let mut is_kept = vec![false; packets.len()];
+        entries.iter().for_each(|&(_, index)| is_kept[index] = true);
+        let hashes = build_list(entries.into_iter().map(|entry| entry.0).collect());
+        self.insert(batch, hashes.clone());
+
+        let mut kept_packets = Vec::new();
+        let mut remaining_flags = is_kept.as_slice();
+        for slice in input {
+            let flags;
+            (flags, remaining_flags) = remaining_flags.split_at(slice.len() / packet_length);
+            let mut offset = 0;
+            for run in flags.chunk_by(PartialEq::eq) {
+                let end = offset + run.len() * packet_length;
+                if run[0] {
+                    kept_packets.push(slice.slice(offset..end));
+                }
+                offset = end;
+            }
+        }
+        FilteredBatch { packets: kept_packets, hashes }
+    }
+
+    /// Merges all lists into one sorted blob, for [`search_archive`].
+    pub fn build_archive(&self) -> Blob {
+        let lists = self.0.read().expect(LOCK_INVARIANT).lists.clone();
+        let byte_count: usize = lists.iter().map(|(_, list)| list.byte_count()).sum();
+        let mut hashes = Vec::with_capacity(byte_count / HASH_BYTES);
+        hashes.extend(lists.iter().flat_map(|(_, list)| iter_hashes(list)));
+        hashes.sort_unstable();
+        build_list(hashes)
+    }
+}
+
+/// Returns whether the archived hashes of `epoch` contain `packet_hash`.
+pub fn search_archive(
+    reader: &dyn BlobReader,
+    epoch: Epoch,
+    packet_hash: &Digest,
+) -> io::Result<bool> {
+    let id = BlobId::EpochHashes { epoch };
+    let (mut low, mut high) = (0, reader.get_blob_length(id)? / HASH_BYTES as u64);
+    while low < high {
+        let middle = low.midpoint(high);
+        let mut hash = Hash::default();
+        reader.read_blob(id, middle * HASH_BYTES as u64, &mut hash)?;
+        match hash.cmp(&packet_hash.0) {
+            std::cmp::Ordering::Equal => return Ok(true),
+            std::cmp::Ordering::Less => low = middle + 1,
+            std::cmp::Ordering::Greater => high = middle,
+        }
+    }
+    Ok(false)
+}
+
+/// An epoch whose hashes are in memory.
+#[derive(Debug)]
+pub struct OpenEpoch {
+    pub first_batch: BatchNumber,
+    pub last_batch: Option<BatchNumber>,
+    /// `filter` holds every batch of the epoch below this one.
+    pub first_missing_batch: BatchNumber,
+    pub filter: ReplayFilter,
+}
+
+impl OpenEpoch {
+    pub fn is_complete(&self) -> bool {
+        self.last_batch.is_some_and(|last_batch| self.first_missing_batch > last_batch)
+    }
+}
+
+/// The packet hashes that a member holds, by epoch.
+#[derive(Debug, Default)]
+pub struct EpochHashes {
+    pub open: BTreeMap<Epoch, OpenEpoch>,
+    pub archived: BTreeSet<Epoch>,
+}
+
+impl EpochHashes {
+    pub fn find(&self, epoch: Epoch, packet_hash: &Digest) -> Lookup {
+        let Some(open) = self.open.get(&epoch) else {
+            return if self.archived.contains(&epoch) {
+                Lookup::Archived
+            } else if self.open.last_key_value().is_none_or(|(&newest, _)| epoch > newest) {
+                Lookup::Pending
+            } else {
+                Lookup::Unknown
+            };
+        };
+        let lists = open.filter.0.read().expect(LOCK_INVARIANT);
+        if lists.contains(&packet_hash.0, BatchNumber(u64::MAX)) {
+            Lookup::Included
+        } else if open.is_complete() {
+            Lookup::Excluded
+        } else {
+            Lookup::Pending
+        }
+    }
+}
