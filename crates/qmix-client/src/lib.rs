@@ -1,1 +1,4 @@
 //! Source and newsroom clients of qmix.
+
+pub mod connection;
+pub mod tls;

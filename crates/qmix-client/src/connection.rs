@@ -1,0 +1,198 @@
+//! One HTTPS connection to one relay.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper::{Method, Request, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use qmix_protocol::context::encode;
+use qmix_protocol::directory::RelayDescriptor;
+use rustls::CertificateError;
+use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
+use tokio_rustls::TlsConnector;
+use tokio_socks::tcp::Socks5Stream;
+
+use crate::tls;
+
+/// Upper bound on the body of an error response.
+const MAX_ERROR_BYTES: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectionError {
+    #[error("cannot connect to {address}: {cause}")]
+    Connect { address: String, cause: io::Error },
+    #[error("cannot connect to {address} through the SOCKS5 proxy {proxy}: {cause}")]
+    Proxy { address: String, proxy: String, cause: tokio_socks::Error },
+    #[error("the server at {address} does not have the identity key that the directory lists")]
+    WrongIdentity { address: String },
+    #[error("the TLS handshake with {address} failed: {cause}")]
+    Handshake { address: String, cause: io::Error },
+    #[error("the HTTP request failed: {0}")]
+    Http(Box<dyn std::error::Error + Send + Sync>),
+    /// `message` is the relay's untrusted text, so it is displayed with escapes.
+    #[error("the relay answered with HTTP status {status}: {message:?}")]
+    Status { status: u16, message: String },
+    #[error("the response body exceeds the limit of {max_bytes} bytes")]
+    TooLarge { max_bytes: usize },
+    #[error("the response body does not decode: {0}")]
+    Decode(io::Error),
+}
+
+impl From<hyper::Error> for ConnectionError {
+    fn from(error: hyper::Error) -> Self {
+        Self::Http(error.into())
+    }
+}
+
+/// An HTTP/1.1 connection over TLS that shares no state with any other. Dropping it closes it.
+///
+/// No method has a timeout: the caller wraps it in `tokio::time::timeout`. Open a new connection
+/// after a cancelled call or any error other than [`ConnectionError::Status`].
+#[derive(Debug)]
+pub struct Connection {
+    sender: SendRequest<Full<Bytes>>,
+    task: JoinHandle<hyper::Result<()>>,
+}
+
+impl Connection {
+    /// Connects to the public address of `relay` and verifies its identity key.
+    ///
+    /// `proxy` is the `host:port` of a SOCKS5 proxy, optionally after `socks5h://`. The proxy
+    /// resolves the relay's name, and receives new random credentials, for which Tor builds a
+    /// separate circuit.
+    pub async fn open(
+        relay: &RelayDescriptor,
+        proxy: Option<&str>,
+    ) -> Result<Self, ConnectionError> {
+        let address = &relay.public_address;
+        let stream = connect_socket(address, proxy).await?;
+        let config = tls::build_client_config(relay.identity.signing_key);
+        let handshake =
+            TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
+        let stream = handshake.await.map_err(|cause| classify_handshake_error(address, cause))?;
+        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        Ok(Self { sender, task: tokio::spawn(connection) })
+    }
+
+    /// Returns the body of a successful `GET`, which has at most `max_bytes`.
+    pub async fn get(&mut self, path: &str, max_bytes: usize) -> Result<Bytes, ConnectionError> {
+        self.send_request(Method::GET, path, Bytes::new(), max_bytes).await
+    }
+
+    /// Returns the body of a successful `POST`, which has at most `max_bytes`.
+    pub async fn post(
+        &mut self,
+        path: &str,
+        body: Bytes,
+        max_bytes: usize,
+    ) -> Result<Bytes, ConnectionError> {
+        self.send_request(Method::POST, path, body, max_bytes).await
+    }
+
+    /// Like [`Self::get`], and decodes the response.
+    pub async fn get_borsh<T: BorshDeserialize>(
+        &mut self,
+        path: &str,
+        max_bytes: usize,
+    ) -> Result<T, ConnectionError> {
+        decode_body(&self.get(path, max_bytes).await?)
+    }
+
+    /// Like [`Self::post`], and encodes `value` and decodes the response.
+    pub async fn post_borsh<T: BorshDeserialize>(
+        &mut self,
+        path: &str,
+        value: &impl BorshSerialize,
+        max_bytes: usize,
+    ) -> Result<T, ConnectionError> {
+        decode_body(&self.post(path, encode(value).into(), max_bytes).await?)
+    }
+
+    async fn send_request(
+        &mut self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        max_bytes: usize,
+    ) -> Result<Bytes, ConnectionError> {
+        let request = Request::builder().method(method).uri(path).header(header::HOST, "qmix");
+        let request =
+            request.body(Full::new(body)).map_err(|error| ConnectionError::Http(error.into()))?;
+        self.sender.ready().await?;
+        let response = self.sender.send_request(request).await?;
+        let status = response.status();
+        if status.is_success() {
+            return read_body(response.into_body(), max_bytes).await;
+        }
+        Err(build_status_error(status, &read_body(response.into_body(), MAX_ERROR_BYTES).await?))
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Decodes a Borsh-encoded response body.
+pub fn decode_body<T: BorshDeserialize>(body: &[u8]) -> Result<T, ConnectionError> {
+    borsh::from_slice(body).map_err(ConnectionError::Decode)
+}
+
+async fn connect_socket(address: &str, proxy: Option<&str>) -> Result<TcpStream, ConnectionError> {
+    let build_error = |cause| ConnectionError::Connect { address: address.into(), cause };
+    let stream = match proxy {
+        Some(proxy) => connect_through_proxy(address, proxy).await?,
+        None => TcpStream::connect(address).await.map_err(build_error)?,
+    };
+    stream.set_nodelay(true).map_err(build_error)?;
+    // Closing with a reset leaves no TIME_WAIT entry, which would record the connection for a
+    // minute and limit a host to about 470 connections per second to one relay.
+    socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).map_err(build_error)?;
+    Ok(stream)
+}
+
+async fn connect_through_proxy(address: &str, proxy: &str) -> Result<TcpStream, ConnectionError> {
+    let proxy = proxy.strip_prefix("socks5h://").unwrap_or(proxy);
+    let [username, password] = rand::random::<[u128; 2]>().map(|value| format!("{value:032x}"));
+    let stream = Socks5Stream::connect_with_password(proxy, address, &username, &password).await;
+    stream.map(Socks5Stream::into_inner).map_err(|cause| ConnectionError::Proxy {
+        address: address.into(),
+        proxy: proxy.into(),
+        cause,
+    })
+}
+
+fn classify_handshake_error(address: &str, cause: io::Error) -> ConnectionError {
+    let address = address.into();
+    match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(
+            CertificateError::ApplicationVerificationFailure,
+        )) => ConnectionError::WrongIdentity { address },
+        _ => ConnectionError::Handshake { address, cause },
+    }
+}
+
+fn build_status_error(status: StatusCode, body: &[u8]) -> ConnectionError {
+    let message = String::from_utf8_lossy(body).into_owned();
+    ConnectionError::Status { status: status.as_u16(), message }
+}
+
+async fn read_body(
+    body: hyper::body::Incoming,
+    max_bytes: usize,
+) -> Result<Bytes, ConnectionError> {
+    match Limited::new(body, max_bytes).collect().await {
+        Ok(collected) => Ok(collected.to_bytes()),
+        Err(error) if error.is::<LengthLimitError>() => {
+            Err(ConnectionError::TooLarge { max_bytes })
+        }
+        Err(error) => Err(ConnectionError::Http(error)),
+    }
+}
