@@ -1,1 +1,7 @@
 //! An anonymous tip line on a cascade of replicated mix groups.
+//!
+//! This crate holds the command line and the local web pages.
+
+pub mod cli;
+pub mod commands;
+pub mod exit;

@@ -1,0 +1,10 @@
+//! `qmix authority`.
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        anyhow::bail!("qmix authority is not implemented")
+    }
+}

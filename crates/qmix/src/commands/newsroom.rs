@@ -1,0 +1,10 @@
+//! `qmix newsroom`.
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        anyhow::bail!("qmix newsroom is not implemented")
+    }
+}
