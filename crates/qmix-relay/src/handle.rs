@@ -1,0 +1,79 @@
+//! How HTTPS routes and embedding programs reach a running relay.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qmix_protocol::CascadeId;
+use qmix_protocol::api::{
+    InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse,
+};
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::Directory;
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// The retry time of a refusal that the member's state machine did not produce.
+const RETRY_AFTER_MS: u32 = 1000;
+
+pub(crate) type PendingRequest = (Request, oneshot::Sender<Response>);
+
+/// The state of every route. Cloning is cheap.
+#[derive(Clone)]
+pub struct RelayHandle {
+    pub(crate) members: watch::Receiver<BTreeMap<CascadeId, Arc<MemberHandle>>>,
+    pub(crate) directory: watch::Receiver<Arc<Directory>>,
+}
+
+impl RelayHandle {
+    /// Returns this relay's member of `cascade`, if it has one.
+    pub fn get_member(&self, cascade: CascadeId) -> Option<Arc<MemberHandle>> {
+        self.members.borrow().get(&cascade).cloned()
+    }
+
+    pub fn list_members(&self) -> Vec<Arc<MemberHandle>> {
+        self.members.borrow().values().cloned().collect()
+    }
+
+    /// Returns the newest verified directory.
+    pub fn get_directory(&self) -> Arc<Directory> {
+        self.directory.borrow().clone()
+    }
+
+    pub fn watch_directory(&self) -> watch::Receiver<Arc<Directory>> {
+        self.directory.clone()
+    }
+}
+
+/// This relay's member of one cascade.
+pub struct MemberHandle {
+    /// `config.directory` is the directory at the member's start.
+    pub config: MemberConfig,
+    pub(crate) status: watch::Receiver<Arc<MemberStatus>>,
+    pub(crate) requests: mpsc::Sender<PendingRequest>,
+}
+
+impl MemberHandle {
+    /// Returns a snapshot that is normally under 50 ms old.
+    pub fn get_status(&self) -> Arc<MemberStatus> {
+        self.status.borrow().clone()
+    }
+
+    /// Waits, without a timeout, for the member's response. If the request queue is full or the
+    /// member stops, a submission is refused and an inclusion query is pending.
+    pub async fn send_request(&self, request: Request) -> Response {
+        let is_submission = matches!(request, Request::Submit { .. });
+        let (sender, receiver) = oneshot::channel();
+        let reason = match self.requests.try_send((request, sender)) {
+            Err(mpsc::error::TrySendError::Full(_)) => RefusalReason::Overloaded,
+            _ => match receiver.await {
+                Ok(response) => return response,
+                Err(_) => RefusalReason::NotReady,
+            },
+        };
+        if is_submission {
+            let refusal = Refusal { reason, retry_after_ms: RETRY_AFTER_MS };
+            Response::Submit(SubmitResponse::Refused(refusal))
+        } else {
+            Response::Inclusion(InclusionResponse::Pending)
+        }
+    }
+}
