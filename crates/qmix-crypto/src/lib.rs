@@ -36,3 +36,4 @@ pub use mailbox::{
 pub use merkle::{MerkleProof, MerkleTree};
 pub use peel::{Peeled, peel_layers, peel_packet};
 pub use wrap::wrap_packets;
+pub use x25519::get_x25519_backend_name;

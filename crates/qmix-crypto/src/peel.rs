@@ -110,11 +110,9 @@ impl PeeledBlock {
         let (buffer, offsets) = (&mut self.buffer.0, &self.output_offsets);
         let elements: Vec<Point> =
             offsets.iter().map(|&offset| read_point(&buffer[offset..])).collect();
-        let mut chain = Backend::select().start_peeling(
-            elements,
-            &first_secret.scalar.0,
-            !first_secret.is_last,
-        );
+        let multiplication_count = 2 * secrets.len() - usize::from(last_secret.is_last);
+        let mut chain =
+            Backend::select().start_peeling(elements, &first_secret.scalar.0, multiplication_count);
         let mut is_authentic = vec![true; offsets.len()];
         let mut blinding_scalars = zeroize::Zeroizing::new(vec![[0; 32]; offsets.len()]);
 

@@ -5,7 +5,7 @@ use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{MontgomeryPoint, Scalar as ReducedScalar};
 use zeroize::Zeroizing;
 
-use super::{Exchanges, LayerVisitor, PeelingChain, Point, Scalar, WrappingKeys, read_point};
+use super::{Exchanges, LayerVisitor, Point, Scalar, WrappingKeys, read_point};
 
 /// Multiplies the generator by `scalar`.
 pub(crate) fn compute_public_key(scalar: &Scalar) -> Point {
@@ -23,6 +23,14 @@ pub(super) fn multiply_all(scalar: &Scalar, points: &[Point]) -> Zeroizing<Vec<P
     Zeroizing::new(points.iter().map(|point| multiply_point(&key, point)).collect())
 }
 
+pub(super) fn multiply_pairs(scalars: &[Scalar], points: &[Point]) -> Zeroizing<Vec<Point>> {
+    let products = scalars
+        .iter()
+        .zip(points)
+        .map(|(scalar, point)| multiply_point(&import_scalar(scalar), point));
+    Zeroizing::new(products.collect())
+}
+
 fn import_scalar(scalar: &Scalar) -> PrivateKey {
     PrivateKey::from_private_key(&X25519, scalar).expect("any 32 bytes are an X25519 secret key")
 }
@@ -35,30 +43,6 @@ fn multiply_point(key: &PrivateKey, point: &Point) -> Point {
     // AWS-LC reports an all-zero product as an error.
     agreement::agree(key, UnparsedPublicKey::new(&X25519, point), (), |bytes| Ok(read_point(bytes)))
         .unwrap_or_default()
-}
-
-pub(super) struct LibraryChain(Exchanges);
-
-impl LibraryChain {
-    pub(super) fn new(elements: Vec<Point>, layer_scalar: &Scalar) -> Self {
-        let shared_secrets = multiply_all(layer_scalar, &elements);
-        Self(Exchanges { elements: elements.into(), shared_secrets })
-    }
-}
-
-impl PeelingChain for LibraryChain {
-    fn get_exchanges(&self) -> &Exchanges {
-        &self.0
-    }
-
-    fn blind_elements(&mut self, blinding_scalars: &[Scalar], next_layer_scalar: Option<&Scalar>) {
-        for (element, scalar) in self.0.elements.iter_mut().zip(blinding_scalars) {
-            *element = multiply_point(&import_scalar(scalar), element);
-        }
-        self.0.shared_secrets = next_layer_scalar
-            .map(|scalar| multiply_all(scalar, &self.0.elements))
-            .unwrap_or_default();
-    }
 }
 
 pub(super) struct LibraryKeys(pub(super) Vec<Point>);

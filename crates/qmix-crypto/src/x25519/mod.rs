@@ -1,6 +1,13 @@
 //! Batched X25519 (RFC 7748). Every backend returns the same bytes for every input.
 
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod library;
+#[cfg(test)]
+mod tests;
+
+use std::ffi::OsStr;
+use std::sync::LazyLock;
 
 use zeroize::Zeroizing;
 
@@ -10,6 +17,11 @@ pub(crate) use library::{compute_public_key, encapsulate};
 pub(crate) type Point = [u8; 32];
 /// A scalar before clamping.
 pub(crate) type Scalar = [u8; 32];
+
+/// Set to `library`, this variable disables the vector kernel. That is several times slower
+/// (`journal/x25519-kernel.md`) and meant for comparisons and for operators who want only
+/// established libraries to handle their keys.
+const BACKEND_VARIABLE: &str = "QMIX_X25519";
 
 /// The number of packets that are processed together.
 pub(crate) const BLOCK_POINT_COUNT: usize = 64;
@@ -42,28 +54,109 @@ pub(crate) trait WrappingKeys {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Backend {
     Library,
+    #[cfg(target_arch = "x86_64")]
+    Ifma(ifma::Kernel),
 }
 
 impl Backend {
+    /// Returns the backend of this process.
     pub(crate) fn select() -> Self {
+        static SELECTED: LazyLock<Backend> =
+            LazyLock::new(|| Backend::from_setting(std::env::var_os(BACKEND_VARIABLE).as_deref()));
+        *SELECTED
+    }
+
+    fn from_setting(setting: Option<&OsStr>) -> Self {
+        if setting.is_some_and(|name| name == "library") {
+            Self::Library
+        } else {
+            Self::detect_fastest()
+        }
+    }
+
+    fn detect_fastest() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(kernel) = ifma::Kernel::detect() {
+            return Self::Ifma(kernel);
+        }
         Self::Library
     }
 
+    /// Multiplies each of `points` by `scalar`.
     pub(crate) fn multiply_all(self, scalar: &Scalar, points: &[Point]) -> Zeroizing<Vec<Point>> {
-        library::multiply_all(scalar, points)
+        match self {
+            Self::Library => library::multiply_all(scalar, points),
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma(_) => {
+                self.multiply_pairs(&Zeroizing::new(vec![*scalar; points.len()]), points)
+            }
+        }
     }
 
+    /// Multiplies each of `points` by the scalar at the same index.
+    fn multiply_pairs(self, scalars: &[Scalar], points: &[Point]) -> Zeroizing<Vec<Point>> {
+        match self {
+            Self::Library => library::multiply_pairs(scalars, points),
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma(kernel) => kernel.multiply_pairs(scalars, points),
+        }
+    }
+
+    /// Computes the first layer's exchanges. `multiplication_count`, the expected total for each
+    /// packet, only selects the algorithm.
     pub(crate) fn start_peeling(
         self,
         elements: Vec<Point>,
         layer_scalar: &Scalar,
-        _will_blind: bool,
+        multiplication_count: usize,
     ) -> Box<dyn PeelingChain> {
-        Box::new(library::LibraryChain::new(elements, layer_scalar))
+        match (self, multiplication_count) {
+            #[cfg(target_arch = "x86_64")]
+            (Self::Ifma(kernel), 2..) => {
+                kernel.start_peeling(elements, layer_scalar, multiplication_count)
+            }
+            _ => Box::new(DirectChain::new(self, elements, layer_scalar)),
+        }
     }
 
+    /// Each of `layer_keys` must be a multiple of the generator.
     pub(crate) fn prepare_wrapping(self, layer_keys: &[Point]) -> Box<dyn WrappingKeys> {
-        Box::new(library::LibraryKeys(layer_keys.to_vec()))
+        match self {
+            Self::Library => Box::new(library::LibraryKeys(layer_keys.to_vec())),
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma(kernel) => kernel.prepare_wrapping(layer_keys),
+        }
+    }
+}
+
+/// Returns the name of the X25519 backend of this process: `ifma` or `library`.
+pub fn get_x25519_backend_name() -> &'static str {
+    if Backend::select() == Backend::Library { "library" } else { "ifma" }
+}
+
+/// The chain as specified: two separate multiplications per layer.
+struct DirectChain {
+    backend: Backend,
+    exchanges: Exchanges,
+}
+
+impl DirectChain {
+    fn new(backend: Backend, elements: Vec<Point>, layer_scalar: &Scalar) -> Self {
+        let shared_secrets = backend.multiply_all(layer_scalar, &elements);
+        Self { backend, exchanges: Exchanges { elements: elements.into(), shared_secrets } }
+    }
+}
+
+impl PeelingChain for DirectChain {
+    fn get_exchanges(&self) -> &Exchanges {
+        &self.exchanges
+    }
+
+    fn blind_elements(&mut self, blinding_scalars: &[Scalar], next_layer_scalar: Option<&Scalar>) {
+        let elements = self.backend.multiply_pairs(blinding_scalars, &self.exchanges.elements);
+        let shared_secrets =
+            next_layer_scalar.map(|scalar| self.backend.multiply_all(scalar, &elements));
+        self.exchanges = Exchanges { elements, shared_secrets: shared_secrets.unwrap_or_default() };
     }
 }
 

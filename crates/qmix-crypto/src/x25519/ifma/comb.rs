@@ -1,0 +1,127 @@
+//! Multiplication of one point by many scalars with a signed multi-comb (Hamburg, 2012).
+//!
+//! An odd scalar is written with digits +1 and -1. A comb takes `TOOTH_COUNT` digits, `spacing`
+//! positions apart, and one table lookup gives their sum. The table holds only the sums whose last
+//! digit is +1; the others are their negations. Building it takes the doublings that a ladder
+//! would repeat for every scalar.
+
+use std::arch::x86_64::__mmask8;
+
+use super::edwards::{Addend, ExtendedPoint};
+use super::field::Reduced;
+use super::inversion::{Fraction, invert_all};
+use super::scalar::ScalarVector;
+
+/// The bit length of the scalars that [`ScalarVector::make_odd`] returns.
+const SCALAR_BITS: usize = 254;
+const ALL_LANES: __mmask8 = 0xff;
+
+/// More combs mean a larger table and fewer doublings per multiplication.
+#[derive(Clone, Copy)]
+pub(super) struct CombShape<const TOOTH_COUNT: usize> {
+    comb_count: usize,
+    spacing: usize,
+}
+
+impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
+    /// The number of table entries of one comb.
+    pub(super) const ENTRY_COUNT: usize = 1 << (TOOTH_COUNT - 1);
+
+    pub(super) const fn new(comb_count: usize) -> Self {
+        let spacing = SCALAR_BITS.div_ceil(comb_count * TOOTH_COUNT);
+        assert!(comb_count * TOOTH_COUNT * spacing <= 260, "a scalar vector has 260 bits");
+        Self { comb_count, spacing }
+    }
+
+    pub(super) const fn get_table_length(self) -> usize {
+        self.comb_count * Self::ENTRY_COUNT
+    }
+
+    /// Returns the concatenated tables of `points`. In an entry's index within its comb, bit i is
+    /// set if tooth i has the digit +1.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn build_tables(self, points: &[(ExtendedPoint, __mmask8)]) -> Vec<Addend> {
+        let mut entries = Vec::with_capacity(points.len() * self.get_table_length());
+        let mut inverses = Vec::with_capacity(entries.capacity());
+        let mut sums = Vec::with_capacity(Self::ENTRY_COUNT);
+        for (point, _) in points {
+            let mut last_tooth = *point;
+            for comb in 0..self.comb_count {
+                let first_tooth =
+                    if comb == 0 { *point } else { last_tooth.double_repeatedly(self.spacing) };
+                last_tooth = self.sum_teeth(first_tooth, &mut sums);
+                for sum in &sums {
+                    // The entry holds the projective x and y until z is inverted.
+                    entries.push(Addend([sum.x.reduce(), sum.y.reduce(), Reduced::ZERO]));
+                    inverses.push(sum.z.reduce());
+                }
+            }
+        }
+        invert_all(&mut inverses);
+        for (entry, inverse) in entries.iter_mut().zip(&inverses) {
+            *entry =
+                Addend::from_affine(&entry.0[0].multiply(inverse), &entry.0[1].multiply(inverse));
+        }
+        entries
+    }
+
+    /// Replaces `sums` with the entries of the comb that starts at `tooth`. Returns its last tooth.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn sum_teeth(self, mut tooth: ExtendedPoint, sums: &mut Vec<ExtendedPoint>) -> ExtendedPoint {
+        let mut lower_sum = tooth;
+        let mut doubled_teeth = [tooth; TOOTH_COUNT];
+        for index in 0..TOOTH_COUNT - 1 {
+            if index > 0 {
+                lower_sum = lower_sum.add(&tooth, 0);
+            }
+            doubled_teeth[index] = tooth.double_repeatedly(1);
+            tooth = doubled_teeth[index].double_repeatedly(self.spacing - 1);
+        }
+        sums.clear();
+        sums.push(tooth.add(&lower_sum, ALL_LANES));
+        for doubled_tooth in &doubled_teeth[..TOOTH_COUNT - 1] {
+            for index in 0..sums.len() {
+                sums.push(sums[index].add(doubled_tooth, 0));
+            }
+        }
+        tooth
+    }
+
+    /// Multiplies a table's point by `scalar`, which must be below 2l.
+    ///
+    /// `select_entry` receives a comb's index and, for each bit of the entry index, the mask of the
+    /// lanes in which it is set. It must read all of that comb's entries.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(super) fn multiply(
+        self,
+        scalar: &ScalarVector,
+        select_entry: impl Fn(usize, &[__mmask8; TOOTH_COUNT]) -> Addend,
+    ) -> Fraction {
+        // For an odd scalar, digit i is +1 if bit i + 1 is set, and the last digit is always +1.
+        let odd_scalar = scalar.make_odd();
+        let digit_count = self.comb_count * TOOTH_COUNT * self.spacing;
+        let mut positive_lanes = [ALL_LANES; 260];
+        for position in 1..digit_count {
+            positive_lanes[position - 1] = odd_scalar.test_bit(position);
+        }
+
+        let mut sum = ExtendedPoint::NEUTRAL;
+        for offset in (0..self.spacing).rev() {
+            for comb in 0..self.comb_count {
+                let digits = &positive_lanes[offset + comb * TOOTH_COUNT * self.spacing..];
+                let negated_lanes = !digits[(TOOTH_COUNT - 1) * self.spacing];
+                let mut index_bits = [0; TOOTH_COUNT];
+                for tooth in 0..TOOTH_COUNT {
+                    index_bits[tooth] = digits[tooth * self.spacing] ^ negated_lanes;
+                }
+                sum = sum.add_affine(&select_entry(comb, &index_bits), negated_lanes);
+            }
+            if offset > 0 {
+                sum = sum.double_repeatedly(1);
+            }
+        }
+        zeroize::Zeroize::zeroize(&mut positive_lanes);
+        sum.to_montgomery()
+    }
+}

@@ -1,0 +1,106 @@
+//! Inverses and square roots of many field elements.
+
+use zeroize::Zeroizing;
+
+use super::field::Reduced;
+use super::lanes::{LANE_COUNT, broadcast_limbs};
+use crate::x25519::Point;
+
+const SQUARE_ROOT_OF_MINUS_ONE: Reduced = Reduced(broadcast_limbs([
+    0x61b274a0ea0b0,
+    0xd5a5fc8f189d,
+    0x7ef5e9cbd0c60,
+    0x78595a6804c9e,
+    0x2b8324804fc1d,
+]));
+
+/// A u-coordinate before the division. A zero denominator stands for the neutral element.
+pub(super) struct Fraction {
+    pub(super) numerator: Reduced,
+    pub(super) denominator: Reduced,
+}
+
+/// Divides with one shared inversion and encodes all lanes. The neutral element becomes 0.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn encode_fractions(fractions: &[Fraction]) -> Zeroizing<Vec<Point>> {
+    let mut inverses: Vec<_> = fractions.iter().map(|fraction| fraction.denominator).collect();
+    invert_all(&mut inverses);
+    let mut points = Zeroizing::new(Vec::with_capacity(fractions.len() * LANE_COUNT));
+    for (fraction, inverse) in fractions.iter().zip(&inverses) {
+        points.extend(fraction.numerator.multiply(inverse).reduce().encode());
+    }
+    points
+}
+
+/// Inverts `values` with one exponentiation (Montgomery's trick). Zeros stay zero. They are masked
+/// out of the running product, where one low-order point would corrupt other packets' results.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn invert_all(values: &mut [Reduced]) {
+    if values.is_empty() {
+        return;
+    }
+    let mut product = Reduced::ONE;
+    let mut prefixes = Vec::with_capacity(values.len());
+    for value in values.iter_mut() {
+        let zero_lanes = value.find_zero_lanes();
+        *value = value.select(zero_lanes, &Reduced::ONE);
+        prefixes.push(product.select(zero_lanes, &Reduced::ZERO));
+        product = product.multiply(value).reduce();
+    }
+    // p - 2 = 8 (p - 5) / 8 + 3.
+    let mut power = raise_to_root_exponent(&[product]);
+    square_then_multiply(&mut power, 2, &[product]);
+    square_then_multiply(&mut power, 1, &[product]);
+    let mut inverse = power[0];
+    for (value, prefix) in values.iter_mut().zip(&prefixes).rev() {
+        let next_inverse = inverse.multiply(value).reduce();
+        *value = inverse.multiply(prefix).reduce();
+        inverse = next_inverse;
+    }
+}
+
+/// Returns, for each value, a square root and the mask of the lanes that are nonzero squares.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn compute_square_roots(values: &[Reduced]) -> Vec<(Reduced, u8)> {
+    let mut roots = Vec::with_capacity(values.len());
+    for (value, power) in values.iter().zip(raise_to_root_exponent(values)) {
+        let candidate = power.multiply(value).reduce();
+        let square = candidate.square();
+        let root_lanes = square.subtract(&value.widen()).reduce().find_zero_lanes();
+        let negated_lanes = square.add(&value.widen()).reduce().find_zero_lanes();
+        let rotated = candidate.multiply(&SQUARE_ROOT_OF_MINUS_ONE).reduce();
+        // Both masks are set only for 0.
+        roots.push((candidate.select(negated_lanes, &rotated), root_lanes ^ negated_lanes));
+    }
+    roots
+}
+
+/// Raises `bases` to (p - 5) / 8 = 4 (2^250 - 1) + 1.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn raise_to_root_exponent(bases: &[Reduced]) -> Vec<Reduced> {
+    // Invariant: `powers` has the exponent 2^one_count - 1.
+    let mut powers = bases.to_vec();
+    for shift in (0..7).rev() {
+        let (one_count, next_one_count) = (250 >> (shift + 1), 250 >> shift);
+        let factors = powers.clone();
+        square_then_multiply(&mut powers, one_count, &factors);
+        if next_one_count % 2 == 1 {
+            square_then_multiply(&mut powers, 1, bases);
+        }
+    }
+    square_then_multiply(&mut powers, 2, bases);
+    powers
+}
+
+/// The inner loop runs over independent values, which hides the latency of each squaring.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn square_then_multiply(values: &mut [Reduced], squaring_count: usize, factors: &[Reduced]) {
+    for _ in 0..squaring_count {
+        for value in values.iter_mut() {
+            *value = value.square().reduce();
+        }
+    }
+    for (value, factor) in values.iter_mut().zip(factors) {
+        *value = value.multiply(factor).reduce();
+    }
+}

@@ -1,0 +1,182 @@
+//! Every backend against RFC 7748 and against curve25519-dalek's ladder.
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::{EdwardsPoint, MontgomeryPoint};
+use hex::FromHex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use super::*;
+
+fn list_backends() -> Vec<Backend> {
+    let mut backends = vec![Backend::Library, Backend::detect_fastest()];
+    backends.dedup();
+    backends
+}
+
+fn multiply_reference(scalar: &Scalar, point: &Point) -> Point {
+    MontgomeryPoint(*point).mul_clamped(*scalar).0
+}
+
+fn parse_hex(text: &str) -> [u8; 32] {
+    FromHex::from_hex(text).unwrap()
+}
+
+/// Low-order, non-canonical, mixed-order, twist and ordinary points, interleaved.
+fn build_test_points(rng: &mut ChaCha20Rng) -> Vec<Point> {
+    let mut points = Vec::new();
+    for torsion in EIGHT_TORSION {
+        let prime_order = EdwardsPoint::mul_base_clamped(rng.random());
+        points.extend(
+            [torsion, prime_order, prime_order + torsion].map(|point| point.to_montgomery().0),
+        );
+    }
+    // 0 to 20, and p - 2 to 2^255 - 1. Among them are the twist's low-order point -1, p and p + 1.
+    for low_byte in 0..=20 {
+        let (mut small, mut large) = ([0; 32], [0xff; 32]);
+        (small[0], large[0], large[31]) = (low_byte, 0xff - low_byte, 0x7f);
+        points.extend([small, large, rng.random()]);
+    }
+    let mut with_high_bit = points.clone();
+    with_high_bit.iter_mut().for_each(|point| point[31] |= 0x80);
+    [points, with_high_bit].concat()
+}
+
+fn build_test_scalars(rng: &mut ChaCha20Rng, count: usize) -> Vec<Scalar> {
+    (0..count)
+        .map(|_| match rng.random_range(0..10) {
+            0 => [0; 32],
+            1 => [0xff; 32],
+            _ => rng.random(),
+        })
+        .collect()
+}
+
+#[test]
+fn backends_match_rfc_7748_vectors() {
+    let scalars = [
+        "a546e36bf0527c9d3b16154b82465edd62144c0ac1fc5a18506a2244ba449ac4",
+        "4b66e9d4d1b4673c5ad22691957d6af5c11b6421e0ea01d42ca4169e7918ba0d",
+    ];
+    let points = [
+        "e6db6867583030db3594c1a424b15f7c726624ec26b3353b10a903a6d0ab1c4c",
+        "e5210f12786811d3f4b7959d0538ae2c31dbe7106fc03c3efc4cd549c715a493",
+    ];
+    let expected = [
+        "c3da55379de9c6908e94ea4df28d084f32eccf03491c71f754b4075577a28552",
+        "95cbde9476e8907d7aade45cb4b873f88b595a68799fa152e6f8f7647aac7957",
+    ];
+    for backend in list_backends() {
+        let products = backend.multiply_pairs(&scalars.map(parse_hex), &points.map(parse_hex));
+        assert_eq!(*products, expected.map(parse_hex), "{backend:?}");
+    }
+}
+
+#[test]
+fn backends_match_rfc_7748_iteration() {
+    let expected = parse_hex("684cf59ba83309552800ef566f2f4d3c1c3887c49360e3875f2eb94d99532c51");
+    for backend in list_backends() {
+        let generator = curve25519_dalek::constants::X25519_BASEPOINT.0;
+        let (mut scalar, mut point) = (generator, generator);
+        for _ in 0..1000 {
+            (scalar, point) = (backend.multiply_all(&scalar, &[point])[0], scalar);
+        }
+        assert_eq!(scalar, expected, "{backend:?}");
+    }
+}
+
+#[test]
+fn single_multiplications_match_the_reference_on_special_points() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(1);
+    let points = build_test_points(rng);
+    let scalar = rng.random();
+    let expected: Vec<_> = points.iter().map(|point| multiply_reference(&scalar, point)).collect();
+    assert!(expected.iter().any(is_zero));
+    for backend in list_backends() {
+        assert_eq!(*backend.multiply_all(&scalar, &points), expected, "{backend:?}");
+        assert!(backend.multiply_all(&scalar, &[]).is_empty());
+    }
+}
+
+fn check_peeling_chain(
+    backend: Backend,
+    rng: &mut ChaCha20Rng,
+    points: &[Point],
+    layer_count: usize,
+) {
+    let layer_scalars = build_test_scalars(rng, layer_count);
+    let mut elements = points.to_vec();
+    let mut chain = backend.start_peeling(elements.clone(), &layer_scalars[0], 2 * layer_count);
+    for (layer, layer_scalar) in layer_scalars.iter().enumerate() {
+        let expected: Vec<_> =
+            elements.iter().map(|element| multiply_reference(layer_scalar, element)).collect();
+        assert_eq!(*chain.get_exchanges().elements, elements, "{backend:?}, layer {layer}");
+        assert_eq!(*chain.get_exchanges().shared_secrets, expected, "{backend:?}, layer {layer}");
+        let blinding_scalars = build_test_scalars(rng, points.len());
+        for (element, scalar) in elements.iter_mut().zip(&blinding_scalars) {
+            *element = multiply_reference(scalar, element);
+        }
+        chain.blind_elements(&blinding_scalars, layer_scalars.get(layer + 1));
+    }
+    assert_eq!(*chain.get_exchanges().elements, elements, "{backend:?}");
+}
+
+#[test]
+fn peeling_chains_match_the_reference_on_special_points() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(2);
+    let points = build_test_points(rng);
+    for backend in list_backends() {
+        for layer_count in [1, 2, 5] {
+            check_peeling_chain(backend, rng, &points, layer_count);
+        }
+    }
+}
+
+#[test]
+fn peeling_chains_match_the_reference_for_every_block_length() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(3);
+    for backend in list_backends() {
+        for point_count in 0..=BLOCK_POINT_COUNT {
+            let points: Vec<Point> = (0..point_count).map(|_| rng.random()).collect();
+            check_peeling_chain(backend, rng, &points, 1 + point_count % 3);
+        }
+    }
+}
+
+#[test]
+fn senders_compute_the_exchanges_that_holders_will() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(4);
+    let layer_scalars = build_test_scalars(rng, 21);
+    let keys: Vec<_> = layer_scalars.iter().map(compute_public_key).collect();
+    for backend in list_backends() {
+        for packet_count in [1, 8, 19] {
+            let ephemeral_scalars = build_test_scalars(rng, packet_count);
+            let mut elements: Vec<_> = ephemeral_scalars.iter().map(compute_public_key).collect();
+            let mut visited_layers = Vec::new();
+            backend.prepare_wrapping(&keys).compute_exchanges(
+                &ephemeral_scalars,
+                &mut |layer, exchanges| {
+                    visited_layers.push(layer);
+                    assert_eq!(*exchanges.elements, elements, "{backend:?}, layer {layer}");
+                    let blinding_scalars = build_test_scalars(rng, packet_count);
+                    for (index, element) in elements.iter_mut().enumerate() {
+                        let expected = multiply_reference(&layer_scalars[layer], element);
+                        assert_eq!(
+                            exchanges.shared_secrets[index], expected,
+                            "{backend:?}, layer {layer}"
+                        );
+                        *element = multiply_reference(&blinding_scalars[index], element);
+                    }
+                    blinding_scalars.into()
+                },
+            );
+            assert_eq!(visited_layers, Vec::from_iter(0..keys.len()));
+        }
+    }
+}
+
+#[test]
+fn library_setting_overrides_detection() {
+    assert_eq!(Backend::from_setting(Some("library".as_ref())), Backend::Library);
+    assert_eq!(Backend::from_setting(None), Backend::detect_fastest());
+}
