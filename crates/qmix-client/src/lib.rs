@@ -1,4 +1,7 @@
 //! Source and newsroom clients of qmix.
 
+pub mod config;
 pub mod connection;
+pub mod directory;
+pub mod files;
 pub mod tls;

@@ -21,6 +21,13 @@ const BLS_DOMAIN: &str = "qmix v1 identity bls";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Signature(pub [u8; 64]);
 
+impl Signature {
+    /// Returns whether this is the signature of the public key `signing_key` on `digest`.
+    pub fn verify(&self, signing_key: &[u8; 32], digest: &Digest) -> bool {
+        UnparsedPublicKey::new(&ED25519, signing_key).verify(&digest.0, &self.0).is_ok()
+    }
+}
+
 /// An Ed25519 key, a BLS key and the BLS key's proof of possession. Its text form is the three
 /// fields concatenated, in hexadecimal.
 #[derive(
@@ -58,7 +65,7 @@ impl PublicIdentity {
 
     /// Returns whether `signature` is this identity's Ed25519 signature on `digest`.
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.signing_key).verify(&digest.0, &signature.0).is_ok()
+        signature.verify(&self.signing_key, digest)
     }
 }
 

@@ -1,6 +1,9 @@
 //! The signed list of relays, cascades, mailboxes and parameters.
 
+mod error;
 mod parameters;
+mod signed;
+mod validation;
 
 use std::sync::Arc;
 
@@ -8,7 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{CryptoError, Digest, MailboxPublicKey, PublicIdentity};
 use serde::{Deserialize, Serialize};
 
+pub use error::DirectoryError;
 pub use parameters::Parameters;
+pub use signed::{Authorities, AuthorityKey, MAX_DIRECTORY_BYTES, SignedDirectory};
+pub use validation::{validate_address, validate_name};
 
 use crate::committee::Committee;
 use crate::ids::{BucketIndex, CascadeId, GroupIndex};

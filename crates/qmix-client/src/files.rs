@@ -1,0 +1,106 @@
+//! Reading configuration files and writing files atomically.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
+use zeroize::Zeroizing;
+
+/// Upper bound on the length of a text file.
+const MAX_TEXT_BYTES: usize = 16 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("cannot write {}: {cause}", path.display())]
+    Write { path: PathBuf, cause: io::Error },
+    #[error("{} already exists and was not overwritten", path.display())]
+    Exists { path: PathBuf },
+    #[error("{}: {reason}", path.display())]
+    Invalid { path: PathBuf, reason: String },
+}
+
+impl FileError {
+    /// Returns an error about the content of `path`.
+    pub fn invalid(path: &Path, reason: impl ToString) -> Self {
+        Self::Invalid { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+/// Reads a file of at most `max_bytes`.
+pub fn read_bytes(path: &Path, max_bytes: usize) -> Result<Vec<u8>, FileError> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(max_bytes as u64 + 1).read_to_end(&mut bytes))
+        .map_err(|cause| FileError::Read { path: path.to_owned(), cause })?;
+    if bytes.len() > max_bytes {
+        return Err(FileError::invalid(path, format!("exceeds the limit of {max_bytes} bytes")));
+    }
+    Ok(bytes)
+}
+
+/// Reads UTF-8 text, or UTF-16 text with a byte order mark. The mark is removed.
+pub fn read_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
+    let bytes = Zeroizing::new(read_bytes(path, MAX_TEXT_BYTES)?);
+    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    if has_errors {
+        let valid_prefix = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default();
+        let (line, encoding) = (valid_prefix.split('\n').count(), encoding.name());
+        let reason = format!("line {line} is not valid {encoding}; save the file as UTF-8");
+        return Err(FileError::invalid(path, reason));
+    }
+    Ok(Zeroizing::new(text.into_owned()))
+}
+
+/// Reads a TOML file. An error names the line but does not quote it, since it may hold a secret.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    let text = read_text(path)?;
+    toml::from_str(&text).map_err(|error| {
+        let span = error.span().filter(|span| span.end > 0);
+        let location = span
+            .and_then(|span| text.get(..span.start))
+            .map_or_else(String::new, |prefix| format!("line {}: ", prefix.split('\n').count()));
+        FileError::invalid(path, format!("{location}{}", error.message()))
+    })
+}
+
+/// Returns the directory against which the relative paths in the file at `path` are resolved.
+pub fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Creates a file with mode 0600 atomically and durably. It never replaces an existing file.
+pub fn write_secret_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    write_atomically(path, content, 0o600, |file| file.persist_noclobber(path))
+}
+
+/// Creates or replaces a file with mode 0644 atomically and durably.
+pub fn write_public_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    write_atomically(path, content, 0o644, |file| file.persist(path))
+}
+
+fn write_atomically(
+    path: &Path,
+    content: &[u8],
+    mode: u32,
+    persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
+) -> Result<(), FileError> {
+    let parent = get_parent_directory(path);
+    let write = || {
+        fs::create_dir_all(parent)?;
+        let mut file = NamedTempFile::new_in(parent)?;
+        file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        file.write_all(content)?;
+        file.as_file().sync_all()?;
+        persist(file)?;
+        File::open(parent)?.sync_all()
+    };
+    write().map_err(|cause| match cause.kind() {
+        io::ErrorKind::AlreadyExists if path.exists() => FileError::Exists { path: path.into() },
+        _ => FileError::Write { path: path.to_owned(), cause },
+    })
+}

@@ -1,0 +1,242 @@
+//! Rules for one directory version, and for the changes between two.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qmix_crypto::{LayerLayout, PublicIdentity};
+use rayon::prelude::*;
+
+use super::{Cascade, Directory, DirectoryError, Parameters, RelayDescriptor};
+
+const MAX_NAME_CHARACTERS: usize = 100;
+const MAX_GROUP_COUNT: usize = 8;
+const MAX_BUCKET_COUNT: u32 = 1 << 16;
+
+/// Returns the formatted message as an error unless `condition` holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+/// Checks the name of a relay or mailbox. Valid names are safe to print to a terminal.
+pub fn validate_name(name: &str) -> Result<(), String> {
+    let length = name.chars().count();
+    require!(
+        (1..=MAX_NAME_CHARACTERS).contains(&length),
+        "the name has {length} characters; expected 1 to {MAX_NAME_CHARACTERS}"
+    );
+    let is_forbidden = |character: char| {
+        character.is_control()
+            || matches!(character, '\u{200b}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' | '\u{feff}')
+    };
+    require!(!name.contains(is_forbidden), "name {name:?} contains a control character");
+    require!(name.trim() == name, "name {name:?} starts or ends with whitespace");
+    Ok(())
+}
+
+/// Checks that `address` is `host:port`, with an IPv6 host in brackets.
+pub fn validate_address(address: &str) -> Result<(), String> {
+    let is_host = |host: &str| match host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'))
+    {
+        Some(inner) => inner.parse::<std::net::Ipv6Addr>().is_ok(),
+        None => {
+            (1..=253).contains(&host.len())
+                && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
+        }
+    };
+    let is_valid = address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| is_host(host) && port.parse::<std::num::NonZeroU16>().is_ok());
+    require!(is_valid, "address {address:?} is not HOST:PORT with a port from 1 to 65535");
+    Ok(())
+}
+
+impl RelayDescriptor {
+    /// Checks the name and the addresses, but not the identity.
+    pub fn validate(&self) -> Result<(), String> {
+        validate_name(&self.name)?;
+        validate_address(&self.peer_address)?;
+        validate_address(&self.public_address)
+    }
+}
+
+impl Parameters {
+    /// Refuses values with which a cascade cannot run.
+    pub fn validate(&self) -> Result<(), String> {
+        let positive_values = [
+            ("min_batch_size", self.min_batch_size),
+            ("delta_ms", self.delta_ms),
+            ("epoch_seconds", self.epoch_seconds),
+            ("epoch_packet_count", self.epoch_packet_count),
+            ("reseed_epoch_count", self.reseed_epoch_count),
+            ("retained_epoch_count", self.retained_epoch_count),
+            ("max_lane_backlog", self.max_lane_backlog),
+            ("max_undelivered_packet_count", self.max_undelivered_packet_count),
+        ];
+        for (name, value) in positive_values {
+            require!(value > 0, "parameter {name} is 0; expected at least 1");
+        }
+        Ok(())
+    }
+}
+
+impl Cascade {
+    /// Iterates over the members of all groups, entry group first.
+    pub fn iter_members(&self) -> impl Iterator<Item = &RelayDescriptor> {
+        self.groups.iter().flatten()
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        self.parameters.validate()?;
+        let group_count = self.groups.len();
+        require!(
+            (1..=MAX_GROUP_COUNT).contains(&group_count),
+            "it has {group_count} groups; expected 1 to {MAX_GROUP_COUNT}"
+        );
+        let entry_size = self.groups[0].len();
+        for (group, size) in self.groups.iter().map(Vec::len).enumerate() {
+            require!(size % 3 == 1, "group {group} has {size} members; expected 4 or 7");
+            LayerLayout::new(size / 3).map_err(|error| format!("group {group}: {error}"))?;
+            require!(size == entry_size, "group {group} has {size} members, group 0 {entry_size}");
+        }
+        let (mut names, mut keys, mut addresses) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for member in self.iter_members() {
+            let (name, identity) = (&member.name, &member.identity);
+            member.validate().map_err(|reason| format!("relay {name:?}: {reason}"))?;
+            require!(names.insert(name), "relay {name:?} is listed twice");
+            require!(
+                keys.insert(&identity.signing_key[..]) && keys.insert(&identity.bls_key[..]),
+                "relay {name:?} has a key of another member"
+            );
+            for address in [&member.peer_address, &member.public_address] {
+                require!(addresses.insert(address), "relay {name:?} repeats address {address}");
+            }
+        }
+        Ok(())
+    }
+
+    fn collect_identities(&self) -> Vec<Vec<&PublicIdentity>> {
+        let groups = self.groups.iter();
+        groups.map(|group| group.iter().map(|member| &member.identity).collect()).collect()
+    }
+}
+
+impl Directory {
+    /// Checks everything but the relays' keys; see [`Self::validate_identities`].
+    pub fn validate(&self) -> Result<(), DirectoryError> {
+        let result = self.validate_cascades().and_then(|()| self.validate_mailboxes());
+        result.map_err(DirectoryError::Invalid)
+    }
+
+    /// Checks every relay's keys and proof of possession, at about 1 ms of CPU time each.
+    pub fn validate_identities(&self) -> Result<(), DirectoryError> {
+        let members = self.cascades.iter().flat_map(Cascade::iter_members);
+        let names: BTreeMap<_, _> = members.map(|relay| (&relay.identity, &relay.name)).collect();
+        names.into_par_iter().try_for_each(|(identity, name)| {
+            let result = identity.validate();
+            result.map_err(|error| DirectoryError::Invalid(format!("relay {name:?}: {error}")))
+        })
+    }
+
+    /// Checks that `successor` may replace this directory. It may skip versions, or be identical.
+    pub fn validate_successor(&self, successor: &Directory) -> Result<(), DirectoryError> {
+        let (version, known_version) = (successor.version, self.version);
+        if successor.network != self.network {
+            let (network, expected) = (successor.network, self.network);
+            return Err(DirectoryError::WrongNetwork { network, expected });
+        }
+        if version < known_version {
+            return Err(DirectoryError::Rollback { version, known_version });
+        }
+        self.validate_changes(successor).map_err(|reason| DirectoryError::InvalidSuccessor {
+            version,
+            known_version,
+            reason,
+        })
+    }
+
+    fn validate_cascades(&self) -> Result<(), String> {
+        require!(!self.cascades.is_empty(), "it has no cascade");
+        let mut ids = BTreeSet::new();
+        let mut relays = BTreeMap::new();
+        for cascade in &self.cascades {
+            let id = cascade.id;
+            require!(ids.insert(id), "cascade {id} is listed twice");
+            cascade.validate().map_err(|reason| format!("cascade {id}: {reason}"))?;
+            for member in cascade.iter_members() {
+                require!(
+                    *relays.entry(member.identity.signing_key).or_insert(member) == member,
+                    "cascade {id}: relay {:?} has a different descriptor in another cascade",
+                    member.name
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_mailboxes(&self) -> Result<(), String> {
+        let bucket_count = self.bucket_count;
+        require!(
+            (1..=MAX_BUCKET_COUNT).contains(&bucket_count),
+            "bucket_count is {bucket_count}; expected 1 to {MAX_BUCKET_COUNT}"
+        );
+        let (mut names, mut keys) = (BTreeSet::new(), BTreeMap::new());
+        for mailbox in &self.mailboxes {
+            let (name, bucket) = (&mailbox.name, mailbox.bucket);
+            validate_name(name).map_err(|reason| format!("mailbox: {reason}"))?;
+            require!(names.insert(name), "mailbox {name:?} is listed twice");
+            require!(
+                bucket.0 < bucket_count,
+                "mailbox {name:?} has bucket {bucket}; bucket_count is {bucket_count}"
+            );
+            for key in [&mailbox.sealing_key.0, &mailbox.acknowledgement_key] {
+                let owner = *keys.entry(key).or_insert(name);
+                require!(owner == name, "mailboxes {owner:?} and {name:?} have the same key");
+            }
+        }
+        Ok(())
+    }
+
+    /// Every rule is transitive, since a reader may miss any number of versions.
+    fn validate_changes(&self, successor: &Directory) -> Result<(), String> {
+        if successor.version == self.version {
+            require!(successor == self, "the version is the same but the content differs");
+            return Ok(());
+        }
+        let highest_id = self.cascades.iter().map(|cascade| cascade.id).max();
+        for cascade in &successor.cascades {
+            let id = cascade.id;
+            let Some(known) = self.get_cascade(id) else {
+                require!(Some(id) > highest_id, "new cascade {id} reuses a lower identifier");
+                continue;
+            };
+            let has_same_members = known.collect_identities() == cascade.collect_identities();
+            require!(has_same_members, "the members of cascade {id} changed");
+            require!(known.parameters == cascade.parameters, "cascade {id} changed its parameters");
+        }
+        let (bucket_count, known_count) = (successor.bucket_count, self.bucket_count);
+        require!(
+            bucket_count >= known_count,
+            "bucket_count decreased from {known_count} to {bucket_count}"
+        );
+        let mailboxes: BTreeMap<_, _> =
+            successor.mailboxes.iter().map(|mailbox| (&mailbox.name, mailbox)).collect();
+        for known in &self.mailboxes {
+            let name = &known.name;
+            let Some(mailbox) = mailboxes.get(name) else {
+                return Err(format!("mailbox {name:?} was removed instead of retired"));
+            };
+            require!(mailbox.bucket == known.bucket, "the bucket of mailbox {name:?} changed");
+            require!(
+                mailbox.sealing_key == known.sealing_key
+                    && mailbox.acknowledgement_key == known.acknowledgement_key,
+                "the keys of mailbox {name:?} changed"
+            );
+            require!(mailbox.is_retired || !known.is_retired, "mailbox {name:?} was retired");
+        }
+        Ok(())
+    }
+}
