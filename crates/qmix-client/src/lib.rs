@@ -5,3 +5,4 @@ pub mod connection;
 pub mod directory;
 pub mod files;
 pub mod tls;
+pub mod newsroom;

@@ -27,6 +27,9 @@ pub struct BatchStatement {
     pub ledger_digest: Digest,
     /// Root of the bucket index, in the exit group only.
     pub bucket_root: Option<Digest>,
+    /// At least the directory version in the group's key certificate for the batch's epoch, and
+    /// never decreasing. A bucket store with an older directory deletes nothing of the batch.
+    pub directory_version: u64,
 }
 
 impl Statement for BatchStatement {

@@ -15,6 +15,7 @@ pub mod entry;
 pub mod filter;
 pub mod ids;
 pub mod keys;
+pub mod mailbox;
 pub mod message;
 pub mod recovery;
 pub mod report;

@@ -1,0 +1,47 @@
+//! A newsroom's signed permission to delete its bucket's entries.
+
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::{Digest, Signature, hash_value};
+
+use crate::ids::{BatchNumber, CascadeId};
+
+/// States that the mailbox with this key has stored its tips of every batch up to `batch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgement {
+    /// The mailbox's `acknowledgement_key` in the directory.
+    pub key: [u8; 32],
+    pub batch: BatchNumber,
+    pub signature: Signature,
+}
+
+impl Acknowledgement {
+    pub fn verify(&self, network: Digest, cascade: CascadeId) -> bool {
+        let digest = hash_acknowledgement(network, cascade, self.batch);
+        UnparsedPublicKey::new(&ED25519, &self.key).verify(&digest.0, &self.signature.0).is_ok()
+    }
+}
+
+fn hash_acknowledgement(network: Digest, cascade: CascadeId, batch: BatchNumber) -> Digest {
+    hash_value("qmix/bucket-acknowledgement", &(network, cascade, batch))
+}
+
+/// The Ed25519 key that signs a mailbox's acknowledgements. `Debug` shows the public key only.
+#[derive(Debug)]
+pub struct AcknowledgementSecret(Ed25519KeyPair);
+
+impl AcknowledgementSecret {
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are an Ed25519 seed"))
+    }
+
+    pub fn get_public(&self) -> [u8; 32] {
+        self.0.public_key().as_ref().try_into().expect("the key has 32 bytes")
+    }
+
+    pub fn sign(&self, network: Digest, cascade: CascadeId, batch: BatchNumber) -> Acknowledgement {
+        let signature = self.0.sign(&hash_acknowledgement(network, cascade, batch).0);
+        let signature = signature.as_ref().try_into().expect("the signature has 64 bytes");
+        Acknowledgement { key: self.get_public(), batch, signature: Signature(signature) }
+    }
+}

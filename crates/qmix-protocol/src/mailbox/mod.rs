@@ -1,0 +1,16 @@
+//! The bucket index of an exit output, and the messages between bucket stores and newsrooms.
+//!
+//! `docs/mailbox-protocol.md` specifies the encodings and the rules for clients.
+
+mod acknowledgement;
+mod index;
+mod page;
+mod wire;
+
+pub use acknowledgement::{Acknowledgement, AcknowledgementSecret};
+pub use index::{BucketTable, PageLocation, compute_bucket_root};
+pub use page::{PAGE_ENTRY_COUNT, Page, PageError, PageHeader, VerifiedPage};
+pub use wire::{
+    CertificateQuery, MAX_READ_BATCH_COUNT, MAX_REPLY_BYTES, MAX_WAIT_MS, ReadQuery, ReadReply,
+    SyncPosition, SyncReply, SyncRequest, TARGET_REPLY_BYTES,
+};
