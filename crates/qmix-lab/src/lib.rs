@@ -1,1 +1,6 @@
 //! Scenarios, simulator, attacks and benchmarks for qmix.
+
+pub mod checker;
+pub mod history;
+pub mod report;
+pub mod scenario;

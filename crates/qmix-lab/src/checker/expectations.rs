@@ -1,0 +1,72 @@
+//! Checks of a report's totals.
+
+use super::Violations;
+use crate::report::{Report, ViolationKind};
+use crate::scenario::Expectations;
+
+pub(super) fn check_report(expected: &Expectations, report: &Report, violations: &mut Violations) {
+    let measurements = &report.measurements;
+    if report.tips.saved == 0 {
+        violations.add(ViolationKind::NoSavedTip, || {
+            format!("0 of {} offered tips have a receipt", report.tips.offered)
+        });
+    }
+    for failure in &measurements.failures {
+        violations.add(ViolationKind::RunFailure, || failure.clone());
+    }
+    let faults = measurements.faults.iter().zip(&measurements.fault_action_count);
+    for (index, (fault, _)) in faults.enumerate().filter(|(_, (_, count))| **count == 0) {
+        violations.add(ViolationKind::InactiveFault, || {
+            format!("faults[{index}] of kind {:?} performed 0 actions", fault.kind)
+        });
+    }
+
+    let to_float = |limit: Option<u64>| limit.map(|limit| limit as f64);
+    let saved_percent = 100.0 * report.tips.saved as f64 / report.tips.offered.max(1) as f64;
+    let last_saved_second = report.timeline.iter().rfind(|row| row.saved > 0);
+    let minimums = [
+        ("min_saved_percent", expected.min_saved_percent, saved_percent),
+        ("min_epoch_count", to_float(expected.min_epoch_count), report.epoch_count as f64),
+        (
+            "min_max_tips_per_batch",
+            to_float(expected.min_max_tips_per_batch),
+            report.max_tips_per_batch as f64,
+        ),
+        (
+            "saves_after_seconds",
+            expected.saves_after_seconds,
+            last_saved_second.map_or(0.0, |row| row.second.into()),
+        ),
+    ];
+    let maximums = [
+        (
+            "max_p99_delivery_seconds",
+            expected.max_p99_delivery_seconds,
+            report.delivery_seconds.p99,
+        ),
+        (
+            "max_view_changes_per_group",
+            to_float(expected.max_view_changes_per_group),
+            measurements.max_view_changes_per_group as f64,
+        ),
+        (
+            "max_member_rss_bytes",
+            to_float(expected.max_member_rss_bytes),
+            measurements.max_member_rss_bytes as f64,
+        ),
+        (
+            "max_busiest_source_lag_seconds",
+            expected.max_busiest_source_lag_seconds,
+            report.busiest_source_lag_seconds,
+        ),
+    ];
+    let mut check_limit = |(name, limit, value): (&str, Option<f64>, f64), sign: f64| {
+        if let Some(limit) = limit.filter(|limit| (value - limit) * sign > 0.0) {
+            violations.add(ViolationKind::UnmetExpectation, || {
+                format!("{name} is {limit}, and the run measured {value}")
+            });
+        }
+    };
+    minimums.into_iter().for_each(|minimum| check_limit(minimum, -1.0));
+    maximums.into_iter().for_each(|maximum| check_limit(maximum, 1.0));
+}

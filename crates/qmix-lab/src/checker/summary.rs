@@ -1,0 +1,196 @@
+//! Per-tip checks and the statistics over all tips.
+
+use std::collections::BTreeMap;
+
+use super::batches::EntryBatches;
+use super::{TipState, Violations};
+use crate::report::{Percentiles, Report, TimelineRow, TipCounts, ViolationKind};
+use crate::scenario::Scenario;
+
+pub(super) struct Summary<'a> {
+    scenario: &'a Scenario,
+    entry_batches: EntryBatches,
+    /// By cascade.
+    outages: BTreeMap<u32, Vec<(f64, f64)>>,
+    /// Saved and delivered tips, by cascade.
+    delivered_counts: BTreeMap<u32, u64>,
+    tips: TipCounts,
+    outage_tip_count: u64,
+    seconds: BTreeMap<u32, Second>,
+    delivery_latencies: Vec<f32>,
+    busiest_source_latencies: Vec<f32>,
+    other_source_latencies: Vec<f32>,
+}
+
+/// The samples behind one [`TimelineRow`].
+#[derive(Default)]
+struct Second {
+    offered: u64,
+    delivered: u64,
+    receipt_latencies: Vec<f32>,
+    end_to_end_latencies: Vec<f32>,
+}
+
+impl<'a> Summary<'a> {
+    pub fn new(scenario: &'a Scenario, entry_batches: EntryBatches) -> Self {
+        Self {
+            scenario,
+            entry_batches,
+            outages: BTreeMap::new(),
+            delivered_counts: BTreeMap::new(),
+            tips: TipCounts::default(),
+            outage_tip_count: 0,
+            seconds: BTreeMap::new(),
+            delivery_latencies: Vec::new(),
+            busiest_source_latencies: Vec::new(),
+            other_source_latencies: Vec::new(),
+        }
+    }
+
+    fn get_second(&mut self, time: f32) -> &mut Second {
+        self.seconds.entry(time as u32).or_default()
+    }
+
+    pub fn check_tip(&mut self, tip: u64, state: &TipState, violations: &mut Violations) {
+        let is_delivered = state.delivery_count > 0;
+        if !state.is_submitted {
+            if is_delivered {
+                violations.add(ViolationKind::Forged, || format!("tip {tip} was never submitted"));
+            } else if state.is_saved {
+                violations.add(ViolationKind::InconsistentHistory, || {
+                    format!("tip {tip} has a receipt and no submit event")
+                });
+            }
+            return;
+        }
+        self.tips.offered += 1;
+        self.get_second(state.submit_time).offered += 1;
+        if is_delivered {
+            self.tips.delivered += 1;
+            self.get_second(state.delivery_time).delivered += 1;
+        }
+        if state.delivery_count > 1 {
+            violations.add(ViolationKind::Duplicated, || {
+                format!("tip {tip} arrived {} times", state.delivery_count)
+            });
+        }
+        if state.is_altered {
+            violations.add(ViolationKind::Altered, || {
+                format!("tip {tip} arrived with another sha256 or in another mailbox")
+            });
+        }
+        if state.is_saved {
+            self.check_saved_tip(tip, state, violations);
+        }
+    }
+
+    fn check_saved_tip(&mut self, tip: u64, state: &TipState, violations: &mut Violations) {
+        let TipState { submit_time, receipt_time, delivery_time, position, .. } = *state;
+        let name =
+            || format!("tip {tip}, saved at {receipt_time} s in cascade {},", position.cascade);
+        self.tips.saved += 1;
+        self.get_second(submit_time).receipt_latencies.push(receipt_time - submit_time);
+        if let Some(number) = self.entry_batches.find_omitting_batch(receipt_time, position) {
+            violations.add(ViolationKind::LateInclusion, || {
+                format!("{} is not in batch {number}", name())
+            });
+        }
+        if state.delivery_count == 0 {
+            violations.add(ViolationKind::Lost, || format!("{} never arrived", name()));
+            return;
+        }
+        *self.delivered_counts.entry(position.cascade).or_default() += 1;
+        if state.is_for_offline_mailbox {
+            return;
+        }
+        let delivery_latency = (delivery_time - receipt_time).max(0.0);
+        let end_to_end_latency = delivery_time - submit_time;
+        self.delivery_latencies.push(delivery_latency);
+        self.get_second(submit_time).end_to_end_latencies.push(end_to_end_latency);
+        if state.is_from_busiest_source {
+            self.busiest_source_latencies.push(end_to_end_latency);
+        } else {
+            self.other_source_latencies.push(end_to_end_latency);
+        }
+        if self.overlaps_outage(state) {
+            self.outage_tip_count += 1;
+            return;
+        }
+        let expectations = &self.scenario.expectations;
+        for (origin, latency, limit) in [
+            ("receipt", delivery_latency, Some(expectations.max_delivery_seconds)),
+            ("submission", end_to_end_latency, expectations.max_end_to_end_seconds),
+        ] {
+            if let Some(limit) = limit.filter(|&limit| f64::from(latency) > limit) {
+                violations.add(ViolationKind::Late, || {
+                    format!("{} arrived {latency} s after its {origin}; limit {limit} s", name())
+                });
+                break;
+            }
+        }
+    }
+
+    /// Whether the tip's cascade had more than f faults in a group between the tip's submission
+    /// and its deadline.
+    fn overlaps_outage(&mut self, state: &TipState) -> bool {
+        let cascade = state.position.cascade;
+        let outages =
+            self.outages.entry(cascade).or_insert_with(|| self.scenario.list_outages(cascade));
+        let deadline =
+            f64::from(state.receipt_time) + self.scenario.expectations.max_delivery_seconds;
+        let end_time = deadline.min(state.delivery_time.into());
+        outages.iter().any(|&(start, end)| start < end_time && f64::from(state.submit_time) < end)
+    }
+
+    pub fn fill_report(mut self, report: &mut Report, violations: &Violations) {
+        report.tips = TipCounts {
+            refused: self.tips.offered - self.tips.saved,
+            lost: violations.get_count(ViolationKind::Lost),
+            duplicated: violations.get_count(ViolationKind::Duplicated),
+            altered: violations.get_count(ViolationKind::Altered),
+            forged: violations.get_count(ViolationKind::Forged),
+            ..self.tips
+        };
+        report.late_inclusions = violations.get_count(ViolationKind::LateInclusion);
+        report.outage_tip_count = self.outage_tip_count;
+        report.delivered_per_second = self.tips.delivered as f64 / self.scenario.duration_seconds;
+
+        let tip_counts = self.entry_batches.list_tip_counts();
+        report.median_tips_per_batch = tip_counts.get(tip_counts.len() / 2).copied().unwrap_or(0);
+        report.max_tips_per_batch = tip_counts.last().copied().unwrap_or(0);
+
+        let divide = |total: f64, tip_count: u64| total / tip_count.max(1) as f64;
+        let measurements = &report.measurements;
+        report.relay_cpu_seconds_per_tip =
+            divide(measurements.relay_cpu_seconds, self.tips.delivered);
+        report.client_cpu_seconds_per_tip =
+            divide(measurements.client_cpu_seconds, self.tips.offered);
+        report.max_member_egress_bytes_per_tip = (self.delivered_counts.iter())
+            .filter_map(|(cascade, &tip_count)| {
+                Some(divide(*measurements.max_member_egress_bytes.get(cascade)? as f64, tip_count))
+            })
+            .fold(0.0, f64::max);
+
+        let mut receipt_latencies = Vec::new();
+        for (second, mut samples) in self.seconds {
+            report.timeline.push(TimelineRow {
+                second,
+                offered: samples.offered,
+                saved: samples.receipt_latencies.len() as u64,
+                delivered: samples.delivered,
+                receipt_seconds: Percentiles::compute(&mut samples.receipt_latencies),
+                end_to_end_seconds: Percentiles::compute(&mut samples.end_to_end_latencies),
+            });
+            receipt_latencies.append(&mut samples.receipt_latencies);
+        }
+        report.receipt_seconds = Percentiles::compute(&mut receipt_latencies);
+        report.delivery_seconds = Percentiles::compute(&mut self.delivery_latencies);
+        if !self.busiest_source_latencies.is_empty() && !self.other_source_latencies.is_empty() {
+            report.busiest_source_lag_seconds =
+                Percentiles::compute(&mut self.busiest_source_latencies).p99
+                    - Percentiles::compute(&mut self.other_source_latencies).p99;
+        }
+        self.other_source_latencies.append(&mut self.busiest_source_latencies);
+        report.end_to_end_seconds = Percentiles::compute(&mut self.other_source_latencies);
+    }
+}

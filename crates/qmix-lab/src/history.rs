@@ -1,0 +1,97 @@
+//! The history of a run, in JSON Lines. Times are seconds from the start of the load.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// A tip's scheduled submission.
+    Submit {
+        time: f64,
+        tip: u64,
+        source: u32,
+        mailbox: u32,
+        sha256: String,
+    },
+    /// A receipt for a packet of a decided batch has no `lane` and no `height`.
+    Receipt {
+        time: f64,
+        tip: u64,
+        signer_count: u8,
+        cascade: u32,
+        epoch: u32,
+        lane: Option<u8>,
+        height: Option<u32>,
+    },
+    /// The source gave up without a receipt. The tip may arrive nevertheless.
+    Refusal {
+        time: f64,
+        tip: u64,
+        reason: String,
+    },
+    /// An inbox yielded a tip. `tip` is `None` if nobody sent it.
+    Delivery {
+        time: f64,
+        tip: Option<u64>,
+        mailbox: u32,
+        sha256: String,
+    },
+    Batch(Batch),
+}
+
+/// A batch certificate that an honest member accepted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub time: f64,
+    pub cascade: u32,
+    pub group: u8,
+    pub number: u64,
+    pub epoch: u32,
+    pub packet_count: u32,
+    pub digest: String,
+    /// The last height that an entry batch covers in each lane.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lane_heights: Option<Vec<u64>>,
+    /// The time of the first report of an honest member for an entry batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_report_time: Option<f64>,
+}
+
+pub struct HistoryWriter(BufWriter<File>);
+
+impl HistoryWriter {
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::create(path)
+            .with_context(|| format!("cannot create history {}", path.display()))?;
+        Ok(Self(BufWriter::new(file)))
+    }
+
+    pub fn write_event(&mut self, event: &Event) -> Result<()> {
+        serde_json::to_writer(&mut self.0, event)?;
+        Ok(self.0.write_all(b"\n")?)
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        Ok(self.0.flush()?)
+    }
+}
+
+/// Calls `handle_event` for each line of the history at `path`. Skips blank lines.
+pub fn read_history(path: &Path, mut handle_event: impl FnMut(&Event)) -> Result<()> {
+    let file =
+        File::open(path).with_context(|| format!("cannot open history {}", path.display()))?;
+    for (line_number, line) in (1u64..).zip(BufReader::new(file).lines()) {
+        let context = || format!("line {line_number} of {} is not an event", path.display());
+        let line = line.with_context(context)?;
+        let line = line.trim_start_matches('\u{feff}').trim();
+        if !line.is_empty() {
+            handle_event(&serde_json::from_str(line).with_context(context)?);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,233 @@
+//! The result of a run.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use crate::scenario::FaultKind;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub passed: bool,
+    pub violations: Vec<Violation>,
+    pub tips: TipCounts,
+    /// Tips without a receipt, by reason.
+    pub refusal_reasons: BTreeMap<String, u64>,
+    /// Delivered tips divided by the scenario's duration.
+    pub delivered_per_second: f64,
+    /// Scheduled submission to receipt.
+    pub receipt_seconds: Percentiles,
+    /// Receipt to inbox, for saved tips to online mailboxes.
+    pub delivery_seconds: Percentiles,
+    /// Scheduled submission to inbox, for saved tips to online mailboxes.
+    pub end_to_end_seconds: Percentiles,
+    /// The end-to-end p99 of source 0 minus that of all other sources.
+    pub busiest_source_lag_seconds: f64,
+    /// Saved tips that were exempt from the deadline because a group had more than f faults.
+    pub outage_tip_count: u64,
+    pub batch_count: u64,
+    pub epoch_count: u64,
+    pub min_batch_size: u32,
+    /// Over the entry batches that hold a saved tip.
+    pub median_tips_per_batch: u64,
+    pub max_tips_per_batch: u64,
+    pub late_inclusions: u64,
+    #[serde(flatten)]
+    pub measurements: Measurements,
+    pub relay_cpu_seconds_per_tip: f64,
+    pub client_cpu_seconds_per_tip: f64,
+    /// Divided by the delivered tips of that member's cascade.
+    pub max_member_egress_bytes_per_tip: f64,
+    pub timeline: Vec<TimelineRow>,
+}
+
+/// What the runner observed beyond the history.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Measurements {
+    /// Indexed by group, over the honest members of all cascades, by the name of the stage.
+    pub stage_seconds: Vec<BTreeMap<String, Percentiles>>,
+    /// The largest sum of the deciding view numbers over a group's batches.
+    pub max_view_changes_per_group: u64,
+    /// In the order of the scenario's faults.
+    pub fault_action_count: Vec<u64>,
+    pub faults: Vec<FaultSummary>,
+    pub max_member_rss_bytes: u64,
+    pub delay_model: DelayModel,
+    pub invalid_packet_count: u64,
+    pub resubmission_count: u64,
+    /// Alarms of honest members, with the number of times that each was raised.
+    pub alarms: BTreeMap<String, u64>,
+    /// The maximum over all relays, at regular intervals.
+    pub resource_timeline: Vec<ResourceRow>,
+    #[serde(skip)]
+    pub relay_cpu_seconds: f64,
+    #[serde(skip)]
+    pub client_cpu_seconds: f64,
+    /// By cascade.
+    #[serde(skip)]
+    pub max_member_egress_bytes: BTreeMap<u32, u64>,
+    /// Failures outside the history, such as a relay that exited by itself.
+    #[serde(skip)]
+    pub failures: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultSummary {
+    pub kind: FaultKind,
+    pub at_seconds: f64,
+    pub duration_seconds: Option<f64>,
+    /// `[cascade, group, member]` of each relay on which the fault started.
+    pub members: Vec<[u32; 3]>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct ResourceRow {
+    pub second: u32,
+    pub rss_bytes: u64,
+    pub open_file_count: u64,
+    pub disk_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DelayModel {
+    /// The machines' network delays each IP packet.
+    Packet,
+    /// The processes delay their byte streams, above TCP.
+    #[default]
+    Stream,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    pub kind: ViolationKind,
+    pub count: u64,
+    /// Descriptions of the first few cases.
+    pub examples: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKind {
+    Lost,
+    Duplicated,
+    Altered,
+    Forged,
+    Late,
+    LateInclusion,
+    InsufficientSigners,
+    UndersizedBatch,
+    CompetingBatch,
+    NoSavedTip,
+    InconsistentHistory,
+    InactiveFault,
+    UnmetExpectation,
+    RunFailure,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct TipCounts {
+    pub offered: u64,
+    pub saved: u64,
+    /// Offered tips without a receipt.
+    pub refused: u64,
+    pub delivered: u64,
+    pub lost: u64,
+    pub duplicated: u64,
+    /// Tips that arrived with other content or in another mailbox.
+    pub altered: u64,
+    pub forged: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Percentiles {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+impl Percentiles {
+    /// Uses the nearest-rank method and rounds to 1 ms. All fields are 0 for no `values`.
+    pub fn compute(values: &mut [f32]) -> Self {
+        let mut select = |percent: usize| match (values.len() * percent).div_ceil(100) {
+            0 => 0.0,
+            rank => {
+                let value = *values.select_nth_unstable_by(rank - 1, f32::total_cmp).1;
+                (f64::from(value) * 1e3).round() / 1e3
+            }
+        };
+        Self { p50: select(50), p99: select(99), max: select(100) }
+    }
+}
+
+/// `delivered` counts the arrivals in this second. The other fields describe the tips that were
+/// scheduled in it.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct TimelineRow {
+    pub second: u32,
+    pub offered: u64,
+    pub saved: u64,
+    pub delivered: u64,
+    pub receipt_seconds: Percentiles,
+    pub end_to_end_seconds: Percentiles,
+}
+
+/// Writes `value` to `path` as indented JSON.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    std::fs::write(path, serde_json::to_string_pretty(value)? + "\n")
+        .with_context(|| format!("cannot write report {}", path.display()))
+}
+
+impl fmt::Display for Percentiles {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "p50 {:.2} s, p99 {:.2} s, max {:.2} s", self.p50, self.p99, self.max)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let TipCounts { offered, saved, refused, delivered, lost, duplicated, altered, forged } =
+            self.tips;
+        writeln!(
+            formatter,
+            "tips: {offered} offered, {saved} saved, {refused} refused, {delivered} delivered, \
+             {lost} lost, {duplicated} duplicated, {altered} altered, {forged} forged"
+        )?;
+        for (reason, count) in &self.refusal_reasons {
+            writeln!(formatter, "  {count} refused: {reason}")?;
+        }
+        writeln!(formatter, "receipt: {}", self.receipt_seconds)?;
+        writeln!(formatter, "delivery: {}", self.delivery_seconds)?;
+        writeln!(formatter, "end to end: {}", self.end_to_end_seconds)?;
+        for (group, stages) in self.measurements.stage_seconds.iter().enumerate() {
+            let medians: Vec<_> =
+                stages.iter().map(|(stage, time)| format!("{stage} {:.2} s", time.p50)).collect();
+            writeln!(formatter, "group {group} stage medians: {}", medians.join(", "))?;
+        }
+        writeln!(
+            formatter,
+            "batches: {}, smallest {} packets, median {} tips, at most {} view changes per group",
+            self.batch_count,
+            self.min_batch_size,
+            self.median_tips_per_batch,
+            self.measurements.max_view_changes_per_group
+        )?;
+        writeln!(
+            formatter,
+            "per tip: {:.2} ms relay CPU, {:.2} ms client CPU, {:.1} KB egress of the busiest \
+             member; largest RSS {} MiB",
+            self.relay_cpu_seconds_per_tip * 1e3,
+            self.client_cpu_seconds_per_tip * 1e3,
+            self.max_member_egress_bytes_per_tip / 1e3,
+            self.measurements.max_member_rss_bytes >> 20
+        )?;
+        for Violation { kind, count, examples } in &self.violations {
+            writeln!(formatter, "violation {kind:?} ({count}): {}", examples.join("; "))?;
+        }
+        write!(formatter, "{}: {}", self.name, if self.passed { "passed" } else { "FAILED" })
+    }
+}

@@ -1,0 +1,151 @@
+//! The `[[faults]]` tables of a scenario.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::Scenario;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_seconds: f64,
+    /// `None` lasts until the run ends.
+    pub duration_seconds: Option<f64>,
+    pub cascade: Scope,
+    pub group: Scope,
+    pub members: Vec<MemberSelector>,
+    pub kind: FaultKind,
+}
+
+/// One cascade or group, or all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub enum Scope {
+    All,
+    Index(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub enum MemberSelector {
+    Index(u8),
+    /// The member due to lead the next batch, or the next leader if that one is faulty already.
+    Leader,
+    /// Any member that is not faulty yet.
+    Random,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// SIGKILL, then a restart on the same disk.
+    Kill,
+    /// SIGKILL, then a restart on an empty disk.
+    Wipe,
+    /// SIGKILL, then a restart on the disk of 20 s before the fault.
+    Rollback,
+    /// SIGKILL, then a restart with an incomplete record at the end of the log.
+    TornLog,
+    Pause,
+    Partition,
+    /// The member receives messages, but those that it sends are lost.
+    PartitionOutbound,
+    /// The member sends messages, but receives none.
+    PartitionInbound,
+    DiskFull,
+    SlowLeader,
+    FalseTimeout,
+    Equivocate,
+    Censor,
+    Tamper,
+    Withhold,
+    Replay,
+    Flood,
+    CorruptMailbox,
+}
+
+impl FaultKind {
+    /// Whether the member deviates from the protocol, so that its records prove nothing.
+    pub fn is_byzantine(self) -> bool {
+        self >= Self::SlowLeader
+    }
+}
+
+impl Scope {
+    pub fn contains(self, index: u32) -> bool {
+        self == Self::All || self == Self::Index(index)
+    }
+}
+
+impl TryFrom<toml::Value> for Scope {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        match (value.as_str(), value.as_integer().map(u32::try_from)) {
+            (Some("all"), _) => Ok(Self::All),
+            (_, Some(Ok(index))) => Ok(Self::Index(index)),
+            _ => Err(format!("{value} is neither an index nor \"all\"")),
+        }
+    }
+}
+
+impl TryFrom<toml::Value> for MemberSelector {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        match (value.as_str(), value.as_integer().map(u8::try_from)) {
+            (Some("leader"), _) => Ok(Self::Leader),
+            (Some("random"), _) => Ok(Self::Random),
+            (_, Some(Ok(index))) => Ok(Self::Index(index)),
+            _ => Err(format!("member {value} is not an index, \"leader\" or \"random\"")),
+        }
+    }
+}
+
+impl Fault {
+    /// Returns infinity for a fault without a duration.
+    pub fn get_end_seconds(&self) -> f64 {
+        self.at_seconds + self.duration_seconds.unwrap_or(f64::INFINITY)
+    }
+
+    pub fn is_active(&self, time: f64) -> bool {
+        (self.at_seconds..self.get_end_seconds()).contains(&time)
+    }
+
+    pub fn applies_to(&self, cascade: u32, group: u8) -> bool {
+        self.cascade.contains(cascade) && self.group.contains(group.into())
+    }
+
+    pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
+        let topology = scenario.topology;
+        ensure!(
+            (0.0..scenario.duration_seconds).contains(&self.at_seconds),
+            "at_seconds {} must be at least 0 and below the scenario's duration_seconds {}",
+            self.at_seconds,
+            scenario.duration_seconds
+        );
+        if let Some(duration) = self.duration_seconds {
+            ensure!(duration > 0.0, "duration_seconds {duration} must be above 0");
+        }
+        for (name, scope, count) in [
+            ("cascade", self.cascade, topology.cascades),
+            ("group", self.group, topology.groups_per_cascade.into()),
+        ] {
+            if let Scope::Index(index) = scope {
+                ensure!(index < count, "{name} {index} must be below {count}");
+            }
+        }
+        let group_size = topology.group_size;
+        ensure!(
+            (1..=group_size.into()).contains(&self.members.len()),
+            "members has {} entries and must have 1 to {group_size}",
+            self.members.len()
+        );
+        for selector in &self.members {
+            if let MemberSelector::Index(index) = *selector {
+                ensure!(index < group_size, "member {index} must be below group_size {group_size}");
+            }
+        }
+        Ok(())
+    }
+}

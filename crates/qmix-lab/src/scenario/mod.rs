@@ -1,0 +1,250 @@
+//! The scenario file: topology, network, traffic, faults and expectations of one run.
+
+mod fault;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use qmix_crypto::MAX_TIP_BYTES;
+use qmix_protocol::directory::Parameters;
+use serde::Deserialize;
+
+pub use fault::{Fault, FaultKind, MemberSelector, Scope};
+
+/// Schedules store milliseconds in 32 bits.
+const MAX_DURATION_SECONDS: f64 = 1_000_000.0;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    /// Length of the load. Tips drain afterwards.
+    pub duration_seconds: f64,
+    #[serde(default)]
+    pub topology: Topology,
+    #[serde(default)]
+    pub network: Network,
+    pub traffic: Traffic,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub parameters: Parameters,
+    #[serde(default)]
+    pub expectations: Expectations,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Topology {
+    pub cascades: u32,
+    pub groups_per_cascade: u8,
+    pub group_size: u8,
+}
+
+impl Default for Topology {
+    fn default() -> Self {
+        Self { cascades: 1, groups_per_cascade: 3, group_size: 7 }
+    }
+}
+
+impl Topology {
+    /// Returns f.
+    pub fn fault_count(&self) -> usize {
+        usize::from(self.group_size - 1) / 3
+    }
+
+    /// Returns 2f+1.
+    pub fn quorum_size(&self) -> usize {
+        2 * self.fault_count() + 1
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// Inclusive bounds of the one-way delay, which is drawn per link.
+    pub delay_ms: [u32; 2],
+    pub jitter_ms: u32,
+    /// Cap per member, each way.
+    pub bandwidth_mbit: Option<u32>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Traffic {
+    pub sources: u32,
+    pub mailboxes: u32,
+    /// Zipf exponent; 0 is uniform. Source 0 is the busiest.
+    pub source_zipf: f64,
+    /// Zipf exponent; 0 is uniform. Mailbox 0 is the busiest.
+    pub mailbox_zipf: f64,
+    /// Inclusive bounds of a tip's length.
+    pub tip_bytes: [usize; 2],
+    /// Points of (second, tips per second), linear in between. The last rate holds.
+    pub rate: Vec<[f64; 2]>,
+    /// Malformed packets that are posted in addition, per 100 tips.
+    pub invalid_percent: f64,
+    /// Tips whose packet is posted again after its receipt.
+    pub resubmit_percent: f64,
+    /// Newsrooms that fetch only after the load ends.
+    pub offline_mailbox_percent: f64,
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        Self {
+            sources: 2_000_000,
+            mailboxes: 16,
+            source_zipf: 0.0,
+            mailbox_zipf: 0.0,
+            tip_bytes: [1, MAX_TIP_BYTES],
+            rate: Vec::new(),
+            invalid_percent: 0.0,
+            resubmit_percent: 0.0,
+            offline_mailbox_percent: 0.0,
+        }
+    }
+}
+
+impl Traffic {
+    /// Offline mailboxes are spread evenly over the popularity ranks.
+    pub fn is_mailbox_offline(&self, mailbox: u32) -> bool {
+        let count_below =
+            |limit: u32| (f64::from(limit) * self.offline_mailbox_percent / 100.0) as u32;
+        count_below(mailbox.saturating_add(1)) > count_below(mailbox)
+    }
+}
+
+/// Limits that a run must meet in addition to the safety promises.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expectations {
+    /// Bound on the time from receipt to inbox.
+    pub max_delivery_seconds: f64,
+    /// Bound on the time from scheduled submission to inbox.
+    pub max_end_to_end_seconds: Option<f64>,
+    pub max_p99_delivery_seconds: Option<f64>,
+    pub min_saved_percent: Option<f64>,
+    pub max_view_changes_per_group: Option<u64>,
+    pub max_member_rss_bytes: Option<u64>,
+    /// Bound on the busiest source's end-to-end p99 minus that of all other sources.
+    pub max_busiest_source_lag_seconds: Option<f64>,
+    /// Minimum number of epochs in which some cascade certified a batch.
+    pub min_epoch_count: Option<u64>,
+    /// Minimum for the number of tips in the largest batch.
+    pub min_max_tips_per_batch: Option<u64>,
+    /// Requires a saved tip among those submitted at or after this time.
+    pub saves_after_seconds: Option<f64>,
+}
+
+impl Default for Expectations {
+    fn default() -> Self {
+        Self {
+            max_delivery_seconds: 30.0,
+            max_end_to_end_seconds: None,
+            max_p99_delivery_seconds: None,
+            min_saved_percent: None,
+            max_view_changes_per_group: None,
+            max_member_rss_bytes: None,
+            max_busiest_source_lag_seconds: None,
+            min_epoch_count: None,
+            min_max_tips_per_batch: None,
+            saves_after_seconds: None,
+        }
+    }
+}
+
+impl Scenario {
+    pub fn load(path: &Path) -> Result<Self> {
+        let context = || format!("cannot load scenario {}", path.display());
+        Self::parse(&std::fs::read_to_string(path).with_context(context)?).with_context(context)
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    fn validate(&self) -> Result<()> {
+        let Self { duration_seconds, topology, network, traffic, .. } = self;
+        ensure!(
+            *duration_seconds > 0.0 && *duration_seconds <= MAX_DURATION_SECONDS,
+            "duration_seconds {duration_seconds} must be above 0 and at most {MAX_DURATION_SECONDS}"
+        );
+        ensure!(
+            matches!(topology.group_size, 4 | 7),
+            "group_size {} must be 4 or 7",
+            topology.group_size
+        );
+        for (name, count) in [
+            ("cascades", topology.cascades),
+            ("groups_per_cascade", topology.groups_per_cascade.into()),
+            ("sources", traffic.sources),
+            ("mailboxes", traffic.mailboxes),
+            ("bandwidth_mbit", network.bandwidth_mbit.unwrap_or(1)),
+        ] {
+            ensure!(count > 0, "{name} is 0 and must be at least 1");
+        }
+        ensure!(network.delay_ms.is_sorted(), "delay_ms {:?} must ascend", network.delay_ms);
+        ensure!(
+            [1, traffic.tip_bytes[0], traffic.tip_bytes[1], MAX_TIP_BYTES].is_sorted(),
+            "tip_bytes {:?} must ascend within 1 to {MAX_TIP_BYTES}",
+            traffic.tip_bytes
+        );
+        for (name, value, limit) in [
+            ("source_zipf", traffic.source_zipf, 100.0),
+            ("mailbox_zipf", traffic.mailbox_zipf, 100.0),
+            ("invalid_percent", traffic.invalid_percent, 100.0),
+            ("resubmit_percent", traffic.resubmit_percent, 100.0),
+            ("offline_mailbox_percent", traffic.offline_mailbox_percent, 100.0),
+        ] {
+            ensure!((0.0..=limit).contains(&value), "{name} {value} must be within 0 to {limit}");
+        }
+        ensure!(
+            !traffic.rate.is_empty()
+                && traffic.rate.is_sorted_by_key(|point| point[0])
+                && traffic.rate.as_flattened().iter().all(|value| (0.0..=1e7).contains(value)),
+            "rate {:?} must have at least 1 point, ascending seconds and values within 0 to 1e7",
+            traffic.rate
+        );
+        for (index, fault) in self.faults.iter().enumerate() {
+            fault.validate(self).with_context(|| format!("faults[{index}] is invalid"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the time at which the load and every fault with a duration have ended.
+    pub fn get_end_seconds(&self) -> f64 {
+        let fault_ends = self.faults.iter().map(Fault::get_end_seconds);
+        fault_ends.filter(|end| end.is_finite()).fold(self.duration_seconds, f64::max)
+    }
+
+    /// Returns the `(start, end)` intervals in which a group of `cascade` has more than f faulty
+    /// members. They may overlap.
+    pub fn list_outages(&self, cascade: u32) -> Vec<(f64, f64)> {
+        let mut boundaries: Vec<f64> = self
+            .faults
+            .iter()
+            .flat_map(|fault| [fault.at_seconds, fault.get_end_seconds()])
+            .collect();
+        boundaries.sort_by(f64::total_cmp);
+        let count_faulty = |group: u8, time: f64| {
+            let mut selectors: Vec<MemberSelector> = (self.faults.iter())
+                .filter(|fault| fault.applies_to(cascade, group) && fault.is_active(time))
+                .flat_map(|fault| fault.members.iter().copied())
+                .collect();
+            selectors.sort();
+            selectors.dedup_by(|a, b| a == b && matches!(a, MemberSelector::Index(_)));
+            selectors.len()
+        };
+        let intervals = boundaries.windows(2).map(|pair| (pair[0], pair[1]));
+        intervals
+            .filter(|&(start, _)| {
+                (0..self.topology.groups_per_cascade)
+                    .any(|group| count_faulty(group, start) > self.topology.fault_count())
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,163 @@
+//! The checker passes a correct history and names the one defect in each variant of it.
+
+use qmix_lab::checker::Checker;
+use qmix_lab::history::Event;
+use qmix_lab::report::{Measurements, Report, ViolationKind};
+use qmix_lab::scenario::Scenario;
+
+const SCENARIO: &str = "name = 'test'\nseed = 1\nduration_seconds = 100\ntraffic.rate = [[0, 1]]\n";
+
+const HISTORY: &str = r#"{"event":"submit","time":1,"tip":0,"source":0,"mailbox":3,"sha256":"aa"}
+{"event":"submit","time":1.5,"tip":1,"source":9,"mailbox":4,"sha256":"bb"}
+{"event":"submit","time":2,"tip":2,"source":9,"mailbox":4,"sha256":"cc"}
+{"event":"receipt","time":2.5,"tip":0,"signer_count":5,"cascade":0,"epoch":0,"lane":2,"height":9}
+{"event":"refusal","time":2.5,"tip":2,"reason":"overloaded"}
+{"event":"receipt","time":3,"tip":1,"signer_count":6,"cascade":0,"epoch":0,"lane":0,"height":9}
+{"event":"batch","time":5,"cascade":0,"group":0,"number":4,"epoch":0,"packet_count":2750,"digest":"d4","lane_heights":[8,7,9,9,8,6,9],"first_report_time":2.9}
+{"event":"batch","time":7,"cascade":0,"group":0,"number":5,"epoch":0,"packet_count":1000,"digest":"d5","lane_heights":[9,7,9,9,8,6,9],"first_report_time":5.5}
+{"event":"batch","time":8,"cascade":0,"group":1,"number":4,"epoch":0,"packet_count":2750,"digest":"e4"}
+{"event":"batch","time":8.1,"cascade":0,"group":1,"number":4,"epoch":0,"packet_count":2750,"digest":"e4"}
+{"event":"delivery","time":12,"tip":0,"mailbox":3,"sha256":"aa"}
+{"event":"delivery","time":14,"tip":1,"mailbox":4,"sha256":"bb"}
+"#;
+const FIRST_DELIVERY: &str =
+    "{\"event\":\"delivery\",\"time\":12,\"tip\":0,\"mailbox\":3,\"sha256\":\"aa\"}\n";
+
+/// Checks `history` in both directions, since the order of events must not matter.
+fn check_history(scenario_suffix: &str, history: &str) -> Report {
+    let scenario = Scenario::parse(&format!("{SCENARIO}{scenario_suffix}")).unwrap();
+    let check_lines = |lines: &mut dyn Iterator<Item = &str>| {
+        let mut checker = Checker::new(&scenario);
+        lines.for_each(|line| checker.handle_event(&serde_json::from_str::<Event>(line).unwrap()));
+        checker.finish(Measurements::default())
+    };
+    let report = check_lines(&mut history.lines());
+    assert_eq!(list_kinds(&report), list_kinds(&check_lines(&mut history.lines().rev())));
+    report
+}
+
+fn list_kinds(report: &Report) -> Vec<ViolationKind> {
+    report.violations.iter().map(|violation| violation.kind).collect()
+}
+
+fn assert_violation(history: &str, expected_kind: ViolationKind) -> Report {
+    let report = check_history("", history);
+    assert_eq!(list_kinds(&report), [expected_kind]);
+    assert!(!report.passed);
+    report
+}
+
+#[test]
+fn correct_history_passes() {
+    let report = check_history("", HISTORY);
+    assert!(report.passed, "{report}");
+    let tips = report.tips;
+    assert_eq!([tips.offered, tips.saved, tips.refused, tips.delivered], [3, 2, 1, 2]);
+    assert_eq!((report.delivery_seconds.p50, report.end_to_end_seconds.max), (9.5, 12.5));
+    assert_eq!((report.min_batch_size, report.median_tips_per_batch), (1000, 1));
+}
+
+#[test]
+fn refused_tip_may_arrive_once() {
+    let delivery = r#"{"event":"delivery","time":90,"tip":2,"mailbox":4,"sha256":"cc"}"#;
+    assert!(check_history("", &format!("{HISTORY}{delivery}")).passed);
+    assert_violation(&format!("{HISTORY}{delivery}\n{delivery}"), ViolationKind::Duplicated);
+}
+
+#[test]
+fn lost_tip_fails() {
+    let report = assert_violation(&HISTORY.replace(FIRST_DELIVERY, ""), ViolationKind::Lost);
+    assert_eq!(report.tips.lost, 1);
+}
+
+#[test]
+fn repeated_tip_fails() {
+    let report = assert_violation(&format!("{HISTORY}{FIRST_DELIVERY}"), ViolationKind::Duplicated);
+    assert_eq!(report.tips.duplicated, 1);
+}
+
+#[test]
+fn altered_or_misrouted_tip_fails() {
+    for (old, new) in [("aa", "ab"), ("\"mailbox\":3", "\"mailbox\":2")] {
+        let history = HISTORY.replace(FIRST_DELIVERY, &FIRST_DELIVERY.replace(old, new));
+        assert_eq!(assert_violation(&history, ViolationKind::Altered).tips.altered, 1);
+    }
+}
+
+#[test]
+fn forged_tip_fails() {
+    for tip in ["null", "18446744073709551615"] {
+        let delivery = FIRST_DELIVERY.replace("\"tip\":0", &format!("\"tip\":{tip}"));
+        let report = assert_violation(&format!("{HISTORY}{delivery}"), ViolationKind::Forged);
+        assert_eq!(report.tips.forged, 1);
+    }
+}
+
+#[test]
+fn late_tip_fails() {
+    assert!(check_history("", &HISTORY.replace("\"time\":12,", "\"time\":32.5,")).passed);
+    assert_violation(&HISTORY.replace("\"time\":12,", "\"time\":32.6,"), ViolationKind::Late);
+}
+
+#[test]
+fn deadline_is_waived_only_with_more_than_f_faults() {
+    let history = HISTORY.replace("\"time\":12,", "\"time\":60,");
+    let check_fault = |members: &str, at_seconds: u32| {
+        let fault = format!(
+            "[[faults]]\nat_seconds = {at_seconds}\nduration_seconds = 40\ncascade = 0\n\
+             group = 1\nmembers = {members}\nkind = 'kill'"
+        );
+        list_kinds(&check_history(&fault, &history))
+    };
+    assert_eq!(check_fault("[0, 'leader', 'random']", 4), []);
+    assert_eq!(check_fault("[0, 'leader']", 4), [ViolationKind::Late]);
+    assert_eq!(check_fault("[0, 1, 2]", 40), [ViolationKind::Late]);
+}
+
+#[test]
+fn tip_left_out_of_its_next_batch_fails() {
+    let history = HISTORY.replace("[8,7,9,9,8,6,9]", "[8,7,8,9,8,6,9]");
+    assert_eq!(assert_violation(&history, ViolationKind::LateInclusion).late_inclusions, 1);
+}
+
+#[test]
+fn tip_left_out_of_a_closed_epoch_fails() {
+    let history = HISTORY.replace("\"number\":5,\"epoch\":0", "\"number\":5,\"epoch\":1");
+    assert_violation(&history, ViolationKind::LateInclusion);
+}
+
+#[test]
+fn receipt_with_four_signers_fails() {
+    let history = HISTORY.replace("\"signer_count\":5", "\"signer_count\":4");
+    assert_violation(&history, ViolationKind::InsufficientSigners);
+}
+
+#[test]
+fn undersized_batch_fails() {
+    assert_violation(&HISTORY.replace(":1000,", ":999,"), ViolationKind::UndersizedBatch);
+}
+
+#[test]
+fn competing_batch_fails() {
+    assert_violation(&HISTORY.replacen("e4", "f4", 1), ViolationKind::CompetingBatch);
+}
+
+#[test]
+fn history_without_a_saved_tip_fails() {
+    assert_violation("", ViolationKind::NoSavedTip);
+    assert_violation(HISTORY.lines().next().unwrap(), ViolationKind::NoSavedTip);
+}
+
+#[test]
+fn unmet_expectation_fails() {
+    for (expectation, expected_kind) in [
+        ("min_saved_percent = 99.9", ViolationKind::UnmetExpectation),
+        ("min_epoch_count = 2", ViolationKind::UnmetExpectation),
+        ("saves_after_seconds = 2", ViolationKind::UnmetExpectation),
+        ("max_p99_delivery_seconds = 10", ViolationKind::UnmetExpectation),
+        ("max_end_to_end_seconds = 12", ViolationKind::Late),
+    ] {
+        let report = check_history(&format!("expectations.{expectation}"), HISTORY);
+        assert_eq!(list_kinds(&report), [expected_kind], "{expectation}");
+    }
+}
