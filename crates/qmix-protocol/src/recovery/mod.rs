@@ -1,6 +1,50 @@
-//! The start-up recovery check.
+//! Detects at start whether the disk is older than something that the member signed.
+//!
+//! Every write to the disk increments a log index, which the member signs and sends to its group as
+//! a watermark. At start, the member asks for its own highest watermark. One that exceeds the stored
+//! log index proves that the disk is stale. `docs/agreement.md` gives the argument and its limit.
+
+mod check;
+mod watermarks;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::Signature;
+
+pub use check::RecoveryCheck;
+pub use watermarks::Watermarks;
+
+use crate::agreement::CommitProof;
+use crate::committee::Statement;
+use crate::ids::BatchNumber;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Message;
+pub enum Message {
+    /// The sender's own watermark.
+    Watermark(SignedWatermark),
+    Recover {
+        nonce: [u8; 16],
+    },
+    /// `watermark` is the highest one of the member that asked.
+    Reply {
+        nonce: [u8; 16],
+        watermark: Option<SignedWatermark>,
+        latest_proof: Option<CommitProof>,
+    },
+}
+
+/// States that the signer's disk has held `log_index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Watermark {
+    pub open_batch: BatchNumber,
+    pub log_index: u64,
+}
+
+impl Statement for Watermark {
+    const DOMAIN: &'static str = "qmix/watermark";
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SignedWatermark {
+    pub watermark: Watermark,
+    pub signature: Signature,
+}

@@ -1,0 +1,100 @@
+//! Rate-limited replay of decisions and of the open batch's log.
+
+use std::time::Duration;
+
+use super::Agreement;
+use super::message::{CommitProof, Message};
+use super::validation::{Verdict, require_valid};
+use crate::context::Context;
+use crate::ids::{BatchNumber, MemberIndex, Time};
+
+/// Minimum time between two status messages, and between two replays, to one peer.
+const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_millis(250);
+/// What each replayed decision adds to the time until the next replay.
+const INTERVAL_PER_DECISION: Duration = Duration::from_millis(50);
+const MAX_REPLAYED_DECISION_COUNT: usize = 8;
+
+/// Work that is due for one peer. The rate limit defers it and never drops it.
+#[derive(Debug, Default)]
+pub(super) struct Link {
+    /// `needs_reply` of the status that is due.
+    pending_status: Option<bool>,
+    next_status_time: Time,
+    /// The peer's open batch, if a replay is due.
+    pending_replay: Option<BatchNumber>,
+    next_replay_time: Time,
+}
+
+impl Link {
+    pub fn schedule_status(&mut self, needs_reply: bool) {
+        *self.pending_status.get_or_insert(false) |= needs_reply;
+    }
+}
+
+impl Agreement {
+    pub(super) fn schedule_status_to_all(&mut self) {
+        for link in self.links.values_mut() {
+            link.schedule_status(true);
+        }
+    }
+
+    pub(super) fn receive_status(
+        &mut self,
+        context: &mut Context,
+        from: MemberIndex,
+        open_batch: BatchNumber,
+        needs_reply: bool,
+        latest_proof: Option<CommitProof>,
+    ) -> Verdict {
+        let link = self.links.entry(from).or_default();
+        link.pending_replay = Some(open_batch);
+        if needs_reply || open_batch > self.round.batch {
+            link.schedule_status(false);
+        }
+        if !self.is_open_batch_proved()
+            && let Some(proof) = latest_proof
+            && proof.statement.batch.next() >= self.round.batch
+        {
+            require_valid(proof.verify(context.committee()), "commit proof")?;
+            self.store_latest_proof(context, proof);
+            // The messages that arrived without this proof were dropped.
+            self.schedule_status_to_all();
+        }
+        Ok(())
+    }
+
+    pub(super) fn poll_links(&mut self, context: &mut Context) {
+        let open_batch = self.round.batch;
+        for (&member, link) in &mut self.links {
+            if let Some(first_batch) = link.pending_replay
+                && context.is_due(link.next_replay_time)
+            {
+                let mut next_batch = first_batch;
+                link.pending_replay = None;
+                link.next_replay_time = context.now + SYNCHRONIZATION_INTERVAL;
+                for _ in 0..MAX_REPLAYED_DECISION_COUNT {
+                    let Some((decision, value)) = self.decisions.get(&next_batch) else { break };
+                    let (decision, value) = (decision.clone(), Some(value.clone()));
+                    context.send_to_member(member, Message::Decide { decision, value });
+                    link.next_replay_time = link.next_replay_time + INTERVAL_PER_DECISION;
+                    next_batch = next_batch.next();
+                }
+                if next_batch == open_batch {
+                    self.round.replay_log(context, member);
+                } else if self.decisions.contains_key(&next_batch) {
+                    // The status shows a higher batch, so the peer asks for the rest.
+                    link.schedule_status(false);
+                }
+            }
+            if let Some(needs_reply) = link.pending_status
+                && context.is_due(link.next_status_time)
+            {
+                link.pending_status = None;
+                link.next_status_time = context.now + SYNCHRONIZATION_INTERVAL;
+                let latest_proof = self.latest_proof.clone();
+                let status = Message::Status { open_batch, needs_reply, latest_proof };
+                context.send_to_member(member, status);
+            }
+        }
+    }
+}

@@ -1,0 +1,308 @@
+//! Verifies incoming messages of the open batch and stores them in the round.
+
+use std::sync::Arc;
+
+use qmix_crypto::{CoinVerifier, Digest, Signature};
+
+use super::message::{
+    CoinStatement, Decision, EndProof, Lock, MAX_REPORT_BYTES, Phase, TimeoutStatement,
+    ViewCertificate, ViewChangeStatement, ViewMessage, VoteStatement, hash_proposal,
+};
+use super::round::{Coin, Round};
+use crate::committee::Committee;
+use crate::context::Context;
+use crate::ids::{BatchNumber, MemberIndex};
+use crate::report::{Report, SignedReport, Value};
+
+/// Per view, an honest member sends at most its input, its proposal, its lock and the highest lock.
+const MAX_VALUES_PER_VIEW: u64 = 4;
+
+/// The reason for which a message was dropped.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Rejection {
+    /// It depends on something that this member lacks, so the sender has to replay its log.
+    Premature,
+    /// No honest member sends it. The text names the invalid part.
+    Invalid(&'static str),
+}
+
+pub(super) type Verdict<T = ()> = Result<T, Rejection>;
+
+pub(super) fn require_valid(is_valid: bool, part: &'static str) -> Verdict {
+    if is_valid { Ok(()) } else { Err(Rejection::Invalid(part)) }
+}
+
+fn get_verifier(coin: &Coin) -> Verdict<&CoinVerifier> {
+    coin.verifier.as_deref().ok_or(Rejection::Premature)
+}
+
+impl Round {
+    pub fn receive_report(
+        &mut self,
+        committee: &Committee,
+        from: MemberIndex,
+        signed: Arc<SignedReport>,
+        is_valid: &dyn Fn(&Report) -> bool,
+    ) -> Verdict {
+        if !self.reports.contains_key(&from) {
+            require_valid(signed.report.member == from, "report sender")?;
+            require_valid(self.verify_report(committee, &signed, is_valid), "report")?;
+            self.insert_report(signed);
+        }
+        Ok(())
+    }
+
+    pub fn receive_value(
+        &mut self,
+        committee: &Committee,
+        from: MemberIndex,
+        digest: Digest,
+        value: Arc<Value>,
+        is_valid: &dyn Fn(&Report) -> bool,
+    ) -> Verdict {
+        if !self.values.contains_key(&digest) {
+            let max_count = MAX_VALUES_PER_VIEW * self.views.len() as u64;
+            let peer = self.peers.entry(from).or_default();
+            peer.stored_count += 1;
+            require_valid(peer.stored_count <= max_count, "value count")?;
+            let reports = &value.reports;
+            let is_value_valid = reports.len() == committee.quorum_size()
+                && reports.is_sorted_by(|left, right| left.report.member < right.report.member)
+                && hash_proposal(&value) == digest
+                && reports.iter().all(|signed| self.verify_report(committee, signed, is_valid));
+            require_valid(is_value_valid, "value")?;
+            self.insert_value(digest, value);
+        }
+        self.peers.entry(from).or_default().held.insert(digest);
+        Ok(())
+    }
+
+    /// `view` must not exceed the current view.
+    pub fn receive_view_message(
+        &mut self,
+        context: &mut Context,
+        coin: &Coin,
+        from: MemberIndex,
+        view: u64,
+        message: ViewMessage,
+    ) -> Verdict {
+        let (committee, batch) = (&context.committee().clone(), self.batch);
+        let is_commit = matches!(message, ViewMessage::Vote { phase: Phase::Commit, .. });
+        if view < self.view_number() && !is_commit {
+            return Ok(());
+        }
+        if message.get_required_digest().is_some_and(|digest| !self.values.contains_key(&digest)) {
+            return Err(Rejection::Premature);
+        }
+        let (leader, state) = (self.get_leader(view), self.current_view());
+        let is_ceremony = batch == BatchNumber::CEREMONY;
+        match message {
+            ViewMessage::Vote { phase, instance, digest, signature } => {
+                let statement = self.build_vote(view, phase, instance, digest);
+                self.receive_vote(committee, from, statement, signature)?;
+            }
+            ViewMessage::ViewChange { end_proof, lock, signature } => {
+                if !state.view_changes.contains_key(&from) {
+                    self.receive_end_proof(context, coin, end_proof)?;
+                    let lock_view = lock.as_ref().map(|lock| lock.view);
+                    let statement = ViewChangeStatement { batch, view, lock_view };
+                    let is_valid = committee.verify(from, &statement, &signature)
+                        && lock.as_ref().is_none_or(|lock| self.verify_lock(committee, view, lock));
+                    require_valid(is_valid, "view change")?;
+                    self.current_view_mut().view_changes.insert(from, (lock, signature));
+                }
+            }
+            ViewMessage::NewView { end_proof, certificate } => {
+                self.receive_end_proof(context, coin, end_proof)?;
+                let is_valid = self.verify_view_certificate(committee, view, &certificate);
+                require_valid(is_valid, "view certificate")?;
+                self.enter_next_view(context, certificate);
+            }
+            _ if state.end_proof.is_some() => {}
+            ViewMessage::Propose { digest, certificate } => {
+                if state.instances.get(&from).is_none_or(|instance| instance.proposal.is_none()) {
+                    require_valid(leader.is_none_or(|leader| leader == from), "proposer")?;
+                    let is_justified = self.is_justified(committee, digest, certificate.as_ref());
+                    require_valid(is_justified, "proposal")?;
+                    let instances = &mut self.current_view_mut().instances;
+                    instances.entry(from).or_default().proposal = Some(digest);
+                }
+            }
+            ViewMessage::Timeout(signature) => {
+                if !state.timeouts.0.contains_key(&from) {
+                    let is_valid = leader.is_some()
+                        && committee.verify(from, &TimeoutStatement { batch, view }, &signature);
+                    require_valid(is_valid, "timeout")?;
+                    self.current_view_mut().timeouts.0.insert(from, signature);
+                }
+            }
+            ViewMessage::CeremonyShare(signature) => {
+                if !state.ceremony_shares.0.contains_key(&from) {
+                    let is_valid = leader.is_none()
+                        && is_ceremony
+                        && committee.verify(from, &CoinStatement { batch, view }, &signature);
+                    require_valid(is_valid, "ceremony share")?;
+                    self.current_view_mut().ceremony_shares.0.insert(from, signature);
+                }
+            }
+            ViewMessage::CoinShare(share) => {
+                if !state.coin_shares.contains_key(&from) {
+                    let digest = committee.hash_statement(&CoinStatement { batch, view });
+                    let is_valid = leader.is_none()
+                        && !is_ceremony
+                        && get_verifier(coin)?.verify_share(from.index(), &digest, &share);
+                    require_valid(is_valid, "coin share")?;
+                    self.current_view_mut().coin_shares.insert(from, share);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Verifies a decision of this batch from any view, and returns its value.
+    pub fn verify_decision(
+        &self,
+        committee: &Committee,
+        coin: &Coin,
+        decision: &Decision,
+        attached_value: Option<Arc<Value>>,
+    ) -> Verdict<Arc<Value>> {
+        let VoteStatement { view, instance, digest, .. } = decision.commits.statement;
+        let value = match self.values.get(&digest) {
+            Some(value) => value.clone(),
+            None => {
+                let value = attached_value.ok_or(Rejection::Premature)?;
+                require_valid(hash_proposal(&value) == digest, "decided value")?;
+                value
+            }
+        };
+        let elected = match &decision.end_proof {
+            Some(end_proof) => {
+                self.verify_end_proof(committee, coin, view, end_proof)?;
+                Some(self.elect_instance(committee, view, end_proof))
+            }
+            None => self.get_leader(view),
+        };
+        require_valid(elected == Some(instance) && decision.commits.verify(committee), "decision")?;
+        Ok(value)
+    }
+
+    fn receive_vote(
+        &mut self,
+        committee: &Committee,
+        from: MemberIndex,
+        statement: VoteStatement,
+        signature: Signature,
+    ) -> Verdict {
+        let VoteStatement { view, phase, instance, digest, .. } = statement;
+        let is_instance_valid = committee.members().contains(instance)
+            && self.get_leader(view).is_none_or(|leader| leader == instance);
+        require_valid(is_instance_valid, "instance")?;
+        // A member logs a value before it votes for it.
+        if self.values.contains_key(&digest) {
+            self.peers.entry(from).or_default().held.insert(digest);
+        }
+        let instances = &mut self.views[view as usize].instances;
+        let votes = instances.entry(instance).or_default().get_votes_mut(phase);
+        if !votes.0.contains_key(&from) && votes.find_quorum(committee.quorum_size()).is_none() {
+            require_valid(committee.verify(from, &statement, &signature), "vote")?;
+            votes.0.insert(from, (digest, signature));
+        }
+        Ok(())
+    }
+
+    fn receive_end_proof(
+        &mut self,
+        context: &mut Context,
+        coin: &Coin,
+        proof: EndProof,
+    ) -> Verdict {
+        if self.current_view().end_proof.is_none() {
+            self.verify_end_proof(context.committee(), coin, self.view_number(), &proof)?;
+            self.end_view(context, proof);
+        }
+        Ok(())
+    }
+
+    fn verify_report(
+        &self,
+        committee: &Committee,
+        signed: &SignedReport,
+        is_valid: &dyn Fn(&Report) -> bool,
+    ) -> bool {
+        let report = &signed.report;
+        self.reports.get(&report.member).is_some_and(|held| **held == *signed)
+            || report.batch == self.batch
+                && borsh::object_length(report).is_ok_and(|length| length <= MAX_REPORT_BYTES)
+                && committee.verify(report.member, report, &signed.signature)
+                && is_valid(report)
+    }
+
+    fn verify_end_proof(
+        &self,
+        committee: &Committee,
+        coin: &Coin,
+        view: u64,
+        end_proof: &EndProof,
+    ) -> Verdict {
+        let (batch, is_leader_view) = (self.batch, self.get_leader(view).is_some());
+        let coin_statement = CoinStatement { batch, view };
+        let is_valid = match end_proof {
+            EndProof::Timeouts(timeouts) if is_leader_view => {
+                committee.verify_quorum(&TimeoutStatement { batch, view }, timeouts)
+            }
+            EndProof::CeremonyShares(shares)
+                if !is_leader_view && batch == BatchNumber::CEREMONY =>
+            {
+                shares.0.len() > committee.fault_count()
+                    && (shares.0.iter())
+                        .all(|(&member, share)| committee.verify(member, &coin_statement, share))
+            }
+            EndProof::Coin(signature) if !is_leader_view && batch != BatchNumber::CEREMONY => {
+                get_verifier(coin)?
+                    .verify_coin(&committee.hash_statement(&coin_statement), signature)
+            }
+            _ => false,
+        };
+        require_valid(is_valid, "end proof")
+    }
+
+    /// Every view up to `max_view` must have ended, so that its elected instance is known.
+    fn verify_lock(&self, committee: &Committee, max_view: u64, lock: &Lock) -> bool {
+        lock.view <= max_view
+            && self.views[lock.view as usize].elected.is_some_and(|elected| {
+                let statement = self.build_vote(lock.view, Phase::Prepare, elected, lock.digest);
+                committee.verify_quorum(&statement, &lock.prepares)
+            })
+    }
+
+    fn verify_view_certificate(
+        &self,
+        committee: &Committee,
+        view: u64,
+        ViewCertificate { view_changes, highest_lock }: &ViewCertificate,
+    ) -> bool {
+        let highest_view = view_changes.values().filter_map(|(lock_view, _)| *lock_view).max();
+        view_changes.len() >= committee.quorum_size()
+            && highest_lock.as_ref().map(|lock| lock.view) == highest_view
+            && highest_lock.as_ref().is_none_or(|lock| self.verify_lock(committee, view, lock))
+            && view_changes.iter().all(|(&member, &(lock_view, ref signature))| {
+                let statement = ViewChangeStatement { batch: self.batch, view, lock_view };
+                committee.verify(member, &statement, signature)
+            })
+    }
+
+    /// The locking rule: after view 0, a proposal repeats the highest lock of its `certificate`.
+    fn is_justified(
+        &self,
+        committee: &Committee,
+        digest: Digest,
+        certificate: Option<&ViewCertificate>,
+    ) -> bool {
+        let Some(previous_view) = self.view_number().checked_sub(1) else { return true };
+        certificate.is_some_and(|certificate| {
+            certificate.highest_lock.as_ref().is_none_or(|lock| lock.digest == digest)
+                && self.verify_view_certificate(committee, previous_view, certificate)
+        })
+    }
+}

@@ -1,0 +1,109 @@
+//! The check that a member passes at every start, before it signs anything.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::{Message, Watermarks};
+use crate::agreement::{CommitProof, read_latest_proof};
+use crate::context::Context;
+use crate::driver::{DiskState, RecordError};
+use crate::ids::{BatchNumber, MemberIndex, MemberSet, Time};
+
+const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// Each start advances the log index by this much, past any watermark that a lying peer withheld
+/// and could otherwise present at a later start.
+const LOG_INDEX_GAP: u64 = 1 << 36;
+
+#[derive(Debug)]
+pub struct RecoveryCheck {
+    watermarks: Watermarks,
+    latest_proof: Option<CommitProof>,
+    nonce: [u8; 16],
+    next_send_time: Time,
+    responders: MemberSet,
+    highest_log_index: u64,
+    /// The highest open batch that the disk or a reply proves.
+    highest_open_batch: BatchNumber,
+    has_passed: bool,
+}
+
+impl RecoveryCheck {
+    pub fn new(context: &mut Context, disk: &DiskState) -> Result<Self, RecordError> {
+        let watermarks = Watermarks::read(disk)?;
+        let latest_proof = read_latest_proof(disk)?;
+        Ok(Self {
+            highest_log_index: watermarks.record.log_index,
+            highest_open_batch: (latest_proof.as_ref())
+                .map_or(BatchNumber::CEREMONY, |proof| proof.statement.batch.next()),
+            watermarks,
+            latest_proof,
+            nonce: context.rng.random(),
+            next_send_time: context.now,
+            responders: MemberSet::EMPTY,
+            has_passed: false,
+        })
+    }
+
+    /// Counts replies, and answers the checks of other members. It ignores any part of a reply
+    /// whose signatures do not verify.
+    pub fn handle_message(&mut self, context: &mut Context, from: MemberIndex, message: Message) {
+        let Message::Reply { nonce, watermark, latest_proof } = message else {
+            let latest_proof = self.latest_proof.as_ref();
+            return self.watermarks.handle_message(context, from, message, latest_proof);
+        };
+        if nonce != self.nonce || !self.get_missing_responders(context).contains(from) {
+            return;
+        }
+        self.responders.insert(from);
+        let committee = context.committee();
+        if let Some(signed) = watermark
+            && committee.verify(context.own_index(), &signed.watermark, &signed.signature)
+        {
+            self.highest_log_index = self.highest_log_index.max(signed.watermark.log_index);
+            self.highest_open_batch = self.highest_open_batch.max(signed.watermark.open_batch);
+        }
+        if let Some(proof) = latest_proof
+            && proof.statement.batch >= self.highest_open_batch
+            && proof.verify(committee)
+        {
+            self.highest_open_batch = proof.statement.batch.next();
+        }
+    }
+
+    /// Returns the first batch in which the member may sign, once 2f other members have replied.
+    /// Nothing is written before that, so a crash during the check leaves the disk as it was.
+    pub fn poll(&mut self, context: &mut Context) -> Option<BatchNumber> {
+        if self.responders.len() < 2 * context.committee().fault_count() {
+            if context.is_due(self.next_send_time) {
+                self.next_send_time = context.now + RESEND_INTERVAL;
+                context.is_due(self.next_send_time);
+                for member in self.get_missing_responders(context).iter() {
+                    context.send_to_member(member, Message::Recover { nonce: self.nonce });
+                }
+            }
+            return None;
+        }
+        if !std::mem::replace(&mut self.has_passed, true) {
+            let record = &mut self.watermarks.record;
+            if self.highest_log_index > record.log_index {
+                let first_unsigned_batch = self.highest_open_batch.next().next();
+                record.first_voting_batch = record.first_voting_batch.max(first_unsigned_batch);
+            }
+            record.log_index = self.highest_log_index + LOG_INDEX_GAP;
+            self.watermarks.store_record(context);
+        }
+        Some(self.watermarks.record.first_voting_batch)
+    }
+
+    /// # Panics
+    /// If [`Self::poll`] has not returned `Some`.
+    pub fn into_watermarks(self) -> Watermarks {
+        assert!(self.has_passed, "the recovery check has not passed");
+        self.watermarks
+    }
+
+    fn get_missing_responders(&self, context: &Context) -> MemberSet {
+        context.other_members().difference(self.responders)
+    }
+}

@@ -1,0 +1,91 @@
+//! The watermarks of a running member and of its peers.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Message, SignedWatermark, Watermark};
+use crate::agreement::CommitProof;
+use crate::context::Context;
+use crate::driver::{Action, DiskState, RecordError, Table};
+use crate::ids::{BatchNumber, MemberIndex};
+
+/// The only record of the recovery table.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Record {
+    pub log_index: u64,
+    pub first_voting_batch: BatchNumber,
+    /// They are not verified here: each goes back only to its signer, which verifies it.
+    peer_watermarks: BTreeMap<MemberIndex, SignedWatermark>,
+}
+
+#[derive(Debug)]
+pub struct Watermarks {
+    pub(super) record: Record,
+    latest_own: Option<SignedWatermark>,
+}
+
+impl Watermarks {
+    pub(super) fn read(disk: &DiskState) -> Result<Self, RecordError> {
+        let record = disk.decode_table::<(), Record>(Table::Recovery)?.remove(&());
+        Ok(Self { record: record.unwrap_or_default(), latest_own: None })
+    }
+
+    pub(super) fn store_record(&self, context: &mut Context) {
+        context.put_record(Table::Recovery, &(), &self.record);
+    }
+
+    /// `latest_proof` is the agreement's proof of the highest batch.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: MemberIndex,
+        message: Message,
+        latest_proof: Option<&CommitProof>,
+    ) {
+        if !context.other_members().contains(from) {
+            return;
+        }
+        match message {
+            Message::Watermark(signed) => {
+                let highest = self.record.peer_watermarks.entry(from).or_insert(signed);
+                if signed.watermark.log_index > highest.watermark.log_index {
+                    *highest = signed;
+                }
+            }
+            Message::Recover { nonce } => {
+                let watermark = self.record.peer_watermarks.get(&from).copied();
+                let latest_proof = latest_proof.cloned();
+                context.send_to_member(from, Message::Reply { nonce, watermark, latest_proof });
+            }
+            Message::Reply { .. } => {}
+        }
+    }
+
+    /// Resends the latest watermark. Call it before other modules resend signed messages.
+    pub fn handle_connected(&mut self, context: &mut Context, member: MemberIndex) {
+        if let Some(signed) = self.latest_own {
+            context.send_to_member(member, Message::Watermark(signed));
+        }
+    }
+
+    /// If the queued actions write to the disk, increments the log index in the same atomic write,
+    /// and sends the new watermark ahead of every message that waits for that write.
+    pub fn stamp_actions(&mut self, context: &mut Context, open_batch: BatchNumber) {
+        let is_write = |action: &Action| {
+            matches!(
+                action,
+                Action::PutRecord { .. } | Action::DeleteRecord(_) | Action::WriteSecrets(_)
+            )
+        };
+        let Some(first_write_index) = context.actions.iter().position(is_write) else { return };
+        let later_actions = context.actions.split_off(first_write_index);
+        self.record.log_index += 1;
+        self.store_record(context);
+        let watermark = Watermark { open_batch, log_index: self.record.log_index };
+        let signed = SignedWatermark { watermark, signature: context.signer().sign(&watermark) };
+        self.latest_own = Some(signed);
+        context.broadcast(Message::Watermark(signed));
+        context.actions.extend(later_actions);
+    }
+}
