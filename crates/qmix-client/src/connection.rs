@@ -1,6 +1,7 @@
 //! One HTTPS connection to one relay.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use hyper_util::rt::TokioIo;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
 use rustls::CertificateError;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
 use tokio_socks::tcp::Socks5Stream;
@@ -70,8 +71,17 @@ impl Connection {
         relay: &RelayDescriptor,
         proxy: Option<&str>,
     ) -> Result<Self, ConnectionError> {
+        Self::open_from(relay, proxy, None).await
+    }
+
+    /// Like [`Self::open`]. A direct connection originates from `local_address`, if one is given.
+    pub async fn open_from(
+        relay: &RelayDescriptor,
+        proxy: Option<&str>,
+        local_address: Option<IpAddr>,
+    ) -> Result<Self, ConnectionError> {
         let address = &relay.public_address;
-        let stream = connect_socket(address, proxy).await?;
+        let stream = connect_socket(address, proxy, local_address).await?;
         let config = tls::build_client_config(relay.identity.signing_key);
         let handshake =
             TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
@@ -145,17 +155,26 @@ pub fn decode_body<T: BorshDeserialize>(body: &[u8]) -> Result<T, ConnectionErro
     borsh::from_slice(body).map_err(ConnectionError::Decode)
 }
 
-async fn connect_socket(address: &str, proxy: Option<&str>) -> Result<TcpStream, ConnectionError> {
+async fn connect_socket(address: &str, proxy: Option<&str>, local_address: Option<IpAddr>) -> Result<TcpStream, ConnectionError> {
     let build_error = |cause| ConnectionError::Connect { address: address.into(), cause };
-    let stream = match proxy {
-        Some(proxy) => connect_through_proxy(address, proxy).await?,
-        None => TcpStream::connect(address).await.map_err(build_error)?,
+    let stream = match (proxy, local_address) {
+        (Some(proxy), _) => connect_through_proxy(address, proxy).await?,
+        (None, Some(local)) => connect_from(address, local).await.map_err(build_error)?,
+        (None, None) => TcpStream::connect(address).await.map_err(build_error)?,
     };
     stream.set_nodelay(true).map_err(build_error)?;
     // Closing with a reset leaves no TIME_WAIT entry, which would record the connection for a
     // minute and limit a host to about 470 connections per second to one relay.
     socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).map_err(build_error)?;
     Ok(stream)
+}
+
+async fn connect_from(address: &str, local_address: IpAddr) -> io::Result<TcpStream> {
+    let mut candidates = tokio::net::lookup_host(address).await?;
+    let remote = candidates.find(|remote| remote.is_ipv4() == local_address.is_ipv4());
+    let socket = if local_address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.bind((local_address, 0).into())?;
+    socket.connect(remote.ok_or(io::ErrorKind::AddrNotAvailable)?).await
 }
 
 async fn connect_through_proxy(address: &str, proxy: &str) -> Result<TcpStream, ConnectionError> {

@@ -78,6 +78,11 @@ pub fn write_secret_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     write_atomically(path, content, 0o600, |file| file.persist_noclobber(path))
 }
 
+/// Creates or replaces a file with mode 0600 atomically and durably.
+pub fn replace_secret_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    write_atomically(path, content, 0o600, |file| file.persist(path))
+}
+
 /// Creates or replaces a file with mode 0644 atomically and durably.
 pub fn write_public_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     write_atomically(path, content, 0o644, |file| file.persist(path))

@@ -4,5 +4,6 @@ pub mod config;
 pub mod connection;
 pub mod directory;
 pub mod files;
+pub mod source;
 pub mod tls;
 pub mod newsroom;

@@ -1,6 +1,7 @@
 //! Sockets, disks, threads and clocks around the qmix protocol.
 
 pub mod config;
+pub mod gateway;
 mod handle;
 pub mod hooks;
 pub mod identity_file;

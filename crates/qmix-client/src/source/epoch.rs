@@ -1,0 +1,110 @@
+//! Verification of epoch keys and receipt certificates, off the async threads.
+
+use std::sync::Arc;
+
+use qmix_crypto::{Digest, EnvelopeKeys, LayerContext, SealContext, hash_value};
+use qmix_protocol::api::{EpochKeys, ReceiptStatement};
+use qmix_protocol::committee::{Certificate, Committee};
+use qmix_protocol::{CascadeId, Epoch};
+use quick_cache::sync::Cache;
+
+use super::builder::BuildQueue;
+use super::network::CascadeView;
+
+const CACHE_DOMAIN: &str = "qmix/source-cache";
+const EPOCH_CACHE_SIZE: usize = 64;
+const RECEIPT_CACHE_SIZE: usize = 2048;
+
+/// The keys of one cascade and epoch, certified by every group.
+#[non_exhaustive]
+pub struct VerifiedEpoch {
+    pub cascade: CascadeId,
+    pub epoch: Epoch,
+    /// The highest directory version that a certificate names.
+    pub directory_version: u64,
+    pub seal_context: SealContext,
+    /// Entry group first.
+    pub envelopes: Vec<EnvelopeKeys>,
+    pub(super) build_queue: BuildQueue,
+}
+
+/// Results by hash of the input. Concurrent requests for one input share a verification, since the
+/// receipts of a block arrive together.
+pub(super) struct VerificationCache {
+    epochs: Cache<Digest, Arc<VerifiedEpoch>>,
+    receipts: Cache<Digest, ()>,
+}
+
+impl Default for VerificationCache {
+    fn default() -> Self {
+        Self { epochs: Cache::new(EPOCH_CACHE_SIZE), receipts: Cache::new(RECEIPT_CACHE_SIZE) }
+    }
+}
+
+impl CascadeView {
+    /// Requires a certificate of every group, in order, on that group's keys for `epoch`.
+    pub async fn verify_keys(&self, epoch: Epoch, keys: Arc<EpochKeys>) -> Option<Arc<VerifiedEpoch>> {
+        let cache_key = hash_value(CACHE_DOMAIN, &(epoch, &keys));
+        let verification = async {
+            let committees = self.committees.clone();
+            run_blocking(move || verify_certificates(&committees, epoch, &keys)).await.ok_or(())
+        };
+        self.cache.epochs.get_or_insert_async(&cache_key, verification).await.ok()
+    }
+
+    /// Requires 2f+1 signatures of the entry group.
+    pub async fn verify_receipt_certificate(&self, certificate: &Certificate<ReceiptStatement>) -> bool {
+        let cache_key = hash_value(CACHE_DOMAIN, certificate);
+        let verification = async {
+            let (committee, certificate) = (self.entry_committee().clone(), certificate.clone());
+            let is_valid = run_blocking(move || committee.verify_certificate(&certificate)).await;
+            is_valid.then_some(()).ok_or(())
+        };
+        self.cache.receipts.get_or_insert_async(&cache_key, verification).await.is_ok()
+    }
+}
+
+fn verify_certificates(
+    committees: &[Arc<Committee>],
+    epoch: Epoch,
+    keys: &EpochKeys,
+) -> Option<Arc<VerifiedEpoch>> {
+    if keys.certificates.len() != committees.len() {
+        return None;
+    }
+    let (network, cascade) = (committees[0].network, committees[0].cascade);
+    let mut envelopes = Vec::new();
+    for (committee, certificate) in committees.iter().zip(&keys.certificates) {
+        let layers = certificate.statement.layer_keys.clone();
+        if certificate.statement.epoch != epoch
+            || layers.len() != committee.layout.layer_count()
+            || !committee.verify_certificate(certificate)
+        {
+            return None;
+        }
+        let group = committee.group.0;
+        let context = LayerContext { network, cascade: cascade.0, group, epoch: epoch.0 };
+        envelopes.push(EnvelopeKeys { context, layers });
+    }
+    let versions = keys.certificates.iter().map(|item| item.statement.directory_version);
+    Some(Arc::new(VerifiedEpoch {
+        cascade,
+        epoch,
+        directory_version: versions.max()?,
+        seal_context: SealContext { network, cascade: cascade.0, epoch: epoch.0 },
+        envelopes,
+        build_queue: BuildQueue::default(),
+    }))
+}
+
+/// Runs `function` on a blocking thread, and propagates its panic.
+pub(super) async fn run_blocking<T: Send + 'static>(
+    function: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(function).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down and is about to drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,234 @@
+//! The choice of a cascade, an epoch and a gateway. None of them depends on the recipient.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use qmix_protocol::api::{Health, RefusalReason};
+use qmix_protocol::{Epoch, MemberIndex, MemberSet};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep_until};
+
+use super::network::{CascadeView, DirectoryView};
+use super::{MAX_RESPONSE_BYTES, RefusalError, Source, VerifiedEpoch};
+use crate::connection::{Connection, ConnectionError};
+
+/// Minimum time between directory fetches when relays indicate a newer version.
+const OUTDATED_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// Minimum time between directory fetches when every cascade refuses for another reason.
+const REFUSED_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+
+/// What a source accepts as evidence that an epoch is the one for new packets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum EpochEvidence {
+    /// One member's proof that the epoch has opened, although it may have closed since, or `Votes`.
+    ProofOrVotes,
+    /// f+1 members name it.
+    Votes,
+}
+
+/// The result of a health check that passed.
+pub(super) struct Admission {
+    pub epoch: Arc<VerifiedEpoch>,
+    pub route: Route,
+}
+
+/// Where to post first.
+pub(super) struct Route {
+    /// The member whose answer passed the check, with the connection that carried it.
+    pub gateway: Option<(MemberIndex, Connection)>,
+    /// Members that failed or stalled.
+    pub suspects: MemberSet,
+    pub start_time: Instant,
+}
+
+impl Route {
+    pub fn without_gateway() -> Self {
+        Self { gateway: None, suspects: MemberSet::EMPTY, start_time: Instant::now() }
+    }
+}
+
+struct Offer {
+    epoch: Arc<VerifiedEpoch>,
+    is_proven_open: bool,
+    connection: Connection,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum HealthFailure {
+    #[error(transparent)]
+    Refused(RefusalReason),
+    #[error(transparent)]
+    Connection(#[from] ConnectionError),
+    #[error("the epoch keys lack a valid certificate")]
+    InvalidKeys,
+}
+
+impl Source {
+    /// Checks the active cascades in random order. Returns the first that accepts packets, with a
+    /// directory that is at least as new as its certificates require.
+    pub(super) async fn choose_cascade(
+        &self,
+        evidence: EpochEvidence,
+    ) -> Result<(Arc<DirectoryView>, Admission), RefusalError> {
+        loop {
+            let view = self.network.get_view();
+            let error = match self.check_active_cascades(&view, evidence).await {
+                Ok(admission) => return Ok((view, admission)),
+                Err(error) => error,
+            };
+            let min_interval = match error {
+                RefusalError::DirectoryOutdated { .. }
+                | RefusalError::NoActiveCascade
+                | RefusalError::Refusing { reason: RefusalReason::Inactive, .. } => {
+                    OUTDATED_REFRESH_INTERVAL
+                }
+                _ => REFUSED_REFRESH_INTERVAL,
+            };
+            self.network.refresh(min_interval).await;
+            if Arc::ptr_eq(&view, &self.network.get_view()) {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn check_active_cascades(
+        &self,
+        view: &DirectoryView,
+        evidence: EpochEvidence,
+    ) -> Result<Admission, RefusalError> {
+        let mut ids = view.list_active_cascades();
+        ids.shuffle(&mut rand::rng());
+        let mut last_error = RefusalError::NoActiveCascade;
+        for cascade in ids.into_iter().filter_map(|id| view.get_cascade(id)) {
+            match self.check_health(cascade, evidence).await {
+                Ok(admission) => {
+                    let version = view.directory.version;
+                    let required_version = admission.epoch.directory_version;
+                    if version < required_version {
+                        return Err(RefusalError::DirectoryOutdated { version, required_version });
+                    }
+                    return Ok(admission);
+                }
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+
+    /// Asks entry members in random order until there is `evidence` for an epoch, or until f+1 of
+    /// them have refused or failed.
+    pub(super) async fn check_health(
+        &self,
+        cascade: &CascadeView,
+        evidence: EpochEvidence,
+    ) -> Result<Admission, RefusalError> {
+        let start_time = Instant::now();
+        let fault_count = cascade.entry_committee().fault_count();
+        let mut unasked = shuffle_members(cascade.entry_committee().members()).into_iter();
+        let mut requests = FuturesUnordered::new();
+        let mut votes = BTreeMap::<Epoch, usize>::new();
+        let mut failures = Vec::new();
+        let (mut awaited, mut suspects) = (MemberSet::EMPTY, MemberSet::EMPTY);
+        let mut hedge_time = start_time + self.timing.health_hedge_delay;
+        let mut new_request_count =
+            if evidence == EpochEvidence::Votes { fault_count + 1 } else { 1 };
+        loop {
+            for member in unasked.by_ref().take(new_request_count) {
+                awaited.insert(member);
+                requests.push(async move { (member, self.request_offer(cascade, member).await) });
+            }
+            let (member, result) = tokio::select! {
+                biased;
+                answer = requests.next() => {
+                    answer.ok_or(RefusalError::EpochDisputed { cascade: cascade.id })?
+                }
+                () = sleep_until(start_time + self.timing.health_timeout) => break,
+                () = sleep_until(hedge_time) => {
+                    suspects = suspects.union(awaited);
+                    hedge_time += self.timing.health_hedge_delay;
+                    new_request_count = fault_count;
+                    continue;
+                }
+            };
+            awaited.remove(member);
+            match result {
+                Ok(Offer { epoch, is_proven_open, connection }) => {
+                    suspects.remove(member);
+                    let vote_count = votes.entry(epoch.epoch).or_default();
+                    *vote_count += 1;
+                    if *vote_count > fault_count
+                        || (is_proven_open && evidence == EpochEvidence::ProofOrVotes)
+                    {
+                        let gateway = Some((member, connection));
+                        return Ok(Admission { epoch, route: Route { gateway, suspects, start_time } });
+                    }
+                    let expected_count = *vote_count + awaited.difference(suspects).len();
+                    new_request_count = (fault_count + 1).saturating_sub(expected_count);
+                }
+                Err(failure) => {
+                    suspects.insert(member);
+                    failures.push(failure);
+                    if failures.len() > fault_count {
+                        break;
+                    }
+                    new_request_count = 1;
+                }
+            }
+        }
+        Err(summarize_failures(cascade, &failures))
+    }
+
+    async fn request_offer(
+        &self,
+        cascade: &CascadeView,
+        member: MemberIndex,
+    ) -> Result<Offer, HealthFailure> {
+        let mut connection = self.connect_member(cascade, member).await?;
+        match request_health(&mut connection, cascade).await? {
+            Health::Refusing(refusal) => Err(HealthFailure::Refused(refusal.reason)),
+            Health::Accepting { epoch, keys, opening_proof } => {
+                let is_proven_open = match opening_proof {
+                    Some(proof) if proof.statement.epoch == epoch => {
+                        cascade.verify_receipt_certificate(&proof).await
+                    }
+                    _ => false,
+                };
+                let epoch = cascade.verify_keys(epoch, keys).await;
+                let epoch = epoch.ok_or(HealthFailure::InvalidKeys)?;
+                Ok(Offer { epoch, is_proven_open, connection })
+            }
+        }
+    }
+}
+
+pub(super) async fn request_health(
+    connection: &mut Connection,
+    cascade: &CascadeView,
+) -> Result<Health, ConnectionError> {
+    connection.get_borsh(&format!("/v1/cascades/{}/health", cascade.id), MAX_RESPONSE_BYTES).await
+}
+
+pub(super) fn shuffle_members(members: MemberSet) -> Vec<MemberIndex> {
+    let mut members: Vec<_> = members.iter().collect();
+    members.shuffle(&mut rand::rng());
+    members
+}
+
+/// Prefers a member's stated reason to a connection error.
+fn summarize_failures(cascade: &CascadeView, failures: &[HealthFailure]) -> RefusalError {
+    let reason = failures.iter().rev().find_map(|failure| match failure {
+        HealthFailure::Refused(reason) => Some(reason.clone()),
+        _ => None,
+    });
+    match reason {
+        Some(reason) => RefusalError::Refusing { cascade: cascade.id, reason },
+        None => RefusalError::Unreachable {
+            cascade: cascade.id,
+            fault_count: cascade.entry_committee().fault_count(),
+            cause: failures.last().map_or("no answer in time".into(), ToString::to_string),
+        },
+    }
+}

@@ -1,0 +1,129 @@
+//! Sending tips. `docs/protocol.md` specifies the exchange with the entry group.
+//!
+//! A [`Source`] checks a random active cascade, builds a packet, and posts the same bytes to one
+//! entry member after another until it holds a verified receipt. Only the packet's encrypted
+//! content depends on the recipient.
+
+mod builder;
+mod epoch;
+mod error;
+mod health;
+mod inclusion;
+mod network;
+mod outbox;
+mod post;
+mod submission;
+mod timing;
+mod tip;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qmix_protocol::directory::Directory;
+use qmix_protocol::{CascadeId, MemberIndex};
+use tokio::time::sleep;
+
+pub use epoch::VerifiedEpoch;
+pub use error::{InputError, RefusalError, SendError};
+pub use outbox::{Outbox, OutboxEntry};
+pub use submission::{Packet, Saved};
+pub use timing::Timing;
+pub use tip::Tip;
+
+use crate::config::ClientConfig;
+use crate::connection::{Connection, ConnectionError};
+use crate::directory::LoadError;
+use network::{CascadeView, Network};
+use submission::Submission;
+
+/// Upper bound on a gateway's response. The longest is a health answer with eight groups' keys.
+const MAX_RESPONSE_BYTES: usize = 16 << 10;
+
+/// A client for one network. Clones share the directory and the caches of verified certificates,
+/// but never a connection.
+#[derive(Clone)]
+pub struct Source {
+    network: Arc<Network>,
+    proxy: Option<Arc<str>>,
+    local_address: Option<IpAddr>,
+    timing: Timing,
+}
+
+impl Source {
+    /// Loads the directory.
+    pub async fn open(config: &ClientConfig) -> Result<Self, LoadError> {
+        let proxy = config.proxy.as_deref().map(Arc::from);
+        let timing = if proxy.is_some() { Timing::PROXIED } else { Timing::DIRECT };
+        let network = Arc::new(Network::load(config).await?);
+        Ok(Self { network, proxy, local_address: None, timing })
+    }
+
+    /// Makes direct connections originate from `local_address`.
+    pub fn with_local_address(self, local_address: IpAddr) -> Self {
+        Self { local_address: Some(local_address), ..self }
+    }
+
+    pub fn with_timing(self, timing: Timing) -> Self {
+        Self { timing, ..self }
+    }
+
+    pub fn get_directory(&self) -> Arc<Directory> {
+        self.network.get_view().directory.clone()
+    }
+
+    /// Fetches the directory. Sending does so by itself when relays name a newer version or refuse.
+    pub async fn refresh_directory(&self) {
+        self.network.refresh(Duration::ZERO).await;
+    }
+
+    /// Sends `tip` without an outbox.
+    pub async fn send(&self, tip: Tip, timeout: Duration) -> Result<Saved, SendError> {
+        self.submit(Submission::from_tip(tip), None, sleep(timeout)).await
+    }
+
+    /// Sends `tip` and keeps its packet in `outbox` until there is a receipt, or until `stop`
+    /// completes. After [`SendError::Pending`], continue with [`Self::resume`].
+    pub async fn send_with_outbox(
+        &self,
+        tip: Tip,
+        outbox: &Outbox,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Saved, SendError> {
+        let entry = outbox.create_entry(tip.id, self.get_directory().network)?;
+        self.submit(Submission::from_tip(tip), Some(entry), stop).await
+    }
+
+    /// Continues to send an entry that an earlier run left in the outbox.
+    pub async fn resume(
+        &self,
+        entry: OutboxEntry,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Saved, SendError> {
+        self.submit(entry.read_submission()?, Some(entry), stop).await
+    }
+
+    /// Posts `packet` as it is, without a health check. It is never replaced by a new packet.
+    pub async fn post_packet(&self, packet: Packet, timeout: Duration) -> Result<Saved, SendError> {
+        self.submit(Submission::from_packet(packet), None, sleep(timeout)).await
+    }
+
+    /// Runs the health check of `cascade` and returns the verified keys for new packets.
+    pub async fn check_cascade(
+        &self,
+        cascade: CascadeId,
+    ) -> Result<Arc<VerifiedEpoch>, RefusalError> {
+        let view = self.network.get_view();
+        let cascade = view.get_cascade(cascade).ok_or(RefusalError::UnknownCascade { cascade })?;
+        Ok(self.check_health(cascade, health::EpochEvidence::ProofOrVotes).await?.epoch)
+    }
+
+    async fn connect_member(
+        &self,
+        cascade: &CascadeView,
+        member: MemberIndex,
+    ) -> Result<Connection, ConnectionError> {
+        let relay = &cascade.entry_members[member.index()];
+        Connection::open_from(relay, self.proxy.as_deref(), self.local_address).await
+    }
+}

@@ -1,0 +1,229 @@
+//! Packets without a receipt, kept on disk for later runs.
+//!
+//! An entry is `<tip id>.json`. While a process sends it, it holds a lock on `<tip id>.lock`, so
+//! two processes never replace one packet with two.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use qmix_crypto::{Digest, TipId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use zeroize::Zeroizing;
+
+use super::Packet;
+use super::epoch::run_blocking;
+use super::submission::Submission;
+use crate::files::{FileError, get_parent_directory, read_text, replace_secret_file};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct EntryFile {
+    format_version: u32,
+    network: Digest,
+    #[serde(flatten)]
+    submission: Submission,
+}
+
+/// A directory of pending packets.
+///
+/// While a tip is being sent, its entry holds only the encrypted packet. If sending stops without a
+/// receipt, the recipient and text are added, because a later run may have to build a new packet.
+#[derive(Clone, Debug)]
+pub struct Outbox {
+    path: PathBuf,
+    keeps_text: bool,
+}
+
+impl Outbox {
+    /// Creates the directory, with mode 0700, if it does not exist.
+    pub fn open(path: &Path) -> Result<Self, FileError> {
+        let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+        result.map_err(|cause| FileError::Write { path: path.into(), cause })?;
+        Ok(Self { path: path.into(), keeps_text: true })
+    }
+
+    /// Never writes a recipient or text. A later run then ends with [`super::SendError::Excluded`]
+    /// if the packet's epoch closed without it.
+    pub fn without_text(self) -> Self {
+        Self { keeps_text: false, ..self }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Locks and returns the entries of `network` that no other process is sending. An unreadable
+    /// entry is logged and left on disk.
+    pub fn claim_entries(&self, network: Digest) -> Result<Vec<OutboxEntry>, FileError> {
+        let build_error = |cause| FileError::Read { path: self.path.clone(), cause };
+        let mut entries = Vec::new();
+        for item in fs::read_dir(&self.path).map_err(build_error)? {
+            let path = item.map_err(build_error)?.path();
+            let Some(id) = parse_entry_name(&path) else { continue };
+            let Some(entry) = self.lock_entry(id, network)? else { continue };
+            match read_entry_file(&path) {
+                Ok(Some(file)) if file.network == network => entries.push(entry),
+                Ok(_) => {}
+                Err(error) => tracing::warn!("outbox: skipping an entry: {error}"),
+            }
+        }
+        Ok(entries)
+    }
+
+    pub(super) fn create_entry(&self, id: TipId, network: Digest) -> Result<OutboxEntry, FileError> {
+        let entry = self.lock_entry(id, network)?.filter(|entry| !entry.path.exists());
+        entry.ok_or_else(|| FileError::Exists { path: self.get_entry_path(id) })
+    }
+
+    fn get_entry_path(&self, id: TipId) -> PathBuf {
+        self.path.join(format!("{}.json", hex::encode(id.0)))
+    }
+
+    /// Returns `None` if another holder has the lock.
+    fn lock_entry(&self, id: TipId, network: Digest) -> Result<Option<OutboxEntry>, FileError> {
+        let path = self.get_entry_path(id);
+        let lock_path = path.with_extension("lock");
+        let lock = EntryLock::acquire(&lock_path);
+        let lock = lock.map_err(|cause| FileError::Write { path: lock_path, cause })?;
+        let keeps_text = self.keeps_text;
+        let build_entry = |lock| OutboxEntry { id, network, path, keeps_text, lock };
+        Ok(lock.map(|lock| build_entry(Arc::new(Mutex::new(lock)))))
+    }
+}
+
+fn parse_entry_name(path: &Path) -> Option<TipId> {
+    let name = path.file_name()?.to_str()?.strip_suffix(".json")?;
+    hex::FromHex::from_hex(name).ok().map(TipId)
+}
+
+/// An exclusive lock on a file, which is deleted on release.
+#[derive(Debug)]
+struct EntryLock {
+    path: PathBuf,
+    _file: File,
+}
+
+impl EntryLock {
+    fn acquire(path: &Path) -> io::Result<Option<Self>> {
+        use std::os::unix::fs::MetadataExt;
+        let file = File::create(path)?;
+        match file.try_lock() {
+            // The previous holder may have deleted the file between `create` and `try_lock`.
+            Ok(()) if file.metadata()?.nlink() == 0 => Ok(None),
+            Ok(()) => Ok(Some(Self { path: path.into(), _file: file })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+}
+
+impl Drop for EntryLock {
+    fn drop(&mut self) {
+        // A lock file that remains is empty and is reused.
+        drop(fs::remove_file(&self.path));
+    }
+}
+
+/// The exclusive right to send one outbox entry.
+#[derive(Debug)]
+pub struct OutboxEntry {
+    id: TipId,
+    network: Digest,
+    path: PathBuf,
+    keeps_text: bool,
+    /// Each write holds the mutex, so a write whose future was cancelled precedes the next one.
+    lock: Arc<Mutex<EntryLock>>,
+}
+
+impl OutboxEntry {
+    pub fn id(&self) -> TipId {
+        self.id
+    }
+
+    pub(super) fn read_submission(&self) -> Result<Submission, FileError> {
+        let file = read_entry_file(&self.path)?;
+        file.map(|file| file.submission).ok_or_else(|| FileError::invalid(&self.path, "is missing"))
+    }
+
+    /// Durably stores `packet`, without adding or removing content.
+    pub(super) async fn store_packet(&self, packet: Packet) -> Result<(), FileError> {
+        self.update_file(|stored| stored.packet = Some(packet)).await
+    }
+
+    /// Stores what a later run needs to continue.
+    pub(super) async fn suspend(self, submission: Submission) -> Result<(), FileError> {
+        let content = submission.content.filter(|_| self.keeps_text);
+        self.update_file(move |stored| {
+            *stored = Submission { packet: submission.packet, content: content.or(stored.content.take()) }
+        })
+        .await
+    }
+
+    pub(super) async fn remove(self) -> Result<(), FileError> {
+        self.run_exclusively(|path| {
+            let result = match fs::remove_file(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                result => result.and_then(|()| File::open(get_parent_directory(path))?.sync_all()),
+            };
+            result.map_err(|cause| FileError::Write { path: path.into(), cause })
+        })
+        .await
+    }
+
+    async fn update_file(
+        &self,
+        update: impl FnOnce(&mut Submission) + Send + 'static,
+    ) -> Result<(), FileError> {
+        let network = self.network;
+        self.run_exclusively(move |path| {
+            let stored = read_entry_file(path)?.map(|file| file.submission);
+            let mut submission = stored.unwrap_or(Submission { packet: None, content: None });
+            update(&mut submission);
+            if submission.packet.is_none() && submission.content.is_none() {
+                return Ok(());
+            }
+            let file = EntryFile { format_version: FORMAT_VERSION, network, submission };
+            let text = serde_json::to_vec_pretty(&file).expect("all keys are strings");
+            replace_secret_file(path, &Zeroizing::new(text))
+        })
+        .await
+    }
+
+    async fn run_exclusively(
+        &self,
+        operation: impl FnOnce(&Path) -> Result<(), FileError> + Send + 'static,
+    ) -> Result<(), FileError> {
+        let (guard, path) = (self.lock.clone().lock_owned().await, self.path.clone());
+        run_blocking(move || {
+            let _guard = guard;
+            operation(&path)
+        })
+        .await
+    }
+}
+
+/// Returns `None` if there is no file at `path`.
+fn read_entry_file(path: &Path) -> Result<Option<EntryFile>, FileError> {
+    #[derive(Deserialize)]
+    struct Header {
+        format_version: u32,
+    }
+    let text = match read_text(path) {
+        Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+            return Ok(None);
+        }
+        result => result?,
+    };
+    let build_error = |error| FileError::invalid(path, error);
+    let Header { format_version } = serde_json::from_str(&text).map_err(build_error)?;
+    if format_version != FORMAT_VERSION {
+        let reason = format!("format_version is {format_version}; expected {FORMAT_VERSION}");
+        return Err(FileError::invalid(path, reason));
+    }
+    serde_json::from_str(&text).map(Some).map_err(build_error)
+}

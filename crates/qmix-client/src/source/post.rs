@@ -1,0 +1,144 @@
+//! Posting the same packet to entry members until one returns a valid receipt.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use qmix_protocol::api::{InclusionQuery, Receipt, Refusal, SubmitResponse};
+use qmix_protocol::{MemberIndex, MemberSet};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::health::{Route, shuffle_members};
+use super::network::CascadeView;
+use super::submission::Progress;
+use super::{MAX_RESPONSE_BYTES, Packet, Source};
+use crate::connection::{Connection, ConnectionError, decode_body};
+
+#[derive(Debug, thiserror::Error)]
+enum PostFailure {
+    #[error("{}", .0.reason)]
+    Refused(Refusal),
+    #[error("the packet's epoch is closed")]
+    EpochClosed,
+    #[error("the receipt is invalid")]
+    InvalidReceipt,
+    #[error("no answer in time")]
+    Timeout,
+    #[error(transparent)]
+    Connection(#[from] ConnectionError),
+}
+
+/// The exchange about one packet with one entry group.
+pub(super) struct Exchange<'a> {
+    pub source: &'a Source,
+    pub cascade: &'a CascadeView,
+    pub packet: &'a Packet,
+    pub query: InclusionQuery,
+    pub progress: &'a Progress,
+}
+
+impl Exchange<'_> {
+    /// Runs until it has a receipt. Notifies `inclusion_trigger` when the epoch may have closed.
+    pub async fn post_until_saved(&self, route: Route, inclusion_trigger: &Notify) -> Receipt {
+        let (timing, committee) = (self.source.timing, self.cascade.entry_committee());
+        let fault_count = committee.fault_count();
+        let (gateway, mut connection) = route.gateway.unzip();
+        let mut queue = order_members(committee.members(), gateway, route.suspects);
+        let mut attempts = FuturesUnordered::new();
+        let (mut attempt_count, mut failure_count, mut closed_count) = (0, 0, 0);
+        let mut attempt_time = Instant::now();
+        // A slow health check shortens the hedging delays, but by no more than half.
+        let budget_time = (route.start_time + timing.hedge_budget)
+            .max(attempt_time + timing.post_hedge_delay / 2);
+        loop {
+            let (member, result) = tokio::select! {
+                biased;
+                Some(answer) = attempts.next() => answer,
+                () = sleep_until(attempt_time), if !queue.is_empty() && closed_count <= fault_count => {
+                    if let Some(member) = queue.pop_front() {
+                        let attempt = self.post_to_member(member, connection.take());
+                        let attempt = timeout(timing.request_timeout, attempt);
+                        attempts.push(async move { (member, attempt.await) });
+                    }
+                    attempt_count += 1;
+                    attempt_time = Instant::now() + timing.post_hedge_delay;
+                    if attempt_count + route.suspects.len() <= fault_count {
+                        attempt_time = attempt_time.min(budget_time);
+                    } else if attempt_count > fault_count + 1 {
+                        inclusion_trigger.notify_one();
+                    }
+                    continue;
+                }
+                else => return std::future::pending().await,
+            };
+            let failure = match result {
+                Ok(Ok(receipt)) => return receipt,
+                Ok(Err(failure)) => failure,
+                Err(_) => PostFailure::Timeout,
+            };
+            self.progress.set_reason(format!("entry member {member}: {failure}"));
+            failure_count += 1;
+            attempt_time = Instant::now() + self.get_retry_delay(failure_count, &failure);
+            if matches!(failure, PostFailure::EpochClosed) {
+                closed_count += 1;
+                inclusion_trigger.notify_one();
+            } else {
+                queue.push_back(member);
+            }
+        }
+    }
+
+    /// The first f failures may all be lies, so they cause no delay.
+    fn get_retry_delay(&self, failure_count: usize, failure: &PostFailure) -> Duration {
+        let timing = self.source.timing;
+        let fault_count = self.cascade.entry_committee().fault_count();
+        let Some(retry_count) = failure_count.checked_sub(fault_count + 1) else {
+            return Duration::ZERO;
+        };
+        let requested_delay = match failure {
+            PostFailure::Refused(refusal) => Duration::from_millis(refusal.retry_after_ms.into()),
+            _ => Duration::ZERO,
+        };
+        timing.draw_retry_delay(retry_count).max(requested_delay.min(timing.max_retry_delay))
+    }
+
+    async fn post_to_member(
+        &self,
+        member: MemberIndex,
+        connection: Option<Connection>,
+    ) -> Result<Receipt, PostFailure> {
+        let mut connection = match connection {
+            Some(connection) => connection,
+            None => self.source.connect_member(self.cascade, member).await?,
+        };
+        let Packet { cascade, epoch, bytes } = self.packet;
+        let path = format!("/v1/cascades/{cascade}/epochs/{epoch}/packets");
+        self.progress.count_post();
+        let body = connection.post(&path, bytes.clone(), MAX_RESPONSE_BYTES).await?;
+        drop(connection);
+        match decode_body(&body)? {
+            SubmitResponse::Refused(refusal) => Err(PostFailure::Refused(refusal)),
+            SubmitResponse::EpochClosed => Err(PostFailure::EpochClosed),
+            SubmitResponse::Saved(receipt) => {
+                // This fills the committee's cache, so `verify` computes no pairing on this thread.
+                let is_signed = self.cascade.verify_receipt_certificate(&receipt.certificate).await;
+                let receipt = Receipt::Lane(receipt);
+                let is_valid = is_signed && receipt.verify(self.cascade.entry_committee(), self.query);
+                is_valid.then_some(receipt).ok_or(PostFailure::InvalidReceipt)
+            }
+        }
+    }
+}
+
+/// Returns `gateway`, then the other members in random order with `suspects` last.
+fn order_members(
+    members: MemberSet,
+    gateway: Option<MemberIndex>,
+    suspects: MemberSet,
+) -> VecDeque<MemberIndex> {
+    let mut members = shuffle_members(members);
+    members.sort_by_key(|&member| (Some(member) != gateway, suspects.contains(member)));
+    members.into()
+}

@@ -1,0 +1,212 @@
+//! The life of one tip or cover entry, from the health check to the receipt.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use bytes::Bytes;
+use qmix_crypto::hash_packet;
+use qmix_protocol::api::{InclusionQuery, Receipt};
+use qmix_protocol::{CascadeId, Epoch};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::health::{EpochEvidence, Route};
+use super::inclusion::BuildTime;
+use super::post::Exchange;
+use super::tip::Content;
+use super::{OutboxEntry, RefusalError, SendError, Source, Tip};
+
+/// An encrypted packet with the cascade and epoch that it was built for.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packet {
+    pub cascade: CascadeId,
+    pub epoch: Epoch,
+    #[serde(serialize_with = "hex::serialize", deserialize_with = "deserialize_hex")]
+    pub bytes: Bytes,
+}
+
+fn deserialize_hex<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    hex::deserialize::<D, Vec<u8>>(deserializer).map(Bytes::from)
+}
+
+impl Packet {
+    /// Returns the epoch and hash that a receipt for this packet covers.
+    pub fn build_query(&self) -> InclusionQuery {
+        InclusionQuery { epoch: self.epoch, packet_hash: hash_packet(&self.bytes) }
+    }
+}
+
+impl std::fmt::Debug for Packet {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Packet(cascade {}, epoch {})", self.cascade, self.epoch)
+    }
+}
+
+/// A packet with its verified receipt.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    pub packet: Packet,
+    pub receipt: Receipt,
+    /// The number of times that this run posted a packet for the tip; normally 1.
+    pub post_count: u32,
+}
+
+/// At least one field is present.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Submission {
+    /// The newest packet, which may have been posted.
+    pub packet: Option<Packet>,
+    /// What a new packet would carry.
+    pub content: Option<Content>,
+}
+
+impl Submission {
+    pub fn from_tip(tip: Tip) -> Self {
+        Self { packet: None, content: Some(Content::Tip(tip)) }
+    }
+
+    pub fn from_packet(packet: Packet) -> Self {
+        Self { packet: Some(packet), content: None }
+    }
+}
+
+/// What remains known of a submission's requests when they are cancelled.
+#[derive(Default)]
+pub(super) struct Progress {
+    post_count: AtomicU32,
+    reason: Mutex<Option<String>>,
+}
+
+impl Progress {
+    pub fn count_post(&self) {
+        self.post_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Records the latest obstacle.
+    pub fn set_reason(&self, reason: String) {
+        *self.reason.lock().expect("no code panics under the lock") = Some(reason);
+    }
+
+    fn into_reason(self) -> String {
+        let reason = self.reason.into_inner().expect("no code panics under the lock");
+        reason.unwrap_or_else(|| "no answer in time".into())
+    }
+}
+
+impl Source {
+    /// Drives `submission` until it is settled or `stop` completes, and updates `entry`.
+    pub(super) async fn submit(
+        &self,
+        mut submission: Submission,
+        entry: Option<OutboxEntry>,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Saved, SendError> {
+        let progress = Progress::default();
+        let result = tokio::select! {
+            biased;
+            result = self.settle_submission(&mut submission, entry.as_ref(), &progress) => Some(result),
+            () = stop => None,
+        };
+        let result = result.unwrap_or_else(|| match submission.packet.clone() {
+            Some(packet) => Err(SendError::Pending { packet, reason: progress.into_reason() }),
+            None => Err(RefusalError::Stopped.into()),
+        });
+        let cleanup = match (entry, &result) {
+            (None, _) | (_, Err(SendError::Refused(_) | SendError::Outbox(_))) => Ok(()),
+            (Some(entry), Err(SendError::Pending { .. })) => entry.suspend(submission).await,
+            (Some(entry), _) => entry.remove().await,
+        };
+        // A caller that saw an error instead of the outcome might send the tip a second time.
+        if let Err(error) = cleanup {
+            tracing::warn!("outbox: {error}");
+        }
+        result
+    }
+
+    async fn settle_submission(
+        &self,
+        submission: &mut Submission,
+        entry: Option<&OutboxEntry>,
+        progress: &Progress,
+    ) -> Result<Saved, SendError> {
+        let (mut route, mut build_time) = (Route::without_gateway(), None);
+        loop {
+            if let Some(packet) = &submission.packet
+                && let Some(receipt) = self.settle_packet(packet, route, build_time, progress).await
+            {
+                let post_count = progress.post_count.load(Ordering::Relaxed);
+                return Ok(Saved { packet: packet.clone(), receipt, post_count });
+            }
+            let content = submission.content.as_ref().ok_or(SendError::Excluded)?;
+            let packet;
+            (packet, route) = match &submission.packet {
+                None => self.prepare_packet(content, EpochEvidence::ProofOrVotes).await?,
+                Some(excluded) => self.replace_packet(excluded, content, progress).await?,
+            };
+            build_time = Some(BuildTime::now());
+            // From here on the outbox may hold the packet, even if this future is cancelled.
+            let packet = submission.packet.insert(packet);
+            if let Some(entry) = entry {
+                entry.store_packet(packet.clone()).await?;
+            }
+        }
+    }
+
+    /// Returns the receipt, or `None` once the packet is proven excluded.
+    async fn settle_packet(
+        &self,
+        packet: &Packet,
+        route: Route,
+        build_time: Option<BuildTime>,
+        progress: &Progress,
+    ) -> Option<Receipt> {
+        let Some(cascade) = self.network.get_view().get_cascade(packet.cascade).cloned() else {
+            progress.set_reason(RefusalError::UnknownCascade { cascade: packet.cascade }.to_string());
+            return std::future::pending().await;
+        };
+        let query = packet.build_query();
+        let exchange = Exchange { source: self, cascade: &cascade, packet, query, progress };
+        let inclusion_trigger = Notify::new();
+        let inclusion = async {
+            inclusion_trigger.notified().await;
+            exchange.resolve_inclusion(build_time).await
+        };
+        tokio::select! {
+            receipt = exchange.post_until_saved(route, &inclusion_trigger) => Some(receipt),
+            receipt = inclusion => receipt,
+        }
+    }
+
+    async fn prepare_packet(
+        &self,
+        content: &Content,
+        evidence: EpochEvidence,
+    ) -> Result<(Packet, Route), SendError> {
+        if let Content::Tip(tip) = content {
+            self.network.get_view().find_mailbox(&tip.mailbox)?;
+        }
+        let (view, admission) = self.choose_cascade(evidence).await?;
+        Ok((admission.epoch.build_packet(&view, content).await?, admission.route))
+    }
+
+    /// Retries until a cascade takes a packet for a later epoch than that of `excluded`. The epoch
+    /// needs f+1 votes, so one gateway cannot name a closed epoch twice.
+    async fn replace_packet(
+        &self,
+        excluded: &Packet,
+        content: &Content,
+        progress: &Progress,
+    ) -> Result<(Packet, Route), SendError> {
+        let mut retry_count = 0;
+        loop {
+            match self.prepare_packet(content, EpochEvidence::Votes).await {
+                Ok((new, _)) if new.cascade == excluded.cascade && new.epoch <= excluded.epoch => {}
+                Err(SendError::Refused(error)) => progress.set_reason(error.to_string()),
+                result => return result,
+            }
+            sleep(self.timing.draw_retry_delay(retry_count)).await;
+            retry_count += 1;
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The HTTPS routes through which sources reach an entry member. See `docs/protocol.md`.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, RwLock};
+
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use qmix_crypto::hash_packet;
+use qmix_protocol::api::{
+    Health, ReceiptStatement, Refusal, RefusalReason, Request, Response, SubmitResponse,
+};
+use qmix_protocol::committee::Certificate;
+use qmix_protocol::context::encode;
+use qmix_protocol::{CascadeId, Epoch, GroupIndex};
+
+use crate::{MemberHandle, RelayHandle};
+
+/// Exceeds the packet length of the longest supported cascade.
+const MAX_REQUEST_BYTES: usize = 8192;
+const NOT_READY: Refusal = Refusal { reason: RefusalReason::NotReady, retry_after_ms: 1000 };
+
+/// A Borsh-encoded body, or a status with a message.
+type RouteResult = Result<Vec<u8>, (StatusCode, String)>;
+
+/// For each cascade, the first receipt certificate of the newest epoch that this gateway returned.
+#[derive(Default)]
+struct OpeningProofs(RwLock<BTreeMap<CascadeId, Certificate<ReceiptStatement>>>);
+
+impl OpeningProofs {
+    fn get_proof(&self, cascade: CascadeId) -> Option<Certificate<ReceiptStatement>> {
+        self.0.read().expect("no code panics under the lock").get(&cascade).cloned()
+    }
+
+    fn observe_receipt(&self, cascade: CascadeId, certificate: &Certificate<ReceiptStatement>) {
+        let known_epoch = self.get_proof(cascade).map(|proof| proof.statement.epoch);
+        if known_epoch < Some(certificate.statement.epoch) {
+            let mut proofs = self.0.write().expect("no code panics under the lock");
+            proofs.insert(cascade, certificate.clone());
+        }
+    }
+}
+
+pub fn build_router() -> Router<RelayHandle> {
+    Router::new()
+        .route("/v1/cascades/{cascade}/health", get(get_health))
+        .route("/v1/cascades/{cascade}/epochs/{epoch}/keys", get(get_epoch_keys))
+        .route("/v1/cascades/{cascade}/epochs/{epoch}/packets", post(submit_packet))
+        .route("/v1/cascades/{cascade}/inclusion", post(query_inclusion))
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .layer(Extension(Arc::new(OpeningProofs::default())))
+}
+
+async fn get_health(
+    State(relay): State<RelayHandle>,
+    Extension(proofs): Extension<Arc<OpeningProofs>>,
+    Path(cascade): Path<CascadeId>,
+) -> RouteResult {
+    let status = find_entry_member(&relay, cascade)?.get_status();
+    let offer = status.submission_epoch.and_then(|epoch| status.epoch_keys.get_key_value(&epoch));
+    Ok(encode(&match (&status.refusal, offer) {
+        (Some(refusal), _) => Health::Refusing(refusal.clone()),
+        (None, None) => Health::Refusing(NOT_READY),
+        (None, Some((&epoch, keys))) => Health::Accepting {
+            epoch,
+            keys: keys.clone(),
+            opening_proof: proofs.get_proof(cascade).filter(|proof| proof.statement.epoch == epoch),
+        },
+    }))
+}
+
+async fn get_epoch_keys(
+    State(relay): State<RelayHandle>,
+    Path((cascade, epoch)): Path<(CascadeId, Epoch)>,
+) -> RouteResult {
+    let status = find_entry_member(&relay, cascade)?.get_status();
+    let keys = status.epoch_keys.get(&epoch);
+    keys.map(encode).ok_or_else(|| (StatusCode::NOT_FOUND, format!("epoch {epoch} is not open")))
+}
+
+async fn submit_packet(
+    State(relay): State<RelayHandle>,
+    Extension(proofs): Extension<Arc<OpeningProofs>>,
+    Path((cascade, epoch)): Path<(CascadeId, Epoch)>,
+    packet: Bytes,
+) -> RouteResult {
+    let member = find_entry_member(&relay, cascade)?;
+    let packet_hash = hash_packet(&packet);
+    let response = member.send_request(Request::Submit { epoch, packet, packet_hash }).await;
+    if let Response::Submit(SubmitResponse::Saved(receipt)) = &response {
+        proofs.observe_receipt(cascade, &receipt.certificate);
+    }
+    Ok(encode_response(&response))
+}
+
+async fn query_inclusion(
+    State(relay): State<RelayHandle>,
+    Path(cascade): Path<CascadeId>,
+    body: Bytes,
+) -> RouteResult {
+    let member = find_entry_member(&relay, cascade)?;
+    let query = borsh::from_slice(&body).map_err(|_| {
+        let message = format!("the inclusion query has {} bytes; expected 40", body.len());
+        (StatusCode::BAD_REQUEST, message)
+    })?;
+    Ok(encode_response(&member.send_request(Request::QueryInclusion(query)).await))
+}
+
+fn encode_response(response: &Response) -> Vec<u8> {
+    match response {
+        Response::Submit(response) => encode(response),
+        Response::Inclusion(response) => encode(response),
+    }
+}
+
+fn find_entry_member(
+    relay: &RelayHandle,
+    cascade: CascadeId,
+) -> Result<Arc<MemberHandle>, (StatusCode, String)> {
+    let member = relay.get_member(cascade);
+    member.filter(|member| member.config.signer.committee.group == GroupIndex(0)).ok_or_else(|| {
+        (StatusCode::NOT_FOUND, format!("this relay is not an entry member of cascade {cascade}"))
+    })
+}
