@@ -100,6 +100,13 @@ pub enum Receipt {
 }
 
 impl Receipt {
+    pub fn get_signers(&self) -> MemberSet {
+        match self {
+            Self::Lane(receipt) => receipt.certificate.signature.signers,
+            Self::Decided(certificate) => certificate.signature.signers,
+        }
+    }
+
     /// Requires 2f+1 signatures of `entry_committee` that cover the packet in `query.epoch`.
     pub fn verify(&self, entry_committee: &Committee, query: InclusionQuery) -> bool {
         match self {

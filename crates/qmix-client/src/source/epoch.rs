@@ -43,7 +43,11 @@ impl Default for VerificationCache {
 
 impl CascadeView {
     /// Requires a certificate of every group, in order, on that group's keys for `epoch`.
-    pub async fn verify_keys(&self, epoch: Epoch, keys: Arc<EpochKeys>) -> Option<Arc<VerifiedEpoch>> {
+    pub async fn verify_keys(
+        &self,
+        epoch: Epoch,
+        keys: Arc<EpochKeys>,
+    ) -> Option<Arc<VerifiedEpoch>> {
         let cache_key = hash_value(CACHE_DOMAIN, &(epoch, &keys));
         let verification = async {
             let committees = self.committees.clone();
@@ -53,7 +57,10 @@ impl CascadeView {
     }
 
     /// Requires 2f+1 signatures of the entry group.
-    pub async fn verify_receipt_certificate(&self, certificate: &Certificate<ReceiptStatement>) -> bool {
+    pub async fn verify_receipt_certificate(
+        &self,
+        certificate: &Certificate<ReceiptStatement>,
+    ) -> bool {
         let cache_key = hash_value(CACHE_DOMAIN, certificate);
         let verification = async {
             let (committee, certificate) = (self.entry_committee().clone(), certificate.clone());

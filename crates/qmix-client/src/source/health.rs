@@ -163,7 +163,10 @@ impl Source {
                         || (is_proven_open && evidence == EpochEvidence::ProofOrVotes)
                     {
                         let gateway = Some((member, connection));
-                        return Ok(Admission { epoch, route: Route { gateway, suspects, start_time } });
+                        return Ok(Admission {
+                            epoch,
+                            route: Route { gateway, suspects, start_time },
+                        });
                     }
                     let expected_count = *vote_count + awaited.difference(suspects).len();
                     new_request_count = (fault_count + 1).saturating_sub(expected_count);

@@ -6,7 +6,9 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_crypto::BlsSignature;
 use qmix_protocol::MemberIndex;
-use qmix_protocol::api::{ExcludedStatement, Health, IncludedStatement, InclusionResponse, Receipt};
+use qmix_protocol::api::{
+    ExcludedStatement, Health, IncludedStatement, InclusionResponse, Receipt,
+};
 use qmix_protocol::committee::CertificateCollector;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -71,7 +73,11 @@ impl Exchange<'_> {
         std::future::pending().await
     }
 
-    async fn wait_for_verdict(&self, member: MemberIndex, build_time: Option<BuildTime>) -> Verdict {
+    async fn wait_for_verdict(
+        &self,
+        member: MemberIndex,
+        build_time: Option<BuildTime>,
+    ) -> Verdict {
         let timing = self.source.timing;
         let (mut connection, mut retry_count) = (None, 0);
         loop {
@@ -98,20 +104,21 @@ impl Exchange<'_> {
             None => self.source.connect_member(self.cascade, member).await?,
         };
         let path = format!("/v1/cascades/{}/inclusion", self.cascade.id);
-        let is_excluded = match connection.post_borsh(&path, &self.query, MAX_RESPONSE_BYTES).await? {
-            InclusionResponse::Included(signature) => {
-                return Ok((Some(Verdict::Included(signature)), connection));
-            }
-            InclusionResponse::Excluded(signature) => {
-                let statement = ExcludedStatement(self.query);
-                self.cascade.entry_committee().verify(member, &statement, &signature)
-            }
-            InclusionResponse::Pending => false,
-            InclusionResponse::Unknown => {
-                let health = request_health(&mut connection, self.cascade).await?;
-                build_time.is_some_and(|time| self.is_closed_before(time, &health))
-            }
-        };
+        let is_excluded =
+            match connection.post_borsh(&path, &self.query, MAX_RESPONSE_BYTES).await? {
+                InclusionResponse::Included(signature) => {
+                    return Ok((Some(Verdict::Included(signature)), connection));
+                }
+                InclusionResponse::Excluded(signature) => {
+                    let statement = ExcludedStatement(self.query);
+                    self.cascade.entry_committee().verify(member, &statement, &signature)
+                }
+                InclusionResponse::Pending => false,
+                InclusionResponse::Unknown => {
+                    let health = request_health(&mut connection, self.cascade).await?;
+                    build_time.is_some_and(|time| self.is_closed_before(time, &health))
+                }
+            };
         Ok((is_excluded.then_some(Verdict::Excluded), connection))
     }
 

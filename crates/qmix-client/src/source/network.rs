@@ -79,9 +79,10 @@ impl DirectoryView {
         match self.mailbox_indexes.get(name).map(|&index| &mailboxes[index]) {
             Some(mailbox) if !mailbox.is_retired => Ok(mailbox),
             Some(_) => Err(InputError::RetiredMailbox { name: name.into() }),
-            None => {
-                Err(InputError::UnknownMailbox { name: name.into(), mailbox_count: mailboxes.len() })
-            }
+            None => Err(InputError::UnknownMailbox {
+                name: name.into(),
+                mailbox_count: mailboxes.len(),
+            }),
         }
     }
 

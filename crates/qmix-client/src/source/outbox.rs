@@ -75,7 +75,11 @@ impl Outbox {
         Ok(entries)
     }
 
-    pub(super) fn create_entry(&self, id: TipId, network: Digest) -> Result<OutboxEntry, FileError> {
+    pub(super) fn create_entry(
+        &self,
+        id: TipId,
+        network: Digest,
+    ) -> Result<OutboxEntry, FileError> {
         let entry = self.lock_entry(id, network)?.filter(|entry| !entry.path.exists());
         entry.ok_or_else(|| FileError::Exists { path: self.get_entry_path(id) })
     }
@@ -159,7 +163,8 @@ impl OutboxEntry {
     pub(super) async fn suspend(self, submission: Submission) -> Result<(), FileError> {
         let content = submission.content.filter(|_| self.keeps_text);
         self.update_file(move |stored| {
-            *stored = Submission { packet: submission.packet, content: content.or(stored.content.take()) }
+            *stored =
+                Submission { packet: submission.packet, content: content.or(stored.content.take()) }
         })
         .await
     }

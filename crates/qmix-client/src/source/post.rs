@@ -125,7 +125,8 @@ impl Exchange<'_> {
                 // This fills the committee's cache, so `verify` computes no pairing on this thread.
                 let is_signed = self.cascade.verify_receipt_certificate(&receipt.certificate).await;
                 let receipt = Receipt::Lane(receipt);
-                let is_valid = is_signed && receipt.verify(self.cascade.entry_committee(), self.query);
+                let is_valid =
+                    is_signed && receipt.verify(self.cascade.entry_committee(), self.query);
                 is_valid.then_some(receipt).ok_or(PostFailure::InvalidReceipt)
             }
         }

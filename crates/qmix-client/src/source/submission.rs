@@ -162,7 +162,8 @@ impl Source {
         progress: &Progress,
     ) -> Option<Receipt> {
         let Some(cascade) = self.network.get_view().get_cascade(packet.cascade).cloned() else {
-            progress.set_reason(RefusalError::UnknownCascade { cascade: packet.cascade }.to_string());
+            progress
+                .set_reason(RefusalError::UnknownCascade { cascade: packet.cascade }.to_string());
             return std::future::pending().await;
         };
         let query = packet.build_query();

@@ -1,0 +1,64 @@
+//! `qmix source`.
+
+mod send;
+
+use std::path::PathBuf;
+
+use qmix_client::config::ClientConfig;
+use qmix_client::directory::LoadError;
+use qmix_client::files::get_parent_directory;
+use qmix_client::source::{Outbox, Source};
+
+use crate::exit::{ExitStatus, WithExitStatus};
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Send one tip and wait for its receipt
+    Send(send::SendArguments),
+    /// Wait for the receipts of the tips in the outbox
+    Resume(send::ResumeArguments),
+}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self.command {
+            Command::Send(arguments) => arguments.run().await,
+            Command::Resume(arguments) => arguments.run().await,
+        }
+    }
+}
+
+#[derive(Debug, clap::Args)]
+struct ClientArguments {
+    /// The network's client.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Directory for packets without a receipt [default: "outbox" next to the configuration]
+    #[arg(long, value_name = "DIR")]
+    outbox: Option<PathBuf>,
+    /// Never write a tip's text to the outbox; a pending tip may then have to be sent again
+    #[arg(long)]
+    no_stored_text: bool,
+}
+
+impl ClientArguments {
+    async fn open_client(&self) -> anyhow::Result<(Source, Outbox)> {
+        let config = ClientConfig::load(&self.config).with_exit_status(ExitStatus::BadInput)?;
+        let default_path = get_parent_directory(&self.config).join("outbox");
+        let outbox = Outbox::open(self.outbox.as_ref().unwrap_or(&default_path));
+        let outbox = outbox.with_exit_status(ExitStatus::BadInput)?;
+        let source = match Source::open(&config).await {
+            result @ Err(LoadError::Download { .. }) => {
+                result.with_exit_status(ExitStatus::Refused)
+            }
+            result => result.with_exit_status(ExitStatus::BadInput),
+        }?;
+        Ok((source, if self.no_stored_text { outbox.without_text() } else { outbox }))
+    }
+}
