@@ -2,8 +2,9 @@
 //!
 //! This crate holds the command line and the local web pages.
 
+pub mod arguments;
 pub mod cli;
 pub mod commands;
 pub mod exit;
-pub mod arguments;
 pub mod shutdown;
+pub mod web;

@@ -1,0 +1,50 @@
+//! Protection of a loopback page from other web sites.
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+
+const RESPONSE_HEADERS: [(&str, &str); 6] = [
+    (
+        "content-security-policy",
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+         connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+         require-trusted-types-for 'script'",
+    ),
+    ("cache-control", "no-store"),
+    ("cross-origin-opener-policy", "same-origin"),
+    ("cross-origin-resource-policy", "same-origin"),
+    ("referrer-policy", "same-origin"),
+    ("x-content-type-options", "nosniff"),
+];
+
+/// Answers 403 to a request for another host name or from another origin.
+pub async fn guard_request(State(port): State<u16>, request: Request, next: Next) -> Response {
+    let mut response = match check_request(port, request.method(), request.headers()) {
+        Ok(()) => next.run(request).await,
+        Err(reason) => (StatusCode::FORBIDDEN, reason).into_response(),
+    };
+    for (name, value) in RESPONSE_HEADERS {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
+
+fn check_request(port: u16, method: &Method, headers: &HeaderMap) -> Result<(), String> {
+    let get_header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    // A site that points its own name at 127.0.0.1 has the same origin as its requests.
+    let host = get_header("host").unwrap_or_default();
+    let (name, host_port) = host.split_once(':').unwrap_or((host, "80"));
+    if !matches!(name, "127.0.0.1" | "localhost") || host_port.parse() != Ok(port) {
+        return Err(format!("the Host header must be 127.0.0.1:{port} or localhost:{port}"));
+    }
+    let origin = format!("http://{host}");
+    let is_allowed_origin = get_header("origin").map_or(method.is_safe(), |value| value == origin);
+    let is_allowed_site =
+        matches!(get_header("sec-fetch-site"), None | Some("none" | "same-origin"));
+    if !is_allowed_origin || !is_allowed_site {
+        return Err(format!("the request must come from {origin}; enter that address directly"));
+    }
+    Ok(())
+}
