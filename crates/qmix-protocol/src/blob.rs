@@ -14,8 +14,8 @@ pub const CHUNK_PACKET_COUNT: usize = 64;
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub enum BlobId {
-    /// A lane block. A cheating gateway may sign several at one height, so the root is included.
-    Block { epoch: Epoch, lane: MemberIndex, height: u64, root: Digest },
+    /// A lane block. A cheating gateway may sign several at one height, so the header digest is included.
+    Block { epoch: Epoch, lane: MemberIndex, height: u64, digest: Digest },
     /// An encrypted cover block.
     Cover { batch: BatchNumber, owner: MemberIndex, digest: Digest },
     /// The upstream group's output.

@@ -1,0 +1,134 @@
+//! Blocks of packets and their availability certificates.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use qmix_crypto::{Chunk, Digest, MerkleTree, hash_packet, hash_value};
+
+use crate::api::ReceiptStatement;
+use crate::blob::{Blob, BlobId};
+use crate::committee::{Committee, SignatureSet, Statement};
+use crate::context::encode;
+use crate::ids::{Epoch, MemberIndex};
+
+/// Upper bound on the packets of one block: about 1 MB in a cascade of 3 groups.
+pub const MAX_BLOCK_PACKET_COUNT: usize = 320;
+
+/// A signature on a header states that the signer has fsynced the block, and that it has
+/// acknowledged the parent or knows that the parent is certified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockHeader {
+    pub epoch: Epoch,
+    pub lane: MemberIndex,
+    /// The first block of a lane has height 1.
+    pub height: u64,
+    /// Digest of the previous header; all zeros at height 1.
+    pub parent: Digest,
+    /// Number of packets in this block and all lower ones.
+    pub total_packet_count: u64,
+    /// Merkle root of the hashes of the block's packets.
+    pub root: Digest,
+}
+
+impl Statement for BlockHeader {
+    const DOMAIN: &'static str = "qmix/block";
+}
+
+impl BlockHeader {
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("qmix/block-header", self)
+    }
+
+    pub fn to_tip(&self) -> LaneTip {
+        let Self { height, total_packet_count, .. } = *self;
+        LaneTip { height, digest: self.compute_digest(), total_packet_count }
+    }
+
+    pub fn to_receipt_statement(&self) -> ReceiptStatement {
+        let Self { epoch, lane, height, root, .. } = *self;
+        ReceiptStatement { epoch, lane, height, root }
+    }
+
+    pub fn to_blob_id(&self) -> BlobId {
+        let Self { epoch, lane, height, .. } = *self;
+        BlobId::Block { epoch, lane, height, digest: self.compute_digest() }
+    }
+}
+
+/// The last block of a prefix of a lane. The default value is the empty prefix.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneTip {
+    pub height: u64,
+    pub digest: Digest,
+    pub total_packet_count: u64,
+}
+
+impl LaneTip {
+    /// Returns the tip with the greater height, or `self` if the heights are equal.
+    pub fn select_higher(self, other: Self) -> Self {
+        if other.height > self.height { other } else { self }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub header: BlockHeader,
+    /// The concatenated packets.
+    pub packets: Chunk,
+}
+
+impl Block {
+    /// Builds the child of `parent`. `tree` has the hashes of `packets` as its leaves.
+    pub fn new(
+        epoch: Epoch,
+        lane: MemberIndex,
+        parent: LaneTip,
+        tree: &MerkleTree,
+        packets: Bytes,
+    ) -> Self {
+        let header = BlockHeader {
+            epoch,
+            lane,
+            height: parent.height + 1,
+            parent: parent.digest,
+            total_packet_count: parent.total_packet_count + tree.leaves().len() as u64,
+            root: tree.root(),
+        };
+        Self { header, packets: Chunk::new(packets) }
+    }
+
+    pub(super) fn count_packets(&self, packet_length: usize) -> u64 {
+        (self.packets.bytes().len() / packet_length) as u64
+    }
+
+    /// Requires 1 to [`MAX_BLOCK_PACKET_COUNT`] whole packets that match the header's root.
+    pub(super) fn verify_packets(&self, packet_length: usize) -> bool {
+        let bytes = self.packets.bytes();
+        bytes.len().is_multiple_of(packet_length)
+            && (1..=MAX_BLOCK_PACKET_COUNT).contains(&(bytes.len() / packet_length))
+            && MerkleTree::new(bytes.chunks(packet_length).map(hash_packet).collect()).root()
+                == self.header.root
+    }
+
+    pub(super) fn to_blob(&self) -> Blob {
+        Blob { chunks: vec![Chunk::new(encode(&self.header).into()), self.packets.clone()] }
+    }
+
+    pub(super) fn from_blob(blob: &Blob) -> Option<Self> {
+        let [header, packets] = blob.chunks.as_slice() else { return None };
+        Some(Self { header: borsh::from_slice(header.bytes()).ok()?, packets: packets.clone() })
+    }
+}
+
+/// 2f+1 acknowledgements. They prove that f+1 honest members hold the block and each lower one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockCertificate {
+    pub header: BlockHeader,
+    pub signatures: SignatureSet,
+}
+
+impl BlockCertificate {
+    pub fn verify(&self, committee: &Committee) -> bool {
+        committee.members().contains(self.header.lane)
+            && committee.verify_quorum(&self.header, &self.signatures)
+    }
+}

@@ -1,0 +1,278 @@
+//! Building, certifying and storing the cover blocks of the next batches.
+
+use std::collections::BTreeMap;
+
+use qmix_crypto::{Chunk, Digest, Signature};
+use rand::Rng;
+
+use super::cover_block::{CoverKey, CoverSlot, CoverStatement, RevealedCover, build_cover_packets};
+use super::epoch::OutsideWindow;
+use super::message::Message;
+use super::record::{Key, Record};
+use super::{JobOutput, View};
+use crate::blob::{Blob, BlobId};
+use crate::certificate::BatchPosition;
+use crate::committee::SignatureSet;
+use crate::context::Context;
+use crate::driver::{self, Action};
+use crate::ids::{BatchNumber, MemberIndex, MemberSet};
+
+/// Cover is certified for the open batch and for this many later ones.
+pub const COVER_LOOKAHEAD: u64 = 2;
+/// Cover blocks are buffered for this many batches more, without an acknowledgement.
+const BUFFERED_BATCH_COUNT: u64 = 2;
+
+#[derive(Debug)]
+struct HeldCover {
+    ciphertext: Chunk,
+    is_stored: bool,
+}
+
+/// The first block that the owner offered for a slot of an undecided batch.
+#[derive(Debug)]
+struct Offer {
+    digest: Digest,
+    is_acknowledged: bool,
+    /// Only the owner has the key, and uses the remaining fields.
+    key: Option<CoverKey>,
+    signatures: SignatureSet,
+    pushed_members: MemberSet,
+}
+
+impl Offer {
+    fn new(digest: Digest, key: Option<CoverKey>, is_acknowledged: bool) -> Self {
+        let (signatures, pushed_members) = Default::default();
+        Self { digest, is_acknowledged, key, signatures, pushed_members }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Covers {
+    packet_count: usize,
+    ciphertext_length: usize,
+    /// The member may have signed for earlier batches before it lost its disk.
+    pub first_signing_batch: BatchNumber,
+    offers: BTreeMap<CoverSlot, Offer>,
+    blocks: BTreeMap<BlobId, HeldCover>,
+    is_building: bool,
+}
+
+impl Covers {
+    pub fn new(context: &Context, packet_length: usize, first_voting_batch: BatchNumber) -> Self {
+        let fault_count = context.committee().fault_count();
+        let packet_count = context.config.parameters.get_cover_packet_count(fault_count);
+        let lookahead = if first_voting_batch.0 == 0 { 0 } else { COVER_LOOKAHEAD };
+        Self {
+            packet_count,
+            ciphertext_length: CoverKey::get_ciphertext_length(packet_count * packet_length),
+            first_signing_batch: BatchNumber(first_voting_batch.0 + lookahead),
+            offers: BTreeMap::new(),
+            blocks: BTreeMap::new(),
+            is_building: false,
+        }
+    }
+
+    pub fn restore_offer(&mut self, slot: CoverSlot, digest: Digest, key: Option<CoverKey>) {
+        self.offers.insert(slot, Offer::new(digest, key, true));
+    }
+
+    pub fn restore_block(&mut self, id: BlobId, ciphertext: Chunk) {
+        self.blocks.insert(id, HeldCover { ciphertext, is_stored: true });
+    }
+
+    pub fn get_ciphertext(&self, id: BlobId) -> Option<&Chunk> {
+        self.blocks.get(&id).map(|held| &held.ciphertext)
+    }
+
+    pub fn is_stored(&self, id: BlobId) -> bool {
+        self.blocks.get(&id).is_some_and(|held| held.is_stored)
+    }
+
+    /// `id` must have the digest of `ciphertext`.
+    pub fn insert_block(&mut self, context: &mut Context, id: BlobId, ciphertext: Chunk) {
+        self.blocks.entry(id).or_insert_with(|| {
+            let blob = Blob { chunks: vec![ciphertext.clone()] };
+            context.actions.push(Action::StoreBlob { id, blob });
+            HeldCover { ciphertext, is_stored: false }
+        });
+    }
+
+    pub fn handle_block_stored(&mut self, id: BlobId) {
+        if let Some(held) = self.blocks.get_mut(&id) {
+            held.is_stored = true;
+        }
+    }
+
+    /// Keeps the first block of the right length for each slot near the `open` batch.
+    pub fn handle_offer(
+        &mut self,
+        context: &mut Context,
+        open: BatchPosition,
+        slot: CoverSlot,
+        ciphertext: Chunk,
+        key: Option<CoverKey>,
+    ) -> Result<(), OutsideWindow> {
+        if slot.batch.0 > open.number.0 + COVER_LOOKAHEAD + BUFFERED_BATCH_COUNT
+            || slot.epoch > open.epoch.next()
+        {
+            return Err(OutsideWindow);
+        }
+        if slot.batch >= open.number
+            && slot.epoch >= open.epoch
+            && ciphertext.bytes().len() == self.ciphertext_length
+            && !self.offers.contains_key(&slot)
+        {
+            let digest = ciphertext.digest();
+            self.offers.insert(slot, Offer::new(digest, key, false));
+            self.insert_block(context, CoverStatement { slot, digest }.to_blob_id(), ciphertext);
+        }
+        Ok(())
+    }
+
+    pub fn handle_built_cover(
+        &mut self,
+        context: &mut Context,
+        open: BatchPosition,
+        slot: CoverSlot,
+        key: CoverKey,
+        ciphertext: Chunk,
+    ) {
+        self.is_building = false;
+        self.handle_offer(context, open, slot, ciphertext, Some(key))
+            .expect("the open batch never decreases, so a built slot is never ahead of the window");
+    }
+
+    pub fn handle_acknowledgement(
+        &mut self,
+        context: &Context,
+        from: MemberIndex,
+        slot: CoverSlot,
+        signature: Signature,
+    ) {
+        if let Some(Offer { digest, signatures, .. }) = self.offers.get_mut(&slot)
+            && !signatures.0.contains_key(&from)
+            && context.committee().verify(
+                from,
+                &CoverStatement { slot, digest: *digest },
+                &signature,
+            )
+        {
+            signatures.0.insert(from, signature);
+        }
+    }
+
+    /// Builds, acknowledges and pushes the cover blocks that are due.
+    pub fn poll(&mut self, context: &mut Context, view: &View, open: BatchPosition) {
+        self.start_next_build(context, view, open);
+        let peers = view.reachable_members.intersection(context.other_members());
+        let batches = self.first_signing_batch.0..=open.number.0 + COVER_LOOKAHEAD;
+        for (&slot, offer) in &mut self.offers {
+            let statement = CoverStatement { slot, digest: offer.digest };
+            let held = self.blocks.get(&statement.to_blob_id());
+            let Some(held) = held.filter(|held| held.is_stored) else { continue };
+            if !batches.contains(&slot.batch.0) {
+                continue;
+            }
+            if !offer.is_acknowledged {
+                offer.is_acknowledged = true;
+                Key::Cover(slot)
+                    .put(context, &Record::Cover { digest: offer.digest, key: offer.key });
+                if offer.key.is_none() {
+                    send_acknowledgement(context, &statement);
+                }
+            }
+            if offer.key.is_some() {
+                for member in peers.difference(offer.pushed_members).iter() {
+                    let (CoverSlot { epoch, batch, .. }, ciphertext) =
+                        (slot, held.ciphertext.clone());
+                    context.send_to_member(member, Message::Cover { epoch, batch, ciphertext });
+                    offer.pushed_members.insert(member);
+                }
+            }
+        }
+    }
+
+    /// The epoch of the last slot is a guess. If the guess is wrong, the block is never revealed.
+    fn start_next_build(&mut self, context: &mut Context, view: &View, open: BatchPosition) {
+        let later_epoch = if open.is_last_of_epoch { open.epoch.next() } else { open.epoch };
+        let mut slots = (0..=COVER_LOOKAHEAD).map(|offset| CoverSlot {
+            batch: BatchNumber(open.number.0 + offset),
+            epoch: if offset == 0 { open.epoch } else { later_epoch },
+            owner: context.own_index(),
+        });
+        let is_missing = |slot: &CoverSlot| {
+            slot.batch >= self.first_signing_batch && !self.offers.contains_key(slot)
+        };
+        let Some(slot) = slots.find(is_missing).filter(|_| !self.is_building) else { return };
+        let Some(keys) = view.epoch_keys.get(&slot.epoch).cloned() else { return };
+        self.is_building = true;
+        let (key, seed) = (CoverKey(context.rng.random()), context.rng.random());
+        let (committee, packet_count) = (context.committee().clone(), self.packet_count);
+        let bucket_count = context.config.directory.bucket_count;
+        context.run_job(0, move |_| {
+            let packets = build_cover_packets(
+                &committee,
+                slot.epoch,
+                &keys,
+                bucket_count,
+                packet_count,
+                seed,
+            );
+            driver::JobOutput::Entry(JobOutput::Cover {
+                slot,
+                key,
+                ciphertext: key.encrypt(packets),
+            })
+        });
+    }
+
+    /// Returns the member's own cover for the `open` batch, if it is certified.
+    pub fn reveal_cover(&self, context: &Context, open: BatchPosition) -> Option<RevealedCover> {
+        let slot = CoverSlot { batch: open.number, epoch: open.epoch, owner: context.own_index() };
+        let offer = self.offers.get(&slot).filter(|offer| offer.is_acknowledged)?;
+        let other_count = context.committee().quorum_size() - 1;
+        let key = offer.key.filter(|_| offer.signatures.0.len() >= other_count)?;
+        let statement = CoverStatement { slot, digest: offer.digest };
+        let others = offer.signatures.0.iter().map(|(&member, &signature)| (member, signature));
+        let own = (slot.owner, context.signer().sign(&statement));
+        let signatures = SignatureSet(others.take(other_count).chain([own]).collect());
+        Some(RevealedCover { statement, signatures, key })
+    }
+
+    /// Repeats the blocks and acknowledgements that `member` may have missed.
+    pub fn resend(&mut self, context: &mut Context, member: MemberIndex) {
+        for (&slot, offer) in &mut self.offers {
+            if !offer.signatures.0.contains_key(&member) {
+                offer.pushed_members.remove(member);
+            }
+            let statement = CoverStatement { slot, digest: offer.digest };
+            if slot.owner == member && offer.is_acknowledged {
+                send_acknowledgement(context, &statement);
+            }
+        }
+    }
+
+    /// Deletes the offers below `open_batch`, and the blocks below it for which `is_decided` is
+    /// false.
+    pub fn prune(
+        &mut self,
+        context: &mut Context,
+        open_batch: BatchNumber,
+        is_decided: impl Fn(BlobId) -> bool,
+    ) {
+        for (slot, _) in self.offers.extract_if(.., |slot, _| slot.batch < open_batch) {
+            Key::Cover(slot).delete(context);
+        }
+        let is_obsolete = |&id: &BlobId, _: &mut HeldCover| {
+            matches!(id, BlobId::Cover { batch, .. } if batch < open_batch) && !is_decided(id)
+        };
+        let ids = self.blocks.extract_if(.., is_obsolete).map(|(id, _)| id);
+        context.actions.extend(ids.map(Action::DeleteBlob));
+    }
+}
+
+fn send_acknowledgement(context: &mut Context, statement: &CoverStatement) {
+    let CoverSlot { epoch, batch, owner } = statement.slot;
+    let signature = context.signer().sign(statement);
+    context.send_to_member(owner, Message::AcknowledgeCover { epoch, batch, signature });
+}

@@ -1,0 +1,143 @@
+//! Routing of peer messages, stored blobs and job results.
+
+use super::block::BlockHeader;
+use super::cover_block::CoverSlot;
+use super::epoch::{EpochLanes, OutsideWindow};
+use super::message::Message;
+use super::retrieval::MAX_HEADER_COUNT;
+use super::{Entry, JobOutput};
+use crate::api::Response;
+use crate::blob::BlobId;
+use crate::context::Context;
+use crate::driver::Action;
+use crate::ids::{Epoch, MemberIndex};
+
+impl Entry {
+    pub fn handle_message(&mut self, context: &mut Context, from: MemberIndex, message: Message) {
+        if context.other_members().contains(from)
+            && self.dispatch_message(context, from, message).is_err()
+        {
+            self.dropped_senders.insert(from);
+        }
+    }
+
+    /// Returns `None` for a retired epoch.
+    fn find_epoch(&mut self, epoch: Epoch) -> Result<Option<&mut EpochLanes>, OutsideWindow> {
+        if epoch > self.ledger.epoch.next() {
+            Err(OutsideWindow)
+        } else {
+            Ok(self.epochs.get_mut(&epoch))
+        }
+    }
+
+    fn dispatch_message(
+        &mut self,
+        context: &mut Context,
+        from: MemberIndex,
+        message: Message,
+    ) -> Result<(), OutsideWindow> {
+        match message {
+            Message::Block(block) => {
+                if block.header.lane == from
+                    && let Some(lanes) = self.find_epoch(block.header.epoch)?
+                {
+                    lanes.handle_block(context, block)?;
+                }
+            }
+            Message::AcknowledgeBlock { epoch, height, signature } => {
+                if let Some(lanes) = self.find_epoch(epoch)?.filter(|item| item.is_acknowledging())
+                {
+                    let (gateway, lane) = lanes.borrow_gateway();
+                    gateway.handle_acknowledgement(context, lane, from, height, signature);
+                }
+            }
+            Message::RequestReceipts { certificate, mut ancestors } => {
+                ancestors.truncate(MAX_HEADER_COUNT as usize);
+                if certificate.header.lane == from
+                    && let Some(lanes) = self.find_epoch(certificate.header.epoch)?
+                {
+                    lanes.handle_receipt_request(context, &certificate, &ancestors)?;
+                }
+            }
+            Message::ReceiptShare { epoch, height, signature } => {
+                if let Some(lanes) = self.find_epoch(epoch)? {
+                    lanes.gateway.handle_receipt_share(context, from, height, signature);
+                }
+            }
+            Message::Cover { epoch, batch, ciphertext } => {
+                let slot = CoverSlot { batch, epoch, owner: from };
+                self.covers.handle_offer(
+                    context,
+                    self.get_open_position(),
+                    slot,
+                    ciphertext,
+                    None,
+                )?;
+            }
+            Message::AcknowledgeCover { epoch, batch, signature } => {
+                let slot = CoverSlot { batch, epoch, owner: context.own_index() };
+                self.covers.handle_acknowledgement(context, from, slot, signature);
+            }
+            Message::RequestResend => self.handle_connected(context, from),
+            Message::FetchHeaders { epoch, lane, low_height, high_height } => {
+                self.serve_headers(context, from, (epoch, lane), low_height..=high_height);
+            }
+            Message::Headers(mut headers) => {
+                headers.truncate(MAX_HEADER_COUNT as usize);
+                if let Some(&BlockHeader { epoch, lane, .. }) = headers.first()
+                    && let Some(lane) = self.get_lane_mut(epoch, lane)
+                {
+                    lane.insert_ancestors(context, &headers);
+                }
+            }
+            Message::Fetch(id) => self.serve_blob(context, from, id),
+            Message::FetchedBlock(block) => {
+                let id = block.header.to_blob_id();
+                let lanes = self.epochs.get_mut(&block.header.epoch);
+                let fetcher = &mut self.retrieval.fetcher;
+                if fetcher.is_requested(id)
+                    && lanes.is_some_and(|lanes| lanes.handle_fetched_block(context, block))
+                {
+                    fetcher.handle_delivery(from, id);
+                } else {
+                    fetcher.handle_failure(context.now, from, id);
+                }
+            }
+            Message::FetchedCover { batch, owner, ciphertext } => {
+                let id = BlobId::Cover { batch, owner, digest: ciphertext.digest() };
+                if self.retrieval.fetcher.is_requested(id) {
+                    self.retrieval.fetcher.handle_delivery(from, id);
+                    self.covers.insert_block(context, id, ciphertext);
+                }
+            }
+            Message::NotFound(id) => self.retrieval.fetcher.handle_failure(context.now, from, id),
+        }
+        Ok(())
+    }
+
+    /// Ignores the blobs of other modules.
+    pub fn handle_blob_stored(&mut self, _: &mut Context, id: BlobId) {
+        match id {
+            BlobId::Block { epoch, lane, height, digest } => {
+                if let Some(lane) = self.get_lane_mut(epoch, lane) {
+                    lane.handle_block_stored(height, digest);
+                }
+            }
+            _ => self.covers.handle_block_stored(id),
+        }
+    }
+
+    pub fn handle_job(&mut self, context: &mut Context, output: JobOutput) {
+        match output {
+            JobOutput::Cover { slot, key, ciphertext } => {
+                let open = self.get_open_position();
+                self.covers.handle_built_cover(context, open, slot, key, ciphertext);
+            }
+            JobOutput::Inclusion { id, response } => {
+                self.inclusion_job_count -= 1;
+                let response = Response::Inclusion(response);
+                context.actions.push(Action::Respond { id, response });
+            }
+        }
+    }
+}

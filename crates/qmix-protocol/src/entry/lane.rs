@@ -1,0 +1,335 @@
+//! One member's copy of one lane: its blocks, its certified chain and what the member signed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use bytes::Bytes;
+use qmix_crypto::Digest;
+
+use super::block::{Block, BlockCertificate, BlockHeader, LaneTip};
+use super::record::{Key, Record};
+use crate::blob::BlobId;
+use crate::context::Context;
+use crate::driver::Action;
+use crate::ids::{Epoch, MemberIndex, MemberSet, Time};
+
+/// Cap on the blocks of one lane that are not in a batch yet.
+pub const MAX_UNBATCHED_BLOCK_COUNT: u64 = 128;
+/// A member buffers this multiple of the caps, because its decisions may lag the gateway's.
+pub(super) const BUFFER_FACTOR: u64 = 2;
+
+#[derive(Debug)]
+struct HeldBlock {
+    block: Block,
+    digest: Digest,
+    is_stored: bool,
+}
+
+/// What a member lacks of a certified prefix of a lane.
+#[derive(Debug, Default)]
+pub(super) struct MissingData {
+    pub blocks: Vec<BlobId>,
+    /// The lowest and the highest height whose header is unknown.
+    pub header_range: Option<(u64, u64)>,
+}
+
+#[derive(Debug)]
+pub(super) struct Lane {
+    pub epoch: Epoch,
+    pub owner: MemberIndex,
+    packet_length: usize,
+    /// The highest block that this member signed. It is durable.
+    pub acknowledged: LaneTip,
+    /// Every later report of the epoch covers this certificate. It is durable.
+    pub certificate: Option<BlockCertificate>,
+    /// The tip of `certificate`.
+    certified: LaneTip,
+    pub decided: LaneTip,
+    /// Blocks up to this height are deleted.
+    retired_height: u64,
+    /// Every block up to this height is on the certified chain and fsynced, or retired.
+    pub complete_height: u64,
+    /// At most one block per height. It matches `headers` wherever that has an entry.
+    blocks: BTreeMap<u64, HeldBlock>,
+    /// Headers of certified blocks and their ancestors.
+    headers: BTreeMap<u64, BlockHeader>,
+    requested_receipts: BTreeSet<u64>,
+    signed_receipts: BTreeSet<u64>,
+    /// The highest height that a report named.
+    pub reported_height: u64,
+    /// The time since which a reported block is missing.
+    pub missing_since: Option<Time>,
+    /// The signers of the latest certificate.
+    pub signers: MemberSet,
+    /// The latest block came from a fetch and not from the gateway.
+    pub is_withheld: bool,
+}
+
+impl Lane {
+    pub fn new(epoch: Epoch, owner: MemberIndex, packet_length: usize) -> Self {
+        Self {
+            epoch,
+            owner,
+            packet_length,
+            acknowledged: LaneTip::default(),
+            certificate: None,
+            certified: LaneTip::default(),
+            decided: LaneTip::default(),
+            retired_height: 0,
+            complete_height: 0,
+            blocks: BTreeMap::new(),
+            headers: BTreeMap::new(),
+            requested_receipts: BTreeSet::new(),
+            signed_receipts: BTreeSet::new(),
+            reported_height: 0,
+            missing_since: None,
+            signers: MemberSet::EMPTY,
+            is_withheld: false,
+        }
+    }
+
+    pub fn restore_record(&mut self, acknowledged: LaneTip, certificate: Option<BlockCertificate>) {
+        self.acknowledged = acknowledged;
+        self.certified = certificate.as_ref().map(|item| item.header.to_tip()).unwrap_or_default();
+        self.certificate = certificate;
+    }
+
+    /// Returns false if the height has a block already. That happens only if one of the two
+    /// replaced the other, and then no certificate depends on this member's copy.
+    pub fn restore_block(&mut self, block: Block) -> bool {
+        let (height, digest) = (block.header.height, block.header.compute_digest());
+        let is_vacant = !self.blocks.contains_key(&height);
+        if is_vacant {
+            self.blocks.insert(height, HeldBlock { block, digest, is_stored: true });
+        }
+        is_vacant
+    }
+
+    fn write_record(&self, context: &mut Context) {
+        let (acknowledged, certificate) = (self.acknowledged, self.certificate.clone());
+        Key::Lane(self.epoch, self.owner).put(context, &Record::Lane { acknowledged, certificate });
+    }
+
+    /// Returns the highest block that is decided or that this member's reports will cover.
+    pub fn get_certified_tip(&self) -> LaneTip {
+        self.decided.select_higher(self.certified)
+    }
+
+    /// Returns the block whose child this member may acknowledge next.
+    pub fn get_head(&self) -> LaneTip {
+        self.get_certified_tip().select_higher(self.acknowledged)
+    }
+
+    /// Returns the number of packets up to `tip` that are not in a batch yet.
+    pub fn count_unbatched_packets(&self, tip: LaneTip) -> u64 {
+        tip.total_packet_count.saturating_sub(self.decided.total_packet_count)
+    }
+
+    pub fn get_block(&self, height: u64) -> Option<&Block> {
+        self.blocks.get(&height).map(|held| &held.block)
+    }
+
+    /// Returns the header at `height`, which is not necessarily certified.
+    pub fn get_header(&self, height: u64) -> Option<BlockHeader> {
+        self.headers.get(&height).or(self.get_block(height).map(|block| &block.header)).copied()
+    }
+
+    /// Returns the digest that the certified chain has at `height`, if it is known.
+    fn get_certified_digest(&self, height: u64) -> Option<Digest> {
+        let child = height.checked_add(1).and_then(|height| self.headers.get(&height));
+        (child.map(|header| header.parent))
+            .or_else(|| self.headers.get(&height).map(BlockHeader::compute_digest))
+    }
+
+    /// Returns whether `header` is known to be on the certified chain.
+    pub fn is_certified(&self, header: &BlockHeader) -> bool {
+        self.get_certified_digest(header.height) == Some(header.compute_digest())
+    }
+
+    /// Returns whether the member has neither a block at `height` nor retired it.
+    pub fn is_vacant(&self, height: u64) -> bool {
+        height > self.retired_height && !self.blocks.contains_key(&height)
+    }
+
+    /// Returns whether `height` is close enough to the decided tip to be buffered.
+    pub fn is_in_window(&self, height: u64) -> bool {
+        height <= self.decided.height + BUFFER_FACTOR * MAX_UNBATCHED_BLOCK_COUNT
+    }
+
+    /// Returns the number of packets in held blocks that are not known to be certified.
+    pub fn count_uncertified_packets(&self) -> u64 {
+        (self.blocks.range(self.complete_height + 1..))
+            .filter(|(height, _)| !self.headers.contains_key(height))
+            .map(|(_, held)| held.block.count_packets(self.packet_length))
+            .sum()
+    }
+
+    /// Stores a block with verified packets at a vacant height, unless the chain contradicts it.
+    pub fn insert_block(&mut self, context: &mut Context, block: Block) {
+        let (header, digest) = (block.header, block.header.compute_digest());
+        let certified_digest = self.get_certified_digest(header.height);
+        if certified_digest.is_some_and(|expected| expected != digest) {
+            return;
+        }
+        context.actions.push(Action::StoreBlob { id: header.to_blob_id(), blob: block.to_blob() });
+        self.blocks.insert(header.height, HeldBlock { block, digest, is_stored: false });
+        if certified_digest.is_some() {
+            self.insert_certified_header(context, header);
+        }
+    }
+
+    pub fn handle_block_stored(&mut self, height: u64, digest: Digest) {
+        if let Some(held) = self.blocks.get_mut(&height).filter(|held| held.digest == digest) {
+            held.is_stored = true;
+        }
+        self.advance_complete_height();
+    }
+
+    /// Adds `header` and every held ancestor to the chain, and deletes the blocks that conflict.
+    pub fn insert_certified_header(&mut self, context: &mut Context, mut header: BlockHeader) {
+        self.delete_conflicting_block(context, header.height, header.compute_digest());
+        while header.height > self.retired_height && !self.headers.contains_key(&header.height) {
+            self.headers.insert(header.height, header);
+            self.delete_conflicting_block(context, header.height - 1, header.parent);
+            let Some(parent) = self.get_block(header.height - 1) else { break };
+            header = parent.header;
+        }
+        self.advance_complete_height();
+    }
+
+    /// Adds those of `headers` that the chain's hashes confirm, in the given order.
+    pub fn insert_ancestors(&mut self, context: &mut Context, headers: &[BlockHeader]) {
+        for header in headers {
+            if !self.headers.contains_key(&header.height) && self.is_certified(header) {
+                self.insert_certified_header(context, *header);
+            }
+        }
+    }
+
+    fn delete_conflicting_block(&mut self, context: &mut Context, height: u64, digest: Digest) {
+        if let Some(held) = self.blocks.get(&height).filter(|held| held.digest != digest) {
+            context.actions.push(Action::DeleteBlob(held.block.header.to_blob_id()));
+            self.blocks.remove(&height);
+        }
+    }
+
+    fn advance_complete_height(&mut self) {
+        while self.headers.contains_key(&(self.complete_height + 1))
+            && self.blocks.get(&(self.complete_height + 1)).is_some_and(|held| held.is_stored)
+        {
+            self.complete_height += 1;
+        }
+    }
+
+    /// Adds a verified certificate to the chain. With `is_reportable`, later reports cover it.
+    pub fn insert_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: &BlockCertificate,
+        is_reportable: bool,
+    ) {
+        self.insert_certified_header(context, certificate.header);
+        self.signers = certificate.signatures.0.keys().copied().collect();
+        if is_reportable && certificate.header.height > self.get_certified_tip().height {
+            self.restore_record(self.acknowledged, Some(certificate.clone()));
+            self.write_record(context);
+        }
+    }
+
+    /// Logs and returns the fsynced child of the head, if it is well-formed and within the caps.
+    pub fn acknowledge_next_block(&mut self, context: &mut Context) -> Option<BlockHeader> {
+        let head = self.get_head();
+        let held = self.blocks.get(&(head.height + 1)).filter(|held| held.is_stored)?;
+        let header = held.block.header;
+        let packet_count = held.block.count_packets(self.packet_length);
+        let is_child = header.parent == head.digest
+            && header.total_packet_count == head.total_packet_count + packet_count;
+        let is_within_caps = header.height <= self.decided.height + MAX_UNBATCHED_BLOCK_COUNT
+            && self.count_unbatched_packets(head) + packet_count
+                <= context.config.parameters.max_lane_backlog.into();
+        (is_child && is_within_caps).then(|| {
+            self.acknowledged = header.to_tip();
+            self.write_record(context);
+            header
+        })
+    }
+
+    /// Returns the headers above the certified tip that this member has acknowledged.
+    pub fn list_acknowledged_headers(&self) -> Vec<BlockHeader> {
+        let mut expected_digest = self.acknowledged.digest;
+        let heights = (self.get_certified_tip().height + 1..=self.acknowledged.height).rev();
+        let headers = heights.map_while(|height| {
+            let held = self.blocks.get(&height).filter(|held| held.digest == expected_digest)?;
+            expected_digest = held.block.header.parent;
+            Some(held.block.header)
+        });
+        headers.collect()
+    }
+
+    /// Schedules one receipt share for the certified block at `height`.
+    pub fn request_receipt(&mut self, height: u64) {
+        if self.headers.contains_key(&height) && !self.signed_receipts.contains(&height) {
+            self.requested_receipts.insert(height);
+        }
+    }
+
+    /// Schedules the receipt shares again that may have been lost.
+    pub fn repeat_receipts(&mut self) {
+        self.requested_receipts.append(&mut self.signed_receipts);
+    }
+
+    /// Returns the next header up to `max_height` for which the gateway awaits a receipt share.
+    pub fn pop_receipt_request(&mut self, max_height: u64) -> Option<BlockHeader> {
+        let height = *self.requested_receipts.first().filter(|&&height| height <= max_height)?;
+        self.requested_receipts.remove(&height);
+        self.signed_receipts.insert(height);
+        self.headers.get(&height).copied()
+    }
+
+    /// `max_height` must be the height of a certificate that the lane has seen.
+    pub fn find_missing_data(&self, max_height: u64) -> MissingData {
+        let mut missing = MissingData::default();
+        for height in self.complete_height + 1..=max_height {
+            if !self.headers.contains_key(&height) {
+                let low_height = missing.header_range.map_or(height, |range| range.0);
+                missing.header_range = Some((low_height, height));
+            }
+            if self.is_vacant(height)
+                && let Some(digest) = self.get_certified_digest(height)
+            {
+                let (epoch, lane) = (self.epoch, self.owner);
+                missing.blocks.push(BlobId::Block { epoch, lane, height, digest });
+            }
+        }
+        missing
+    }
+
+    /// Iterates over the packets of the blocks above `low_height`, up to `high_height`.
+    pub fn iter_packets(&self, low_height: u64, high_height: u64) -> impl Iterator<Item = Bytes> {
+        let blocks = (low_height + 1..=high_height).filter_map(|height| self.get_block(height));
+        blocks.map(|block| block.packets.bytes().clone())
+    }
+
+    /// Deletes the blocks up to the decided `height`.
+    pub fn retire_through(&mut self, context: &mut Context, height: u64) {
+        let retained_blocks = self.blocks.split_off(&(height + 1));
+        delete_blocks(context, mem::replace(&mut self.blocks, retained_blocks));
+        self.headers = self.headers.split_off(&(height + 1));
+        self.requested_receipts = self.requested_receipts.split_off(&(height + 1));
+        self.signed_receipts = self.signed_receipts.split_off(&(height + 1));
+        self.retired_height = self.retired_height.max(height);
+        self.complete_height = self.complete_height.max(height);
+        self.advance_complete_height();
+    }
+
+    /// Deletes all blocks and the record.
+    pub fn delete(self, context: &mut Context) {
+        Key::Lane(self.epoch, self.owner).delete(context);
+        delete_blocks(context, self.blocks);
+    }
+}
+
+fn delete_blocks(context: &mut Context, blocks: BTreeMap<u64, HeldBlock>) {
+    let ids = blocks.values().map(|held| held.block.header.to_blob_id());
+    context.actions.extend(ids.map(Action::DeleteBlob));
+}

@@ -1,0 +1,73 @@
+//! Messages between the members of the entry group.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::{BlsSignature, Chunk, Signature};
+
+use super::block::{Block, BlockCertificate, BlockHeader};
+use crate::blob::BlobId;
+use crate::ids::{BatchNumber, Epoch, MemberIndex};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// A block of the sender's lane.
+    Block(Block),
+    /// A signature on the [`BlockHeader`] at `height` of the receiver's lane.
+    AcknowledgeBlock {
+        epoch: Epoch,
+        height: u64,
+        signature: Signature,
+    },
+    /// Requests receipt shares for a certified block of the sender's lane and for `ancestors`,
+    /// which descend from its parent.
+    RequestReceipts {
+        certificate: BlockCertificate,
+        ancestors: Vec<BlockHeader>,
+    },
+    /// A signature on the receipt statement for `height` of the receiver's lane.
+    ReceiptShare {
+        epoch: Epoch,
+        height: u64,
+        signature: BlsSignature,
+    },
+    /// The sender's encrypted cover block for `batch`.
+    Cover {
+        epoch: Epoch,
+        batch: BatchNumber,
+        ciphertext: Chunk,
+    },
+    /// A signature on the statement for the receiver's cover block.
+    AcknowledgeCover {
+        epoch: Epoch,
+        batch: BatchNumber,
+        signature: Signature,
+    },
+    /// The sender dropped a message that was too far ahead of its decisions.
+    RequestResend,
+    /// Requests the headers of the heights `low_height..=high_height`.
+    FetchHeaders {
+        epoch: Epoch,
+        lane: MemberIndex,
+        low_height: u64,
+        high_height: u64,
+    },
+    /// Headers of one lane, in descending order of height.
+    Headers(Vec<BlockHeader>),
+    /// Requests a lane block or a cover block.
+    Fetch(BlobId),
+    FetchedBlock(Block),
+    FetchedCover {
+        batch: BatchNumber,
+        owner: MemberIndex,
+        ciphertext: Chunk,
+    },
+    NotFound(BlobId),
+}
+
+impl Message {
+    pub fn is_bulk(&self) -> bool {
+        matches!(
+            self,
+            Self::Block(_) | Self::Cover { .. } | Self::FetchedBlock(_) | Self::FetchedCover { .. }
+        )
+    }
+}

@@ -1,0 +1,37 @@
+//! The records of the entry table.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::Digest;
+
+use super::block::{BlockCertificate, LaneTip};
+use super::cover_block::{CoverKey, CoverSlot};
+use crate::context::Context;
+use crate::driver::Table;
+use crate::ids::{Epoch, MemberIndex};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) enum Key {
+    Lane(Epoch, MemberIndex),
+    Sealed(Epoch),
+    Cover(CoverSlot),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) enum Record {
+    /// The highest block that the member acknowledged, and the certificate that it must report.
+    Lane { acknowledged: LaneTip, certificate: Option<BlockCertificate> },
+    /// The member signed its report for the epoch's last batch.
+    Sealed,
+    /// The member acknowledged this cover block. Only its owner has `key`.
+    Cover { digest: Digest, key: Option<CoverKey> },
+}
+
+impl Key {
+    pub fn put(self, context: &mut Context, record: &Record) {
+        context.put_record(Table::Entry, &self, record);
+    }
+
+    pub fn delete(self, context: &mut Context) {
+        context.delete_record(Table::Entry, &self);
+    }
+}

@@ -1,0 +1,124 @@
+//! When a member reports, and when it asks to end the epoch.
+
+use std::time::Duration;
+
+use super::rate_limit::RateLimit;
+use crate::context::Context;
+use crate::directory::Parameters;
+use crate::ids::Time;
+
+/// Time from the opening of an epoch's last batch to the report, for packets in flight.
+const LAST_BATCH_GRACE: Duration = Duration::from_millis(2800);
+/// The next epoch is advertised this long after its lanes open, when the peers have opened them.
+const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(400);
+/// A recovering member may end this many epochs early at once, and one more per epoch duration.
+const EARLY_END_BURST: u32 = 4;
+
+/// The facts that decide whether a report is due.
+#[derive(Debug)]
+pub(super) struct Demand {
+    /// Certified packets that are in no batch.
+    pub waiting_packet_count: u64,
+    /// Certified packets of the whole epoch.
+    pub epoch_packet_count: u64,
+    pub is_first_batch: bool,
+    pub is_last_batch: bool,
+    pub has_next_epoch_keys: bool,
+    pub is_batch_requested: bool,
+    pub is_draining: bool,
+    /// The cascade accepted packets for this epoch at some time.
+    pub was_epoch_admitting: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Timing {
+    epoch_opened_at: Time,
+    batch_opened_at: Time,
+    /// The member's last report, or the last decision if that was made without one.
+    last_report_at: Time,
+    has_reported: bool,
+    waiting_since: Option<Time>,
+    early_ends: RateLimit,
+    is_ending_early: bool,
+}
+
+fn get_max_batch_wait(parameters: &Parameters) -> Duration {
+    Duration::from_millis(parameters.max_batch_wait_ms.into())
+}
+
+impl Timing {
+    pub fn new(now: Time) -> Self {
+        Self {
+            epoch_opened_at: now,
+            batch_opened_at: now,
+            last_report_at: now,
+            has_reported: false,
+            waiting_since: None,
+            early_ends: RateLimit::default(),
+            is_ending_early: false,
+        }
+    }
+
+    pub fn handle_batch_opened(&mut self, now: Time, is_new_epoch: bool) {
+        self.batch_opened_at = now;
+        if !std::mem::take(&mut self.has_reported) {
+            self.last_report_at = now;
+        }
+        self.waiting_since = self.waiting_since.map(|since| since.max(self.last_report_at));
+        if is_new_epoch {
+            self.epoch_opened_at = now;
+            self.is_ending_early = false;
+        }
+    }
+
+    pub fn handle_report(&mut self, now: Time) {
+        self.last_report_at = now;
+        self.has_reported = true;
+    }
+
+    pub fn update_waiting(&mut self, now: Time, has_waiting_packets: bool) {
+        self.waiting_since = has_waiting_packets.then(|| self.waiting_since.unwrap_or(now));
+    }
+
+    /// Returns the time from which the next epoch is advertised, if the last batch is open.
+    pub fn get_advertisement_time(&self) -> Time {
+        self.batch_opened_at + ADVERTISEMENT_DELAY
+    }
+
+    /// Returns whether the member has a reason to end the epoch.
+    pub fn is_epoch_end_due(&mut self, context: &mut Context, demand: &Demand) -> bool {
+        let Parameters { epoch_seconds, epoch_packet_count, .. } = context.config.parameters;
+        let epoch_duration = Duration::from_secs(epoch_seconds.into());
+        if demand.is_draining {
+            return demand.was_epoch_admitting;
+        }
+        if demand.is_batch_requested
+            && !self.is_ending_early
+            && self.early_ends.is_available(context.now, epoch_duration * (EARLY_END_BURST - 1))
+        {
+            self.early_ends.consume(context.now, epoch_duration);
+            self.is_ending_early = true;
+        }
+        (self.is_ending_early && demand.is_batch_requested)
+            || demand.epoch_packet_count >= epoch_packet_count.into()
+            || context.is_due(self.epoch_opened_at + epoch_duration)
+    }
+
+    /// Returns whether the member starts the open batch by itself.
+    pub fn is_report_due(&mut self, context: &mut Context, demand: &Demand) -> bool {
+        let parameters = &context.config.parameters;
+        let max_wait = get_max_batch_wait(parameters);
+        if demand.is_last_batch {
+            return context.is_due(self.batch_opened_at + LAST_BATCH_GRACE.min(max_wait));
+        }
+        let min_interval = Duration::from_millis(parameters.min_batch_interval_ms.into());
+        let has_many_packets = demand.waiting_packet_count * 2 > parameters.min_batch_size.into();
+        // The next epoch's keys are certified only after this epoch's first batch.
+        let can_advance_epoch = demand.has_next_epoch_keys || demand.is_first_batch;
+        context.is_due(self.last_report_at + min_interval)
+            && (has_many_packets
+                || self.waiting_since.is_some_and(|since| context.is_due(since + max_wait))
+                || (can_advance_epoch && self.is_epoch_end_due(context, demand))
+                || (demand.is_batch_requested && context.is_due(self.last_report_at + max_wait)))
+    }
+}
