@@ -1,5 +1,6 @@
 //! Source and newsroom clients of qmix.
 
+pub mod buckets;
 pub mod config;
 pub mod connection;
 pub mod directory;

@@ -1,8 +1,6 @@
 //! A newsroom's secret key and its public form.
 
 use std::fmt;
-use std::fs;
-use std::io::Write;
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -12,10 +10,12 @@ use qmix_protocol::mailbox::AcknowledgementSecret;
 use zeroize::Zeroizing;
 
 use super::NewsroomError;
+use crate::files::{read_bytes, write_secret_file};
 
 const SECRET_PREFIX: &str = "qmix-newsroom-secret-v1-";
 const PUBLIC_PREFIX: &str = "qmix-newsroom-v1-";
 const CHECKSUM_BYTES: usize = 4;
+const MAX_KEY_FILE_BYTES: usize = 4096;
 
 /// The keys that open a mailbox's tips and sign its acknowledgements. Clones share them.
 #[derive(Clone)]
@@ -43,19 +43,17 @@ impl NewsroomKey {
 
     /// Reads a file that [`NewsroomKey::save`] wrote.
     pub fn load(path: &Path) -> Result<Self, NewsroomError> {
-        let text = Zeroizing::new(fs::read(path).map_err(NewsroomError::for_path(path))?);
+        let text = Zeroizing::new(read_bytes(path, MAX_KEY_FILE_BYTES)?);
         let text = String::from_utf8_lossy(&text);
         let seed = decode_token::<32>(SECRET_PREFIX, &text)
-            .map_err(|source| NewsroomError::InvalidKeyFile { path: path.into(), source })?;
+            .map_err(|cause| NewsroomError::InvalidKeyFile { path: path.into(), cause })?;
         Ok(Self::from_seed(*seed))
     }
 
     /// Creates `path`, readable by its owner only. Fails if `path` exists.
     pub fn save(&self, path: &Path) -> Result<(), NewsroomError> {
         let token = Zeroizing::new(encode_token(SECRET_PREFIX, &*self.0.seed));
-        super::create_private_file(path, |file| {
-            writeln!(file, "{}", *token).map_err(NewsroomError::for_path(path))
-        })
+        Ok(write_secret_file(path, &Zeroizing::new([token.as_bytes(), b"\n"].concat()))?)
     }
 
     pub fn get_public(&self) -> NewsroomPublicKey {

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use qmix_crypto::{BUCKET_ENTRY_BYTES, Digest, MerkleTree, get_entry_bucket};
-use rayon::prelude::*;
 
 use super::page::{PAGE_ENTRY_COUNT, Page, PageHeader, hash_entries};
 use crate::blob::Blob;
@@ -38,7 +37,7 @@ pub struct PageLocation {
 }
 
 impl BucketTable {
-    /// Indexes `output`, whose chunks must hold whole entries in ascending order. Uses rayon.
+    /// Indexes `output`, whose chunks must hold whole entries in ascending order.
     pub fn build(output: &Blob) -> Self {
         let entries: Vec<&Entry> =
             output.chunks.iter().flat_map(|chunk| chunk.bytes().as_chunks().0).collect();
@@ -65,9 +64,9 @@ impl BucketTable {
                     entries_digest: hash_entries(&slices.concat()),
                 }
             };
-            (0..page_count).into_par_iter().map(build_header).collect::<Vec<_>>()
+            (0..page_count).map(build_header).collect::<Vec<_>>()
         };
-        Self::from_headers(buckets.par_iter().enumerate().flat_map(build_headers).collect())
+        Self::from_headers(buckets.iter().enumerate().flat_map(build_headers).collect())
     }
 
     /// Restores a table from [`BucketTable::headers`].

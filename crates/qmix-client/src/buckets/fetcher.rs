@@ -1,0 +1,202 @@
+//! One verified read from whichever member answers it first.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::mailbox::{
+    MAX_WAIT_MS, Page, PageError, ReadQuery, ReadReply, TARGET_REPLY_BYTES, VerifiedPage,
+};
+use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
+use rayon::prelude::*;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::ranking::Ranking;
+use super::{ExitGroup, run_computation};
+
+/// It only frees the connection: other members are asked much earlier.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// Minimum time between two requests to one member for the same pages.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A member that answers the long poll this long after the batch is known loses its turn.
+const MAX_LONG_POLL_LAG: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) enum BucketEvent {
+    /// At least one page. Together, the events of a reader have every page in order.
+    Pages(Vec<VerifiedPage>),
+    /// f+1 members have deleted the bucket up to this batch, and no other member served it. So
+    /// every mailbox that could have had a tip in those batches has acknowledged them.
+    Skipped(BatchNumber),
+}
+
+enum Answer {
+    Pages(Vec<VerifiedPage>),
+    DeletedThrough(BatchNumber),
+    /// The member does not have the first requested page.
+    Missing,
+    Failed,
+}
+
+#[derive(Debug)]
+pub(super) struct Fetcher {
+    pub group: Arc<ExitGroup>,
+    bucket: BucketIndex,
+    ranking: Mutex<Ranking>,
+}
+
+impl Fetcher {
+    pub fn new(group: Arc<ExitGroup>, bucket: BucketIndex, members: MemberSet) -> Self {
+        Self { group, bucket, ranking: Mutex::new(Ranking::new(members)) }
+    }
+
+    fn lock_ranking(&self) -> MutexGuard<'_, Ranking> {
+        self.ranking.lock().expect("no holder panics")
+    }
+
+    /// Returns page `page_index` of `batch` and of up to `batch_count - 1` later batches. Waits for
+    /// the batch to exist, and retries without limit.
+    pub async fn fetch(
+        &self,
+        batch: BatchNumber,
+        page_index: u32,
+        batch_count: u32,
+    ) -> BucketEvent {
+        let query =
+            ReadQuery { bucket: self.bucket, batch, page_index, batch_count, wait_ms: MAX_WAIT_MS };
+        let fault_count = self.group.committee.fault_count();
+        let (start_time, latest_at_start) = (Instant::now(), self.group.get_latest_batch());
+        let members = self.lock_ranking().list_members(page_index > 0);
+        let mut hedge_delay = self.lock_ranking().get_hedge_delay();
+        // Each member is either here, with the earliest time of its next request, or in `attempts`.
+        let mut waiting: VecDeque<_> = members.iter().map(|&member| (member, start_time)).collect();
+        let mut attempts = FuturesUnordered::new();
+        let mut failed_members = MemberSet::EMPTY;
+        let mut deletions = BTreeMap::new();
+        // Both are `None` until the batch is known to exist, as a long poll is silent before that.
+        let (mut certified_time, mut hedge_deadline) = (None, None);
+        let mut start_count = 1;
+        loop {
+            let started = waiting.drain(..start_count.min(waiting.len()));
+            attempts.extend(started.map(|(member, time)| self.query_member(member, query, time)));
+            start_count = 1;
+            tokio::select! {
+                biased;
+                Some((member, request_time, answer)) = attempts.next() => {
+                    let retry = (member, request_time + RETRY_INTERVAL);
+                    match answer {
+                        Answer::Pages(pages) => {
+                            let mut ranking = self.lock_ranking();
+                            for &earlier in members.iter().take_while(|&&other| other != member) {
+                                // Without the page, an honest member may only be behind.
+                                let has_answered = waiting.iter().any(|item| item.0 == earlier);
+                                if has_answered && !failed_members.contains(earlier) {
+                                    ranking.rotate(earlier);
+                                } else {
+                                    ranking.demote(earlier);
+                                }
+                            }
+                            if page_index > 0 {
+                                ranking.record_page_latency(request_time.elapsed());
+                            } else if is_lagging(&pages, latest_at_start, certified_time) {
+                                ranking.rotate(member);
+                            }
+                            return BucketEvent::Pages(pages);
+                        }
+                        Answer::Missing if certified_time.is_none() => waiting.push_front(retry),
+                        Answer::Missing => waiting.push_back(retry),
+                        Answer::Failed => {
+                            failed_members.insert(member);
+                            waiting.push_back(retry);
+                        }
+                        Answer::DeletedThrough(last_batch) => {
+                            deletions.insert(member, last_batch);
+                            start_count = if deletions.len() == 1 { waiting.len() } else { 0 };
+                            if attempts.is_empty() && waiting.is_empty() {
+                                hedge_deadline = Some(Instant::now());
+                            }
+                        }
+                    }
+                }
+                () = self.group.wait_until_certified(batch), if certified_time.is_none() => {
+                    certified_time = Some(Instant::now());
+                    hedge_deadline = hedge_deadline.or(Some(Instant::now() + hedge_delay));
+                    start_count = 0;
+                }
+                () = sleep_until(hedge_deadline.unwrap_or(start_time)), if hedge_deadline.is_some() => {
+                    let mut last_batches: Vec<_> = deletions.values().copied().collect();
+                    last_batches.sort();
+                    if let Some(&last_batch) = last_batches.iter().rev().nth(fault_count) {
+                        return BucketEvent::Skipped(last_batch);
+                    }
+                    // An honest member is among f+1 attempts, so the local link may be the cause.
+                    if attempts.len() > fault_count && deletions.is_empty() {
+                        hedge_delay = REQUEST_TIMEOUT.min(hedge_delay * 2);
+                    }
+                    hedge_deadline = Some(Instant::now() + hedge_delay);
+                }
+            }
+        }
+    }
+
+    async fn query_member(
+        &self,
+        member: MemberIndex,
+        query: ReadQuery,
+        earliest_time: Instant,
+    ) -> (MemberIndex, Instant, Answer) {
+        if earliest_time > Instant::now() {
+            sleep_until(earliest_time).await;
+        }
+        let request_time = Instant::now();
+        let answer = match timeout(REQUEST_TIMEOUT, self.group.post(member, "read", &query)).await {
+            Ok(Ok(ReadReply::Pages(pages))) if pages.is_empty() => Answer::Missing,
+            Ok(Ok(ReadReply::Pages(pages))) => match self.verify_pages(query, pages).await {
+                Ok(pages) => Answer::Pages(pages),
+                Err(error) => {
+                    let cascade = self.group.committee.cascade;
+                    tracing::debug!("exit member {member} of cascade {cascade}: {error}");
+                    Answer::Failed
+                }
+            },
+            Ok(Ok(ReadReply::DeletedThrough(batch))) if batch >= query.batch => {
+                Answer::DeletedThrough(batch)
+            }
+            _ => Answer::Failed,
+        };
+        (member, request_time, answer)
+    }
+
+    async fn verify_pages(
+        &self,
+        query: ReadQuery,
+        mut pages: Vec<Page>,
+    ) -> Result<Vec<VerifiedPage>, PageError> {
+        pages.truncate(query.batch_count as usize);
+        let last_batch = BatchNumber(query.batch.0 + pages.len() as u64 - 1);
+        let committee = self.group.committee.clone();
+        let verify_page = move |(index, page): (usize, Page)| {
+            let batch = BatchNumber(query.batch.0 + index as u64);
+            page.verify(&committee, query.bucket, batch, query.page_index)
+        };
+        let verify_all = || pages.into_par_iter().enumerate().map(verify_page).collect();
+        let pages: Result<_, _> = run_computation(verify_all).await;
+        pages.inspect(|_| self.group.record_certified_batch(last_batch))
+    }
+}
+
+/// Returns whether a valid reply to a long poll came late, or left out batches that were certified
+/// before the request. Either would let a member delay the reader without ever failing.
+fn is_lagging(
+    pages: &[VerifiedPage],
+    latest_at_start: BatchNumber,
+    certified_time: Option<Instant>,
+) -> bool {
+    let byte_count: usize = pages.iter().map(|page| page.page().entries.len()).sum();
+    let is_short = byte_count < TARGET_REPLY_BYTES / 2
+        && pages.last().is_some_and(|page| page.page().get_batch() < latest_at_start);
+    is_short || certified_time.is_some_and(|time| time.elapsed() > MAX_LONG_POLL_LAG)
+}

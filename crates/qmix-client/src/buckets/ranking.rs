@@ -1,0 +1,87 @@
+//! The order in which one reader asks the members, and how long it waits for each.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use qmix_protocol::{MemberIndex, MemberSet};
+use rand::seq::SliceRandom;
+use tokio::time::Instant;
+
+/// The first demotion of a member lasts this long, and each later one twice as long as the last.
+const FIRST_DEMOTION: Duration = Duration::from_secs(60);
+const MAX_DEMOTION_DOUBLINGS: u32 = 10;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+const LATENCY_SAMPLE_COUNT: usize = 15;
+
+#[derive(Debug)]
+struct Rank {
+    member: MemberIndex,
+    demoted_until: Option<Instant>,
+    demotion_count: u32,
+}
+
+#[derive(Debug)]
+pub(super) struct Ranking {
+    /// The first member that is not demoted serves the long poll.
+    ranks: VecDeque<Rank>,
+    stripe_index: usize,
+    /// Recent latencies of requests for the later pages of a batch.
+    page_latencies: VecDeque<Duration>,
+}
+
+impl Ranking {
+    /// Starts with a random order, which spreads the readers over the members.
+    pub fn new(members: MemberSet) -> Self {
+        let build_rank = |member| Rank { member, demoted_until: None, demotion_count: 0 };
+        let mut ranks: Vec<_> = members.iter().map(build_rank).collect();
+        ranks.shuffle(&mut rand::rng());
+        Self { ranks: ranks.into(), stripe_index: 0, page_latencies: VecDeque::new() }
+    }
+
+    /// Returns every member, demoted ones last. With `is_striped`, each call starts with the next
+    /// member that is not demoted.
+    pub fn list_members(&mut self, is_striped: bool) -> Vec<MemberIndex> {
+        let now = Instant::now();
+        let (mut preferred, mut demoted): (Vec<_>, Vec<_>) =
+            self.ranks.iter().partition(|rank| rank.demoted_until.is_none_or(|end| end <= now));
+        if is_striped && !preferred.is_empty() {
+            self.stripe_index = (self.stripe_index + 1) % preferred.len();
+            preferred.rotate_left(self.stripe_index);
+        }
+        demoted.sort_by_key(|rank| rank.demoted_until);
+        preferred.iter().chain(&demoted).map(|rank| rank.member).collect()
+    }
+
+    /// Moves `member` to the end of the order.
+    pub fn rotate(&mut self, member: MemberIndex) {
+        let index = self.ranks.iter().position(|rank| rank.member == member);
+        let rank = index.and_then(|index| self.ranks.remove(index));
+        self.ranks.extend(rank);
+    }
+
+    /// Stops asking `member` first, because another member served what it did not.
+    pub fn demote(&mut self, member: MemberIndex) {
+        self.rotate(member);
+        let now = Instant::now();
+        let rank = self.ranks.back_mut().expect("a group has members");
+        if rank.demoted_until.is_none_or(|end| end <= now) {
+            let factor = 1 << rank.demotion_count.min(MAX_DEMOTION_DOUBLINGS);
+            rank.demoted_until = Some(now + FIRST_DEMOTION * factor);
+            rank.demotion_count += 1;
+        }
+    }
+
+    pub fn record_page_latency(&mut self, latency: Duration) {
+        self.page_latencies.truncate(LATENCY_SAMPLE_COUNT - 1);
+        self.page_latencies.push_front(latency);
+    }
+
+    /// Returns the time after which another member is asked too. It follows the median latency of
+    /// striped requests, which f members cannot raise.
+    pub fn get_hedge_delay(&self) -> Duration {
+        let mut latencies: Vec<_> = self.page_latencies.iter().copied().collect();
+        latencies.resize(LATENCY_SAMPLE_COUNT, Duration::ZERO);
+        latencies.sort();
+        MIN_HEDGE_DELAY + latencies[LATENCY_SAMPLE_COUNT / 2] * 3 / 2
+    }
+}

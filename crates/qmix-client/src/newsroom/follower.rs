@@ -1,0 +1,256 @@
+//! Follows a mailbox in every cascade of the directory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select_all};
+use qmix_protocol::directory::{Directory, Mailbox};
+use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::{BatchNumber, CascadeId};
+use tokio::sync::{Notify, watch};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::subscription::{Recipient, Subscription};
+use super::{ExitNetwork, Inbox, NewsroomError, NewsroomKey, StoredTip, run_blocking};
+
+/// Limit on the tips that one call of [`Follower::next_tips`] returns.
+const MAX_TIPS_PER_CALL: usize = 4096;
+/// [`Follower::finish`] sends its acknowledgements at a multiple of this time after the start.
+const FINISH_GRANULARITY_MS: u128 = 500;
+const FINISH_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Subscriptions = BTreeMap<CascadeId, Arc<Subscription>>;
+
+/// Stores and acknowledges a mailbox's tips in the background until it is dropped.
+pub struct Follower {
+    recipients: Arc<[Recipient]>,
+    /// The last sequence that was returned for each recipient.
+    returned_sequences: Vec<u64>,
+    monitor: FollowerMonitor,
+    start_time: Instant,
+    task: JoinSet<NewsroomError>,
+}
+
+impl Follower {
+    /// Starts to fill `inbox` with the tips for `key`. Must be called in a Tokio runtime.
+    pub fn start(
+        network: &ExitNetwork,
+        key: NewsroomKey,
+        inbox: Inbox,
+    ) -> Result<Self, NewsroomError> {
+        Self::start_shared(network, vec![(key, inbox)])
+    }
+
+    /// Like [`Follower::start`], with one download for several mailboxes of the same bucket.
+    pub fn start_shared(
+        network: &ExitNetwork,
+        mailboxes: Vec<(NewsroomKey, Inbox)>,
+    ) -> Result<Self, NewsroomError> {
+        let directory = network.get_directory();
+        let (mut buckets, mut recipients, mut returned_sequences) = (vec![], vec![], vec![]);
+        for (key, inbox) in mailboxes {
+            buckets.push(find_mailbox(&directory, &key)?.bucket);
+            inbox.bind_owner(directory.network, key.get_public().sealing_key)?;
+            returned_sequences.push(inbox.get_last_sequence()?);
+            recipients.push(Recipient { key, inbox, arrival: Notify::new() });
+        }
+        buckets.dedup();
+        let [bucket] = buckets[..] else { return Err(NewsroomError::NotOneBucket { buckets }) };
+        let recipients: Arc<[Recipient]> = recipients.into();
+        let (sender, subscriptions) = watch::channel(Subscriptions::new());
+        let mut supervisor = Supervisor {
+            network: network.clone(),
+            bucket,
+            recipients: recipients.clone(),
+            subscriptions: sender,
+            tasks: JoinSet::new(),
+            abort_handles: BTreeMap::new(),
+        };
+        supervisor.update_subscriptions();
+        let mut task = JoinSet::new();
+        task.spawn(supervisor.run());
+        let monitor = FollowerMonitor { subscriptions };
+        Ok(Self { recipients, returned_sequences, monitor, start_time: Instant::now(), task })
+    }
+
+    /// Waits for tips that were stored after the start and have not been returned yet. Returns them
+    /// with the index of their mailbox in [`Follower::start_shared`], which is 0 otherwise.
+    ///
+    /// Cancelling the call loses nothing. After an error, drop the follower and start another.
+    pub async fn next_tips(&mut self) -> Result<(usize, Vec<StoredTip>), NewsroomError> {
+        loop {
+            let arrivals = self.recipients.iter().map(|item| Box::pin(item.arrival.notified()));
+            let index = tokio::select! {
+                biased;
+                (_, index, _) = select_all(arrivals) => index,
+                Some(result) = self.task.join_next() => {
+                    return Err(result.expect("the supervisor neither panics nor is aborted"));
+                }
+            };
+            // The guard restores the notification if this call is cancelled or leaves tips behind.
+            let mut guard = ArrivalGuard(Some(self.recipients.clone()), index);
+            let tips = self.read_new_tips(index).await?;
+            if tips.len() < MAX_TIPS_PER_CALL {
+                guard.0 = None;
+            }
+            if !tips.is_empty() {
+                return Ok((index, tips));
+            }
+        }
+    }
+
+    async fn read_new_tips(&mut self, index: usize) -> Result<Vec<StoredTip>, NewsroomError> {
+        let (inbox, after) = (self.recipients[index].inbox.clone(), self.returned_sequences[index]);
+        let tips = run_blocking(move || inbox.list_tips(after, MAX_TIPS_PER_CALL)).await?;
+        self.returned_sequences[index] = tips.last().map_or(after, |tip| tip.sequence);
+        Ok(tips)
+    }
+
+    pub fn get_monitor(&self) -> FollowerMonitor {
+        self.monitor.clone()
+    }
+
+    /// Stops, acknowledges what is stored, and returns the tips that `next_tips` has not returned.
+    pub async fn finish(mut self) -> Result<Vec<(usize, StoredTip)>, NewsroomError> {
+        // Rounding the time up hides whether the last commit had tips to write.
+        let elapsed_ms = self.start_time.elapsed().as_millis() % FINISH_GRANULARITY_MS;
+        sleep(Duration::from_millis((FINISH_GRANULARITY_MS - elapsed_ms) as u64)).await;
+        self.task.shutdown().await;
+        let subscriptions = self.monitor.list_subscriptions();
+        let requests = subscriptions.iter().map(|subscription| subscription.acknowledge_now());
+        // A missing acknowledgement only delays deletion, and the next run repeats it.
+        timeout(FINISH_TIMEOUT, join_all(requests)).await.ok();
+        let mut remaining_tips = Vec::new();
+        for index in 0..self.recipients.len() {
+            while let tips @ [_, ..] = &self.read_new_tips(index).await?[..] {
+                remaining_tips.extend(tips.iter().map(|tip| (index, tip.clone())));
+            }
+        }
+        Ok(remaining_tips)
+    }
+}
+
+struct ArrivalGuard(Option<Arc<[Recipient]>>, usize);
+
+impl Drop for ArrivalGuard {
+    fn drop(&mut self) {
+        if let Some(recipients) = &self.0 {
+            recipients[self.1].arrival.notify_one();
+        }
+    }
+}
+
+/// Returns the mailbox that `directory` lists for `key`.
+pub fn find_mailbox<'a>(
+    directory: &'a Directory,
+    key: &NewsroomKey,
+) -> Result<&'a Mailbox, NewsroomError> {
+    let sealing_key = key.get_public().sealing_key;
+    (directory.mailboxes.iter().find(|mailbox| mailbox.sealing_key == sealing_key))
+        .ok_or(NewsroomError::UnknownMailbox { directory_version: directory.version })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CascadeProgress {
+    pub cascade: CascadeId,
+    /// The inbox has every tip up to this batch.
+    pub stored_batch: BatchNumber,
+    /// The highest batch that is known to be certified.
+    pub latest_batch: BatchNumber,
+    /// The relays had deleted the batches up to this one. They predate the mailbox, or another
+    /// inbox with the same key has acknowledged them.
+    pub skipped_batch: Option<BatchNumber>,
+}
+
+/// Observes a [`Follower`] while another task takes its tips.
+#[derive(Clone)]
+pub struct FollowerMonitor {
+    subscriptions: watch::Receiver<Subscriptions>,
+}
+
+impl FollowerMonitor {
+    fn list_subscriptions(&self) -> Vec<Arc<Subscription>> {
+        self.subscriptions.borrow().values().cloned().collect()
+    }
+
+    pub fn get_progress(&self) -> Vec<CascadeProgress> {
+        let describe = |(&cascade, subscription): (_, &Arc<Subscription>)| {
+            let cursor = *subscription.cursor.borrow();
+            CascadeProgress {
+                cascade,
+                stored_batch: cursor.stored_batch,
+                latest_batch: subscription.group.get_latest_batch().max(cursor.stored_batch),
+                skipped_batch: cursor.skipped_batch,
+            }
+        };
+        self.subscriptions.borrow().iter().map(describe).collect()
+    }
+
+    /// Waits until the inbox has every batch that the members report now. Returns the cascades that
+    /// made no progress for `stall_timeout` before that.
+    pub async fn wait_until_caught_up(&self, stall_timeout: Duration) -> Vec<CascadeId> {
+        let wait_for_cascade = |subscription: Arc<Subscription>| async move {
+            let mut cursor = subscription.cursor.subscribe();
+            let catch_up = async {
+                let refresh = subscription.group.refresh_latest_batch();
+                let latest_batch = timeout(stall_timeout, refresh).await.ok()?;
+                while cursor.borrow_and_update().stored_batch < latest_batch {
+                    timeout(stall_timeout, cursor.changed()).await.ok()?.ok()?;
+                }
+                Some(())
+            };
+            catch_up.await.is_none().then_some(subscription.group.committee.cascade)
+        };
+        let outcomes = join_all(self.list_subscriptions().into_iter().map(wait_for_cascade)).await;
+        outcomes.into_iter().flatten().collect()
+    }
+}
+
+/// Runs one subscription for each cascade in the directory.
+struct Supervisor {
+    network: ExitNetwork,
+    bucket: BucketIndex,
+    recipients: Arc<[Recipient]>,
+    subscriptions: watch::Sender<Subscriptions>,
+    tasks: JoinSet<Result<(), NewsroomError>>,
+    abort_handles: BTreeMap<CascadeId, AbortHandle>,
+}
+
+impl Supervisor {
+    async fn run(mut self) -> NewsroomError {
+        loop {
+            tokio::select! {
+                _ = self.network.groups.changed() => self.update_subscriptions(),
+                Some(result) = self.tasks.join_next() => match result {
+                    Ok(Err(error)) => return error,
+                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                    _ => {}
+                },
+            }
+        }
+    }
+
+    fn update_subscriptions(&mut self) {
+        let groups = self.network.groups.borrow_and_update().clone();
+        for (_, handle) in self.abort_handles.extract_if(.., |id, _| !groups.contains_key(id)) {
+            handle.abort();
+        }
+        self.subscriptions.send_modify(|subscriptions| {
+            subscriptions.retain(|id, _| groups.contains_key(id));
+            for (id, group) in groups {
+                subscriptions.entry(id).or_insert_with(|| {
+                    let subscription = Arc::new(Subscription {
+                        group,
+                        bucket: self.bucket,
+                        recipients: self.recipients.clone(),
+                        cursor: watch::Sender::default(),
+                    });
+                    self.abort_handles.insert(id, self.tasks.spawn(subscription.clone().run()));
+                    subscription
+                });
+            }
+        });
+    }
+}

@@ -1,0 +1,315 @@
+//! A newsroom's tips and cursors, in one SQLite database.
+
+use std::fs::OpenOptions;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use qmix_crypto::{Digest, MailboxPublicKey, TipId, hash_value};
+use qmix_protocol::{BatchNumber, CascadeId};
+use rusqlite::{Connection, OptionalExtension, Row, TransactionBehavior, params};
+
+use super::NewsroomError;
+
+/// The database header's `application_id`: "qmxi".
+const APPLICATION_ID: i32 = 0x716d_7869;
+/// The database header's `user_version`.
+const FORMAT_VERSION: i32 = 1;
+const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+const SCHEMA: &str = "
+    CREATE TABLE owner (network BLOB NOT NULL, sealing_key BLOB NOT NULL);
+    CREATE TABLE cursors (cascade INTEGER PRIMARY KEY, batch INTEGER NOT NULL);
+    CREATE TABLE tip_digests (digest BLOB PRIMARY KEY) WITHOUT ROWID;
+    CREATE TABLE tips (
+        sequence INTEGER PRIMARY KEY AUTOINCREMENT,
+        tip_id BLOB NOT NULL,
+        received_at INTEGER NOT NULL,
+        is_read INTEGER NOT NULL DEFAULT 0,
+        body BLOB NOT NULL
+    );
+    CREATE INDEX tips_by_read_state ON tips (is_read);";
+const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredTip {
+    /// Position in the order of arrival. It starts at 1 and is never reused.
+    pub sequence: u64,
+    /// The source chose it, so it may not be unique.
+    pub tip_id: TipId,
+    /// Unix time in seconds at which the inbox stored the tip.
+    pub received_at: u64,
+    pub is_read: bool,
+    pub body: Vec<u8>,
+}
+
+/// Selects tips for [`Inbox::search_tips`].
+#[derive(Clone, Debug, Default)]
+pub struct TipFilter {
+    /// The tip must contain each word of this text, in any letter case.
+    pub text: String,
+    pub is_unread_only: bool,
+    /// The tip's sequence must be lower.
+    pub before: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TipCounts {
+    pub total: u64,
+    pub unread: u64,
+}
+
+/// A handle to an inbox. Clones share one connection, and every method blocks. Several processes
+/// may open the same file.
+#[derive(Clone, Debug)]
+pub struct Inbox {
+    connection: Arc<Mutex<Connection>>,
+    path: Arc<Path>,
+}
+
+impl Inbox {
+    /// Opens the inbox at `path`, or creates it, readable by its owner only.
+    pub fn open(path: &Path) -> Result<Self, NewsroomError> {
+        // Closing a descriptor of an open database would release this process's locks on it.
+        if !path.exists() {
+            let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
+            file.map_err(NewsroomError::for_path(path))?;
+        }
+        Self::open_existing(path)
+    }
+
+    /// Like [`Inbox::open`], but fails if `path` does not exist.
+    pub fn open_existing(path: &Path) -> Result<Self, NewsroomError> {
+        // SQLite would read a relative path that starts with `file:` as a URI.
+        let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
+        Self::initialize(Connection::open(absolute_path), path.into())
+    }
+
+    /// Returns an inbox that is lost with the process, for tests and measurements.
+    pub fn open_in_memory() -> Result<Self, NewsroomError> {
+        Self::initialize(Connection::open_in_memory(), ":memory:".into())
+    }
+
+    fn initialize(
+        connection: rusqlite::Result<Connection>,
+        path: PathBuf,
+    ) -> Result<Self, NewsroomError> {
+        let connection =
+            connection.map_err(|cause| NewsroomError::Database { path: path.clone(), cause })?;
+        let inbox = Self { connection: Arc::new(Mutex::new(connection)), path: path.into() };
+        let format = inbox.run(|connection| {
+            connection.busy_timeout(BUSY_TIMEOUT)?;
+            let transaction =
+                connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            if !transaction.prepare("SELECT 1 FROM sqlite_schema")?.exists([])? {
+                transaction.execute_batch(SCHEMA)?;
+                transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
+                transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+            }
+            let read_pragma = |name| transaction.pragma_query_value(None, name, |row| row.get(0));
+            let format: (i32, i32) = (read_pragma("application_id")?, read_pragma("user_version")?);
+            transaction.commit().map(|()| format)
+        })?;
+        let path = inbox.path.to_path_buf();
+        match format {
+            (APPLICATION_ID, FORMAT_VERSION) => {}
+            (APPLICATION_ID, version) => {
+                return Err(NewsroomError::InboxVersion {
+                    path,
+                    version,
+                    expected: FORMAT_VERSION,
+                });
+            }
+            _ => return Err(NewsroomError::NotAnInbox { path }),
+        }
+        inbox.run(|connection| {
+            connection.execute_batch(
+                "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 256;
+                 PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;",
+            )
+        })?;
+        Ok(inbox)
+    }
+
+    pub(super) fn run<T>(
+        &self,
+        operation: impl FnOnce(&mut Connection) -> rusqlite::Result<T>,
+    ) -> Result<T, NewsroomError> {
+        let mut connection = self.connection.lock().expect("no holder panics");
+        operation(&mut connection)
+            .map_err(|cause| NewsroomError::Database { path: self.path.to_path_buf(), cause })
+    }
+
+    /// Runs `operation` in a transaction, which is fsynced if `is_durable`.
+    fn run_transaction<T>(
+        &self,
+        is_durable: bool,
+        operation: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+    ) -> Result<T, NewsroomError> {
+        self.run(|connection| {
+            connection.pragma_update(None, "synchronous", if is_durable { 2 } else { 1 })?;
+            let transaction =
+                connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            let result = operation(&transaction)?;
+            transaction.commit().map(|()| result)
+        })
+    }
+
+    /// Returns the network and the mailbox that the inbox's cursors belong to.
+    pub(super) fn get_owner(&self) -> Result<Option<(Digest, MailboxPublicKey)>, NewsroomError> {
+        let read_owner = |row: &Row| Ok((Digest(row.get(0)?), MailboxPublicKey(row.get(1)?)));
+        self.run(|connection| {
+            connection.query_row("SELECT * FROM owner", [], read_owner).optional()
+        })
+    }
+
+    /// Binds a new inbox to a mailbox, and fails for an inbox of another mailbox, whose cursors
+    /// would acknowledge tips that it never stored.
+    pub(super) fn bind_owner(
+        &self,
+        network: Digest,
+        sealing_key: MailboxPublicKey,
+    ) -> Result<(), NewsroomError> {
+        let sql = "INSERT INTO owner SELECT ?1, ?2 WHERE NOT EXISTS (SELECT 1 FROM owner)";
+        self.run_transaction(false, |connection| {
+            connection.execute(sql, [network.0, sealing_key.0])
+        })?;
+        if self.get_owner()? != Some((network, sealing_key)) {
+            return Err(NewsroomError::WrongOwner { path: self.path.to_path_buf() });
+        }
+        Ok(())
+    }
+
+    /// Returns the batch up to which the inbox has every tip from `cascade`.
+    pub fn get_cursor(&self, cascade: CascadeId) -> Result<BatchNumber, NewsroomError> {
+        let sql = "SELECT coalesce(max(batch), 0) FROM cursors WHERE cascade = ?1";
+        self.run(|connection| connection.query_row(sql, [cascade.0], |row| row.get(0)))
+            .map(BatchNumber)
+    }
+
+    /// Stores those of `tips` that the inbox has never held and advances the cursor of `cascade` to
+    /// `batch`, in one transaction. Returns the number of new tips.
+    pub fn store_tips(
+        &self,
+        cascade: CascadeId,
+        batch: BatchNumber,
+        tips: &[(TipId, Vec<u8>)],
+    ) -> Result<usize, NewsroomError> {
+        let received_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        // A cursor alone needs no fsync: if it is lost, only batches without new tips are read again.
+        self.run_transaction(!tips.is_empty(), |connection| {
+            let mut insert_digest =
+                connection.prepare_cached("INSERT OR IGNORE INTO tip_digests VALUES (?1)")?;
+            let mut insert_tip = connection.prepare_cached(
+                "INSERT INTO tips (tip_id, received_at, body) VALUES (?1, ?2, ?3)",
+            )?;
+            let mut new_count = 0;
+            for tip in tips {
+                if insert_digest.execute([hash_value("qmix/stored-tip", tip).0])? == 1 {
+                    new_count += insert_tip.execute(params![tip.0.0, received_at, tip.1])?;
+                }
+            }
+            let sql = "INSERT INTO cursors VALUES (?1, ?2)
+                       ON CONFLICT DO UPDATE SET batch = max(batch, excluded.batch)";
+            connection.prepare_cached(sql)?.execute(params![cascade.0, batch.0])?;
+            Ok(new_count)
+        })
+    }
+
+    /// Returns the first `limit` tips whose sequence is above `after`, oldest first.
+    pub fn list_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
+        let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence > ?1 ORDER BY sequence");
+        self.run(|connection| {
+            connection.prepare_cached(&sql)?.query_map([after], read_tip)?.take(limit).collect()
+        })
+    }
+
+    /// Calls `visit` with every tip, oldest first, without holding them all in memory.
+    pub fn visit_tips<E: From<NewsroomError>>(
+        &self,
+        mut visit: impl FnMut(&StoredTip) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut after = 0;
+        loop {
+            let tips = self.list_tips(after, 1024)?;
+            let Some(last_tip) = tips.last() else { return Ok(()) };
+            after = last_tip.sequence;
+            tips.iter().try_for_each(&mut visit)?;
+        }
+    }
+
+    /// Returns the first `limit` tips that match `filter`, newest first. It scans the tips, because
+    /// a search index would keep the words of deleted ones.
+    pub fn search_tips(
+        &self,
+        filter: &TipFilter,
+        limit: usize,
+    ) -> Result<Vec<StoredTip>, NewsroomError> {
+        let text = filter.text.to_lowercase();
+        let is_match = |tip: &StoredTip| {
+            let body = String::from_utf8_lossy(&tip.body).to_lowercase();
+            text.split_whitespace().all(|word| body.contains(word))
+        };
+        let condition = if filter.is_unread_only { "AND is_read = 0" } else { "" };
+        let sql = format!(
+            "SELECT {TIP_COLUMNS} FROM tips WHERE sequence < ?1 {condition}
+             ORDER BY sequence DESC LIMIT 1024"
+        );
+        let mut before = filter.before.unwrap_or(u64::MAX).min(i64::MAX as u64);
+        let mut matches = Vec::new();
+        // The connection is released between the queries, so a long scan does not delay new tips.
+        while matches.len() < limit {
+            let tips: Vec<StoredTip> = self.run(|connection| {
+                connection.prepare_cached(&sql)?.query_map([before], read_tip)?.collect()
+            })?;
+            let Some(last_tip) = tips.last() else { break };
+            before = last_tip.sequence;
+            matches.extend(tips.into_iter().filter(is_match).take(limit - matches.len()));
+        }
+        Ok(matches)
+    }
+
+    /// Returns the highest sequence that any tip has had, or 0.
+    pub fn get_last_sequence(&self) -> Result<u64, NewsroomError> {
+        let sql = "SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'tips'";
+        self.run(|connection| connection.query_row(sql, [], |row| row.get(0)))
+    }
+
+    pub fn count_tips(&self) -> Result<TipCounts, NewsroomError> {
+        let sql =
+            "SELECT (SELECT count(*) FROM tips), (SELECT count(*) FROM tips WHERE is_read = 0)";
+        let read_counts = |row: &Row| Ok(TipCounts { total: row.get(0)?, unread: row.get(1)? });
+        self.run(|connection| connection.query_row(sql, [], read_counts))
+    }
+
+    /// Returns whether a tip with `sequence` exists.
+    pub fn set_read_state(&self, sequence: u64, is_read: bool) -> Result<bool, NewsroomError> {
+        let sql = "UPDATE tips SET is_read = ?2 WHERE sequence = ?1";
+        self.run_transaction(true, |connection| connection.execute(sql, params![sequence, is_read]))
+            .map(|row_count| row_count > 0)
+    }
+
+    /// Deletes the tips with these sequences, overwrites their bytes in the database and empties
+    /// its log. Only their hashes stay, so that a repeated delivery is discarded.
+    pub fn delete_tips(&self, sequences: &[u64]) -> Result<(), NewsroomError> {
+        self.run_transaction(true, |connection| {
+            let mut delete = connection.prepare_cached("DELETE FROM tips WHERE sequence = ?1")?;
+            sequences.iter().try_for_each(|sequence| delete.execute([sequence]).map(drop))
+        })?;
+        let sql = "PRAGMA wal_checkpoint(TRUNCATE)";
+        if self.run(|connection| connection.query_row(sql, [], |row| row.get(0)))? {
+            return Err(NewsroomError::ErasureBlocked { path: self.path.to_path_buf() });
+        }
+        Ok(())
+    }
+}
+
+fn read_tip(row: &Row) -> rusqlite::Result<StoredTip> {
+    Ok(StoredTip {
+        sequence: row.get(0)?,
+        tip_id: TipId(row.get(1)?),
+        received_at: row.get(2)?,
+        is_read: row.get(3)?,
+        body: row.get(4)?,
+    })
+}
