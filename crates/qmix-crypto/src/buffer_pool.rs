@@ -3,6 +3,9 @@
 //! A buffer fresh from the operating system costs a page fault for every 4 KiB. The pool keeps
 //! released buffers up to a limit that follows the latest batch's size, so it shrinks with the load.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

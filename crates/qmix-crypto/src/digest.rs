@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 const PACKET_DOMAIN: &str = "qmix v1 packet";
+/// BLAKE3 hashes four whole 1 KiB chunks in parallel, faster than three and a partial one.
+const PACKET_PADDING_BYTES: usize = 4096;
 
 /// A BLAKE3 hash. Its text form is lowercase hexadecimal.
 #[derive(
@@ -47,7 +49,13 @@ pub fn hash_value(domain: &str, value: &impl BorshSerialize) -> Digest {
     hash_bytes(domain, &encoding)
 }
 
-/// Returns the hash that identifies a whole packet in receipts and in the replay filter.
+/// Returns the hash that identifies a whole packet in receipts and in the replay filter: that of
+/// its 64-bit length, its bytes and zeros up to a multiple of 4,096 bytes.
 pub fn hash_packet(packet: &[u8]) -> Digest {
-    hash_bytes(PACKET_DOMAIN, packet)
+    let padded_length = (packet.len() + size_of::<u64>()).next_multiple_of(PACKET_PADDING_BYTES);
+    let mut padded = Vec::with_capacity(padded_length);
+    padded.extend_from_slice(&(packet.len() as u64).to_le_bytes());
+    padded.extend_from_slice(packet);
+    padded.resize(padded_length, 0);
+    hash_bytes(PACKET_DOMAIN, &padded)
 }

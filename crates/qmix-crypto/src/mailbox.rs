@@ -4,14 +4,14 @@
 //! id, the tip's big-endian 16-bit length, the tip and zero padding.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::{CryptoRng, Rng};
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::hpke::KeySchedule;
 use crate::layout::{ELEMENT_BYTES, TAG_BYTES};
 use crate::secret::SecretBytes;
-use crate::x25519::{self, Backend, Point, Scalar, is_zero};
+use crate::x25519::{self, Backend, Point, is_zero};
 use crate::{CryptoError, Digest};
 
 /// The longest tip. Shorter tips are padded to this length.
@@ -82,7 +82,7 @@ pub struct MailboxSecret {
 
 impl MailboxSecret {
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
-        Self::from_bytes(rng.random())
+        Self::from_bytes(x25519::generate_scalar(rng))
     }
 
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
@@ -111,7 +111,7 @@ pub fn seal_tip(
     if tip.len() > MAX_TIP_BYTES {
         return Err(CryptoError::TipTooLong { length: tip.len(), limit: MAX_TIP_BYTES });
     }
-    let ephemeral_scalar: Zeroizing<Scalar> = Zeroizing::new(rng.random());
+    let ephemeral_scalar = Zeroizing::new(x25519::generate_scalar(rng));
     let (encapsulation, exchange) = x25519::encapsulate(&ephemeral_scalar, &recipient.0);
     if is_zero(&exchange) {
         return Err(CryptoError::InvalidMailboxKey);

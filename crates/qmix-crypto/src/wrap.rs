@@ -1,11 +1,11 @@
 //! Construction of packets from bucket entries.
 
-use rand::{CryptoRng, Rng};
+use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use crate::layer_cipher::{OneTimeCipher, derive_layer_cipher};
 use crate::layout::{ELEMENT_BYTES, TAG_BYTES};
-use crate::x25519::{BLOCK_POINT_COUNT, Backend, Point, Scalar, WrappingKeys};
+use crate::x25519::{BLOCK_POINT_COUNT, Backend, Point, Scalar, WrappingKeys, generate_scalar};
 use crate::{Digest, EnvelopeKeys};
 
 /// Wraps each of `entries` in one envelope per group. `envelopes` starts with the entry group.
@@ -24,17 +24,8 @@ pub fn wrap_packets(
     let mut scalars: Vec<Zeroizing<Vec<Scalar>>> =
         envelopes.iter().map(|_| Vec::with_capacity(entries.len()).into()).collect();
     for _ in entries {
-        scalars.iter_mut().for_each(|group_scalars| group_scalars.push(rng.random()));
+        scalars.iter_mut().for_each(|group_scalars| group_scalars.push(generate_scalar(rng)));
     }
-    wrap_with_scalars(envelopes, &scalars, entries)
-}
-
-/// `scalars[group][index]` is the ephemeral scalar of that group's envelope around that entry.
-fn wrap_with_scalars(
-    envelopes: &[EnvelopeKeys],
-    scalars: &[Zeroizing<Vec<Scalar>>],
-    entries: &[Vec<u8>],
-) -> Vec<Vec<u8>> {
     let overhead_bytes: usize =
         envelopes.iter().map(|keys| ELEMENT_BYTES + keys.layers.len() * TAG_BYTES).sum();
     let mut packets: Vec<Vec<u8>> = (entries.iter())

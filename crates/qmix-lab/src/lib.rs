@@ -1,5 +1,6 @@
 //! Scenarios, simulator, attacks and benchmarks for qmix.
 
+pub mod bench;
 pub mod checker;
 pub mod history;
 pub mod report;

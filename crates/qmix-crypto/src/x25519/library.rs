@@ -1,8 +1,9 @@
 //! The portable backend, on AWS-LC and curve25519-dalek.
 
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use curve25519_dalek::Scalar as ReducedScalar;
 use curve25519_dalek::scalar::clamp_integer;
-use curve25519_dalek::{MontgomeryPoint, Scalar as ReducedScalar};
+use subtle::{Choice, ConditionallySelectable};
 use zeroize::Zeroizing;
 
 use super::{Exchanges, LayerVisitor, Point, Scalar, WrappingKeys, read_point};
@@ -49,21 +50,37 @@ pub(super) struct LibraryKeys(pub(super) Vec<Point>);
 
 impl WrappingKeys for LibraryKeys {
     fn compute_exchanges(&self, ephemeral_scalars: &[Scalar], visitor: &mut LayerVisitor) {
-        let reduce_scalar =
-            |scalar: &Scalar| ReducedScalar::from_bytes_mod_order(clamp_integer(*scalar));
-        let mut products: Zeroizing<Vec<_>> =
-            Zeroizing::new(ephemeral_scalars.iter().map(reduce_scalar).collect());
+        // Each quotient is the product of a packet's clamped scalars so far, divided by 8.
+        let cofactor_inverse = ReducedScalar::from(8_u8).invert();
+        let mut quotients = Zeroizing::new(vec![cofactor_inverse; ephemeral_scalars.len()]);
+        let mut factors = Zeroizing::new(ephemeral_scalars.to_vec());
         for (layer, key) in self.0.iter().enumerate() {
-            let (elements, shared_secrets): (Vec<_>, Vec<_>) = (products.iter())
-                .map(|product| {
-                    (MontgomeryPoint::mul_base(product).0, (MontgomeryPoint(*key) * product).0)
-                })
-                .unzip();
+            let (elements, shared_secrets): (Vec<_>, Vec<_>) = (quotients
+                .iter_mut()
+                .zip(&*factors))
+            .map(|(quotient, factor)| {
+                *quotient *= ReducedScalar::from_bytes_mod_order(clamp_integer(*factor));
+                let (element, shared_secret) = encapsulate(&find_clamped_scalar(quotient), key);
+                (element, *shared_secret)
+            })
+            .unzip();
             let exchanges =
                 Exchanges { elements: elements.into(), shared_secrets: shared_secrets.into() };
-            for (product, scalar) in products.iter_mut().zip(visitor(layer, &exchanges).iter()) {
-                *product *= reduce_scalar(scalar);
-            }
+            factors = visitor(layer, &exchanges);
         }
     }
+}
+
+/// Returns a scalar that clamping leaves unchanged and that acts like 8 times `quotient`.
+///
+/// X25519 cannot distinguish a scalar from its negation. Either `quotient` or its negation is
+/// between 2^251 and 2^252, except with probability 2^-126, and 8 times such a value is clamped.
+fn find_clamped_scalar(quotient: &ReducedScalar) -> Zeroizing<Scalar> {
+    let has_bit_251 = Choice::from(quotient.as_bytes()[31] >> 3 & 1);
+    let selected = ReducedScalar::conditional_select(&-quotient, quotient, has_bit_251);
+    let (mut scalar, mut carry) = (Zeroizing::new(selected.to_bytes()), 0);
+    for byte in scalar.iter_mut() {
+        (*byte, carry) = (*byte << 3 | carry, *byte >> 5);
+    }
+    scalar
 }

@@ -160,6 +160,12 @@ impl PeelingChain for DirectChain {
     }
 }
 
+pub(crate) fn generate_scalar(rng: &mut impl rand::CryptoRng) -> Scalar {
+    let mut scalar = [0; 32];
+    rng.fill_bytes(&mut scalar);
+    scalar
+}
+
 /// Returns the point at the start of `bytes`.
 pub(crate) fn read_point(bytes: &[u8]) -> Point {
     *bytes.first_chunk().expect("the caller checked the packet length")

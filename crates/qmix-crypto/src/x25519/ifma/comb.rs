@@ -9,7 +9,7 @@ use std::arch::x86_64::__mmask8;
 
 use super::edwards::{Addend, ExtendedPoint};
 use super::field::Reduced;
-use super::inversion::{Fraction, invert_all};
+use super::inversion::{Fraction, invert};
 use super::scalar::ScalarVector;
 
 /// The bit length of the scalars that [`ScalarVector::make_odd`] returns.
@@ -37,13 +37,20 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
         self.comb_count * Self::ENTRY_COUNT
     }
 
-    /// Returns the concatenated tables of `points`. In an entry's index within its comb, bit i is
-    /// set if tooth i has the digit +1.
+    /// Replaces `entries` with the concatenated tables of `points`. In an entry's index within its
+    /// comb, bit i is set if tooth i has the digit +1.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn build_tables(self, points: &[(ExtendedPoint, __mmask8)]) -> Vec<Addend> {
-        let mut entries = Vec::with_capacity(points.len() * self.get_table_length());
-        let mut inverses = Vec::with_capacity(entries.capacity());
+    pub(super) fn build_tables(
+        self,
+        points: &[(ExtendedPoint, __mmask8)],
+        entries: &mut Vec<Addend>,
+    ) {
+        entries.clear();
+        entries.reserve(points.len() * self.get_table_length());
         let mut sums = Vec::with_capacity(Self::ENTRY_COUNT);
+        // All entries share one inversion, without temporary storage: until then an entry holds z,
+        // and x and y times the product of the earlier entries' z. No point of the curve has z = 0.
+        let mut product = Reduced::ONE;
         for (point, _) in points {
             let mut last_tooth = *point;
             for comb in 0..self.comb_count {
@@ -51,18 +58,22 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
                     if comb == 0 { *point } else { last_tooth.double_repeatedly(self.spacing) };
                 last_tooth = self.sum_teeth(first_tooth, &mut sums);
                 for sum in &sums {
-                    // The entry holds the projective x and y until z is inverted.
-                    entries.push(Addend([sum.x.reduce(), sum.y.reduce(), Reduced::ZERO]));
-                    inverses.push(sum.z.reduce());
+                    let (x, y, z) = (sum.x.reduce(), sum.y.reduce(), sum.z.reduce());
+                    entries.push(Addend([
+                        x.multiply(&product).reduce(),
+                        y.multiply(&product).reduce(),
+                        z,
+                    ]));
+                    product = product.multiply(&z).reduce();
                 }
             }
         }
-        invert_all(&mut inverses);
-        for (entry, inverse) in entries.iter_mut().zip(&inverses) {
-            *entry =
-                Addend::from_affine(&entry.0[0].multiply(inverse), &entry.0[1].multiply(inverse));
+        let mut inverse = invert(&product);
+        for entry in entries.iter_mut().rev() {
+            let [x, y, z] = entry.0;
+            *entry = Addend::from_affine(&x.multiply(&inverse), &y.multiply(&inverse));
+            inverse = inverse.multiply(&z).reduce();
         }
-        entries
     }
 
     /// Replaces `sums` with the entries of the comb that starts at `tooth`. Returns its last tooth.

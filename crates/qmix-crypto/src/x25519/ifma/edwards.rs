@@ -124,8 +124,8 @@ impl ExtendedPoint {
 
 /// Maps u-coordinates to Edwards points and multiplies them by the cofactor 8.
 ///
-/// Each vector comes with the mask of its valid lanes. The others hold a point of the twist or
-/// u = 0, for which the map is undefined.
+/// Each vector comes with the mask of its valid lanes. The map is undefined for u = 0 and for
+/// points of the twist, so those lanes hold the neutral element instead.
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub(super) fn lift_points(points: &[Point]) -> Vec<(ExtendedPoint, __mmask8)> {
     let one = Reduced::ONE.widen();
@@ -139,10 +139,13 @@ pub(super) fn lift_points(points: &[Point]) -> Vec<(ExtendedPoint, __mmask8)> {
     for (u, (v, valid_lanes)) in coordinates.iter().zip(compute_square_roots(&v_squares)) {
         // x = MAP_SCALE u / v and y = (u - 1) / (u + 1). Doubling does not read t.
         let successor = u.widen().add(&one).reduce();
+        let x = u.multiply(&MAP_SCALE).reduce().multiply(&successor).reduce();
+        let y = u.widen().subtract(&one).reduce().multiply(&v).reduce();
+        let z = successor.multiply(&v).reduce();
         let point = ExtendedPoint {
-            x: u.multiply(&MAP_SCALE).reduce().multiply(&successor),
-            y: u.widen().subtract(&one).reduce().multiply(&v),
-            z: successor.multiply(&v),
+            x: Reduced::ZERO.select(valid_lanes, &x).widen(),
+            y: Reduced::ONE.select(valid_lanes, &y).widen(),
+            z: Reduced::ONE.select(valid_lanes, &z).widen(),
             t: one,
         };
         lifted.push((point.double_repeatedly(3), valid_lanes));

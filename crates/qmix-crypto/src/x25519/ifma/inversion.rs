@@ -35,7 +35,7 @@ pub(super) fn encode_fractions(fractions: &[Fraction]) -> Zeroizing<Vec<Point>> 
 /// Inverts `values` with one exponentiation (Montgomery's trick). Zeros stay zero. They are masked
 /// out of the running product, where one low-order point would corrupt other packets' results.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-pub(super) fn invert_all(values: &mut [Reduced]) {
+fn invert_all(values: &mut [Reduced]) {
     if values.is_empty() {
         return;
     }
@@ -47,16 +47,21 @@ pub(super) fn invert_all(values: &mut [Reduced]) {
         prefixes.push(product.select(zero_lanes, &Reduced::ZERO));
         product = product.multiply(value).reduce();
     }
-    // p - 2 = 8 (p - 5) / 8 + 3.
-    let mut power = raise_to_root_exponent(&[product]);
-    square_then_multiply(&mut power, 2, &[product]);
-    square_then_multiply(&mut power, 1, &[product]);
-    let mut inverse = power[0];
+    let mut inverse = invert(&product);
     for (value, prefix) in values.iter_mut().zip(&prefixes).rev() {
         let next_inverse = inverse.multiply(value).reduce();
         *value = inverse.multiply(prefix).reduce();
         inverse = next_inverse;
     }
+}
+
+/// Raises `value` to p - 2 = 8 (p - 5) / 8 + 3.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub(super) fn invert(value: &Reduced) -> Reduced {
+    let mut power = raise_to_root_exponent(&[*value]);
+    square_then_multiply(&mut power, 2, &[*value]);
+    square_then_multiply(&mut power, 1, &[*value]);
+    power[0]
 }
 
 /// Returns, for each value, a square root and the mask of the lanes that are nonzero squares.

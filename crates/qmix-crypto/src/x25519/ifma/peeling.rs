@@ -3,13 +3,14 @@
 //! Every later element and shared secret of a packet is a multiple of its first element. So the
 //! chain multiplies the scalars modulo the group order and evaluates each product from one table.
 
-use std::arch::x86_64::__mmask8;
+use std::arch::x86_64::*;
+use std::cell::Cell;
 
 use super::Kernel;
 use super::comb::CombShape;
 use super::edwards::{Addend, lift_points};
 use super::inversion::encode_fractions;
-use super::lanes::LANE_COUNT;
+use super::lanes::{LANE_COUNT, LIMB_COUNT};
 use super::scalar::{ScalarVector, accumulate_scalars};
 use crate::x25519::{Backend, DirectChain, Exchanges, PeelingChain, Point, Scalar};
 
@@ -21,6 +22,12 @@ const LONG_RUN_SHAPE: Shape = Shape::new(4);
 /// Half the table, which is faster for up to `SHORT_RUN_MULTIPLICATIONS`.
 const SHORT_RUN_SHAPE: Shape = Shape::new(2);
 const SHORT_RUN_MULTIPLICATIONS: usize = 4;
+
+thread_local! {
+    /// The storage of the thread's previous block, at most 240 KiB. The allocator would return it to
+    /// the operating system, and the next block would take its page faults again.
+    static SPARE_TABLES: Cell<Vec<Addend>> = const { Cell::new(Vec::new()) };
+}
 
 pub(super) struct CombChain {
     pub(super) exchanges: Exchanges,
@@ -48,10 +55,12 @@ impl CombChain {
             .filter(|index| points[index / LANE_COUNT].1 >> (index % LANE_COUNT) & 1 == 0)
             .collect();
         let unlifted_elements = unlifted_indices.iter().map(|&index| elements[index]).collect();
+        let mut tables = SPARE_TABLES.take();
+        shape.build_tables(&points, &mut tables);
         let mut chain = Self {
             exchanges: Exchanges { elements: elements.into(), shared_secrets: Vec::new().into() },
             shape,
-            tables: shape.build_tables(&points),
+            tables,
             products: vec![ScalarVector::get_cofactor_inverse(); points.len()],
             unlifted_indices,
             unlifted_chain: DirectChain::new(
@@ -122,21 +131,46 @@ impl CombChain {
     }
 }
 
-/// Selects each lane's entry with a binary tree of blends over all eight entries.
+impl Drop for CombChain {
+    fn drop(&mut self) {
+        SPARE_TABLES.set(std::mem::take(&mut self.tables));
+    }
+}
+
+/// Selects each lane's entry with a binary tree of bitwise selections over all eight entries.
+///
+/// The compiler turns a blend into a masked load, which a processor may skip for an all-zero mask.
+/// `black_box` hides that these vectors are masks, so that every load is unconditional.
 #[inline]
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn select_entry(
     entries: &[Addend; Shape::ENTRY_COUNT],
     index_bits: &[__mmask8; TOOTH_COUNT],
 ) -> Addend {
+    /// The truth table of `if second { third } else { first }`.
+    const BITWISE_SELECT: i32 = 0xb8;
+    let masks = std::hint::black_box([
+        _mm512_movm_epi64(index_bits[0]),
+        _mm512_movm_epi64(index_bits[1]),
+        _mm512_movm_epi64(index_bits[2]),
+    ]);
+    let select = |bit: usize, if_clear, if_set| {
+        _mm512_ternarylogic_epi64::<BITWISE_SELECT>(if_clear, masks[bit], if_set)
+    };
     let mut selected = entries[0];
     for coordinate in 0..3 {
-        let select_pair = |index: usize| {
-            entries[index].0[coordinate].select(index_bits[0], &entries[index + 1].0[coordinate])
-        };
-        let lower_half = select_pair(0).select(index_bits[1], &select_pair(2));
-        let upper_half = select_pair(4).select(index_bits[1], &select_pair(6));
-        selected.0[coordinate] = lower_half.select(index_bits[2], &upper_half);
+        for limb in 0..LIMB_COUNT {
+            let select_pair = |index: usize| {
+                select(
+                    0,
+                    entries[index].0[coordinate].0[limb],
+                    entries[index + 1].0[coordinate].0[limb],
+                )
+            };
+            let lower_half = select(1, select_pair(0), select_pair(2));
+            let upper_half = select(1, select_pair(4), select_pair(6));
+            selected.0[coordinate].0[limb] = select(2, lower_half, upper_half);
+        }
     }
     selected
 }

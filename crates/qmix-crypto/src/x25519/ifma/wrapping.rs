@@ -29,7 +29,8 @@ impl KeyTables {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub(super) fn new(layer_keys: &[Point]) -> Self {
         let points = [&[X25519_BASEPOINT.0], layer_keys].concat();
-        let entries = SHAPE.build_tables(&lift_points(&points));
+        let mut entries = Vec::new();
+        SHAPE.build_tables(&lift_points(&points), &mut entries);
         let tables = (entries.chunks(SHAPE.get_table_length()))
             .flat_map(|table| (0..LANE_COUNT).map(|lane| PointTable::from_lane(table, lane)));
         Self(tables.take(points.len()).collect())

@@ -1,0 +1,95 @@
+//! Tip sealing, also against the `hpke` crate.
+
+use hpke::aead::AesGcm128;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::X25519HkdfSha256;
+use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use qmix_crypto::*;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+type KemPublicKey = <X25519HkdfSha256 as Kem>::PublicKey;
+
+const CONTEXT: SealContext = SealContext { network: Digest([7; 32]), cascade: 1, epoch: 9 };
+const TIP_ID: TipId = TipId([4; 16]);
+
+fn build_info() -> Vec<u8> {
+    [&b"qmix v1 tip"[..], &[7; 32], &1_u32.to_le_bytes(), &9_u64.to_le_bytes()].concat()
+}
+
+fn build_plaintext(length_field: u16, tip: &[u8]) -> Vec<u8> {
+    [&TIP_ID.0[..], &length_field.to_be_bytes(), tip, &vec![0; MAX_TIP_BYTES - tip.len()]].concat()
+}
+
+#[test]
+fn hpke_crate_opens_a_sealed_tip() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(1);
+    let mailbox = MailboxSecret::generate(rng);
+    let entry =
+        seal_tip(rng, &CONTEXT, 0x0102_0304, &mailbox.get_public(), TIP_ID, b"tip").unwrap();
+    assert_eq!((entry.len(), &entry[..4]), (BUCKET_ENTRY_BYTES, &[1, 2, 3, 4][..]));
+    assert_eq!(get_entry_bucket(&entry), 0x0102_0304);
+    let plaintext = hpke::single_shot_open::<AesGcm128, HkdfSha256, X25519HkdfSha256>(
+        &OpModeR::Base,
+        &Deserializable::from_bytes(mailbox.expose_bytes()).unwrap(),
+        &Deserializable::from_bytes(&entry[4..36]).unwrap(),
+        &build_info(),
+        &entry[36..],
+        &[],
+    );
+    assert_eq!(plaintext.unwrap(), build_plaintext(3, b"tip"));
+}
+
+#[test]
+fn entry_from_the_hpke_crate_opens_unless_its_length_field_is_too_large() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(2);
+    let mailbox = MailboxSecret::generate(rng);
+    for (length_field, expected) in [(3, vec![(TIP_ID, b"tip".to_vec())]), (2049, vec![])] {
+        let (encapsulation, ciphertext) =
+            hpke::single_shot_seal::<AesGcm128, HkdfSha256, X25519HkdfSha256, _>(
+                &OpModeS::Base,
+                &KemPublicKey::from_bytes(&mailbox.get_public().0).unwrap(),
+                &build_info(),
+                &build_plaintext(length_field, b"tip"),
+                &[],
+                rng,
+            )
+            .unwrap();
+        let entry = [&[0; 4][..], &encapsulation.to_bytes(), &ciphertext].concat();
+        assert_eq!(open_entries(&mailbox, &CONTEXT, &entry), expected);
+    }
+}
+
+#[test]
+fn only_own_tips_of_the_same_context_open() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(3);
+    let (mailbox, neighbor) = (MailboxSecret::generate(rng), MailboxSecret::generate(rng));
+    let tips = [vec![], vec![0], vec![0xff; MAX_TIP_BYTES]];
+    let mut entries = Vec::new();
+    for tip in &tips {
+        entries.extend(seal_cover(rng, &CONTEXT, 0));
+        entries.extend([0; BUCKET_ENTRY_BYTES]);
+        for (context, recipient) in [
+            (CONTEXT, &mailbox),
+            (CONTEXT, &neighbor),
+            (SealContext { network: Digest::default(), ..CONTEXT }, &mailbox),
+            (SealContext { cascade: 2, ..CONTEXT }, &mailbox),
+            (SealContext { epoch: 10, ..CONTEXT }, &mailbox),
+        ] {
+            entries
+                .extend(seal_tip(rng, &context, 0, &recipient.get_public(), TIP_ID, tip).unwrap());
+        }
+    }
+    entries.push(0);
+    assert_eq!(open_entries(&mailbox, &CONTEXT, &entries), tips.map(|tip| (TIP_ID, tip)));
+}
+
+#[test]
+fn long_tip_and_low_order_mailbox_key_are_errors() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(4);
+    let recipient = MailboxSecret::generate(rng).get_public();
+    let error = seal_tip(rng, &CONTEXT, 0, &recipient, TIP_ID, &[0; 2049]).unwrap_err();
+    assert_eq!(error.to_string(), "the tip has 2049 bytes; the limit is 2048");
+    let result = seal_tip(rng, &CONTEXT, 0, &MailboxPublicKey([0; 32]), TIP_ID, b"tip");
+    assert_eq!(result, Err(CryptoError::InvalidMailboxKey));
+}
