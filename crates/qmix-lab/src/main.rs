@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use qmix_lab::bench::{BenchArguments, run_bench};
 use qmix_lab::checker::Checker;
 use qmix_lab::history::read_history;
 use qmix_lab::report::{Measurements, Report, write_json};
@@ -14,6 +15,8 @@ use qmix_lab::scenario::Scenario;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Runs a microbenchmark.
+    Bench(BenchArguments),
     /// Checks a recorded history against the promises.
     Check {
         scenario: PathBuf,
@@ -27,6 +30,7 @@ enum Command {
 /// Returns whether all checks passed.
 fn run_command(command: Command) -> Result<bool> {
     match command {
+        Command::Bench(arguments) => run_bench(arguments).map(|()| true),
         Command::Check { scenario, history, report } => {
             let scenario = Scenario::load(&scenario)?;
             let mut checker = Checker::new(&scenario);

@@ -1,15 +1,15 @@
 //! Alternating rounds of qmix's packet operations and the sphinx-packet hop, and their report.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
 
 use super::qmix_workload::{QmixTimes, RUN_LAYER_COUNT, measure_qmix};
 use super::sphinx_workload::measure_sphinx_hop;
+use crate::report::write_json;
 
 #[derive(Args, Debug)]
 pub(super) struct PeelArguments {
@@ -69,8 +69,7 @@ pub(super) fn run_peel_benchmark(arguments: &PeelArguments) -> Result<()> {
         "qmix layer ({}): {layer_time:.1} µs per packet; sphinx-packet hop: {hop_time:.1} µs; speedup {:.1}",
         report.x25519_backend, report.speedup
     );
-    fs::write(&arguments.report, serde_json::to_string_pretty(&report)? + "\n")
-        .with_context(|| format!("cannot write the report to {}", arguments.report.display()))
+    write_json(&arguments.report, &report)
 }
 
 fn compute_medians(rounds: &[Round]) -> Round {
