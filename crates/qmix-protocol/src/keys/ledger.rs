@@ -1,0 +1,135 @@
+//! What a group's decisions determine about its keys.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::Digest;
+
+use super::dealing::DealingStatement;
+use crate::certificate::BatchPosition;
+use crate::committee::{Certificate, Committee};
+use crate::directory::Parameters;
+use crate::ids::{Epoch, MemberIndex};
+use crate::report::{Report, Value};
+
+/// The part of every report that concerns keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeysReport {
+    /// The newest directory version that the member holds.
+    pub directory_version: u64,
+    /// The member's own dealing: required in the ceremony, and allowed while a reseed is due.
+    pub dealing: Option<Certificate<DealingStatement>>,
+}
+
+/// A decided set of dealings, which determines one seed per layer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seeding {
+    /// 0 for the ceremony, then 1 more for each reseed.
+    pub generation: u64,
+    pub first_epoch: Epoch,
+    /// The digest of each dealer's commitments. Any f+1 dealers include a holder of every layer.
+    pub dealers: BTreeMap<MemberIndex, Digest>,
+}
+
+impl Seeding {
+    pub fn iter_statements(&self) -> impl Iterator<Item = DealingStatement> {
+        let generation = self.generation;
+        self.dealers.iter().map(move |(&dealer, &digest)| DealingStatement {
+            generation,
+            dealer,
+            digest,
+        })
+    }
+}
+
+/// The keys of the open epoch and of the next one are fixed, so that they are certified one epoch
+/// before sources need them. A reseed takes effect after those two.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyLedger {
+    /// The epoch of the first undecided batch.
+    pub(super) epoch: Epoch,
+    /// The directory versions in the certificates of `epoch` and of its successor.
+    pub(super) directory_versions: [u64; 2],
+    /// The seeding of `epoch` and all later ones. Empty until the ceremony is decided.
+    pub(super) seedings: Vec<Seeding>,
+}
+
+impl KeyLedger {
+    /// Returns the number of decided seedings, which is the generation of the next dealings.
+    pub fn get_generation_count(&self) -> u64 {
+        self.seedings.last().map_or(0, |seeding| seeding.generation + 1)
+    }
+
+    /// Returns whether reports for the open batch may carry a dealing.
+    pub fn is_seeding_due(&self, parameters: &Parameters) -> bool {
+        self.seedings.last().is_none_or(|seeding| {
+            let due_epoch = seeding.first_epoch.0 + u64::from(parameters.reseed_epoch_count);
+            self.get_first_unfixed_epoch().0 >= due_epoch
+        })
+    }
+
+    pub fn is_report_valid(
+        &self,
+        committee: &Committee,
+        parameters: &Parameters,
+        report: &Report,
+    ) -> bool {
+        report.keys.dealing.as_ref().map_or(!self.seedings.is_empty(), |certificate| {
+            self.is_seeding_due(parameters)
+                && certificate.statement.generation == self.get_generation_count()
+                && certificate.statement.dealer == report.member
+                && committee.verify_certificate(certificate)
+        })
+    }
+
+    /// Applies a value of valid reports. `position` is `None` for the ceremony.
+    pub fn apply(
+        &mut self,
+        committee: &Committee,
+        parameters: &Parameters,
+        position: Option<BatchPosition>,
+        value: &Value,
+    ) {
+        let dealers: BTreeMap<_, _> = (value.iter_reports())
+            .filter_map(|report| {
+                Some((report.member, report.keys.dealing.as_ref()?.statement.digest))
+            })
+            .collect();
+        // The f+1 honest reports of any value suffice, so faulty members cannot block a reseed.
+        if dealers.len() > committee.fault_count() && self.is_seeding_due(parameters) {
+            let first_epoch = position.map_or(Epoch(0), |_| self.get_first_unfixed_epoch());
+            let generation = self.get_generation_count();
+            self.seedings.push(Seeding { generation, first_epoch, dealers });
+        }
+        // The median of 2f+1 versions lies between two that honest members reported.
+        let mut versions: Vec<_> =
+            value.iter_reports().map(|report| report.keys.directory_version).collect();
+        versions.sort_unstable();
+        let version = versions.get(versions.len() / 2).copied().unwrap_or_default();
+        match position {
+            None => self.directory_versions = [version; 2],
+            Some(position) if position.is_last_of_epoch => {
+                let [_, next_version] = self.directory_versions;
+                self.directory_versions = [next_version, version.max(next_version)];
+                self.epoch = position.epoch.next();
+                prune_seedings(&mut self.seedings, self.epoch);
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub(super) fn get_first_unfixed_epoch(&self) -> Epoch {
+        self.epoch.next().next()
+    }
+}
+
+/// Removes the seedings that apply only to epochs before `first_epoch`.
+pub(super) fn prune_seedings(seedings: &mut Vec<Seeding>, first_epoch: Epoch) {
+    let index = seedings.iter().rposition(|seeding| seeding.first_epoch <= first_epoch);
+    seedings.drain(..index.unwrap_or(0));
+}
+
+/// Returns the seeding from which the keys of `epoch` derive.
+pub(super) fn find_seeding(seedings: &[Seeding], epoch: Epoch) -> Option<&Seeding> {
+    seedings.iter().rfind(|seeding| seeding.first_epoch <= epoch)
+}
