@@ -73,6 +73,8 @@ pub struct Mailbox {
     pub sealing_key: MailboxPublicKey,
     /// The Ed25519 key that signs the newsroom's acknowledgements.
     pub acknowledgement_key: [u8; 32],
+    /// The directory version that first listed the mailbox.
+    pub added_version: u64,
     /// Sources refuse a retired mailbox, and it no longer holds back deletion.
     pub is_retired: bool,
 }

@@ -10,6 +10,10 @@ use super::{Cascade, Directory, DirectoryError, Parameters, RelayDescriptor};
 const MAX_NAME_CHARACTERS: usize = 100;
 const MAX_GROUP_COUNT: usize = 8;
 const MAX_BUCKET_COUNT: u32 = 1 << 16;
+/// A cover block must fit in one chunk.
+const MAX_MIN_BATCH_SIZE: u32 = 2500;
+/// A lane must admit one full block.
+const MIN_LANE_BACKLOG: u32 = 320;
 
 /// Returns the formatted message as an error unless `condition` holds.
 macro_rules! require {
@@ -66,18 +70,25 @@ impl Parameters {
     /// Refuses values with which a cascade cannot run.
     pub fn validate(&self) -> Result<(), String> {
         let positive_values = [
-            ("min_batch_size", self.min_batch_size),
             ("delta_ms", self.delta_ms),
             ("epoch_seconds", self.epoch_seconds),
             ("epoch_packet_count", self.epoch_packet_count),
             ("reseed_epoch_count", self.reseed_epoch_count),
             ("retained_epoch_count", self.retained_epoch_count),
-            ("max_lane_backlog", self.max_lane_backlog),
             ("max_undelivered_packet_count", self.max_undelivered_packet_count),
         ];
         for (name, value) in positive_values {
             require!(value > 0, "parameter {name} is 0; expected at least 1");
         }
+        let (batch_size, backlog) = (self.min_batch_size, self.max_lane_backlog);
+        require!(
+            (1..=MAX_MIN_BATCH_SIZE).contains(&batch_size),
+            "parameter min_batch_size is {batch_size}; expected 1 to {MAX_MIN_BATCH_SIZE}"
+        );
+        require!(
+            backlog >= MIN_LANE_BACKLOG,
+            "parameter max_lane_backlog is {backlog}; expected at least {MIN_LANE_BACKLOG}"
+        );
         Ok(())
     }
 }
@@ -192,6 +203,11 @@ impl Directory {
                 bucket.0 < bucket_count,
                 "mailbox {name:?} has bucket {bucket}; bucket_count is {bucket_count}"
             );
+            let (added_version, version) = (mailbox.added_version, self.version);
+            require!(
+                added_version <= version,
+                "mailbox {name:?} has added_version {added_version}; the version is {version}"
+            );
             for key in [&mailbox.sealing_key.0, &mailbox.acknowledgement_key] {
                 let owner = *keys.entry(key).or_insert(name);
                 require!(owner == name, "mailboxes {owner:?} and {name:?} have the same key");
@@ -234,6 +250,10 @@ impl Directory {
                 mailbox.sealing_key == known.sealing_key
                     && mailbox.acknowledgement_key == known.acknowledgement_key,
                 "the keys of mailbox {name:?} changed"
+            );
+            require!(
+                mailbox.added_version == known.added_version,
+                "added_version of mailbox {name:?} changed"
             );
             require!(mailbox.is_retired || !known.is_retired, "mailbox {name:?} was retired");
         }

@@ -18,7 +18,7 @@ pub struct KeysReport {
     /// The newest directory version that the member holds.
     pub directory_version: u64,
     /// The member's own dealing: required in the ceremony, and allowed while a reseed is due.
-    pub dealing: Option<Certificate<DealingStatement>>,
+    pub dealing: Option<Box<Certificate<DealingStatement>>>,
 }
 
 /// A decided set of dealings, which determines one seed per layer.
@@ -58,6 +58,12 @@ impl KeyLedger {
     /// Returns the number of decided seedings, which is the generation of the next dealings.
     pub fn get_generation_count(&self) -> u64 {
         self.seedings.last().map_or(0, |seeding| seeding.generation + 1)
+    }
+
+    /// Returns the newest agreed directory version. It never decreases, and no certificate of a
+    /// fixed epoch names a higher one.
+    pub fn directory_version(&self) -> u64 {
+        self.directory_versions[1]
     }
 
     /// Returns whether reports for the open batch may carry a dealing.

@@ -279,7 +279,7 @@ impl Keys {
 
     /// Returns `None` only during the ceremony, until this member's dealing is certified.
     pub fn build_report(&self, context: &Context) -> Option<KeysReport> {
-        let dealing = self.dealer.certificate.clone();
+        let dealing = self.dealer.certificate.clone().map(Box::new);
         let directory_version = context.config.directory.version;
         (dealing.is_some() || !self.seedings.is_empty())
             .then_some(KeysReport { directory_version, dealing })
@@ -318,7 +318,7 @@ impl Keys {
             // a crash from separating the erasure from the checkpoint and certificate behind it.
             self.scheduled_erasure = Some(epoch);
             self.is_dirty = true;
-            context.request_poll();
+            context.is_due(context.now + Duration::from_millis(1));
         }
     }
 
