@@ -1,5 +1,6 @@
 //! What every module of a member receives with each call.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::committee::{Committee, Signer};
 use crate::directory::{Directory, Parameters};
 use crate::driver::{Action, BlobReader, Event, Job, JobOutput, RecordKey, Table};
-use crate::ids::{GroupIndex, MemberIndex, MemberSet, Peer, Time};
+use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 use crate::message::Message;
 
 /// Upper bound on the time between two polls of a member.
@@ -35,13 +36,15 @@ pub struct Context {
     pub rng: ChaCha20Rng,
     pub actions: Vec<Action>,
     deadline: Time,
+    stage_start_times: BTreeMap<BatchNumber, Time>,
 }
 
 impl Context {
     /// `seed` must be secret, and fresh for each start.
     pub fn new(config: MemberConfig, seed: [u8; 32], now: Time) -> Self {
         let rng = ChaCha20Rng::from_seed(seed);
-        Self { config, now, rng, actions: Vec::new(), deadline: now + MAX_POLL_INTERVAL }
+        let deadline = now + MAX_POLL_INTERVAL;
+        Self { config, now, rng, actions: Vec::new(), deadline, stage_start_times: BTreeMap::new() }
     }
 
     pub fn signer(&self) -> &Signer {
@@ -71,6 +74,12 @@ impl Context {
 
     pub fn downstream(&self) -> Option<&Arc<Committee>> {
         self.config.committees.get(self.own_group().next().index())
+    }
+
+    /// Returns this group and the adjacent ones.
+    pub fn list_linked_groups(&self) -> Vec<GroupIndex> {
+        let committees = self.upstream().into_iter().chain([self.committee()]);
+        committees.chain(self.downstream()).map(|committee| committee.group).collect()
     }
 
     pub fn send(&mut self, to: Peer, message: impl Into<Message>) {
@@ -124,6 +133,19 @@ impl Context {
 
     pub fn emit(&mut self, event: Event) {
         self.actions.push(Action::Emit(event));
+    }
+
+    /// Emits the time since the previous stage of `batch` finished. The first call starts the clock.
+    pub fn finish_stage(&mut self, batch: BatchNumber, stage: &str) {
+        if let Some(start) = self.stage_start_times.insert(batch, self.now) {
+            let duration = self.now.since(start);
+            self.emit(Event::StageFinished { batch, stage: stage.into(), duration });
+        }
+    }
+
+    /// Forgets the stage clocks of all batches up to `batch`.
+    pub fn prune_stages(&mut self, batch: BatchNumber) {
+        self.stage_start_times.retain(|&number, _| number > batch);
     }
 
     /// Returns whether `deadline` has passed, and otherwise schedules a poll for it. Schedules are

@@ -186,8 +186,9 @@ impl fmt::Debug for Job {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, derive_more::From)]
 pub enum JobOutput {
+    Mixing(crate::mixing::JobOutput),
     Entry(crate::entry::JobOutput),
 }
 

@@ -13,12 +13,18 @@ pub mod directory;
 pub mod driver;
 pub mod entry;
 pub mod filter;
+pub mod handoff;
+pub mod health;
 pub mod ids;
 pub mod keys;
 pub mod mailbox;
+pub mod ledger;
+pub mod member;
 pub mod message;
+pub mod mixing;
 pub mod recovery;
 pub mod report;
+pub mod transfer;
 
 pub use driver::{Action, Input};
 pub use ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet, Peer, Time};

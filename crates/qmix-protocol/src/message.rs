@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{agreement, entry, keys, recovery};
+use crate::{agreement, entry, handoff, health, keys, mixing, recovery, transfer};
 
 /// Upper bound on an encoded message for which [`Message::is_bulk`] is false.
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 512 << 10;
@@ -16,6 +16,12 @@ pub enum Message {
     Agreement(agreement::Message),
     Entry(entry::Message),
     Keys(keys::Message),
+    Attestations(mixing::Attestations),
+    Transfer(transfer::Message),
+    Handoff(Box<handoff::Message>),
+    Heartbeat(health::Heartbeat),
+    /// The sender has dropped earlier messages, because it was starting.
+    Resynchronize,
 }
 
 impl Message {
@@ -24,7 +30,14 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Entry(message) => message.is_bulk(),
+            Self::Transfer(message) => message.is_bulk(),
             _ => false,
         }
+    }
+}
+
+impl From<handoff::Message> for Message {
+    fn from(message: handoff::Message) -> Self {
+        Self::Handoff(Box::new(message))
     }
 }

@@ -1,0 +1,73 @@
+//! Certifies a group's output, hands it to the next group, and retires it once accepted.
+
+mod acceptance;
+mod certification;
+mod checkpoint;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::BlsSignature;
+
+pub use acceptance::{ACCEPTANCE_WINDOW, Acceptor};
+pub use certification::Certifier;
+pub use checkpoint::Checkpoint;
+
+use crate::certificate::{
+    AcceptanceCertificate, AcceptanceStatement, BatchCertificate, BatchStatement,
+};
+use crate::driver::{DiskState, RecordError, Table};
+use crate::ids::BatchNumber;
+
+/// Interval at which unanswered signatures, certificates and requests are sent again.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// A certificate in a message belongs to the sender's group.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    BatchSignature { statement: BatchStatement, signature: BlsSignature },
+    /// `has_output` states that the sender can serve the batch.
+    BatchCertificate { certificate: BatchCertificate, has_output: bool },
+    AcceptanceSignature { statement: AcceptanceStatement, signature: BlsSignature },
+    AcceptanceCertificate(AcceptanceCertificate),
+    /// Asks for the certificates of past batches.
+    CertificateRequest(Vec<BatchNumber>),
+    CheckpointRequest,
+    Checkpoint(Box<Checkpoint>),
+}
+
+/// Key of a record in [`Table::Handoff`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+enum RecordKey {
+    Checkpoint,
+    BatchCertificate(BatchNumber),
+    SignedAcceptance(BatchNumber),
+    AcceptanceCertificate(BatchNumber),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+enum Record {
+    Checkpoint(Box<Checkpoint>),
+    BatchCertificate(BatchCertificate),
+    SignedAcceptance(AcceptanceStatement),
+    AcceptanceCertificate(AcceptanceCertificate),
+}
+
+impl Record {
+    fn store(self, context: &mut crate::context::Context) {
+        let key = match &self {
+            Self::Checkpoint(_) => RecordKey::Checkpoint,
+            Self::BatchCertificate(c) => RecordKey::BatchCertificate(c.statement.position.number),
+            Self::SignedAcceptance(s) => RecordKey::SignedAcceptance(s.position.number),
+            Self::AcceptanceCertificate(c) => {
+                RecordKey::AcceptanceCertificate(c.statement.position.number)
+            }
+        };
+        context.put_record(Table::Handoff, &key, &self);
+    }
+
+    fn load_all(disk: &DiskState) -> Result<impl Iterator<Item = Self>, RecordError> {
+        disk.decode_table::<RecordKey, Self>(Table::Handoff).map(BTreeMap::into_values)
+    }
+}

@@ -1,0 +1,58 @@
+//! Timers that tell which workers delay a batch, and when its plan has failed.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::ids::{MemberSet, Time};
+
+/// Total time for which a batch may wait for one worker, besides `ALLOWANCE_PER_MEGABYTE`.
+const BASE_ALLOWANCE: Duration = Duration::from_millis(2500);
+const ALLOWANCE_PER_MEGABYTE: Duration = Duration::from_millis(25);
+/// The plan has failed when no step is attested for this many allowances.
+const STALL_FACTOR: u32 = 2;
+
+pub struct Verdict {
+    pub late_members: MemberSet,
+    pub is_stalled: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct StallDetector {
+    /// The highest attested step, and when it was reached.
+    progress: Option<(usize, Time)>,
+    awaited: MemberSet,
+    last_poll_time: Time,
+    /// The time for which the batch has waited for each member.
+    delays: [Duration; 8],
+}
+
+impl StallDetector {
+    /// Restarts the timer after which the plan counts as failed.
+    pub fn restart(&mut self) {
+        self.progress = None;
+    }
+
+    /// `awaited` are the workers whose attestation of the step after `frontier` is missing.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        frontier: usize,
+        awaited: MemberSet,
+        byte_count: usize,
+    ) -> Verdict {
+        let now = context.now;
+        let allowance = BASE_ALLOWANCE + ALLOWANCE_PER_MEGABYTE * (byte_count / 1_000_000) as u32;
+        for member in std::mem::replace(&mut self.awaited, awaited).iter() {
+            self.delays[member.index()] += now.since(self.last_poll_time);
+        }
+        self.last_poll_time = now;
+        let late_members = awaited.iter().filter(|member| {
+            context.is_due(now + allowance.saturating_sub(self.delays[member.index()]))
+        });
+        let late_members = late_members.collect();
+
+        self.progress.take_if(|(step, _)| *step != frontier);
+        let (_, progress_time) = *self.progress.get_or_insert((frontier, now));
+        Verdict { late_members, is_stalled: context.is_due(progress_time + allowance * STALL_FACTOR) }
+    }
+}

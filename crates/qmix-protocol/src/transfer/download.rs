@@ -1,0 +1,354 @@
+//! One striped download, with hedging against sources that stall or lie.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use qmix_crypto::{Chunk, Digest};
+
+use super::{ALL_STRIPES, Message, ObjectId, STRIPE_COUNT};
+use crate::blob::{Blob, Manifest};
+use crate::context::Context;
+use crate::health::Health;
+use crate::ids::{GroupIndex, MemberSet, Peer, Time};
+
+/// A source that sends nothing for this long, while the object exists, loses its stripes.
+const HEDGE_DELAY: Duration = Duration::from_millis(1500);
+/// A source gets two hedge delays plus its bytes at this rate to finish.
+const MIN_BYTES_PER_SECOND: f64 = 8e6;
+/// Time for which a source that lost its stripes is avoided. It doubles with each repeat.
+const DEMOTION_DURATION: Duration = Duration::from_secs(15);
+const MAX_DOUBLINGS: u32 = 4;
+/// Number of chunks that a source may send ahead of a manifest.
+const MAX_EARLY_CHUNK_COUNT: usize = 64;
+
+/// Members of one group.
+pub type SourceTier = (GroupIndex, MemberSet);
+
+/// Where to get an object, and how to recognize it.
+#[derive(Debug)]
+pub struct FetchPlan {
+    /// The trusted digest. Once it is set, the object exists and timers run.
+    pub digest: Option<Digest>,
+    /// Bound on a blob that is returned before its digest is trusted; 0 forbids that.
+    pub max_untrusted_bytes: usize,
+    /// Members that are expected to have the object, best tier first.
+    pub sources: [SourceTier; 2],
+    /// Members that can produce the object. They are asked after all others have failed.
+    pub producers: SourceTier,
+    /// Asks all `producers` at once while `digest` is `None`, so that they attest the object.
+    pub is_urgent: bool,
+}
+
+#[derive(Debug, Default)]
+struct SourceRecord {
+    last_chunk_time: Time,
+    demoted_until: Time,
+    demotion_count: u32,
+}
+
+/// How each peer has behaved as a source, over all downloads.
+#[derive(Debug, Default)]
+pub struct SourceRecords(BTreeMap<Peer, SourceRecord>);
+
+impl SourceRecords {
+    pub fn record_progress(&mut self, peer: Peer, now: Time) {
+        self.0.entry(peer).or_default().last_chunk_time = now;
+    }
+
+    fn demote(&mut self, peer: Peer, now: Time) {
+        let record = self.0.entry(peer).or_default();
+        if record.demoted_until > now {
+            return;
+        }
+        if now.since(record.demoted_until) > DEMOTION_DURATION * 4 {
+            record.demotion_count = 0;
+        }
+        record.demoted_until =
+            now + DEMOTION_DURATION * (1 << record.demotion_count.min(MAX_DOUBLINGS));
+        record.demotion_count += 1;
+    }
+
+    fn is_demoted(&self, peer: Peer, now: Time) -> bool {
+        self.0.get(&peer).is_some_and(|record| record.demoted_until > now)
+    }
+}
+
+#[derive(Debug, Default)]
+struct Source {
+    /// The stripes for which the download currently relies on this source.
+    stripes: u32,
+    request_time: Time,
+    /// The digest of the manifest that it sent.
+    claimed_digest: Option<Digest>,
+    early_chunks: Vec<(u32, Chunk)>,
+}
+
+/// The chunks received for one manifest.
+#[derive(Debug)]
+struct Assembly {
+    manifest: Manifest,
+    digest: Digest,
+    chunks: Vec<Option<Chunk>>,
+    missing_counts: [usize; STRIPE_COUNT],
+    byte_count: usize,
+    max_chunk_length: usize,
+}
+
+#[derive(Debug)]
+pub struct Download {
+    object: ObjectId,
+    pub is_in_use: bool,
+    /// The trusted digest, and when it became known.
+    trusted: Option<(Digest, Time)>,
+    max_untrusted_bytes: usize,
+    assembly: Option<Assembly>,
+    sources: BTreeMap<Peer, Source>,
+    failed_sources: BTreeSet<Peer>,
+    /// When the first source had delivered all its stripes.
+    first_finish_time: Option<Time>,
+    /// How often all sources have failed.
+    round_count: u32,
+    next_urgent_request: Time,
+}
+
+fn iter_peers((group, members): SourceTier) -> impl Iterator<Item = Peer> + Clone {
+    members.iter().map(move |member| Peer { group, member })
+}
+
+impl Download {
+    pub fn new(object: ObjectId) -> Self {
+        Self {
+            object,
+            is_in_use: true,
+            trusted: None,
+            max_untrusted_bytes: 0,
+            assembly: None,
+            sources: BTreeMap::new(),
+            failed_sources: BTreeSet::new(),
+            first_finish_time: None,
+            round_count: 0,
+            next_urgent_request: Time::default(),
+        }
+    }
+
+    pub fn handle_manifest(&mut self, from: Peer, manifest: Manifest) {
+        let Some(source) = self.sources.get_mut(&from) else { return };
+        let digest = manifest.compute_digest();
+        source.claimed_digest = Some(digest);
+        if self.assembly.is_some() || self.trusted.is_some_and(|trusted| trusted.0 != digest) {
+            return;
+        }
+        let chunk_count = manifest.0.len();
+        self.assembly = Some(Assembly {
+            manifest,
+            digest,
+            chunks: vec![None; chunk_count],
+            missing_counts: std::array::from_fn(|stripe| {
+                chunk_count.saturating_sub(stripe).div_ceil(STRIPE_COUNT)
+            }),
+            byte_count: 0,
+            max_chunk_length: 0,
+        });
+        let sources = self.sources.values_mut();
+        let early: Vec<_> = sources.flat_map(|source| source.early_chunks.drain(..)).collect();
+        for (index, chunk) in early {
+            self.handle_chunk(from, index, chunk);
+        }
+    }
+
+    /// Returns whether the chunk matches the manifest.
+    pub fn handle_chunk(&mut self, from: Peer, index: u32, chunk: Chunk) -> bool {
+        let Some(source) = self.sources.get_mut(&from) else { return false };
+        let Some(assembly) = &mut self.assembly else {
+            if source.early_chunks.len() < MAX_EARLY_CHUNK_COUNT {
+                source.early_chunks.push((index, chunk));
+            }
+            return false;
+        };
+        let (index, length) = (index as usize, chunk.bytes().len());
+        if assembly.manifest.0.get(index) != Some(&chunk.digest())
+            || self.trusted.is_none() && assembly.byte_count + length > self.max_untrusted_bytes
+        {
+            return false;
+        }
+        if assembly.chunks[index].replace(chunk).is_none() {
+            assembly.missing_counts[index % STRIPE_COUNT] -= 1;
+            assembly.byte_count += length;
+            assembly.max_chunk_length = assembly.max_chunk_length.max(length);
+        }
+        true
+    }
+
+    fn get_incomplete_stripes(&self) -> u32 {
+        let Some(assembly) = &self.assembly else { return ALL_STRIPES };
+        let counts = assembly.missing_counts.iter().enumerate();
+        counts.filter(|(_, count)| **count > 0).fold(0, |mask, (stripe, _)| mask | 1 << stripe)
+    }
+
+    fn send_request(&self, context: &mut Context, peer: Peer, stripes: u32) {
+        let chunks = self.assembly.as_ref().map_or(&[][..], |assembly| &assembly.chunks);
+        let to_byte = |chunks: &[Option<Chunk>]| {
+            chunks.iter().rev().fold(0, |byte, chunk| byte << 1 | u8::from(chunk.is_some()))
+        };
+        let received = chunks.chunks(8).map(to_byte).collect();
+        context.send(peer, Message::Request { object: self.object, stripes, received });
+    }
+
+    pub fn repeat_request(&self, context: &mut Context, peer: Peer) {
+        let stripes = self.sources.get(&peer).map_or(0, |source| source.stripes);
+        if stripes & self.get_incomplete_stripes() != 0 {
+            self.send_request(context, peer, stripes);
+        }
+    }
+
+    /// Withdraws the requests that were not answered.
+    pub fn cancel(&self, context: &mut Context) {
+        for (&peer, _) in self.sources.iter().filter(|(_, source)| source.claimed_digest.is_none()) {
+            context.send(peer, Message::Cancel { object: self.object });
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        health: &Health,
+        records: &mut SourceRecords,
+        plan: &FetchPlan,
+    ) -> Option<Blob> {
+        self.is_in_use = true;
+        self.max_untrusted_bytes = self.max_untrusted_bytes.max(plan.max_untrusted_bytes);
+        if let Some(digest) = plan.digest {
+            self.apply_trusted_digest(context.now, records, digest);
+        }
+        let incomplete_stripes = self.get_incomplete_stripes();
+        if incomplete_stripes == 0 && (self.trusted.is_some() || plan.max_untrusted_bytes > 0) {
+            let chunks = self.assembly.take()?.chunks.into_iter().flatten().collect();
+            return Some(Blob { chunks });
+        }
+        if plan.is_urgent && self.trusted.is_none() {
+            if context.is_due(self.next_urgent_request) {
+                self.next_urgent_request = context.now + HEDGE_DELAY;
+                for peer in iter_peers(plan.producers) {
+                    self.sources.entry(peer).or_default().stripes = 0;
+                    self.send_request(context, peer, 0);
+                }
+            }
+            return None;
+        }
+        self.release_late_sources(context, records, incomplete_stripes);
+        let candidates = self.choose_sources(context.now, health, records, plan);
+        for (&peer, source) in &mut self.sources {
+            // A subscription that was not answered yet follows the choice of sources.
+            let is_obsolete = !health.is_reachable(peer)
+                || source.claimed_digest.is_none() && self.trusted.is_none();
+            if source.stripes != 0 && is_obsolete && !candidates.contains(&peer) {
+                source.stripes = 0;
+                context.send(peer, Message::Cancel { object: self.object });
+            }
+        }
+        let assigned_stripes = self.sources.values().fold(0, |mask, source| mask | source.stripes);
+        self.assign_stripes(context, &candidates, incomplete_stripes & !assigned_stripes);
+        None
+    }
+
+    fn apply_trusted_digest(&mut self, now: Time, records: &mut SourceRecords, digest: Digest) {
+        if self.trusted.is_none_or(|trusted| trusted.0 != digest) {
+            self.trusted = Some((digest, now));
+            if self.assembly.take_if(|assembly| assembly.digest != digest).is_some() {
+                // The honest sources' chunks were discarded, so all stripes are requested again.
+                self.sources.values_mut().for_each(|source| source.stripes = 0);
+            }
+        }
+        for (&peer, source) in &mut self.sources {
+            if source.claimed_digest.take_if(|claimed| *claimed != digest).is_some() {
+                source.stripes = 0;
+                self.failed_sources.insert(peer);
+                records.demote(peer, now);
+            }
+        }
+    }
+
+    /// Takes the stripes away from each source that is silent, far slower than another, or slower
+    /// than `MIN_BYTES_PER_SECOND`. Its request stays in force.
+    fn release_late_sources(
+        &mut self,
+        context: &mut Context,
+        records: &mut SourceRecords,
+        incomplete_stripes: u32,
+    ) {
+        let Some((_, trusted_time)) = self.trusted else { return };
+        let delay = HEDGE_DELAY * (1 << self.round_count.min(2));
+        let stripe_bytes = self.assembly.as_ref().map_or(0, |assembly| {
+            assembly.max_chunk_length * assembly.chunks.len().div_ceil(STRIPE_COUNT)
+        });
+        for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| source.stripes != 0) {
+            if source.stripes & incomplete_stripes == 0 {
+                source.stripes = 0;
+                if stripe_bytes > 0 {
+                    self.first_finish_time.get_or_insert(context.now);
+                }
+                continue;
+            }
+            let start = source.request_time.max(trusted_time);
+            let last_chunk_time = records.0.get(&peer).map_or(start, |r| r.last_chunk_time);
+            let bytes = stripe_bytes * source.stripes.count_ones() as usize;
+            let transfer_time = Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_SECOND);
+            let mut deadline =
+                (start.max(last_chunk_time) + delay).min(start + delay * 2 + transfer_time);
+            if let Some(finish_time) = self.first_finish_time.filter(|&time| time >= start) {
+                deadline = deadline.min(finish_time + delay + finish_time.since(start) * 2);
+            }
+            if context.is_due(deadline) {
+                source.stripes = 0;
+                self.failed_sources.insert(peer);
+                records.demote(peer, context.now);
+            }
+        }
+    }
+
+    fn choose_sources(
+        &mut self,
+        now: Time,
+        health: &Health,
+        records: &SourceRecords,
+        plan: &FetchPlan,
+    ) -> Vec<Peer> {
+        let [first, second] = plan.sources;
+        let tiers = [(first, false), (second, false), (first, true), (second, true)];
+        let producers = self.trusted.map(|_| (plan.producers, true));
+        let mut choices = tiers.into_iter().chain(producers).map(|(tier, allows_demoted)| {
+            let peers = iter_peers(tier).filter(|&peer| {
+                health.is_reachable(peer)
+                    && !self.failed_sources.contains(&peer)
+                    && (allows_demoted || !records.is_demoted(peer, now))
+            });
+            peers.collect::<Vec<_>>()
+        });
+        let peers = choices.find(|peers| !peers.is_empty());
+        if peers.is_none() && !self.failed_sources.is_empty() {
+            self.failed_sources.clear();
+            self.round_count += 1;
+            return self.choose_sources(now, health, records, plan);
+        }
+        peers.unwrap_or_default()
+    }
+
+    fn assign_stripes(&mut self, context: &mut Context, candidates: &[Peer], stripes: u32) {
+        if stripes == 0 {
+            return;
+        }
+        // The rotation spreads small objects, which have few stripes, over the sources.
+        let rotation = self.object.batch.index() % STRIPE_COUNT + context.own_index().index();
+        let stripe_indexes = (0..STRIPE_COUNT).filter(|stripe| stripes >> stripe & 1 == 1);
+        for (position, &peer) in candidates.iter().enumerate() {
+            let share = stripe_indexes.clone().skip((position + rotation) % candidates.len());
+            let mask = share.step_by(candidates.len()).fold(0, |mask, stripe| mask | 1 << stripe);
+            if mask != 0 {
+                let source = self.sources.entry(peer).or_default();
+                source.stripes |= mask;
+                source.request_time = context.now;
+                self.send_request(context, peer, mask);
+            }
+        }
+    }
+}

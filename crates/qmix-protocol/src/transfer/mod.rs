@@ -1,0 +1,127 @@
+//! Moves blobs between members in verified chunks, striped over several sources.
+//!
+//! A member may request an object before it exists. The source answers once it may release the
+//! object, so a transfer starts without a round trip.
+
+mod download;
+mod upload;
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::Chunk;
+
+pub use download::{FetchPlan, SourceTier};
+
+use crate::blob::{Blob, Manifest};
+use crate::context::Context;
+use crate::health::Health;
+use crate::ids::{BatchNumber, GroupIndex, Peer};
+use download::{Download, SourceRecords};
+use upload::Uploads;
+
+/// Chunk `index` belongs to stripe `index % STRIPE_COUNT`.
+const STRIPE_COUNT: usize = 24;
+const ALL_STRIPES: u32 = (1 << STRIPE_COUNT) - 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ObjectId {
+    pub batch: BatchNumber,
+    pub kind: ObjectKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum ObjectKind {
+    /// The packets after this many layers, within a group.
+    Step(u8),
+    /// The certified output of this group.
+    Output(GroupIndex),
+    /// The sorted hashes of the filtered input.
+    Hashes,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Adds `stripes` to the request. Chunks whose bit is set in `received` are left out.
+    Request { object: ObjectId, stripes: u32, received: Vec<u8> },
+    Cancel { object: ObjectId },
+    Manifest { object: ObjectId, manifest: Manifest },
+    Chunk { object: ObjectId, index: u32, chunk: Chunk },
+}
+
+impl Message {
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Chunk { .. })
+    }
+}
+
+/// All downloads and uploads of a member.
+#[derive(Debug, Default)]
+pub struct Transfers {
+    downloads: BTreeMap<ObjectId, Download>,
+    sources: SourceRecords,
+    pub uploads: Uploads,
+}
+
+impl Transfers {
+    /// `may_request` tells whether `from` is entitled to an object, and bounds pending requests.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: Peer,
+        message: Message,
+        may_request: impl FnOnce(ObjectId) -> bool,
+    ) {
+        match message {
+            Message::Request { object, stripes, received } => {
+                if may_request(object) {
+                    self.uploads.add_request(object, from, stripes, received);
+                }
+            }
+            Message::Cancel { object } => self.uploads.cancel_request(object, from),
+            Message::Manifest { object, manifest } => {
+                if let Some(download) = self.downloads.get_mut(&object) {
+                    download.handle_manifest(from, manifest);
+                }
+            }
+            Message::Chunk { object, index, chunk } => {
+                if let Some(download) = self.downloads.get_mut(&object)
+                    && download.handle_chunk(from, index, chunk)
+                {
+                    self.sources.record_progress(from, context.now);
+                }
+            }
+        }
+    }
+
+    pub fn handle_connected(&mut self, context: &mut Context, peer: Peer) {
+        for download in self.downloads.values() {
+            download.repeat_request(context, peer);
+        }
+    }
+
+    /// Starts or continues a download, and returns the blob once. A download stops unless this is
+    /// called for it between any two calls of [`Self::cancel_unused`].
+    pub fn fetch(
+        &mut self,
+        context: &mut Context,
+        health: &Health,
+        object: ObjectId,
+        plan: &FetchPlan,
+    ) -> Option<Blob> {
+        let download = self.downloads.entry(object).or_insert_with(|| Download::new(object));
+        let blob = download.poll(context, health, &mut self.sources, plan)?;
+        download.cancel(context);
+        self.downloads.remove(&object);
+        Some(blob)
+    }
+
+    pub fn cancel_unused(&mut self, context: &mut Context) {
+        self.downloads.retain(|_, download| {
+            if !download.is_in_use {
+                download.cancel(context);
+            }
+            std::mem::take(&mut download.is_in_use)
+        });
+    }
+}
