@@ -62,6 +62,16 @@ impl LayerLayout {
     pub fn get_packet_length(&self, envelope_count: usize) -> usize {
         BUCKET_ENTRY_BYTES + envelope_count * (ELEMENT_BYTES + self.layer_count() * TAG_BYTES)
     }
+
+    /// Returns the length of a packet with `envelope_count` envelopes, which is at least 1, after
+    /// `peeled_layer_count` layers of the outer one.
+    pub fn get_peeled_length(&self, envelope_count: usize, peeled_layer_count: usize) -> usize {
+        if peeled_layer_count == self.layer_count() {
+            self.get_packet_length(envelope_count - 1)
+        } else {
+            self.get_packet_length(envelope_count) - peeled_layer_count * TAG_BYTES
+        }
+    }
 }
 
 /// Returns the binomial coefficient C(3f+1, f), or `None` if it exceeds `u64::MAX`.

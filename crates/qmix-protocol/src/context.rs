@@ -82,6 +82,16 @@ impl Context {
         committees.chain(self.downstream()).map(|committee| committee.group).collect()
     }
 
+    /// Returns the other members of this group and those of the adjacent groups.
+    pub fn list_linked_peers(&self) -> Vec<Peer> {
+        let own = Peer { group: self.own_group(), member: self.own_index() };
+        let peers = self.list_linked_groups().into_iter().flat_map(|group| {
+            let members = self.config.committees[group.index()].members();
+            members.iter().map(move |member| Peer { group, member })
+        });
+        peers.filter(|&peer| peer != own).collect()
+    }
+
     pub fn send(&mut self, to: Peer, message: impl Into<Message>) {
         self.actions.push(Action::Send { to, message: message.into() });
     }
@@ -155,6 +165,11 @@ impl Context {
             self.deadline = self.deadline.min(deadline);
         }
         deadline <= self.now
+    }
+
+    /// Makes the next poll due at once.
+    pub fn request_poll(&mut self) {
+        self.deadline = self.now;
     }
 
     /// Returns the queued actions and the time of the next poll, and clears both.

@@ -71,11 +71,7 @@ struct Slot {
 fn get_input_length(context: &Context, step: usize) -> usize {
     let layout = context.committee().layout;
     let envelope_count = context.config.committees.len() - context.own_group().index();
-    if step == layout.layer_count() {
-        layout.get_packet_length(envelope_count - 1)
-    } else {
-        layout.get_packet_length(envelope_count) - step * qmix_crypto::LAYER_TAG_BYTES
-    }
+    layout.get_peeled_length(envelope_count, step)
 }
 
 #[derive(Debug)]

@@ -70,11 +70,11 @@ impl Transfers {
         context: &mut Context,
         from: Peer,
         message: Message,
-        may_request: impl FnOnce(ObjectId) -> bool,
+        may_request: impl FnOnce(&Context, ObjectId) -> bool,
     ) {
         match message {
             Message::Request { object, stripes, received } => {
-                if may_request(object) {
+                if may_request(context, object) {
                     self.uploads.add_request(object, from, stripes, received);
                 }
             }

@@ -1,0 +1,149 @@
+//! Routes each input to its module, after checking that the sender may send it.
+
+use std::time::Duration;
+
+use super::refuse_request;
+use super::running::{RunningMember, build_entry_view};
+use crate::blob::BlobId;
+use crate::context::Context;
+use crate::driver::{Action, Input, JobOutput};
+use crate::handoff;
+use crate::ids::Peer;
+use crate::message::Message;
+use crate::mixing::Mixer;
+use crate::report::Report;
+use crate::transfer::{ObjectId, ObjectKind};
+
+/// A forged certificate costs a pairing check, so its sender is ignored for this long.
+const FORGERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl RunningMember {
+    pub fn handle_input(&mut self, context: &mut Context, input: Input) {
+        match (input, &mut self.entry) {
+            (Input::Message { from, message }, _) => self.handle_message(context, from, message),
+            (Input::Connected(peer), _) => self.handle_connected(context, peer),
+            (Input::Request { id, request }, Some(entry)) => {
+                let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+                entry.handle_request(context, id, request, &view);
+            }
+            (Input::Request { id, request }, None) => {
+                context.actions.push(Action::Respond { id, response: refuse_request(&request) });
+            }
+            (Input::BlobStored(BlobId::Input { batch }), _) => self.acceptor.handle_blob_stored(batch),
+            (Input::BlobStored(id @ (BlobId::Hashes { .. } | BlobId::EpochHashes { .. })), _) => {
+                self.mixer.history.handle_blob_stored(id);
+            }
+            (Input::BlobStored(id), Some(entry)) => entry.handle_blob_stored(context, id),
+            (Input::OutputStored(batch), _) => self.mixer.handle_output_stored(batch),
+            (Input::JobFinished(JobOutput::Mixing(output)), _) => self.mixer.handle_job(context, output),
+            (Input::JobFinished(JobOutput::Entry(output)), Some(entry)) => entry.handle_job(context, output),
+            _ => {}
+        }
+    }
+
+    pub fn handle_connected(&mut self, context: &mut Context, peer: Peer) {
+        self.keys.handle_connected(context, peer);
+        self.transfers.handle_connected(context, peer);
+        if peer.group == context.own_group() {
+            self.agreement.handle_connected(context, peer.member);
+            self.acceptor.handle_connected(context, peer.member);
+            if let Some(entry) = &mut self.entry {
+                entry.handle_connected(context, peer.member);
+            }
+        }
+    }
+
+    fn handle_message(&mut self, context: &mut Context, from: Peer, message: Message) {
+        match message {
+            Message::Resynchronize => self.handle_connected(context, from),
+            Message::Heartbeat(heartbeat) => self.health.handle_heartbeat(context.now, from, heartbeat),
+            Message::Keys(message) => self.keys.handle_message(context, from, message),
+            Message::Handoff(message) => {
+                if self.ignored_until.get(&from).is_none_or(|&time| time <= context.now)
+                    && !self.handle_handoff(context, from, *message)
+                {
+                    self.ignored_until.insert(from, context.now + FORGERY_TIMEOUT);
+                }
+            }
+            Message::Transfer(message) => {
+                let mixer = &self.mixer;
+                self.transfers.handle_message(context, from, message, |context, object| {
+                    may_request(context, mixer, from, object)
+                });
+            }
+            _ if from.group != context.own_group() => {}
+            Message::Recovery(message) => self.watermarks.handle_message(context, from.member, message),
+            Message::Attestations(message) => self.mixer.handle_attestations(context, from.member, message),
+            Message::Entry(message) => {
+                if let Some(entry) = &mut self.entry {
+                    entry.handle_message(context, from.member, message);
+                }
+            }
+            Message::Agreement(message) => {
+                let (ledger, config) = (&self.ledger, context.config.clone());
+                let is_valid = |report: &Report| ledger.is_report_valid(&config, report);
+                self.agreement.handle_message(context, from.member, message, &is_valid);
+                self.drain_agreement(context);
+            }
+        }
+    }
+
+    /// Returns false if the message holds a forged certificate.
+    fn handle_handoff(&mut self, context: &mut Context, from: Peer, message: handoff::Message) -> bool {
+        use handoff::Message::*;
+        use std::cmp::Ordering::{Equal, Greater, Less};
+
+        match (from.group.cmp(&context.own_group()), message) {
+            (Less, BatchCertificate { certificate, has_output }) => {
+                return self.acceptor.handle_offer(context, from, certificate, has_output);
+            }
+            (Greater, AcceptanceCertificate(certificate)) => {
+                return self.certifier.handle_acceptance(context, certificate);
+            }
+            (Equal, BatchCertificate { certificate, .. }) => {
+                let first_retained_batch = self.mixer.history.get_first_retained_batch();
+                return self.certifier.handle_certificate(context, certificate, first_retained_batch);
+            }
+            (Equal, AcceptanceCertificate(certificate)) => {
+                return self.acceptor.handle_certificate(context, certificate);
+            }
+            (Equal, Checkpoint(checkpoint)) if checkpoint.batch() > self.certifier.retired_batch() => {
+                if !checkpoint.verify(context) {
+                    return false;
+                }
+                self.advance_checkpoint(context, *checkpoint);
+            }
+            (Equal, BatchSignature { statement, signature }) => {
+                self.certifier.handle_signature(context, from.member, statement, signature);
+            }
+            (Equal, AcceptanceSignature { statement, signature }) => {
+                self.acceptor.handle_signature(context, from.member, statement, signature);
+            }
+            (Equal, CertificateRequest(batches)) => {
+                self.certifier.answer_certificate_request(context, from.member, &batches);
+            }
+            (Equal, CheckpointRequest) => self.certifier.answer_checkpoint_request(context, from.member),
+            _ => {}
+        }
+        true
+    }
+}
+
+/// Returns whether the protocol ever has `peer` fetch `object` from this member.
+fn may_request(context: &Context, mixer: &Mixer, peer: Peer, object: ObjectId) -> bool {
+    let committee = context.committee();
+    let is_own_group = peer.group == committee.group;
+    let is_entitled = match object.kind {
+        ObjectKind::Hashes => return is_own_group && mixer.history.get_list(object.batch).is_some(),
+        ObjectKind::Output(group) => {
+            group.next() == peer.group && (is_own_group || group == committee.group)
+        }
+        ObjectKind::Step(step) => {
+            let (step, layer_count) = (usize::from(step), committee.layout.layer_count());
+            let is_next_holder = (1..layer_count).contains(&step)
+                && committee.get_holders(step).contains(peer.member);
+            is_own_group && (is_next_holder || step == layer_count && context.downstream().is_none())
+        }
+    };
+    is_entitled && mixer.is_active(object.batch)
+}

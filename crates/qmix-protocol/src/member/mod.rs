@@ -1,0 +1,116 @@
+//! One member of one group: the state machine that the relay and the simulator drive.
+
+mod dispatch;
+mod running;
+
+use crate::api::{InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse};
+use crate::context::{Context, MemberConfig};
+use crate::driver::{Action, DiskState, Event, Input, RecordError, StateMachine};
+use crate::ids::Time;
+use crate::message::Message;
+use crate::recovery::RecoveryCheck;
+use running::RunningMember;
+
+/// Retry time that a member suggests while it cannot take packets at all.
+const NOT_READY_RETRY_MS: u32 = 2000;
+
+enum Phase {
+    /// The member signs nothing until its peers have confirmed the age of its disk.
+    Recovering { check: Box<RecoveryCheck>, disk: DiskState },
+    Running(Box<RunningMember>),
+    /// The disk state does not decode. The member stays silent and changes nothing.
+    Failed(String),
+}
+
+pub struct Member {
+    context: Context,
+    phase: Phase,
+    is_disk_low: bool,
+}
+
+impl Member {
+    /// `seed` must be secret, and fresh for each start.
+    pub fn new(
+        config: MemberConfig,
+        disk: DiskState,
+        seed: [u8; 32],
+        now: Time,
+    ) -> Result<Self, RecordError> {
+        let mut context = Context::new(config, seed, now);
+        let check = Box::new(RecoveryCheck::new(&mut context, &disk)?);
+        Ok(Self { context, phase: Phase::Recovering { check, disk }, is_disk_low: false })
+    }
+
+    fn poll_recovery(&mut self) {
+        let context = &mut self.context;
+        let Phase::Recovering { check, disk } = &mut self.phase else { return };
+        let Some(first_voting_batch) = check.poll(context) else { return };
+        self.phase = match RunningMember::new(context, disk, check, first_voting_batch) {
+            Ok(running) => Phase::Running(Box::new(running)),
+            Err(error) => {
+                context.actions.clear();
+                context.emit(Event::Alarm { reason: error.to_string() });
+                Phase::Failed(error.to_string())
+            }
+        };
+    }
+}
+
+const NOT_READY: Refusal = Refusal { reason: RefusalReason::NotReady, retry_after_ms: NOT_READY_RETRY_MS };
+
+fn refuse_request(request: &Request) -> Response {
+    match request {
+        Request::Submit { .. } => Response::Submit(SubmitResponse::Refused(NOT_READY)),
+        Request::QueryInclusion(_) => Response::Inclusion(InclusionResponse::Unknown),
+    }
+}
+
+impl StateMachine for Member {
+    fn handle_input(&mut self, now: Time, input: Input) {
+        let context = &mut self.context;
+        context.now = now;
+        match (&mut self.phase, input) {
+            (_, Input::Directory(directory)) => context.config.directory = directory,
+            (_, Input::DiskLow(is_disk_low)) => self.is_disk_low = is_disk_low,
+            (Phase::Running(running), input) => running.handle_input(context, input),
+            (Phase::Recovering { check, .. }, Input::Message { from, message: Message::Recovery(message) })
+                if from.group == context.own_group() =>
+            {
+                check.handle_message(context, from.member, message);
+            }
+            (_, Input::Request { id, request }) => {
+                context.actions.push(Action::Respond { id, response: refuse_request(&request) });
+            }
+            _ => {}
+        }
+    }
+
+    fn poll_actions(&mut self, now: Time) -> (Vec<Action>, Time) {
+        self.context.now = now;
+        self.poll_recovery();
+        if let Phase::Running(running) = &mut self.phase {
+            running.poll(&mut self.context, self.is_disk_low);
+        }
+        self.context.take_actions()
+    }
+
+    fn get_status(&self, now: Time) -> MemberStatus {
+        let committee = self.context.committee();
+        let mut status = MemberStatus {
+            cascade: committee.cascade,
+            group: committee.group,
+            member: self.context.own_index(),
+            ..MemberStatus::default()
+        };
+        if let Phase::Running(running) = &self.phase {
+            running.update_status(&self.context, now, &mut status);
+        } else {
+            status.is_recovering = true;
+            status.refusal = Some(NOT_READY);
+        }
+        if let Phase::Failed(reason) = &self.phase {
+            status.alarms.push(reason.clone());
+        }
+        status
+    }
+}

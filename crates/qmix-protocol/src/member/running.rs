@@ -1,0 +1,323 @@
+//! Connects the modules of a member that has passed the recovery check.
+
+use std::collections::BTreeMap;
+
+use crate::agreement::{self, Agreement};
+use crate::api::MemberStatus;
+use crate::certificate::BatchPosition;
+use crate::context::Context;
+use crate::driver::{DiskState, RecordError};
+use crate::entry::{self, Entry};
+use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, Certifier, Checkpoint};
+use crate::health::{Health, OwnState};
+use crate::ids::{BatchNumber, MemberSet, Peer, Time};
+use crate::keys::Keys;
+use crate::ledger::Ledger;
+use crate::message::Message;
+use crate::mixing::Mixer;
+use crate::recovery::{RecoveryCheck, Watermarks};
+use crate::report::{Report, ReportBody, Value};
+use crate::transfer::{FetchPlan, ObjectId, ObjectKind, Transfers};
+
+pub struct RunningMember {
+    pub ledger: Ledger,
+    pub watermarks: Watermarks,
+    pub agreement: Agreement,
+    pub keys: Keys,
+    /// `None` in later groups.
+    pub entry: Option<Entry>,
+    /// Idle in the entry group.
+    pub acceptor: Acceptor,
+    pub mixer: Mixer,
+    pub certifier: Certifier,
+    pub transfers: Transfers,
+    pub health: Health,
+    /// Handoff messages of a peer that forged a certificate are ignored until this time.
+    pub ignored_until: BTreeMap<Peer, Time>,
+    /// The positions of decided entry batches whose packets are not complete yet.
+    entry_positions: BTreeMap<BatchNumber, BatchPosition>,
+    /// The member signs everything once this batch is open.
+    first_signing_batch: BatchNumber,
+    has_coin_signer: Option<bool>,
+}
+
+/// Gathers what the entry module reads from the others.
+pub fn build_entry_view<'a>(
+    context: &Context,
+    keys: &'a Keys,
+    mixer: &'a Mixer,
+    health: &Health,
+) -> entry::View<'a> {
+    let reachable_members = health.select_members(context.own_group(), |_| true);
+    entry::View {
+        epoch_keys: keys.epoch_keys(),
+        filter: &mixer.history.hashes,
+        unavailable: health.cascade().unavailable.clone(),
+        reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
+        delivered_batch: health.cascade().delivered_batch,
+        is_batch_requested: health.cascade().is_batch_requested,
+    }
+}
+
+impl RunningMember {
+    pub fn new(
+        context: &mut Context,
+        disk: &DiskState,
+        check: &mut RecoveryCheck,
+        first_voting_batch: BatchNumber,
+    ) -> Result<Self, RecordError> {
+        let certifier = Certifier::new(context, disk)?;
+        let ledger = certifier.checkpoint().map(|checkpoint| checkpoint.ledger.clone());
+        let ledger = ledger.unwrap_or_else(|| Ledger::new(context.committee().member_count()));
+        let (next_batch, schedule) = (ledger.next_batch, ledger.schedule.clone());
+        let is_entry = context.upstream().is_none();
+        let first_signing_batch = if is_entry || first_voting_batch == BatchNumber::CEREMONY {
+            first_voting_batch
+        } else {
+            BatchNumber(first_voting_batch.0 + ACCEPTANCE_WINDOW)
+        };
+        let mut member = Self {
+            watermarks: check.take_watermarks(),
+            agreement: Agreement::new(context, disk, next_batch, schedule, first_voting_batch)?,
+            keys: Keys::new(context, disk, &ledger.keys, first_voting_batch)?,
+            entry: is_entry
+                .then(|| Entry::new(context, disk, next_batch, &ledger.entry, first_voting_batch))
+                .transpose()?,
+            acceptor: Acceptor::new(disk, first_signing_batch)?,
+            mixer: Mixer::new(context, disk),
+            certifier,
+            transfers: Transfers::default(),
+            health: Health::default(),
+            ignored_until: BTreeMap::new(),
+            entry_positions: BTreeMap::new(),
+            first_signing_batch,
+            has_coin_signer: None,
+            ledger,
+        };
+        member.mixer.history.install_checkpoint(context, &member.ledger);
+        member.release_retired(context);
+        member.drain_agreement(context);
+        for group in context.list_linked_groups() {
+            context.send_to_group(group, Message::Resynchronize);
+        }
+        for peer in context.list_linked_peers() {
+            member.handle_connected(context, peer);
+        }
+        Ok(member)
+    }
+
+    /// Applies agreement's outputs. It runs after every call that can produce one.
+    pub fn drain_agreement(&mut self, context: &mut Context) {
+        while let Some(output) = self.agreement.pop_output() {
+            match output {
+                agreement::Output::Report(report) => self.handle_report(context, &report),
+                agreement::Output::Decided { batch, value, schedule } => {
+                    assert_eq!(batch, self.ledger.next_batch, "agreement decides batches in order");
+                    self.apply_decision(context, &value, schedule);
+                }
+            }
+        }
+    }
+
+    fn handle_report(&mut self, context: &mut Context, report: &Report) {
+        if let Some(entry) = &mut self.entry {
+            entry.handle_report(context, report);
+        } else if let ReportBody::Upstream(certificate) = &report.body {
+            self.acceptor.handle_certificate(context, certificate.clone());
+        }
+    }
+
+    fn apply_decision(&mut self, context: &mut Context, value: &Value, schedule: agreement::Schedule) {
+        let leader = self.ledger.schedule.get_leader(self.ledger.next_batch, Default::default());
+        let decided = self.ledger.apply(&context.config, value, schedule);
+        self.keys.handle_decision(context, &self.ledger.keys);
+        let Some(decided) = decided else { return };
+        let position = decided.position;
+        self.mixer.history.announce_batch(position);
+        self.certifier.handle_decision(position, self.ledger.clone(), leader);
+        if let (Some(entry), Some(batch)) = (&mut self.entry, decided.entry) {
+            context.finish_stage(position.number, "agreement");
+            self.entry_positions.insert(position.number, position);
+            entry.handle_decision(context, position, batch, &self.ledger.entry);
+        } else {
+            self.handle_report(context, &value.reports[0].report);
+        }
+    }
+
+    /// Retires every batch up to the verified `checkpoint`, skipping those not yet decided here.
+    pub fn advance_checkpoint(&mut self, context: &mut Context, checkpoint: Checkpoint) {
+        if checkpoint.ledger.next_batch > self.ledger.next_batch {
+            self.ledger = checkpoint.ledger.clone();
+            let ledger = &self.ledger;
+            self.agreement.install_checkpoint(context, ledger.next_batch, ledger.schedule.clone());
+            self.keys.install_checkpoint(context, &ledger.keys);
+            self.mixer.history.install_checkpoint(context, ledger);
+            if let Some(entry) = &mut self.entry {
+                entry.install_checkpoint(context, ledger.next_batch, &ledger.entry);
+            }
+        }
+        context.finish_stage(checkpoint.batch(), "handoff");
+        self.certifier.set_checkpoint(context, checkpoint);
+        self.release_retired(context);
+        self.drain_agreement(context);
+    }
+
+    /// Lets every module drop what the checkpoint makes unnecessary.
+    fn release_retired(&mut self, context: &mut Context) {
+        let Some(checkpoint) = self.certifier.checkpoint() else { return };
+        let batch = checkpoint.batch();
+        self.agreement.prune_decisions(context, batch);
+        if let Some(closed_epoch) = checkpoint.ledger.epoch.previous() {
+            self.keys.erase_through(context, closed_epoch);
+        }
+        if let Some(entry) = &mut self.entry {
+            entry.handle_retired(context, batch);
+        }
+        self.acceptor.handle_retired(context, batch);
+        self.mixer.handle_retired(context.now, batch);
+        self.entry_positions = self.entry_positions.split_off(&batch.next());
+        let (mixer, history) = (&self.mixer, &self.mixer.history);
+        self.transfers.uploads.prune(batch, |object| match object.kind {
+            ObjectKind::Hashes => history.get_list(object.batch).is_some(),
+            _ => mixer.is_active(object.batch),
+        });
+        context.prune_stages(batch);
+    }
+
+    pub fn poll(&mut self, context: &mut Context, is_disk_low: bool) {
+        let retired_batch = self.certifier.retired_batch();
+        let state = OwnState {
+            retired_batch,
+            is_abstaining: self.is_abstaining(),
+            is_lagging: self.mixer.is_lagging(),
+            is_disk_low,
+            output_sources: self.mixer.get_output_sources(context),
+        };
+        self.health.poll(context, state);
+        self.poll_keys(context);
+        self.acceptor.poll(context, &self.health, &mut self.transfers, self.ledger.next_batch);
+        if let Some(entry) = &mut self.entry {
+            entry.poll(context, &build_entry_view(context, &self.keys, &self.mixer, &self.health));
+        }
+        self.submit_report(context);
+        self.agreement.poll(context);
+        self.drain_agreement(context);
+
+        self.collect_inputs(context);
+        self.fetch_hash_lists(context);
+        let first_uncertified_batch = self.certifier.find_first_uncertified_batch();
+        self.mixer.poll(context, &mut self.health, &mut self.transfers, &self.keys, first_uncertified_batch);
+        self.certifier.poll(context, &self.mixer, &self.health);
+        self.serve_requests(context);
+        self.transfers.cancel_unused(context);
+        if let Some(checkpoint) = self.certifier.find_next_checkpoint(context) {
+            self.advance_checkpoint(context, checkpoint);
+        }
+        self.watermarks.stamp_actions(context, self.ledger.next_batch);
+        // Each module may have enabled one that was polled before it.
+        if !context.actions.is_empty() {
+            context.request_poll();
+        }
+    }
+
+    fn is_abstaining(&self) -> bool {
+        self.ledger.next_batch < self.first_signing_batch
+    }
+
+    fn poll_keys(&mut self, context: &mut Context) {
+        self.keys.poll(context);
+        if self.has_coin_signer != Some(true)
+            && let Some((signer, verifier)) = self.keys.get_coin()
+            && self.has_coin_signer.replace(signer.is_some()) != Some(signer.is_some())
+        {
+            self.agreement.set_coin(context, signer, verifier);
+            self.drain_agreement(context);
+        }
+    }
+
+    fn submit_report(&mut self, context: &mut Context) {
+        let batch = self.ledger.next_batch;
+        if !self.agreement.can_report() {
+            return;
+        }
+        let body = if batch == BatchNumber::CEREMONY {
+            Some(ReportBody::Ceremony)
+        } else if let Some(entry) = &mut self.entry {
+            let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+            let report = entry.poll_report(context, &view, self.agreement.report_count());
+            report.inspect(|_| context.finish_stage(batch, "report")).map(ReportBody::Entry)
+        } else {
+            self.acceptor.get_certificate(batch).cloned().map(ReportBody::Upstream)
+        };
+        if let Some(body) = body
+            && let Some(keys_report) = self.keys.build_report(context)
+        {
+            self.agreement.submit_report(context, keys_report, body);
+            self.drain_agreement(context);
+        }
+    }
+
+    fn collect_inputs(&mut self, context: &mut Context) {
+        while let Some((batch, packets)) = self.entry.as_mut().and_then(Entry::pop_input) {
+            if let Some(position) = self.entry_positions.remove(&batch) {
+                context.finish_stage(batch, "fetch");
+                self.mixer.add_input(context, position, packets);
+            }
+        }
+        while let Some((position, packets)) = self.acceptor.pop_input() {
+            self.mixer.add_input(context, position, packets);
+        }
+    }
+
+    /// Fetches the hashes of the retired batches that this member did not filter itself.
+    fn fetch_hash_lists(&mut self, context: &mut Context) {
+        let batches = self.mixer.history.list_missing(self.certifier.retired_batch());
+        self.certifier.request_certificates(context, &batches);
+        for batch in batches {
+            let Some(certificate) = self.certifier.get_certificate(batch) else { continue };
+            let signers = (context.own_group(), certificate.signature.signers);
+            let plan = FetchPlan {
+                digest: Some(certificate.statement.hashes_digest),
+                max_untrusted_bytes: 0,
+                sources: [signers, signers],
+                producers: (context.own_group(), context.other_members()),
+                is_urgent: false,
+            };
+            let object = ObjectId { batch, kind: ObjectKind::Hashes };
+            if let Some(list) = self.transfers.fetch(context, &self.health, object, &plan) {
+                self.mixer.history.insert_list(context, batch, list);
+            }
+        }
+    }
+
+    fn serve_requests(&mut self, context: &mut Context) {
+        let own_group = context.own_group();
+        let last_step = context.committee().layout.layer_count();
+        self.transfers.uploads.serve(context, |ObjectId { batch, kind }| match kind {
+            ObjectKind::Step(step) => self.mixer.get_releasable(batch, step.into()),
+            // No packet leaves the group before its batch is certified.
+            ObjectKind::Output(group) if group == own_group => {
+                self.certifier.get_certificate(batch)?;
+                self.mixer.get_releasable(batch, last_step)
+            }
+            ObjectKind::Output(_) => self.acceptor.get_releasable(batch),
+            ObjectKind::Hashes => self.mixer.history.get_list(batch),
+        });
+    }
+
+    pub fn update_status(&self, context: &Context, now: Time, status: &mut MemberStatus) {
+        status.is_abstaining = self.is_abstaining();
+        status.open_batch = self.ledger.next_batch;
+        status.leader = self.agreement.get_leader();
+        status.epoch = self.ledger.epoch;
+        status.retired_batch = self.certifier.retired_batch();
+        status.suspended_leaders = self.ledger.schedule.suspended();
+        status.alarms.extend(self.certifier.alarm.clone());
+        self.health.update_status(context, status);
+        self.keys.update_status(status);
+        if let Some(entry) = &self.entry {
+            let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+            entry.update_status(now, &view, status);
+        }
+    }
+}
