@@ -213,7 +213,8 @@ impl Acceptor {
     ) {
         let Some(upstream) = context.upstream().cloned() else { return };
         let mut download_count = 0;
-        for batch in (1..=BATCH_WINDOW).map(|offset| BatchNumber(self.retired_batch.0 + offset)) {
+        let first_batch = self.retired_batch.next().0;
+        for batch in (first_batch..first_batch + BATCH_WINDOW).map(BatchNumber) {
             let incoming = self.batches.entry(batch).or_default();
             if incoming.get_data().is_none() {
                 fetch_batch(context, health, transfers, &upstream, batch, incoming);

@@ -1,0 +1,46 @@
+//! Every plan gives each layer to f+1 of its holders and avoids the excluded members.
+
+use qmix_crypto::{Digest, IdentitySecret};
+use qmix_protocol::committee::Committee;
+use qmix_protocol::mixing::Plan;
+use qmix_protocol::{CascadeId, GroupIndex, MemberSet};
+
+fn build_committee(member_count: u8) -> Committee {
+    let identities = (0..member_count).map(|seed| IdentitySecret::from_seed([seed; 32]).get_public());
+    Committee::new(Digest::default(), CascadeId(0), GroupIndex(0), identities.collect()).unwrap()
+}
+
+fn count_transfers(plan: &Plan, layer_count: usize) -> usize {
+    let joiners = |layer| plan.get_workers(layer).difference(plan.get_workers(layer - 1));
+    (1..layer_count).map(|layer| joiners(layer).len()).sum()
+}
+
+#[test]
+fn every_plan_is_executable() {
+    for committee in [build_committee(4), build_committee(7)] {
+        let sets = (0..=committee.members().0).map(MemberSet);
+        for excluded in sets.filter(|set| set.len() <= committee.fault_count()) {
+            let plan = Plan::new(&committee, excluded);
+            for layer in 0..committee.layout.layer_count() {
+                let workers = plan.get_workers(layer);
+                let allowed = committee.get_holders(layer).difference(excluded);
+                assert!(workers.len() > committee.fault_count(), "{excluded:?}, layer {layer}");
+                assert_eq!(workers.difference(allowed), MemberSet::EMPTY);
+                for member in workers.iter() {
+                    let start = plan.get_run_start(member, layer + 1);
+                    assert!(start == 0 || plan.iter_stops().any(|stop| stop == start));
+                }
+            }
+            for stop in plan.iter_stops() {
+                let senders = plan.get_senders(stop);
+                assert!(!senders.is_empty());
+                assert_eq!(senders.difference(plan.get_workers(stop - 1)), MemberSet::EMPTY);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_healthy_group_of_seven_copies_a_batch_six_times() {
+    assert_eq!(count_transfers(&Plan::new(&build_committee(7), MemberSet::EMPTY), 21), 6);
+}

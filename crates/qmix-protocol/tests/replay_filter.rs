@@ -1,0 +1,89 @@
+//! The replay filter drops exactly the repeated packets.
+
+use bytes::Bytes;
+use qmix_crypto::hash_packet;
+use qmix_protocol::blob::BlobId;
+use qmix_protocol::driver::BlobReader;
+use qmix_protocol::filter::{EpochHashes, Lookup, OpenEpoch, ReplayFilter, search_archive};
+use qmix_protocol::{BatchNumber, Epoch};
+
+const PACKET_LENGTH: usize = 4;
+
+fn encode_packets(packets: impl IntoIterator<Item = u32>) -> Bytes {
+    packets.into_iter().flat_map(u32::to_be_bytes).collect()
+}
+
+fn filter_packets(filter: &ReplayFilter, batch: u64, input: &[Bytes]) -> Vec<u32> {
+    let bytes = filter.filter_batch(BatchNumber(batch), input, PACKET_LENGTH).packets.concat();
+    bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect()
+}
+
+#[test]
+fn keeps_one_copy_within_a_batch_and_none_from_earlier_batches() {
+    let filter = ReplayFilter::default();
+    let input = [encode_packets([1, 2, 1]), encode_packets([3, 2])];
+    assert_eq!(filter_packets(&filter, 1, &input), [1, 2, 3]);
+    assert_eq!(filter_packets(&filter, 2, &[encode_packets([4, 3, 5, 1])]), [4, 5]);
+}
+
+#[test]
+fn filtering_a_batch_again_ignores_its_own_and_later_hashes() {
+    let filter = ReplayFilter::default();
+    filter_packets(&filter, 1, &[encode_packets([1, 2])]);
+    filter_packets(&filter, 2, &[encode_packets([3])]);
+    assert_eq!(filter_packets(&filter, 1, &[encode_packets([1, 2, 3])]), [1, 2, 3]);
+}
+
+/// With this many packets, some pairs of hashes share the 4 bytes that the index holds.
+#[test]
+fn has_no_false_positives() {
+    let filter = ReplayFilter::default();
+    filter_packets(&filter, 1, &[encode_packets(0..300_000)]);
+    let kept = filter_packets(&filter, 2, &[encode_packets(200_000..600_000)]);
+    assert!(kept.into_iter().eq(300_000..600_000));
+}
+
+#[test]
+fn a_packet_is_excluded_only_from_a_closed_and_complete_epoch() {
+    let filter = ReplayFilter::default();
+    filter_packets(&filter, 1, &[encode_packets([1])]);
+    let find = |last_batch: Option<u64>, packet: u32| {
+        let open = OpenEpoch {
+            first_batch: BatchNumber(1),
+            last_batch: last_batch.map(BatchNumber),
+            first_missing_batch: BatchNumber(2),
+            filter: filter.clone(),
+        };
+        let hashes = EpochHashes { open: [(Epoch(0), open)].into(), ..EpochHashes::default() };
+        hashes.find(Epoch(0), &hash_packet(&packet.to_be_bytes()))
+    };
+    assert_eq!(find(None, 1), Lookup::Included);
+    assert_eq!(find(None, 2), Lookup::Pending);
+    assert_eq!(find(Some(2), 2), Lookup::Pending);
+    assert_eq!(find(Some(1), 2), Lookup::Excluded);
+}
+
+struct MemoryReader(Vec<u8>);
+
+impl BlobReader for MemoryReader {
+    fn get_blob_length(&self, _: BlobId) -> std::io::Result<u64> {
+        Ok(self.0.len() as u64)
+    }
+
+    fn read_blob(&self, _: BlobId, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+        buffer.copy_from_slice(&self.0[offset as usize..][..buffer.len()]);
+        Ok(())
+    }
+}
+
+#[test]
+fn the_archive_holds_exactly_the_packets_of_all_batches() {
+    let filter = ReplayFilter::default();
+    filter_packets(&filter, 1, &[encode_packets(0..100)]);
+    filter_packets(&filter, 2, &[encode_packets(50..200)]);
+    let reader = MemoryReader(filter.build_archive().to_slices().concat());
+    for packet in 0..300u32 {
+        let hash = hash_packet(&packet.to_be_bytes());
+        assert_eq!(search_archive(&reader, Epoch(0), &hash).unwrap(), packet < 200);
+    }
+}
