@@ -26,7 +26,7 @@ const MAX_REQUESTED_CERTIFICATE_COUNT: usize = 64;
 struct Decision {
     position: BatchPosition,
     ledger: Ledger,
-    leader: MemberIndex,
+    leader: Option<MemberIndex>,
 }
 
 /// A batch that is not retired.
@@ -72,7 +72,7 @@ impl Certifier {
             certifier.open.insert(batch, OpenBatch::default());
         }
         if context.downstream().is_none() {
-            let newest = certifier.certificates.values().rev().take(BATCH_WINDOW as usize).rev();
+            let newest = certifier.certificates.values().rev().take(2 * BATCH_WINDOW as usize).rev();
             context.actions.extend(newest.cloned().map(Action::PublishOutput));
         }
         Ok(certifier)
@@ -104,7 +104,7 @@ impl Certifier {
     }
 
     /// `ledger` is the state after the decision; `leader` hands the batch off.
-    pub fn handle_decision(&mut self, position: BatchPosition, ledger: Ledger, leader: MemberIndex) {
+    pub fn handle_decision(&mut self, position: BatchPosition, ledger: Ledger, leader: Option<MemberIndex>) {
         if position.number > self.retired_batch() {
             let decision = Decision { position, ledger, leader };
             self.open.entry(position.number).or_default().decision = Some(decision);
@@ -159,7 +159,7 @@ impl Certifier {
         if batch > self.retired_batch() {
             context.finish_stage(batch, "certificate");
             let open = self.open.entry(batch).or_default();
-            let is_leader = open.decision.as_ref().is_some_and(|d| d.leader == context.own_index());
+            let is_leader = open.decision.as_ref().is_some_and(|d| d.leader == Some(context.own_index()));
             open.next_send = if is_leader { context.now } else { context.now + LEADER_DELAY };
             context.broadcast(Message::BatchCertificate { certificate: certificate.clone(), has_output: false });
         }
@@ -244,7 +244,7 @@ impl Certifier {
         while self.sign_next_batch(context, mixer) {}
         self.send_pending(context, mixer);
         self.request_checkpoint(context, health);
-        let window_start = BatchNumber(self.retired_batch().0.saturating_sub(BATCH_WINDOW));
+        let window_start = BatchNumber(self.retired_batch().0.saturating_sub(2 * BATCH_WINDOW));
         let end = mixer.history.get_first_retained_batch().min(window_start);
         while let Some(entry) = self.certificates.first_entry().filter(|entry| *entry.key() < end) {
             context.delete_record(Table::Handoff, &RecordKey::BatchCertificate(entry.remove_entry().0));
@@ -280,6 +280,7 @@ impl Certifier {
             output_digest: result.summary.digest,
             hashes_digest: result.hashes_digest,
             ledger_digest: decision.ledger.compute_digest(),
+            directory_version: decision.ledger.keys.directory_version(),
             bucket_root: result.bucket_root,
         };
         let signature = context.signer().sign_bls(&statement);

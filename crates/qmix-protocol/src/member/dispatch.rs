@@ -42,15 +42,16 @@ impl RunningMember {
     }
 
     pub fn handle_connected(&mut self, context: &mut Context, peer: Peer) {
-        self.keys.handle_connected(context, peer);
-        self.transfers.handle_connected(context, peer);
         if peer.group == context.own_group() {
+            self.watermarks.handle_connected(context, peer.member);
             self.agreement.handle_connected(context, peer.member);
             self.acceptor.handle_connected(context, peer.member);
             if let Some(entry) = &mut self.entry {
                 entry.handle_connected(context, peer.member);
             }
         }
+        self.keys.handle_connected(context, peer);
+        self.transfers.handle_connected(context, peer);
     }
 
     fn handle_message(&mut self, context: &mut Context, from: Peer, message: Message) {
@@ -72,7 +73,8 @@ impl RunningMember {
                 });
             }
             _ if from.group != context.own_group() => {}
-            Message::Recovery(message) => self.watermarks.handle_message(context, from.member, message),
+            Message::Recovery(message) => {let proof = self.agreement.get_latest_proof();
+self.watermarks.handle_message(context, from.member, message, proof);}
             Message::Attestations(message) => self.mixer.handle_attestations(context, from.member, message),
             Message::Entry(message) => {
                 if let Some(entry) = &mut self.entry {

@@ -43,9 +43,12 @@ impl Member {
 
     fn poll_recovery(&mut self) {
         let context = &mut self.context;
-        let Phase::Recovering { check, disk } = &mut self.phase else { return };
+        let Phase::Recovering { check, .. } = &mut self.phase else { return };
         let Some(first_voting_batch) = check.poll(context) else { return };
-        self.phase = match RunningMember::new(context, disk, check, first_voting_batch) {
+        let phase = std::mem::replace(&mut self.phase, Phase::Failed(String::new()));
+        let Phase::Recovering { check, disk } = phase else { unreachable!("matched above") };
+        let watermarks = check.into_watermarks();
+        self.phase = match RunningMember::new(context, &disk, watermarks, first_voting_batch) {
             Ok(running) => Phase::Running(Box::new(running)),
             Err(error) => {
                 context.actions.clear();

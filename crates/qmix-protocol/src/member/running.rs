@@ -15,7 +15,7 @@ use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::message::Message;
 use crate::mixing::Mixer;
-use crate::recovery::{RecoveryCheck, Watermarks};
+use crate::recovery::Watermarks;
 use crate::report::{Report, ReportBody, Value};
 use crate::transfer::{FetchPlan, ObjectId, ObjectKind, Transfers};
 
@@ -63,7 +63,7 @@ impl RunningMember {
     pub fn new(
         context: &mut Context,
         disk: &DiskState,
-        check: &mut RecoveryCheck,
+        watermarks: Watermarks,
         first_voting_batch: BatchNumber,
     ) -> Result<Self, RecordError> {
         let certifier = Certifier::new(context, disk)?;
@@ -77,7 +77,7 @@ impl RunningMember {
             BatchNumber(first_voting_batch.0 + ACCEPTANCE_WINDOW)
         };
         let mut member = Self {
-            watermarks: check.take_watermarks(),
+            watermarks,
             agreement: Agreement::new(context, disk, next_batch, schedule, first_voting_batch)?,
             keys: Keys::new(context, disk, &ledger.keys, first_voting_batch)?,
             entry: is_entry
@@ -128,7 +128,7 @@ impl RunningMember {
     }
 
     fn apply_decision(&mut self, context: &mut Context, value: &Value, schedule: agreement::Schedule) {
-        let leader = self.ledger.schedule.get_leader(self.ledger.next_batch, Default::default());
+        let leader = self.ledger.schedule.get_leader(self.ledger.next_batch, 0);
         let decided = self.ledger.apply(&context.config, value, schedule);
         self.keys.handle_decision(context, &self.ledger.keys);
         let Some(decided) = decided else { return };
