@@ -91,7 +91,8 @@ fn select_vouched<T: Ord + Default>(committee: &Committee, values: impl Iterator
 
 impl Health {
     pub fn handle_heartbeat(&mut self, now: Time, from: Peer, heartbeat: Heartbeat) {
-        self.peers.insert(from, PeerHealth { last_message_time: now, is_reachable: true, heartbeat });
+        self.peers
+            .insert(from, PeerHealth { last_message_time: now, is_reachable: true, heartbeat });
         self.is_outdated = true;
     }
 
@@ -126,7 +127,11 @@ impl Health {
     }
 
     /// Returns the members of `group` whose heartbeat is recent and satisfies `predicate`.
-    pub fn select_members(&self, group: GroupIndex, predicate: impl Fn(&OwnState) -> bool) -> MemberSet {
+    pub fn select_members(
+        &self,
+        group: GroupIndex,
+        predicate: impl Fn(&OwnState) -> bool,
+    ) -> MemberSet {
         let peers = self.peers.iter().filter(|(peer, health)| {
             peer.group == group && health.is_reachable && predicate(&health.heartbeat.state)
         });
@@ -145,7 +150,8 @@ impl Health {
     /// Returns the members that f+1 members of `committee` name as sources of its output.
     pub fn get_output_sources(&self, committee: &Committee) -> MemberSet {
         let is_named = |&member: &MemberIndex| {
-            let naming = self.select_members(committee.group, |s| s.output_sources.contains(member));
+            let naming =
+                self.select_members(committee.group, |s| s.output_sources.contains(member));
             naming.len() > committee.fault_count()
         };
         committee.members().iter().filter(is_named).collect()
@@ -174,7 +180,8 @@ impl Health {
             health.is_reachable = context.now.since(health.last_message_time) < UNREACHABLE_TIMEOUT;
         }
         self.own.state = state;
-        self.own.penalties = std::array::from_fn(|index| self.rate(context, MemberIndex(index as u8)));
+        self.own.penalties =
+            std::array::from_fn(|index| self.rate(context, MemberIndex(index as u8)));
         self.own.cascade = self.evaluate_cascade(context);
         self.excluded = self.choose_excluded(context);
         if is_heartbeat_due {

@@ -6,7 +6,8 @@ use qmix_protocol::mixing::Plan;
 use qmix_protocol::{CascadeId, GroupIndex, MemberSet};
 
 fn build_committee(member_count: u8) -> Committee {
-    let identities = (0..member_count).map(|seed| IdentitySecret::from_seed([seed; 32]).get_public());
+    let identities =
+        (0..member_count).map(|seed| IdentitySecret::from_seed([seed; 32]).get_public());
     Committee::new(Digest::default(), CascadeId(0), GroupIndex(0), identities.collect()).unwrap()
 }
 

@@ -78,7 +78,8 @@ impl Acceptor {
         }
         for (id, blob) in &disk.blobs {
             if let BlobId::Input { batch } = *id {
-                batches.entry(batch).or_default().data = Some((blob.compute_digest(), blob.clone()));
+                batches.entry(batch).or_default().data =
+                    Some((blob.compute_digest(), blob.clone()));
             }
         }
         Ok(Self { batches, first_signing_batch, ..Self::default() })
@@ -139,14 +140,19 @@ impl Acceptor {
     ) {
         let incoming = self.get_incoming(statement.position.number);
         if let Some(incoming) = incoming.filter(|incoming| incoming.certificate.is_none())
-            && let Some(certificate) = incoming.collector.insert(context.committee(), from, statement, signature)
+            && let Some(certificate) =
+                incoming.collector.insert(context.committee(), from, statement, signature)
         {
             self.handle_certificate(context, certificate);
         }
     }
 
     /// Takes an acceptance certificate of this group. Returns false if it is forged.
-    pub fn handle_certificate(&mut self, context: &mut Context, certificate: AcceptanceCertificate) -> bool {
+    pub fn handle_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: AcceptanceCertificate,
+    ) -> bool {
         let batch = certificate.statement.position.number;
         if batch <= self.retired_batch || self.get_certificate(batch).is_some() {
             return true;
@@ -187,7 +193,9 @@ impl Acceptor {
             if incoming.data.is_some() {
                 context.actions.push(Action::DeleteBlob(BlobId::Input { batch }));
             }
-            if let Some(previous) = incoming.certificate.and_then(|c| self.retired_certificate.replace(c)) {
+            if let Some(previous) =
+                incoming.certificate.and_then(|c| self.retired_certificate.replace(c))
+            {
                 let key = RecordKey::AcceptanceCertificate(previous.statement.position.number);
                 context.delete_record(Table::Handoff, &key);
             }
@@ -245,7 +253,10 @@ impl Acceptor {
                 context.signer().sign_bls(&statement)
             });
             incoming.next_send = context.now + REPEAT_INTERVAL;
-            context.broadcast(Message::AcceptanceSignature { statement: statement.clone(), signature });
+            context.broadcast(Message::AcceptanceSignature {
+                statement: statement.clone(),
+                signature,
+            });
             self.handle_signature(context, context.own_index(), statement, signature);
         }
     }

@@ -62,7 +62,9 @@ impl Certifier {
             match record {
                 Record::Checkpoint(checkpoint) => certifier.checkpoint = Some(*checkpoint),
                 Record::BatchCertificate(certificate) => {
-                    certifier.certificates.insert(certificate.statement.position.number, certificate);
+                    certifier
+                        .certificates
+                        .insert(certificate.statement.position.number, certificate);
                 }
                 Record::SignedAcceptance(_) | Record::AcceptanceCertificate(_) => {}
             }
@@ -72,7 +74,8 @@ impl Certifier {
             certifier.open.insert(batch, OpenBatch::default());
         }
         if context.downstream().is_none() {
-            let newest = certifier.certificates.values().rev().take(2 * BATCH_WINDOW as usize).rev();
+            let newest =
+                certifier.certificates.values().rev().take(2 * BATCH_WINDOW as usize).rev();
             context.actions.extend(newest.cloned().map(Action::PublishOutput));
         }
         Ok(certifier)
@@ -104,7 +107,12 @@ impl Certifier {
     }
 
     /// `ledger` is the state after the decision; `leader` hands the batch off.
-    pub fn handle_decision(&mut self, position: BatchPosition, ledger: Ledger, leader: Option<MemberIndex>) {
+    pub fn handle_decision(
+        &mut self,
+        position: BatchPosition,
+        ledger: Ledger,
+        leader: Option<MemberIndex>,
+    ) {
         if position.number > self.retired_batch() {
             let decision = Decision { position, ledger, leader };
             self.open.entry(position.number).or_default().decision = Some(decision);
@@ -121,7 +129,8 @@ impl Certifier {
         let batch = statement.position.number;
         if !self.certificates.contains_key(&batch)
             && let Some(open) = self.get_open_batch(batch)
-            && let Some(certificate) = open.collector.insert(context.committee(), from, statement, signature)
+            && let Some(certificate) =
+                open.collector.insert(context.committee(), from, statement, signature)
         {
             self.insert_certificate(context, certificate);
         }
@@ -159,18 +168,27 @@ impl Certifier {
         if batch > self.retired_batch() {
             context.finish_stage(batch, "certificate");
             let open = self.open.entry(batch).or_default();
-            let is_leader = open.decision.as_ref().is_some_and(|d| d.leader == Some(context.own_index()));
+            let is_leader =
+                open.decision.as_ref().is_some_and(|d| d.leader == Some(context.own_index()));
             open.next_send = if is_leader { context.now } else { context.now + LEADER_DELAY };
-            context.broadcast(Message::BatchCertificate { certificate: certificate.clone(), has_output: false });
+            context.broadcast(Message::BatchCertificate {
+                certificate: certificate.clone(),
+                has_output: false,
+            });
         }
         self.certificates.insert(batch, certificate);
     }
 
     /// Takes the next group's acceptance certificate. Returns false if it is forged.
-    pub fn handle_acceptance(&mut self, context: &Context, certificate: AcceptanceCertificate) -> bool {
+    pub fn handle_acceptance(
+        &mut self,
+        context: &Context,
+        certificate: AcceptanceCertificate,
+    ) -> bool {
         let open = self.get_open_batch(certificate.statement.position.number);
         let Some(open) = open.filter(|open| open.acceptance.is_none()) else { return true };
-        let is_valid = context.downstream().is_some_and(|next| next.verify_certificate(&certificate));
+        let is_valid =
+            context.downstream().is_some_and(|next| next.verify_certificate(&certificate));
         open.acceptance = is_valid.then_some(certificate);
         is_valid
     }
@@ -184,11 +202,19 @@ impl Certifier {
         is_due
     }
 
-    pub fn answer_certificate_request(&mut self, context: &mut Context, from: MemberIndex, batches: &[BatchNumber]) {
+    pub fn answer_certificate_request(
+        &mut self,
+        context: &mut Context,
+        from: MemberIndex,
+        batches: &[BatchNumber],
+    ) {
         if self.may_answer(context.now, from, false) {
             let batches = batches.iter().take(MAX_REQUESTED_CERTIFICATE_COUNT);
             for certificate in batches.filter_map(|batch| self.certificates.get(batch)).cloned() {
-                context.send_to_member(from, Message::BatchCertificate { certificate, has_output: false });
+                context.send_to_member(
+                    from,
+                    Message::BatchCertificate { certificate, has_output: false },
+                );
             }
         }
     }
@@ -247,17 +273,22 @@ impl Certifier {
         let window_start = BatchNumber(self.retired_batch().0.saturating_sub(2 * BATCH_WINDOW));
         let end = mixer.history.get_first_retained_batch().min(window_start);
         while let Some(entry) = self.certificates.first_entry().filter(|entry| *entry.key() < end) {
-            context.delete_record(Table::Handoff, &RecordKey::BatchCertificate(entry.remove_entry().0));
+            context.delete_record(
+                Table::Handoff,
+                &RecordKey::BatchCertificate(entry.remove_entry().0),
+            );
         }
     }
 
     /// Returns whether it signed.
     fn sign_next_batch(&mut self, context: &mut Context, mixer: &Mixer) -> bool {
         let batch = self.find_first_uncertified_batch();
-        let Some(open) = self.open.get_mut(&batch).filter(|open| open.own_signature.is_none()) else {
+        let Some(open) = self.open.get_mut(&batch).filter(|open| open.own_signature.is_none())
+        else {
             return false;
         };
-        let (Some(decision), Some(result)) = (&open.decision, mixer.get_result(context, batch)) else {
+        let (Some(decision), Some(result)) = (&open.decision, mixer.get_result(context, batch))
+        else {
             return false;
         };
         let (packet_count, min_batch_size) =
@@ -299,7 +330,8 @@ impl Certifier {
                 if has_output && !open.has_announced_output || context.is_due(open.next_send) {
                     open.has_announced_output = has_output;
                     open.next_send = context.now + REPEAT_INTERVAL;
-                    let message = Message::BatchCertificate { certificate: certificate.clone(), has_output };
+                    let message =
+                        Message::BatchCertificate { certificate: certificate.clone(), has_output };
                     context.broadcast(message.clone());
                     if let Some(group) = downstream {
                         context.send_to_group(group, message);

@@ -26,10 +26,19 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(1500);
 /// A certificate in a message belongs to the sender's group.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    BatchSignature { statement: BatchStatement, signature: BlsSignature },
+    BatchSignature {
+        statement: BatchStatement,
+        signature: BlsSignature,
+    },
     /// `has_output` states that the sender can serve the batch.
-    BatchCertificate { certificate: BatchCertificate, has_output: bool },
-    AcceptanceSignature { statement: AcceptanceStatement, signature: BlsSignature },
+    BatchCertificate {
+        certificate: BatchCertificate,
+        has_output: bool,
+    },
+    AcceptanceSignature {
+        statement: AcceptanceStatement,
+        signature: BlsSignature,
+    },
     AcceptanceCertificate(AcceptanceCertificate),
     /// Asks for the certificates of past batches.
     CertificateRequest(Vec<BatchNumber>),

@@ -29,14 +29,20 @@ impl RunningMember {
             (Input::Request { id, request }, None) => {
                 context.actions.push(Action::Respond { id, response: refuse_request(&request) });
             }
-            (Input::BlobStored(BlobId::Input { batch }), _) => self.acceptor.handle_blob_stored(batch),
+            (Input::BlobStored(BlobId::Input { batch }), _) => {
+                self.acceptor.handle_blob_stored(batch)
+            }
             (Input::BlobStored(id @ (BlobId::Hashes { .. } | BlobId::EpochHashes { .. })), _) => {
                 self.mixer.history.handle_blob_stored(id);
             }
             (Input::BlobStored(id), Some(entry)) => entry.handle_blob_stored(context, id),
             (Input::OutputStored(batch), _) => self.mixer.handle_output_stored(batch),
-            (Input::JobFinished(JobOutput::Mixing(output)), _) => self.mixer.handle_job(context, output),
-            (Input::JobFinished(JobOutput::Entry(output)), Some(entry)) => entry.handle_job(context, output),
+            (Input::JobFinished(JobOutput::Mixing(output)), _) => {
+                self.mixer.handle_job(context, output)
+            }
+            (Input::JobFinished(JobOutput::Entry(output)), Some(entry)) => {
+                entry.handle_job(context, output)
+            }
             _ => {}
         }
     }
@@ -57,7 +63,9 @@ impl RunningMember {
     fn handle_message(&mut self, context: &mut Context, from: Peer, message: Message) {
         match message {
             Message::Resynchronize => self.handle_connected(context, from),
-            Message::Heartbeat(heartbeat) => self.health.handle_heartbeat(context.now, from, heartbeat),
+            Message::Heartbeat(heartbeat) => {
+                self.health.handle_heartbeat(context.now, from, heartbeat)
+            }
             Message::Keys(message) => self.keys.handle_message(context, from, message),
             Message::Handoff(message) => {
                 if self.ignored_until.get(&from).is_none_or(|&time| time <= context.now)
@@ -73,9 +81,13 @@ impl RunningMember {
                 });
             }
             _ if from.group != context.own_group() => {}
-            Message::Recovery(message) => {let proof = self.agreement.get_latest_proof();
-self.watermarks.handle_message(context, from.member, message, proof);}
-            Message::Attestations(message) => self.mixer.handle_attestations(context, from.member, message),
+            Message::Recovery(message) => {
+                let proof = self.agreement.get_latest_proof();
+                self.watermarks.handle_message(context, from.member, message, proof);
+            }
+            Message::Attestations(message) => {
+                self.mixer.handle_attestations(context, from.member, message)
+            }
             Message::Entry(message) => {
                 if let Some(entry) = &mut self.entry {
                     entry.handle_message(context, from.member, message);
@@ -91,7 +103,12 @@ self.watermarks.handle_message(context, from.member, message, proof);}
     }
 
     /// Returns false if the message holds a forged certificate.
-    fn handle_handoff(&mut self, context: &mut Context, from: Peer, message: handoff::Message) -> bool {
+    fn handle_handoff(
+        &mut self,
+        context: &mut Context,
+        from: Peer,
+        message: handoff::Message,
+    ) -> bool {
         use handoff::Message::*;
         use std::cmp::Ordering::{Equal, Greater, Less};
 
@@ -104,12 +121,18 @@ self.watermarks.handle_message(context, from.member, message, proof);}
             }
             (Equal, BatchCertificate { certificate, .. }) => {
                 let first_retained_batch = self.mixer.history.get_first_retained_batch();
-                return self.certifier.handle_certificate(context, certificate, first_retained_batch);
+                return self.certifier.handle_certificate(
+                    context,
+                    certificate,
+                    first_retained_batch,
+                );
             }
             (Equal, AcceptanceCertificate(certificate)) => {
                 return self.acceptor.handle_certificate(context, certificate);
             }
-            (Equal, Checkpoint(checkpoint)) if checkpoint.batch() > self.certifier.retired_batch() => {
+            (Equal, Checkpoint(checkpoint))
+                if checkpoint.batch() > self.certifier.retired_batch() =>
+            {
                 if !checkpoint.verify(context) {
                     return false;
                 }
@@ -124,7 +147,9 @@ self.watermarks.handle_message(context, from.member, message, proof);}
             (Equal, CertificateRequest(batches)) => {
                 self.certifier.answer_certificate_request(context, from.member, &batches);
             }
-            (Equal, CheckpointRequest) => self.certifier.answer_checkpoint_request(context, from.member),
+            (Equal, CheckpointRequest) => {
+                self.certifier.answer_checkpoint_request(context, from.member)
+            }
             _ => {}
         }
         true
@@ -136,7 +161,9 @@ fn may_request(context: &Context, mixer: &Mixer, peer: Peer, object: ObjectId) -
     let committee = context.committee();
     let is_own_group = peer.group == committee.group;
     let is_entitled = match object.kind {
-        ObjectKind::Hashes => return is_own_group && mixer.history.get_list(object.batch).is_some(),
+        ObjectKind::Hashes => {
+            return is_own_group && mixer.history.get_list(object.batch).is_some();
+        }
         ObjectKind::Output(group) => {
             group.next() == peer.group && (is_own_group || group == committee.group)
         }
@@ -144,7 +171,8 @@ fn may_request(context: &Context, mixer: &Mixer, peer: Peer, object: ObjectId) -
             let (step, layer_count) = (usize::from(step), committee.layout.layer_count());
             let is_next_holder = (1..layer_count).contains(&step)
                 && committee.get_holders(step).contains(peer.member);
-            is_own_group && (is_next_holder || step == layer_count && context.downstream().is_none())
+            is_own_group
+                && (is_next_holder || step == layer_count && context.downstream().is_none())
         }
     };
     is_entitled && mixer.is_active(object.batch)

@@ -3,7 +3,9 @@
 mod dispatch;
 mod running;
 
-use crate::api::{InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse};
+use crate::api::{
+    InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse,
+};
 use crate::context::{Context, MemberConfig};
 use crate::driver::{Action, DiskState, Event, Input, RecordError, StateMachine};
 use crate::ids::Time;
@@ -16,7 +18,10 @@ const NOT_READY_RETRY_MS: u32 = 2000;
 
 enum Phase {
     /// The member signs nothing until its peers have confirmed the age of its disk.
-    Recovering { check: Box<RecoveryCheck>, disk: DiskState },
+    Recovering {
+        check: Box<RecoveryCheck>,
+        disk: DiskState,
+    },
     Running(Box<RunningMember>),
     /// The disk state does not decode. The member stays silent and changes nothing.
     Failed(String),
@@ -59,7 +64,8 @@ impl Member {
     }
 }
 
-const NOT_READY: Refusal = Refusal { reason: RefusalReason::NotReady, retry_after_ms: NOT_READY_RETRY_MS };
+const NOT_READY: Refusal =
+    Refusal { reason: RefusalReason::NotReady, retry_after_ms: NOT_READY_RETRY_MS };
 
 fn refuse_request(request: &Request) -> Response {
     match request {
@@ -76,9 +82,10 @@ impl StateMachine for Member {
             (_, Input::Directory(directory)) => context.config.directory = directory,
             (_, Input::DiskLow(is_disk_low)) => self.is_disk_low = is_disk_low,
             (Phase::Running(running), input) => running.handle_input(context, input),
-            (Phase::Recovering { check, .. }, Input::Message { from, message: Message::Recovery(message) })
-                if from.group == context.own_group() =>
-            {
+            (
+                Phase::Recovering { check, .. },
+                Input::Message { from, message: Message::Recovery(message) },
+            ) if from.group == context.own_group() => {
                 check.handle_message(context, from.member, message);
             }
             (_, Input::Request { id, request }) => {

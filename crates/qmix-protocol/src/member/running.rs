@@ -79,7 +79,7 @@ impl RunningMember {
         let mut member = Self {
             watermarks,
             agreement: Agreement::new(context, disk, next_batch, schedule, first_voting_batch)?,
-            keys: Keys::new(context, disk, &ledger.keys, first_voting_batch)?,
+            keys: Keys::new(context, disk, &ledger.keys)?,
             entry: is_entry
                 .then(|| Entry::new(context, disk, next_batch, &ledger.entry, first_voting_batch))
                 .transpose()?,
@@ -127,7 +127,12 @@ impl RunningMember {
         }
     }
 
-    fn apply_decision(&mut self, context: &mut Context, value: &Value, schedule: agreement::Schedule) {
+    fn apply_decision(
+        &mut self,
+        context: &mut Context,
+        value: &Value,
+        schedule: agreement::Schedule,
+    ) {
         let leader = self.ledger.schedule.get_leader(self.ledger.next_batch, 0);
         let decided = self.ledger.apply(&context.config, value, schedule);
         self.keys.handle_decision(context, &self.ledger.keys);
@@ -206,7 +211,13 @@ impl RunningMember {
         self.collect_inputs(context);
         self.fetch_hash_lists(context);
         let first_uncertified_batch = self.certifier.find_first_uncertified_batch();
-        self.mixer.poll(context, &mut self.health, &mut self.transfers, &self.keys, first_uncertified_batch);
+        self.mixer.poll(
+            context,
+            &mut self.health,
+            &mut self.transfers,
+            &self.keys,
+            first_uncertified_batch,
+        );
         self.certifier.poll(context, &self.mixer, &self.health);
         self.serve_requests(context);
         self.transfers.cancel_unused(context);
@@ -222,6 +233,7 @@ impl RunningMember {
 
     fn is_abstaining(&self) -> bool {
         self.ledger.next_batch < self.first_signing_batch
+            || self.entry.as_ref().is_some_and(Entry::is_abstaining)
     }
 
     fn poll_keys(&mut self, context: &mut Context) {

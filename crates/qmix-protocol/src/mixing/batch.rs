@@ -102,7 +102,12 @@ impl Batch {
         self.steps.get(step)?.get_trusted_data()
     }
 
-    pub fn handle_attestations(&mut self, context: &Context, from: MemberIndex, message: Attestations) {
+    pub fn handle_attestations(
+        &mut self,
+        context: &Context,
+        from: MemberIndex,
+        message: Attestations,
+    ) {
         for (step, attestation) in message.steps.into_iter().filter(|(step, _)| *step > 0) {
             if let Some(step) = self.steps.get_mut(usize::from(step)) {
                 step.tally.insert(from, attestation, context.committee().fault_count());
@@ -132,12 +137,15 @@ impl Batch {
     /// Trusts what follows from trusted steps, and drops what follows from refuted ones.
     fn update_trust(&mut self, own_index: MemberIndex) {
         for index in 1..self.steps.len() {
-            let computed = self.steps[index].data.as_ref().and_then(|d| Some((d.summary, d.origin?)));
+            let computed =
+                self.steps[index].data.as_ref().and_then(|d| Some((d.summary, d.origin?)));
             let mut is_orphaned = false;
             if let Some((summary, (origin_step, origin_summary))) = computed {
                 let origin = &self.steps[origin_step];
                 is_orphaned = origin.data.as_ref().map(|data| data.summary) != origin_summary;
-                if origin.tally.trusted() == origin_summary && self.steps[index].tally.trusted().is_none() {
+                if origin.tally.trusted() == origin_summary
+                    && self.steps[index].tally.trusted().is_none()
+                {
                     self.steps[index].tally.trust(own_index, summary);
                 }
             }
@@ -180,28 +188,34 @@ impl Batch {
         self.find_offenders(environment, frontier, is_oldest);
 
         let plan = environment.plan;
-        let is_planned = |&step: &usize| step > frontier && plan.get_workers(step - 1).contains(own_index);
+        let is_planned =
+            |&step: &usize| step > frontier && plan.get_workers(step - 1).contains(own_index);
         let mut targets: BTreeSet<usize> = plan.iter_stops().filter(is_planned).collect();
         if self.is_on_demand {
             let requested = environment.transfers.uploads.iter_requested();
-            let steps = requested.filter(|object| object.batch == self.number).filter_map(|object| {
-                match object.kind {
-                    ObjectKind::Step(step) => Some(usize::from(step)),
-                    ObjectKind::Output(group) => (group == committee.group).then(|| self.last_step()),
-                    ObjectKind::Hashes => None,
-                }
-            });
+            let steps =
+                requested.filter(|object| object.batch == self.number).filter_map(|object| {
+                    match object.kind {
+                        ObjectKind::Step(step) => Some(usize::from(step)),
+                        ObjectKind::Output(group) => {
+                            (group == committee.group).then(|| self.last_step())
+                        }
+                        ObjectKind::Hashes => None,
+                    }
+                });
             let is_output_needed =
                 frontier < self.last_step() || environment.context.downstream().is_none();
             let steps = steps.chain(is_output_needed.then(|| self.last_step()));
-            targets.extend(steps.filter(|step| committee.get_holders(step - 1).contains(own_index)));
+            targets
+                .extend(steps.filter(|step| committee.get_holders(step - 1).contains(own_index)));
         }
         targets.retain(|&step| self.steps[step].data.is_none());
 
         // Once 2f+1 members attest a step, every honest member will trust it.
         if !self.is_on_demand {
             let settled = self.find_highest_step(committee.quorum_size());
-            let first_needed = targets.first().and_then(|&step| self.find_local_origin(environment, step));
+            let first_needed =
+                targets.first().and_then(|&step| self.find_local_origin(environment, step));
             let end = first_needed.map_or(settled, |origin| origin.min(settled));
             self.steps[..end].iter_mut().for_each(|step| step.data = None);
         }
@@ -222,7 +236,8 @@ impl Batch {
         let last_step = self.last_step();
         let is_worker =
             environment.plan.get_workers(last_step - 1).contains(environment.context.own_index());
-        let is_computed_locally = is_worker && self.get_output_summary().is_none() || self.is_peeling && is_worker;
+        let is_computed_locally =
+            is_worker && self.get_output_summary().is_none() || self.is_peeling && is_worker;
         if environment.context.downstream().is_none()
             && self.steps[last_step].data.is_none()
             && !is_computed_locally
@@ -270,7 +285,8 @@ impl Batch {
 
     /// Returns the highest step from which this member can compute `target` without a transfer.
     fn find_local_origin(&self, environment: &Environment, target: usize) -> Option<usize> {
-        let has_data = |&step: &usize| self.steps[step].data.is_some() || step == 0 && self.input.is_some();
+        let has_data =
+            |&step: &usize| self.steps[step].data.is_some() || step == 0 && self.input.is_some();
         (self.get_held_run_start(environment, target)..target).rev().find(has_data)
     }
 
@@ -281,7 +297,10 @@ impl Batch {
                 let is_trusted = |&step: &usize| self.steps[step].tally.trusted().is_some();
                 (run_start..target).rev().find(is_trusted).unwrap_or(run_start)
             } else {
-                environment.plan.get_run_start(environment.context.own_index(), target).max(frontier)
+                environment
+                    .plan
+                    .get_run_start(environment.context.own_index(), target)
+                    .max(frontier)
             };
             if step > 0 {
                 self.fetch_step(environment, step);

@@ -112,7 +112,8 @@ impl History {
     /// Returns the retired batches whose lists are to be fetched next, newest epoch first.
     pub fn list_missing(&self, retired_batch: BatchNumber) -> Vec<BatchNumber> {
         let ranges = self.hashes.open.values().rev().flat_map(|open| {
-            open.first_missing_batch.0..=open.last_batch.unwrap_or(retired_batch).min(retired_batch).0
+            open.first_missing_batch.0
+                ..=open.last_batch.unwrap_or(retired_batch).min(retired_batch).0
         });
         let missing = ranges.map(BatchNumber).filter(|batch| !self.lists.contains_key(batch));
         missing.take(FETCH_WINDOW).collect()
@@ -171,7 +172,8 @@ impl History {
 
     fn delete_expired(&mut self, context: &mut Context) {
         let first_retained_batch = self.get_first_retained_batch();
-        while let Some(entry) = self.lists.first_entry().filter(|e| *e.key() < first_retained_batch) {
+        while let Some(entry) = self.lists.first_entry().filter(|e| *e.key() < first_retained_batch)
+        {
             let (batch, _) = entry.remove_entry();
             self.durable_lists.remove(&batch);
             context.actions.push(Action::DeleteBlob(BlobId::Hashes { batch }));

@@ -125,7 +125,12 @@ impl Mixer {
         }
     }
 
-    pub fn handle_attestations(&mut self, context: &Context, from: MemberIndex, message: Attestations) {
+    pub fn handle_attestations(
+        &mut self,
+        context: &Context,
+        from: MemberIndex,
+        message: Attestations,
+    ) {
         if self.is_active(message.batch) {
             let slot = self.get_or_insert_slot(context, message.batch);
             slot.batch.handle_attestations(context, from, message);
@@ -202,9 +207,9 @@ impl Mixer {
     /// Returns whether the member lacks keys or hashes that it needs to mix.
     pub fn is_lagging(&self) -> bool {
         let mut open_slots = self.slots.range(self.retired_batch.next()..);
-        let lacks_keys = open_slots.next().is_some_and(|(_, slot)| {
-            slot.batch.input.is_some() && slot.batch.secrets.is_none()
-        });
+        let lacks_keys = open_slots
+            .next()
+            .is_some_and(|(_, slot)| slot.batch.input.is_some() && slot.batch.secrets.is_none());
         lacks_keys || self.history.count_filter_lag(self.retired_batch) > 2
     }
 
@@ -262,7 +267,8 @@ impl Slot {
         }
         if context.downstream().is_none()
             && self.exit_output.is_none()
-            && let Some(output) = self.batch.get_releasable(context.committee().layout.layer_count())
+            && let Some(output) =
+                self.batch.get_releasable(context.committee().layout.layer_count())
         {
             self.exit_output = Some(ExitOutput::default());
             context.actions.push(Action::StoreOutput { batch, output: output.clone() });

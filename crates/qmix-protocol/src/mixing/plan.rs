@@ -37,7 +37,8 @@ impl Plan {
             });
             let extend = |workers: MemberSet| {
                 let costs = paths.iter().map(|(cost, path)| {
-                    let joiner_count = path.last().map_or(0, |&last| workers.difference(last).len());
+                    let joiner_count =
+                        path.last().map_or(0, |&last| workers.difference(last).len());
                     (cost + joiner_count * TRANSFER_COST + joiner_count.min(1) * STOP_COST, path)
                 });
                 let (cost, path) = costs.min()?;
@@ -94,7 +95,8 @@ fn choose_senders(committee: &Committee, workers: &[MemberSet]) -> BTreeMap<usiz
             let finish_time = maximum(&finish_times).unwrap_or(0);
             (load.saturating_sub(MAX_SOURCE_LOAD), finish_time + share / 4, finish_time, senders)
         };
-        let (_, _, finish_time, senders) = options.map(evaluate).min().expect("a layer has workers");
+        let (_, _, finish_time, senders) =
+            options.map(evaluate).min().expect("a layer has workers");
         senders.iter().for_each(|m| loads[m.index()] += 12 * joiners.len() / senders.len());
         joiners.iter().for_each(|m| finish_times[m.index()] = finish_time + TRANSFER_DURATION);
         stops.insert(step, senders);

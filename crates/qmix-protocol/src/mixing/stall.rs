@@ -53,6 +53,9 @@ impl StallDetector {
 
         self.progress.take_if(|(step, _)| *step != frontier);
         let (_, progress_time) = *self.progress.get_or_insert((frontier, now));
-        Verdict { late_members, is_stalled: context.is_due(progress_time + allowance * STALL_FACTOR) }
+        Verdict {
+            late_members,
+            is_stalled: context.is_due(progress_time + allowance * STALL_FACTOR),
+        }
     }
 }

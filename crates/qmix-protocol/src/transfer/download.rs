@@ -203,7 +203,8 @@ impl Download {
 
     /// Withdraws the requests that were not answered.
     pub fn cancel(&self, context: &mut Context) {
-        for (&peer, _) in self.sources.iter().filter(|(_, source)| source.claimed_digest.is_none()) {
+        for (&peer, _) in self.sources.iter().filter(|(_, source)| source.claimed_digest.is_none())
+        {
             context.send(peer, Message::Cancel { object: self.object });
         }
     }

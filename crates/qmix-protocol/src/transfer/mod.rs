@@ -43,10 +43,23 @@ pub enum ObjectKind {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Adds `stripes` to the request. Chunks whose bit is set in `received` are left out.
-    Request { object: ObjectId, stripes: u32, received: Vec<u8> },
-    Cancel { object: ObjectId },
-    Manifest { object: ObjectId, manifest: Manifest },
-    Chunk { object: ObjectId, index: u32, chunk: Chunk },
+    Request {
+        object: ObjectId,
+        stripes: u32,
+        received: Vec<u8>,
+    },
+    Cancel {
+        object: ObjectId,
+    },
+    Manifest {
+        object: ObjectId,
+        manifest: Manifest,
+    },
+    Chunk {
+        object: ObjectId,
+        index: u32,
+        chunk: Chunk,
+    },
 }
 
 impl Message {

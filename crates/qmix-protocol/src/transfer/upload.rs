@@ -34,7 +34,13 @@ pub struct Uploads {
 }
 
 impl Uploads {
-    pub(super) fn add_request(&mut self, object: ObjectId, peer: Peer, stripes: u32, received: Vec<u8>) {
+    pub(super) fn add_request(
+        &mut self,
+        object: ObjectId,
+        peer: Peer,
+        stripes: u32,
+        received: Vec<u8>,
+    ) {
         let request = self.pending.entry((object, peer)).or_default();
         request.stripes |= stripes & ALL_STRIPES;
         request.received = received[..received.len().min(MAX_BITMAP_BYTES)].to_vec();
@@ -70,7 +76,9 @@ impl Uploads {
             context.send(peer, Message::Manifest { object, manifest: blob.get_manifest() });
             for (index, chunk) in blob.chunks.iter().enumerate() {
                 let byte = request.received.get(index / 8).unwrap_or(&0);
-                if request.stripes >> (index % STRIPE_COUNT) & 1 == 1 && byte >> (index % 8) & 1 == 0 {
+                if request.stripes >> (index % STRIPE_COUNT) & 1 == 1
+                    && byte >> (index % 8) & 1 == 0
+                {
                     let (index, chunk) = (index as u32, chunk.clone());
                     context.send(peer, Message::Chunk { object, index, chunk });
                 }
