@@ -8,14 +8,16 @@ use crate::ids::{BatchNumber, Time};
 
 /// Under overload the backlog settles where a batch takes this long from decision to exit.
 const TARGET_LATENCY: Duration = Duration::from_secs(19);
-/// From this latency on, the measured drain rate alone limits the backlog.
+/// From this latency on, the limit may fall below the floor that [`FLOOR_DIVISOR`] sets.
 const HIGH_LATENCY: Duration = Duration::from_secs(16);
-/// A latency this far above the recent minimum shows that batches queue.
-const QUEUEING_DELAY: Duration = Duration::from_secs(5);
+/// Batches queue if one takes this much longer than a recent one of at least 3/4 of its size.
+const QUEUEING_DELAY: Duration = Duration::from_millis(2500);
+/// The limit stays in force for this long after the last sign of congestion.
+const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(5);
 /// Deliveries are remembered for this long.
 const SAMPLE_WINDOW: Duration = Duration::from_secs(20);
-/// Below [`HIGH_LATENCY`], the limit is at least the directory's cap divided by this.
-const MIN_LIMIT_DIVISOR: u64 = 8;
+/// A short stall lowers the limit no further than to the directory's cap divided by this.
+const FLOOR_DIVISOR: u64 = 8;
 /// A lane may exceed the others by the directory's cap divided by this.
 const IMBALANCE_DIVISOR: u64 = 32;
 /// With this many undelivered batches, a member starts no further one.
@@ -30,11 +32,25 @@ struct UndeliveredBatch {
     queued_packet_count: u64,
 }
 
-#[derive(Debug)]
+impl UndeliveredBatch {
+    /// Returns the sample that a delivery at `now` gives, unless the latency is zero.
+    fn measure_delivery(&self, now: Time) -> Option<Delivery> {
+        let latency = now.since(self.decided_at);
+        (!latency.is_zero()).then(|| Delivery {
+            delivered_at: now,
+            latency,
+            packet_count: self.lane_packet_counts.iter().sum(),
+            drain_rate: self.queued_packet_count as f64 / latency.as_secs_f64(),
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
 struct Delivery {
     delivered_at: Time,
     latency: Duration,
-    /// Packets per second: the batch's `queued_packet_count` over `latency`.
+    packet_count: u64,
+    /// A lower bound on the capacity in packets/s: `queued_packet_count` over `latency`.
     drain_rate: f64,
 }
 
@@ -45,12 +61,22 @@ pub(super) struct Admission {
     /// The packets of each lane in `batches`.
     lane_packet_counts: Vec<u64>,
     deliveries: VecDeque<Delivery>,
+    /// The drain rate limits the backlog until this time.
+    congested_until: Time,
+    /// The backlog of all lanes that would drain in time.
+    backlog_limit: u64,
 }
 
 impl Admission {
     pub fn new(parameters: Parameters, member_count: usize) -> Self {
-        let (batches, deliveries) = Default::default();
-        Self { parameters, batches, lane_packet_counts: vec![0; member_count], deliveries }
+        Self {
+            backlog_limit: parameters.max_undelivered_packet_count.into(),
+            parameters,
+            batches: VecDeque::new(),
+            lane_packet_counts: vec![0; member_count],
+            deliveries: VecDeque::new(),
+            congested_until: Time::default(),
+        }
     }
 
     pub fn handle_decision(
@@ -72,44 +98,39 @@ impl Admission {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.number <= delivered_batch) {
             (self.lane_packet_counts.iter_mut().zip(&batch.lane_packet_counts))
                 .for_each(|(total, count)| *total -= count);
-            // A batch that was delivered when the member learned its decision measures nothing.
-            let latency = now.since(batch.decided_at);
-            if !latency.is_zero() {
-                let drain_rate = batch.queued_packet_count as f64 / latency.as_secs_f64();
-                self.deliveries.push_back(Delivery { delivered_at: now, latency, drain_rate });
-            }
+            self.deliveries.extend(batch.measure_delivery(now));
         }
         let is_expired = |item: &mut Delivery| now.since(item.delivered_at) > SAMPLE_WINDOW;
         while self.deliveries.pop_front_if(is_expired).is_some() {}
+        self.backlog_limit = self.estimate_backlog_limit(now);
     }
 
     pub fn is_pipeline_full(&self) -> bool {
         self.batches.len() >= MAX_UNDELIVERED_BATCH_COUNT
     }
 
-    /// Returns the backlog of all lanes that would drain in time.
-    ///
     /// Throughput shows the capacity only while batches queue. Otherwise it shows the offered load,
     /// and a limit derived from it would refuse a ramp that the cascade can carry.
-    fn estimate_backlog_limit(&self, now: Time) -> u64 {
+    fn estimate_backlog_limit(&mut self, now: Time) -> u64 {
         let cap = u64::from(self.parameters.max_undelivered_packet_count);
-        let (mut latency, mut drain_rate) = (self.deliveries.back())
-            .map_or((Duration::ZERO, 0.0), |delivery| (delivery.latency, delivery.drain_rate));
-        if let Some(batch) = self.batches.front()
-            && now.since(batch.decided_at) > latency
-        {
-            latency = now.since(batch.decided_at);
-            drain_rate = batch.queued_packet_count as f64 / latency.as_secs_f64();
+        let oldest = self.batches.front().and_then(|batch| batch.measure_delivery(now));
+        let samples = self.deliveries.back().copied().into_iter().chain(oldest);
+        let Some(slowest) = samples.max_by_key(|sample| sample.latency) else { return cap };
+        let rates = self.deliveries.iter().map(|delivery| delivery.drain_rate);
+        let drain_rate = rates.fold(slowest.drain_rate, f64::max);
+        let floor = if slowest.latency < HIGH_LATENCY { cap / FLOOR_DIVISOR } else { 0 };
+        let limit = ((drain_rate * TARGET_LATENCY.as_secs_f64()) as u64).clamp(floor, cap);
+
+        let is_queueing = self.deliveries.iter().any(|earlier| {
+            4 * earlier.packet_count >= 3 * slowest.packet_count
+                && slowest.latency >= earlier.latency + QUEUEING_DELAY
+        });
+        let was_congested = now < self.congested_until;
+        let is_congested = is_queueing || slowest.latency >= TARGET_LATENCY;
+        if is_congested || (was_congested && slowest.latency >= HIGH_LATENCY) {
+            self.congested_until = now + CONGESTION_HOLD_TIME;
         }
-        let min_latency = self.deliveries.iter().map(|delivery| delivery.latency).min();
-        let drainable_count = (drain_rate * TARGET_LATENCY.as_secs_f64()) as u64;
-        if latency >= HIGH_LATENCY {
-            drainable_count.min(cap)
-        } else if min_latency.is_some_and(|minimum| latency >= minimum + QUEUEING_DELAY) {
-            drainable_count.clamp(cap / MIN_LIMIT_DIVISOR, cap)
-        } else {
-            cap
-        }
+        if is_congested || was_congested { limit } else { cap }
     }
 
     /// Returns the number of further packets that each lane may take. `unbatched_counts` has the
@@ -120,7 +141,6 @@ impl Admission {
     /// Other lanes than `own_lane` get 25% more, so that the gateway refuses before a peer defers.
     pub fn compute_headroom(
         &self,
-        now: Time,
         unbatched_counts: impl Iterator<Item = u64>,
         active_lane_count: usize,
         own_lane: usize,
@@ -136,7 +156,7 @@ impl Admission {
         let mut sorted_backlogs = backlogs.clone();
         sorted_backlogs.sort_unstable_by(|left, right| right.cmp(left));
         let honest_backlog = sorted_backlogs[(backlogs.len() - 1) / 3];
-        let limit = (self.estimate_backlog_limit(now) / active_lane_count as u64)
+        let limit = (self.backlog_limit / active_lane_count as u64)
             .min(honest_backlog + cap / IMBALANCE_DIVISOR)
             .max(self.parameters.min_batch_size.into());
         let get_headroom = |(lane, backlog): (usize, u64)| {

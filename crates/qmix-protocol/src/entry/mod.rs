@@ -21,6 +21,8 @@ mod rate_limit;
 mod record;
 mod requests;
 mod retrieval;
+#[cfg(test)]
+mod tests;
 mod timing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -265,12 +267,8 @@ impl Entry {
         });
         let active_lane_count = context.committee().quorum_size().max(peers.len() + 1);
         let own_lane = context.own_index().index();
-        let mut headroom = self.admission.compute_headroom(
-            context.now,
-            unbatched_counts,
-            active_lane_count,
-            own_lane,
-        );
+        let mut headroom =
+            self.admission.compute_headroom(unbatched_counts, active_lane_count, own_lane);
         self.own_headroom = headroom[own_lane];
 
         for lanes in self.epochs.values_mut() {

@@ -1,0 +1,117 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::group::{Group, MEMBER_COUNT, build_parameters};
+use crate::api::{RefusalReason, SubmitResponse};
+use crate::directory::{Cascade, CascadeState, Parameters};
+use crate::entry::Message;
+use crate::ids::{CascadeId, Epoch, MemberSet};
+
+fn build_short_epoch_parameters() -> Parameters {
+    Parameters { epoch_seconds: 8, ..build_parameters() }
+}
+
+#[test]
+fn idle_epoch_ends_after_two_batches() {
+    let mut group = Group::new(1, build_short_epoch_parameters());
+    group.run_until(|group| group.get_open_position().epoch == Epoch(1));
+    let flags: Vec<_> = group.decisions.iter().map(|item| item.position.is_last_of_epoch).collect();
+    assert_eq!(flags, [false, true]);
+}
+
+#[test]
+fn epoch_change_refuses_no_packet_that_is_one_second_in_flight() {
+    let mut group = Group::new(2, build_short_epoch_parameters());
+    let mut advertised_epochs = Vec::new();
+    for step in 0..3000_usize {
+        advertised_epochs.push(group.get_status(0).submission_epoch.unwrap());
+        if step % 5 == 0 {
+            let (epoch, packet) =
+                (advertised_epochs[step.saturating_sub(100)], group.generate_packet());
+            group.submit_packet(step % MEMBER_COUNT, epoch, packet);
+        }
+        group.run_step();
+    }
+    group.verify_promises();
+    assert!(advertised_epochs.last() >= Some(&Epoch(2)));
+    for (index, submission) in group.submissions.iter().enumerate() {
+        assert!(group.is_saved(index), "submission {index} got {:?}", submission.response);
+        let latency = submission.response.as_ref().unwrap().0.since(submission.submitted_at);
+        assert!(latency < Duration::from_secs(3), "the receipt took {latency:?}");
+    }
+}
+
+#[test]
+fn block_certified_after_the_last_reports_gets_no_receipt_even_after_restarts() {
+    let mut group = Group::new(3, build_short_epoch_parameters());
+    group.run_until(|group| group.get_open_position().is_last_of_epoch);
+    group.run_for_ms(2_000);
+    // Members 1 to 3 acknowledge the block, report, restart, and only then see its certificate.
+    group.link_filter =
+        Box::new(|_, _, message| !matches!(message, Message::RequestReceipts { .. }));
+    let packet = group.generate_packet();
+    let submission = group.submit_packet(0, Epoch(0), packet);
+    group.forced_reporters = Some(MemberSet(0b1110));
+    group.run_until(|group| group.reports.len() == MEMBER_COUNT);
+    group.link_filter = Box::new(|_, _, _| true);
+    for index in 1..MEMBER_COUNT {
+        group.crash_member(index);
+        group.restart_member(index);
+    }
+    group.verify_promises();
+    assert!(group.find_batches(submission).is_empty());
+    assert_eq!(group.get_response(submission), Some(&SubmitResponse::EpochClosed));
+}
+
+#[test]
+fn wiped_member_signs_for_lanes_only_in_a_later_epoch() {
+    let mut group = Group::new(4, build_parameters());
+    group.submit_new_packet(0);
+    group.run_until(|group| group.is_saved(0));
+    group.wipe_member(3);
+    group.restart_member(3);
+    group.link_filter = Box::new(|from, _, message| match message {
+        Message::AcknowledgeBlock { epoch, .. } | Message::ReceiptShare { epoch, .. } => {
+            assert!(from != 3 || *epoch > Epoch(0), "the wiped member signed in epoch 0");
+            true
+        }
+        _ => true,
+    });
+    group.submit_new_packet(0);
+    assert_eq!(group.get_status(3).refusal.unwrap().reason, RefusalReason::NotReady);
+    group.is_batch_requested = true;
+    group.run_until(|group| !group.get_status(3).is_abstaining);
+    group.is_batch_requested = false;
+    group.crash_member(1);
+    let submission = group.submit_new_packet(3);
+    group.verify_promises();
+    assert!(group.is_saved(submission));
+}
+
+#[test]
+fn early_epoch_ends_are_rate_limited() {
+    let mut group = Group::new(5, build_parameters());
+    group.is_batch_requested = true;
+    group.run_for_ms(120_000);
+    assert_eq!(group.get_open_position().epoch, Epoch(4));
+}
+
+#[test]
+fn draining_cascade_closes_its_epoch_and_stays_idle() {
+    let mut group = Group::new(6, build_short_epoch_parameters());
+    let saved = group.submit_new_packet(0);
+    group.run_step();
+    for node in &mut group.nodes {
+        Arc::make_mut(&mut node.context.config.directory).cascades.push(Cascade {
+            id: CascadeId(0),
+            state: CascadeState::Draining,
+            parameters: build_parameters(),
+            groups: Vec::new(),
+        });
+    }
+    group.run_for_ms(60_000);
+    assert_eq!(group.get_status(0).refusal.unwrap().reason, RefusalReason::Inactive);
+    assert_eq!((group.get_open_position().epoch, group.decisions.len()), (Epoch(1), 2));
+    group.verify_promises();
+    assert!(group.is_saved(saved));
+}

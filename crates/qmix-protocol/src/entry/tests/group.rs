@@ -1,0 +1,460 @@
+//! An entry group in memory, with random link delays and an ideal agreement.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use qmix_crypto::{Digest, IdentitySecret, LayerContext, LayerSeed, Signature, hash_packet};
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::api::{
+    EpochKeys, InclusionQuery, MemberStatus, Receipt, Request, Response, SubmitResponse,
+};
+use crate::blob::{Blob, BlobId};
+use crate::certificate::{BatchPosition, EpochKeysStatement};
+use crate::committee::{Certificate, Committee, MultiSignature, Signer};
+use crate::context::{Context, MemberConfig};
+use crate::directory::{Directory, Parameters};
+use crate::driver::{self, Action, BlobReader, DiskState, RequestId};
+use crate::entry::{Entry, EntryBatch, EntryLedger, Message, View};
+use crate::filter::EpochHashes;
+use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet, Time};
+use crate::report::{Report, ReportBody, SignedReport, Value};
+
+pub const MEMBER_COUNT: usize = 4;
+const STEP: Duration = Duration::from_millis(10);
+const AGREEMENT_DELAY: Duration = Duration::from_millis(500);
+const EPOCH_COUNT: u64 = 16;
+
+/// Returns false to drop a message from the first member to the second.
+pub type LinkFilter = Box<dyn FnMut(usize, usize, &Message) -> bool>;
+
+pub struct Node {
+    pub context: Context,
+    pub entry: Entry,
+    pub disk: DiskState,
+    pub is_running: bool,
+    pub inputs: BTreeMap<BatchNumber, BTreeSet<Digest>>,
+    first_voting_batch: BatchNumber,
+    next_batch: BatchNumber,
+    pending_blobs: Vec<(BlobId, Blob)>,
+}
+
+pub struct Decision {
+    pub position: BatchPosition,
+    content: EntryBatch,
+    ledger: EntryLedger,
+}
+
+pub struct Submission {
+    pub query: InclusionQuery,
+    pub submitted_at: Time,
+    pub response: Option<(Time, SubmitResponse)>,
+}
+
+pub struct Group {
+    pub now: Time,
+    pub rng: ChaCha20Rng,
+    pub committee: Arc<Committee>,
+    pub nodes: Vec<Node>,
+    pub link_filter: LinkFilter,
+    /// The leader waits for the reports of these members, and proposes exactly them.
+    pub forced_reporters: Option<MemberSet>,
+    pub is_batch_requested: bool,
+    /// Batches are retired and delivered once every running member has popped them.
+    pub is_retiring: bool,
+    /// The decision of batch `index + 1`.
+    pub decisions: Vec<Decision>,
+    pub submissions: Vec<Submission>,
+    pub reports: BTreeMap<MemberIndex, Report>,
+    epoch_keys: BTreeMap<Epoch, Arc<EpochKeys>>,
+    filter: EpochHashes,
+    ledger: EntryLedger,
+    proposal: Option<(Time, Value)>,
+    retired_batch: BatchNumber,
+    in_flight: BTreeMap<(Time, u64), (usize, usize, Message)>,
+    sent_count: u64,
+    /// The digest that each member acknowledged at each (epoch, lane, height), as a signature.
+    signatures: BTreeMap<(usize, usize, Epoch, u64), Signature>,
+}
+
+struct NoBlobs;
+
+impl BlobReader for NoBlobs {
+    fn get_blob_length(&self, _: BlobId) -> io::Result<u64> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+
+    fn read_blob(&self, _: BlobId, _: u64, _: &mut [u8]) -> io::Result<()> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+}
+
+pub fn build_parameters() -> Parameters {
+    Parameters { min_batch_size: 4, max_batch_wait_ms: 3000, ..Parameters::default() }
+}
+
+fn build_epoch_keys(rng: &mut ChaCha20Rng, signer: &Signer, epoch: Epoch) -> Arc<EpochKeys> {
+    let Committee { network, layout, .. } = *signer.committee;
+    let context = LayerContext { network, cascade: 0, group: 0, epoch: epoch.0 };
+    let layer_keys = (0..layout.layer_count())
+        .map(|layer| LayerSeed::generate(rng).derive_secret(&context, layout, layer).get_public())
+        .collect();
+    let statement = EpochKeysStatement { epoch, directory_version: 1, layer_keys };
+    let signers = MemberSet::of(signer.index);
+    let signature = MultiSignature { signers, signature: signer.sign_bls(&statement) };
+    Arc::new(EpochKeys { certificates: vec![Certificate { statement, signature }] })
+}
+
+/// Borrows only the fields that a [`View`] needs.
+macro_rules! build_view {
+    ($group:expr) => {
+        View {
+            epoch_keys: &$group.epoch_keys,
+            filter: &$group.filter,
+            unavailable: None,
+            reachable_members: ((0..).map(MemberIndex).zip(&$group.nodes))
+                .filter_map(|(member, node)| node.is_running.then_some(member))
+                .collect(),
+            delivered_batch: $group.retired_batch,
+            is_batch_requested: $group.is_batch_requested,
+        }
+    };
+}
+
+impl Group {
+    pub fn new(seed: u64, parameters: Parameters) -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(seed);
+        let secrets: Vec<_> =
+            (0..MEMBER_COUNT).map(|_| IdentitySecret::generate(&mut rng)).collect();
+        let identities = secrets.iter().map(IdentitySecret::get_public).collect();
+        let network = Digest::default();
+        let committee =
+            Arc::new(Committee::new(network, CascadeId(0), GroupIndex(0), identities).unwrap());
+        let (cascades, mailboxes) = Default::default();
+        let directory =
+            Arc::new(Directory { network, version: 1, cascades, bucket_count: 2, mailboxes });
+        let ledger = EntryLedger::new(MEMBER_COUNT);
+        let build_node = |(index, secret)| {
+            let (index, secret) = (MemberIndex(index), Arc::new(secret));
+            let config = MemberConfig {
+                signer: Signer { committee: committee.clone(), index, secret },
+                committees: vec![committee.clone()],
+                parameters: parameters.clone(),
+                directory: directory.clone(),
+            };
+            let mut context = Context::new(config, rng.random(), Time::default());
+            let (disk, first_voting_batch) = (DiskState::default(), BatchNumber(0));
+            let next_batch = BatchNumber(1);
+            let entry =
+                Entry::new(&mut context, &disk, next_batch, &ledger, first_voting_batch).unwrap();
+            let (inputs, pending_blobs) = Default::default();
+            let is_running = true;
+            Node {
+                context,
+                entry,
+                disk,
+                is_running,
+                inputs,
+                first_voting_batch,
+                next_batch,
+                pending_blobs,
+            }
+        };
+        let nodes: Vec<Node> = (0..).zip(secrets).map(build_node).collect();
+        let epoch_keys = ((0..EPOCH_COUNT).map(Epoch))
+            .map(|epoch| (epoch, build_epoch_keys(&mut rng, nodes[0].context.signer(), epoch)))
+            .collect();
+        let mut group = Self {
+            now: Time::default(),
+            rng,
+            committee,
+            nodes,
+            link_filter: Box::new(|_, _, _| true),
+            forced_reporters: None,
+            is_batch_requested: false,
+            is_retiring: true,
+            decisions: Vec::new(),
+            submissions: Vec::new(),
+            reports: BTreeMap::new(),
+            epoch_keys,
+            filter: EpochHashes::default(),
+            ledger,
+            proposal: None,
+            retired_batch: BatchNumber(0),
+            in_flight: BTreeMap::new(),
+            sent_count: 0,
+            signatures: BTreeMap::new(),
+        };
+        group.run_step();
+        group
+    }
+
+    pub fn get_open_position(&self) -> BatchPosition {
+        self.ledger.get_position(BatchNumber(self.decisions.len() as u64 + 1))
+    }
+
+    pub fn get_status(&self, index: usize) -> MemberStatus {
+        let mut status = MemberStatus::default();
+        self.nodes[index].entry.update_status(self.now, &build_view!(self), &mut status);
+        status
+    }
+
+    pub fn generate_packet(&mut self) -> Bytes {
+        let mut packet = vec![0; self.committee.layout.get_packet_length(1)];
+        self.rng.fill_bytes(&mut packet[..32]);
+        packet.into()
+    }
+
+    /// Returns the index of the submission.
+    pub fn submit_packet(&mut self, gateway: usize, epoch: Epoch, packet: Bytes) -> usize {
+        let (index, packet_hash) = (self.submissions.len(), hash_packet(&packet));
+        let query = InclusionQuery { epoch, packet_hash };
+        self.submissions.push(Submission { query, submitted_at: self.now, response: None });
+        let view = build_view!(self);
+        let Node { context, entry, .. } = &mut self.nodes[gateway];
+        let request = Request::Submit { epoch, packet, packet_hash };
+        entry.handle_request(context, RequestId(index as u64), request, &view);
+        index
+    }
+
+    /// Submits a new packet for the epoch that `gateway` advertises.
+    pub fn submit_new_packet(&mut self, gateway: usize) -> usize {
+        let (epoch, packet) = (self.get_status(gateway).submission_epoch, self.generate_packet());
+        self.submit_packet(gateway, epoch.unwrap(), packet)
+    }
+
+    pub fn get_response(&self, submission: usize) -> Option<&SubmitResponse> {
+        self.submissions[submission].response.as_ref().map(|(_, response)| response)
+    }
+
+    pub fn is_saved(&self, submission: usize) -> bool {
+        matches!(self.get_response(submission), Some(SubmitResponse::Saved(_)))
+    }
+
+    /// Control messages take 100 ms and stay in order. Bulk messages take 50 to 300 ms.
+    pub fn send_message(&mut self, from: usize, to: usize, message: Message) {
+        let delay_ms = if message.is_bulk() { self.rng.random_range(50..300) } else { 100 };
+        self.sent_count += 1;
+        let key = (self.now + Duration::from_millis(delay_ms), self.sent_count);
+        self.in_flight.insert(key, (from, to, message));
+    }
+
+    /// Loses the member's unsynced blobs and the messages in flight to it.
+    pub fn crash_member(&mut self, index: usize) {
+        self.nodes[index].is_running = false;
+        self.nodes[index].pending_blobs.clear();
+        self.nodes[index].context.actions.clear();
+    }
+
+    pub fn wipe_member(&mut self, index: usize) {
+        self.crash_member(index);
+        self.nodes[index].disk = DiskState::default();
+        self.nodes[index].first_voting_batch = self.get_open_position().number.next().next();
+    }
+
+    pub fn restart_member(&mut self, index: usize) {
+        let checkpoint = self.retired_batch.previous().map(|batch| &self.decisions[batch.index()]);
+        let ledger = checkpoint.map_or(EntryLedger::new(MEMBER_COUNT), |item| item.ledger.clone());
+        let node = &mut self.nodes[index];
+        node.next_batch = self.retired_batch.next();
+        node.context.now = self.now;
+        node.entry = Entry::new(
+            &mut node.context,
+            &node.disk,
+            node.next_batch,
+            &ledger,
+            node.first_voting_batch,
+        )
+        .unwrap();
+        node.is_running = true;
+        self.reconnect_member(index);
+    }
+
+    pub fn reconnect_member(&mut self, index: usize) {
+        for Node { context, entry, .. } in &mut self.nodes {
+            entry.handle_connected(context, MemberIndex(index as u8));
+            if context.own_index().index() == index {
+                context
+                    .other_members()
+                    .iter()
+                    .for_each(|peer| entry.handle_connected(context, peer));
+            }
+        }
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        (0..duration_ms / STEP.as_millis() as u64).for_each(|_| self.run_step());
+    }
+
+    pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(60);
+        while !is_done(self) {
+            assert!(self.now < deadline, "the condition is false after 60 s");
+            self.run_step();
+        }
+    }
+
+    pub fn run_step(&mut self) {
+        self.now = self.now + STEP;
+        self.nodes.iter_mut().for_each(|node| node.context.now = self.now);
+        self.run_agreement();
+        for index in 0..MEMBER_COUNT {
+            self.apply_decisions(index);
+        }
+        while let Some(item) = self.in_flight.first_entry().filter(|item| item.key().0 <= self.now)
+        {
+            let (from, to, message) = item.remove();
+            let Node { context, entry, is_running, .. } = &mut self.nodes[to];
+            if *is_running {
+                entry.handle_message(context, MemberIndex(from as u8), message);
+            }
+        }
+        for index in 0..MEMBER_COUNT {
+            if self.nodes[index].is_running {
+                self.poll_node(index);
+                self.execute_actions(index);
+            }
+        }
+        let next_batch = self.retired_batch.next();
+        let mut running_nodes = self.nodes.iter().filter(|node| node.is_running).peekable();
+        if self.is_retiring
+            && running_nodes.peek().is_some()
+            && running_nodes.all(|node| node.inputs.contains_key(&next_batch))
+        {
+            self.retired_batch = next_batch;
+        }
+    }
+
+    fn run_agreement(&mut self) {
+        let reporters = self.forced_reporters.unwrap_or(self.committee.members());
+        let reports = reporters.iter().filter_map(|member| self.reports.get(&member));
+        let reports: Vec<_> = (reports.take(self.committee.quorum_size()))
+            .map(|report| SignedReport { report: report.clone(), signature: Signature([0; 64]) })
+            .collect();
+        if reports.len() == self.committee.quorum_size() {
+            self.proposal.get_or_insert((self.now + AGREEMENT_DELAY, Value { reports }));
+        }
+        if let Some((_, value)) = self.proposal.take_if(|(time, _)| *time <= self.now) {
+            let position = self.get_open_position();
+            let content = self.ledger.apply(&self.committee, &build_parameters(), &value);
+            self.decisions.push(Decision { position, content, ledger: self.ledger.clone() });
+            self.reports.clear();
+        }
+    }
+
+    fn apply_decisions(&mut self, index: usize) {
+        let Node { context, entry, next_batch, is_running: true, .. } = &mut self.nodes[index]
+        else {
+            return;
+        };
+        for Decision { position, content, ledger } in &self.decisions[next_batch.index() - 1..] {
+            entry.handle_decision(context, *position, content.clone(), ledger);
+            *next_batch = next_batch.next();
+        }
+        entry.handle_retired(context, self.retired_batch);
+        self.reports.values().for_each(|report| entry.handle_report(context, report));
+    }
+
+    fn poll_node(&mut self, index: usize) {
+        let (view, batch) = (build_view!(self), self.get_open_position().number);
+        let Node { context, entry, disk, inputs, pending_blobs, first_voting_batch, .. } =
+            &mut self.nodes[index];
+        for (id, blob) in pending_blobs.drain(..) {
+            disk.blobs.insert(id, blob);
+            entry.handle_blob_stored(context, id);
+        }
+        entry.poll(context, &view);
+        let member = context.own_index();
+        if batch >= *first_voting_batch
+            && !self.reports.contains_key(&member)
+            && let Some(body) = entry.poll_report(context, &view, self.reports.len())
+        {
+            let (suspects, keys) = Default::default();
+            let report = Report { batch, member, suspects, keys, body: ReportBody::Entry(body) };
+            assert!(self.ledger.is_report_valid(&self.committee, &build_parameters(), &report));
+            self.reports.insert(member, report);
+        }
+        while let Some((batch, slices)) = entry.pop_input() {
+            let packet_length = self.committee.layout.get_packet_length(1);
+            let packets = slices.iter().flat_map(|slice| slice.chunks(packet_length));
+            inputs.insert(batch, packets.map(hash_packet).collect());
+        }
+    }
+
+    fn execute_actions(&mut self, index: usize) {
+        for action in self.nodes[index].context.take_actions().0 {
+            let Node { context, entry, disk, pending_blobs, .. } = &mut self.nodes[index];
+            match action {
+                Action::Send { to, message: crate::Message::Entry(message) } => {
+                    let to = to.member.index();
+                    if let Message::AcknowledgeBlock { epoch, height, signature } = message {
+                        let previous =
+                            self.signatures.insert((index, to, epoch, height), signature);
+                        assert!(previous.is_none_or(|item| item == signature), "signed twice");
+                    }
+                    if (self.link_filter)(index, to, &message) {
+                        self.send_message(index, to, message);
+                    }
+                }
+                Action::Respond { id, response: Response::Submit(response) } => {
+                    let slot = &mut self.submissions[id.0 as usize].response;
+                    assert!(slot.replace((self.now, response)).is_none(), "answered twice");
+                }
+                Action::PutRecord { key, value } => drop(disk.records.insert(key, value)),
+                Action::DeleteRecord(key) => drop(disk.records.remove(&key)),
+                Action::StoreBlob { id, blob } => pending_blobs.push((id, blob)),
+                Action::DeleteBlob(id) => {
+                    pending_blobs.retain(|(pending_id, _)| *pending_id != id);
+                    disk.blobs.remove(&id);
+                }
+                Action::RunJob(job) => {
+                    if let driver::JobOutput::Entry(output) = (job.function)(&NoBlobs) {
+                        entry.handle_job(context, output);
+                    }
+                }
+                Action::Emit(_) => {}
+                other => panic!("unexpected action {other:?}"),
+            }
+        }
+    }
+
+    /// Returns the batches that hold the packet of `submission`.
+    pub fn find_batches(&self, submission: usize) -> BTreeSet<BatchNumber> {
+        let hash = self.submissions[submission].query.packet_hash;
+        let inputs = self.nodes.iter().flat_map(|node| &node.inputs);
+        inputs.filter(|(_, hashes)| hashes.contains(&hash)).map(|(&batch, _)| batch).collect()
+    }
+
+    /// Drains the group, then checks that all members have the same inputs, and that each receipt
+    /// is valid and its packet is in a batch of its epoch.
+    pub fn verify_promises(&mut self) {
+        self.run_for_ms(12_000);
+        for node in self.nodes.iter().filter(|node| node.is_running) {
+            let last_batch = node.inputs.keys().next_back().map_or(0, |batch| batch.index());
+            assert!(
+                last_batch + 1 >= self.decisions.len(),
+                "a member lacks batch {}",
+                last_batch + 1
+            );
+            for (batch, hashes) in self.nodes.iter().flat_map(|other| &other.inputs) {
+                assert!(
+                    node.inputs.get(batch).is_none_or(|own| own == hashes),
+                    "batch {batch} differs"
+                );
+                assert!(hashes.len() > node.context.config.parameters.min_batch_size as usize);
+            }
+        }
+        for (index, Submission { query, response, .. }) in self.submissions.iter().enumerate() {
+            if let Some((_, SubmitResponse::Saved(receipt))) = response {
+                assert!(Receipt::Lane(receipt.clone()).verify(&self.committee, *query));
+                let batch =
+                    *self.find_batches(index).first().expect("a saved packet is in a batch");
+                assert_eq!(self.decisions[batch.index() - 1].position.epoch, query.epoch);
+            }
+        }
+    }
+}

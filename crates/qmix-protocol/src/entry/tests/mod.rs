@@ -1,0 +1,5 @@
+mod admission;
+mod epochs;
+mod faults;
+mod group;
+mod receipts;

@@ -1,0 +1,119 @@
+use std::time::Duration;
+
+use super::group::{Group, MEMBER_COUNT, build_parameters};
+use crate::api::{Refusal, RefusalReason, SubmitResponse};
+use crate::blob::BlobId;
+use crate::directory::Parameters;
+use crate::entry::{EntryLedger, EntryReport, Message};
+use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet};
+use crate::report::ReportBody;
+
+fn get_refusal_reason(group: &Group, submission: usize) -> Option<&RefusalReason> {
+    match group.get_response(submission) {
+        Some(SubmitResponse::Refused(Refusal { reason, .. })) => Some(reason),
+        _ => None,
+    }
+}
+
+#[test]
+fn pipelined_packets_get_receipts_and_are_deleted_after_retirement() {
+    let mut group = Group::new(1, build_parameters());
+    for index in 0..600 {
+        group.submit_new_packet(index % MEMBER_COUNT);
+        group.run_step();
+    }
+    group.verify_promises();
+    for (index, submission) in group.submissions.iter().enumerate() {
+        assert!(group.is_saved(index));
+        assert_eq!(group.find_batches(index).len(), 1);
+        let latency = submission.response.as_ref().unwrap().0.since(submission.submitted_at);
+        assert!(latency < Duration::from_secs(1), "the receipt took {latency:?}");
+    }
+    let mut blob_ids = group.nodes.iter().flat_map(|node| node.disk.blobs.keys());
+    let open_batch = group.get_open_position().number;
+    assert!(blob_ids.all(|id| matches!(*id, BlobId::Cover { batch, .. } if batch >= open_batch)));
+}
+
+#[test]
+fn idle_group_decides_no_batch() {
+    let mut group = Group::new(2, build_parameters());
+    group.run_for_ms(60_000);
+    assert!(group.decisions.is_empty());
+}
+
+#[test]
+fn repeated_packet_gets_a_receipt_each_time() {
+    let mut group = Group::new(3, build_parameters());
+    let packet = group.generate_packet();
+    for (gateway, delay_ms) in [(0, 0), (0, 300), (0, 0), (1, 8_000), (0, 0)] {
+        group.submit_packet(gateway, Epoch(0), packet.clone());
+        group.run_for_ms(delay_ms);
+    }
+    group.verify_promises();
+    assert!((0..5).all(|index| group.is_saved(index)));
+}
+
+#[test]
+fn wrong_length_and_unopened_epoch_are_refused() {
+    let mut group = Group::new(4, build_parameters());
+    let packet = group.generate_packet();
+    let expected_length = packet.len() as u32;
+    let short = group.submit_packet(0, Epoch(0), packet.slice(1..));
+    let early = group.submit_packet(0, Epoch(1), packet);
+    group.run_step();
+    let expected = RefusalReason::WrongLength { length: expected_length - 1, expected_length };
+    assert_eq!(get_refusal_reason(&group, short), Some(&expected));
+    let expected = RefusalReason::UnknownEpoch { epoch: Epoch(1) };
+    assert_eq!(get_refusal_reason(&group, early), Some(&expected));
+}
+
+#[test]
+fn leader_cannot_leave_out_a_saved_packet() {
+    let mut group = Group::new(5, build_parameters());
+    group.forced_reporters = Some(MemberSet(0b1110));
+    group.link_filter = Box::new(|from, to, message| {
+        (from, to) != (0, 3)
+            || !matches!(message, Message::Block(_) | Message::RequestReceipts { .. })
+    });
+    let submission = group.submit_new_packet(0);
+    group.verify_promises();
+    assert!(group.is_saved(submission));
+    assert_eq!(group.find_batches(submission), [BatchNumber(1)].into());
+}
+
+#[test]
+fn gateway_refuses_above_the_lane_cap_and_recovers() {
+    let parameters = Parameters { max_lane_backlog: 400, ..build_parameters() };
+    let mut group = Group::new(6, parameters);
+    (0..401).for_each(|_| _ = group.submit_new_packet(0));
+    let other_lane = group.submit_new_packet(1);
+    group.verify_promises();
+    assert!((0..400).all(|index| group.is_saved(index)) && group.is_saved(other_lane));
+    assert_eq!(get_refusal_reason(&group, 400), Some(&RefusalReason::Overloaded));
+    assert_eq!(group.get_status(0).refusal, None);
+}
+
+#[test]
+fn report_is_invalid_with_foreign_cover_or_forged_certificate() {
+    let mut group = Group::new(7, build_parameters());
+    group.submit_new_packet(0);
+    group.submit_new_packet(1);
+    group.run_until(|group| group.reports.len() == MEMBER_COUNT);
+    let is_valid_after = |alter: &dyn Fn(&mut EntryReport)| {
+        let mut report = group.reports[&MemberIndex(0)].clone();
+        let ReportBody::Entry(body) = &mut report.body else { unreachable!() };
+        alter(body);
+        EntryLedger::new(MEMBER_COUNT).is_report_valid(
+            &group.committee,
+            &build_parameters(),
+            &report,
+        )
+    };
+    let ReportBody::Entry(other) = &group.reports[&MemberIndex(1)].body else { unreachable!() };
+    assert!(is_valid_after(&|_| {}));
+    assert!(!is_valid_after(&|body| body.cover = other.cover.clone()));
+    assert!(!is_valid_after(&|body| _ = body.cover.signatures.0.pop_first()));
+    assert!(!is_valid_after(&|body| body.certificates[0].header.height += 1));
+    assert!(!is_valid_after(&|body| _ = body.certificates[0].signatures.0.pop_first()));
+    assert!(!is_valid_after(&|body| body.certificates.reverse()));
+}
