@@ -44,7 +44,6 @@ impl Entry {
             epoch_packet_count: (lanes.iter().map(|lane| lane.get_certified_tip()))
                 .map(|tip| tip.total_packet_count)
                 .sum(),
-            is_first_batch: open.number == self.ledger.first_batch,
             is_last_batch: open.is_last_of_epoch,
             has_next_epoch_keys: view.epoch_keys.contains_key(&open.epoch.next()),
             is_batch_requested: view.is_batch_requested,

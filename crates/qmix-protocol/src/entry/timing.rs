@@ -21,7 +21,6 @@ pub(super) struct Demand {
     pub waiting_packet_count: u64,
     /// Certified packets of the whole epoch.
     pub epoch_packet_count: u64,
-    pub is_first_batch: bool,
     pub is_last_batch: bool,
     pub has_next_epoch_keys: bool,
     pub is_batch_requested: bool,
@@ -113,12 +112,10 @@ impl Timing {
         }
         let min_interval = Duration::from_millis(parameters.min_batch_interval_ms.into());
         let has_many_packets = demand.waiting_packet_count * 2 > parameters.min_batch_size.into();
-        // The next epoch's keys are certified only after this epoch's first batch.
-        let can_advance_epoch = demand.has_next_epoch_keys || demand.is_first_batch;
         context.is_due(self.last_report_at + min_interval)
             && (has_many_packets
                 || self.waiting_since.is_some_and(|since| context.is_due(since + max_wait))
-                || (can_advance_epoch && self.is_epoch_end_due(context, demand))
+                || (demand.has_next_epoch_keys && self.is_epoch_end_due(context, demand))
                 || (demand.is_batch_requested && context.is_due(self.last_report_at + max_wait)))
     }
 }
