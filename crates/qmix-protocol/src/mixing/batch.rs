@@ -237,7 +237,7 @@ impl Batch {
         let is_worker =
             environment.plan.get_workers(last_step - 1).contains(environment.context.own_index());
         let is_computed_locally =
-            is_worker && self.get_output_summary().is_none() || self.is_peeling && is_worker;
+            is_worker && (self.is_peeling || self.get_output_summary().is_none());
         if environment.context.downstream().is_none()
             && self.steps[last_step].data.is_none()
             && !is_computed_locally
