@@ -1,0 +1,58 @@
+//! The actions that must wait for earlier records.
+
+use std::sync::Arc;
+
+use qmix_protocol::api::Response;
+use qmix_protocol::driver::Event;
+use qmix_protocol::{CascadeId, Message, Peer};
+use tokio::sync::oneshot;
+
+use crate::services::Services;
+use crate::transport::Transport;
+
+#[expect(clippy::large_enum_variant, reason = "most effects are the largest variant")]
+pub enum Effect {
+    Send(Peer, Message),
+    Respond(oneshot::Sender<Response>, Response),
+    /// Runs a function that does not block.
+    Call(Box<dyn FnOnce() + Send>),
+    Emit(Event),
+}
+
+pub struct EffectExecutor {
+    pub cascade: CascadeId,
+    pub services: Arc<Services>,
+    pub transport: Arc<Transport>,
+}
+
+impl EffectExecutor {
+    pub fn execute_effects(&self, effects: Vec<Effect>) {
+        for effect in effects {
+            match effect {
+                Effect::Send(peer, message) => self.transport.send_message(peer, message),
+                // The client may have left.
+                Effect::Respond(sender, response) => drop(sender.send(response)),
+                Effect::Call(function) => function(),
+                Effect::Emit(event) => {
+                    self.log_event(&event);
+                    self.services.metrics.record_event(self.cascade, &event);
+                    self.services.hooks.observe_event(self.cascade, &event);
+                }
+            }
+        }
+    }
+
+    fn log_event(&self, event: &Event) {
+        let cascade = self.cascade;
+        match event {
+            Event::Alarm { reason } => tracing::error!("cascade {cascade}: {reason}"),
+            Event::Suspected { member, reason } => {
+                tracing::warn!("cascade {cascade}: member {member} is suspected: {reason}");
+            }
+            Event::Certified { batch, epoch, packet_count, .. } => tracing::info!(
+                "cascade {cascade}: certified batch {batch} of epoch {epoch} with {packet_count} packets"
+            ),
+            event => tracing::debug!("cascade {cascade}: {event:?}"),
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! A relay process: two ports, and one member for each cascade that lists its identity.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use qmix_client::directory::DirectoryLoader;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use crate::config::RelayConfig;
+use crate::hooks::RelayHooks;
+use crate::identity_file::read_identity_file;
+use crate::listener::bind_listener;
+use crate::scope::Scope;
+use crate::server::{Server, ServerLimits};
+use crate::services::Services;
+use crate::storage::Disk;
+use crate::supervisor::Supervisor;
+use crate::tls::TlsIdentity;
+use crate::transport::{Shaper, serve_peers};
+use crate::{RelayHandle, buckets, gateway};
+
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Every acknowledged write is durable, so a process need not wait longer for its threads.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// More threads for network I/O only add wake-ups.
+const MAX_IO_THREAD_COUNT: usize = 8;
+
+/// A running relay. Dropping it stops the relay without waiting.
+pub struct Relay {
+    scope: Scope,
+    handle: RelayHandle,
+    supervisor: Supervisor,
+}
+
+impl Relay {
+    /// Locks the data directory, loads the directory, starts the members and opens both ports.
+    pub async fn start(config: RelayConfig, hooks: Arc<dyn RelayHooks>) -> Result<Self> {
+        let identity = read_identity_file(&config.identity_key_file)?;
+        let services = Arc::new(Services {
+            disk: Disk::open(&config.data_directory, hooks.clone())?,
+            hooks,
+            metrics: Arc::default(),
+            tls: TlsIdentity::new(&identity)?,
+            shaper: Shaper::new(config.link_delay.clone().unwrap_or_default()),
+        });
+        let bind = |name, address| {
+            bind_listener(address).with_context(|| format!("cannot listen on {name} {address}"))
+        };
+        let peer_listener = bind("peer_listen_address", config.peer_listen_address)?;
+        let public_listener = bind("public_listen_address", config.public_listen_address)?;
+        let limits = ServerLimits::new(raise_file_limit()?);
+
+        let mut loader = DirectoryLoader::new(config.network.clone());
+        let (directory, directory_receiver) = watch::channel(loader.load().await?.directory);
+        let (members, member_receiver) = watch::channel(BTreeMap::new());
+        let handle = RelayHandle {
+            members: member_receiver,
+            directory: directory_receiver,
+            services: services.clone(),
+        };
+        let scope = Scope::create_root();
+        let supervisor = Supervisor {
+            scope: scope.clone(),
+            services: services.clone(),
+            config,
+            identity,
+            loader,
+            directory,
+            members,
+        };
+        let mut relay = Self { scope, handle, supervisor };
+        relay.supervisor.update_members().await?;
+
+        let (scope, handle) = (&relay.scope, relay.handle.clone());
+        let router = gateway::build_router().merge(buckets::build_router());
+        let router = services.hooks.wrap_router(router.with_state(handle.clone()), &handle);
+        let acceptor = services.tls.build_public_acceptor();
+        let server = Server { acceptor, router, limits, metrics: services.metrics.clone() };
+        scope.spawn_task(server.serve_clients(public_listener));
+        let find_transport = move |cascade| Some(handle.get_member(cascade)?.transport.clone());
+        let acceptor = services.tls.build_peer_acceptor();
+        scope.spawn_task(serve_peers(peer_listener, acceptor, find_transport));
+        scope.spawn_task(async move {
+            loop {
+                tokio::time::sleep(DISK_CHECK_INTERVAL).await;
+                services.disk.measure_free_space();
+            }
+        });
+        Ok(relay)
+    }
+
+    pub fn get_handle(&self) -> RelayHandle {
+        self.handle.clone()
+    }
+
+    /// Follows the directory until `shutdown` completes, then stops. The data directory is unlocked
+    /// when the last [`RelayHandle`] and [`crate::MemberHandle`] are dropped.
+    pub async fn run_until(mut self, shutdown: impl Future<Output = ()>) -> Result<()> {
+        let has_failed = tokio::select! {
+            () = shutdown => false,
+            () = self.scope.wait_for_failure() => true,
+            never = self.supervisor.follow_directory() => match never {},
+        };
+        let stop = async {
+            self.scope.stop().await;
+            self.supervisor.stop_members().await;
+        };
+        let is_stopped = tokio::time::timeout(SHUTDOWN_TIMEOUT, stop).await.is_ok();
+        if has_failed {
+            bail!("the relay stopped after an internal error; it is safe to start it again");
+        }
+        if !is_stopped {
+            tracing::warn!("some threads did not stop within {SHUTDOWN_TIMEOUT:?}");
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.scope.cancel();
+    }
+}
+
+/// Builds the process's thread pools for `config`. Call it once, before any use of rayon.
+pub fn build_runtime(config: &RelayConfig) -> Result<tokio::runtime::Runtime> {
+    let thread_count = config.thread_count.or(std::thread::available_parallelism().ok());
+    let thread_count = thread_count.map_or(1, NonZeroUsize::get);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+    pool.thread_name(|_| "compute".into()).build_global()?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count.min(MAX_IO_THREAD_COUNT)).thread_name("io");
+    Ok(builder.enable_all().build()?)
+}
+
+/// Runs a relay as the whole process, until SIGINT or SIGTERM.
+pub fn run_relay(config: RelayConfig, hooks: Arc<dyn RelayHooks>) -> Result<()> {
+    let runtime = build_runtime(&config)?;
+    let result = runtime.block_on(async {
+        let relay = Relay::start(config, hooks).await?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let shutdown = async {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+        };
+        relay.run_until(shutdown).await
+    });
+    runtime.shutdown_background();
+    result
+}
+
+/// Raises the limit on open files to its hard limit, and returns it.
+fn raise_file_limit() -> Result<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let limit = maximum.unwrap_or(u64::MAX).min(1 << 20);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(limit), maximum })
+        .with_context(|| format!("cannot raise the limit on open files to {limit}"))?;
+    Ok(limit)
+}

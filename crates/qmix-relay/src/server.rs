@@ -1,0 +1,120 @@
+//! The HTTPS server. It never reads or logs a client's address.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::{Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tower::ServiceExt;
+
+use crate::listener::accept_connections;
+use crate::metrics::Metrics;
+
+/// The limits of the HTTPS server.
+#[derive(Clone, Copy, Debug)]
+pub struct ServerLimits {
+    pub max_connection_count: usize,
+    pub max_body_bytes: usize,
+    /// The time for the handshake, for the next request's header, and for a request's body.
+    pub read_timeout: Duration,
+    /// The time for a route to produce its response.
+    pub handler_timeout: Duration,
+    /// The time for which a client may leave a response unread.
+    pub write_timeout: Duration,
+}
+
+impl ServerLimits {
+    /// Returns the production limits for a process that may open `max_file_count` files.
+    pub fn new(max_file_count: u64) -> Self {
+        Self {
+            // The remainder is for peer connections and files.
+            max_connection_count: (max_file_count - (max_file_count / 2).min(4096)).min(30_000)
+                as usize,
+            max_body_bytes: 64 << 10,
+            read_timeout: Duration::from_secs(20),
+            handler_timeout: Duration::from_secs(120),
+            write_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// The smallest limit on a request's header that hyper allows.
+const MAX_HEADER_BYTES: usize = 8192;
+
+pub struct Server {
+    pub acceptor: TlsAcceptor,
+    pub router: Router,
+    pub limits: ServerLimits,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Server {
+    pub async fn serve_clients(self, listener: TcpListener) {
+        // Accepted sockets inherit the option.
+        #[cfg(target_os = "linux")]
+        if let Err(error) =
+            socket2::SockRef::from(&listener).set_tcp_user_timeout(Some(self.limits.write_timeout))
+        {
+            tracing::warn!("cannot set the write timeout of client connections: {error}");
+        }
+        let server = Arc::new(self);
+        let max_connection_count = server.limits.max_connection_count;
+        let serve = |stream| server.clone().serve_connection(stream);
+        accept_connections(listener, max_connection_count, serve).await;
+    }
+
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream) {
+        let Ok(Ok(stream)) = timeout(self.limits.read_timeout, self.acceptor.accept(stream)).await
+        else {
+            return;
+        };
+        let service = service_fn(|request| async {
+            Ok::<_, Infallible>(self.handle_request(request).await.into_response())
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(self.limits.read_timeout)
+            .max_buf_size(MAX_HEADER_BYTES)
+            .auto_date_header(false)
+            .serve_connection(TokioIo::new(stream), service);
+        // An error concerns one client, so it is not logged.
+        let _ = connection.await;
+    }
+
+    async fn handle_request(&self, request: Request<Incoming>) -> Result<Response, Response> {
+        let ServerLimits { max_body_bytes, read_timeout, handler_timeout, .. } = self.limits;
+        let (parts, body) = request.into_parts();
+        let body = match timeout(read_timeout, Limited::new(body, max_body_bytes).collect()).await {
+            Ok(Ok(body)) => Ok(body.to_bytes()),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => Err((
+                StatusCode::PAYLOAD_TOO_LARGE,
+                format!("the request body exceeds the limit of {max_body_bytes} bytes"),
+            )),
+            Ok(Err(_)) => Err((StatusCode::BAD_REQUEST, "the request body is malformed".into())),
+            Err(_) => Err((
+                StatusCode::REQUEST_TIMEOUT,
+                format!("the request body did not arrive within {read_timeout:?}"),
+            )),
+        };
+        let body = Body::from(body.map_err(IntoResponse::into_response)?);
+        let handler = self.router.clone().oneshot(Request::from_parts(parts, body));
+        let Ok(Ok(response)) = timeout(handler_timeout, handler).await else {
+            let message = format!("the relay produced no response within {handler_timeout:?}");
+            return Err((StatusCode::SERVICE_UNAVAILABLE, message).into_response());
+        };
+        let body_bytes = hyper::body::Body::size_hint(response.body()).lower();
+        self.metrics.response_bytes.inc_by(body_bytes);
+        Ok(response)
+    }
+}

@@ -1,0 +1,17 @@
+//! What all members of one relay share.
+
+use std::sync::Arc;
+
+use crate::hooks::RelayHooks;
+use crate::metrics::Metrics;
+use crate::storage::Disk;
+use crate::tls::TlsIdentity;
+use crate::transport::Shaper;
+
+pub struct Services {
+    pub hooks: Arc<dyn RelayHooks>,
+    pub disk: Disk,
+    pub metrics: Arc<Metrics>,
+    pub tls: TlsIdentity,
+    pub shaper: Shaper,
+}

@@ -1,0 +1,143 @@
+//! The data directory: its lock, its free space and the retry of failed writes.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::fs::TryLockError;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use qmix_protocol::CascadeId;
+use serde::{Deserialize, Serialize};
+
+use super::{create_directory, create_file};
+use crate::hooks::RelayHooks;
+use crate::scope::Scope;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A write error is reported for this long after its last occurrence.
+const ERROR_LIFETIME: Duration = Duration::from_secs(2);
+/// Free space below this is low. It holds the largest backlog that admission control allows.
+const LOW_FREE_BYTES: u64 = 2 << 30;
+const HISTORY_INTERVAL: Duration = Duration::from_secs(60);
+/// The consumption rate is averaged over this many intervals.
+const HISTORY_LENGTH: usize = 60;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub free_bytes: u64,
+    pub is_low: bool,
+    /// The time until space is low at the last hour's rate, if free space is decreasing.
+    pub remaining_seconds: Option<u64>,
+    /// The error of a write that is being retried.
+    pub write_error: Option<String>,
+}
+
+/// Holds the lock on the data directory until it is dropped.
+pub struct Disk {
+    directory: PathBuf,
+    hooks: Arc<dyn RelayHooks>,
+    state: Mutex<State>,
+    _lock_file: std::fs::File,
+}
+
+#[derive(Default)]
+struct State {
+    free_bytes: u64,
+    history: VecDeque<(Instant, u64)>,
+    last_error: Option<(Instant, String)>,
+}
+
+impl State {
+    fn get_write_error(&self) -> Option<&String> {
+        let recent = self.last_error.as_ref().filter(|(time, _)| time.elapsed() < ERROR_LIFETIME);
+        recent.map(|(_, message)| message)
+    }
+
+    fn is_low(&self) -> bool {
+        self.free_bytes < LOW_FREE_BYTES || self.get_write_error().is_some()
+    }
+}
+
+impl Disk {
+    /// Creates and locks `directory`.
+    pub fn open(directory: &Path, hooks: Arc<dyn RelayHooks>) -> Result<Self> {
+        let lock_file = create_directory(directory)
+            .and_then(|()| create_file(&directory.join("lock")))
+            .with_context(|| format!("cannot write to data_directory {}", directory.display()))?;
+        match lock_file.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("another relay is using data_directory {}", directory.display())
+            }
+            result => result.context("cannot lock data_directory")?,
+        }
+        let state = Mutex::default();
+        let disk = Self { directory: directory.into(), hooks, state, _lock_file: lock_file };
+        disk.measure_free_space();
+        Ok(disk)
+    }
+
+    pub fn get_cascade_directory(&self, cascade: CascadeId) -> PathBuf {
+        self.directory.join(format!("cascade-{cascade}"))
+    }
+
+    /// Calls `write` until it succeeds. Returns `false` if `scope` is cancelled first.
+    #[must_use]
+    pub(crate) fn retry_write<E: Display>(
+        &self,
+        scope: &Scope,
+        mut write: impl FnMut() -> Result<(), E>,
+    ) -> bool {
+        while !scope.is_cancelled() {
+            let message = match self.hooks.check_disk_write().map(|()| write()) {
+                Ok(Ok(())) => return true,
+                Ok(Err(error)) => format!("{error:#}"),
+                Err(error) => error.to_string(),
+            };
+            let mut state = self.state.lock();
+            if state.get_write_error().is_none() {
+                tracing::error!("retrying a write in {}: {message}", self.directory.display());
+            }
+            state.last_error = Some((Instant::now(), message));
+            drop(state);
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        false
+    }
+
+    /// Updates the free space. A file system that cannot be queried counts as full.
+    pub fn measure_free_space(&self) {
+        let statistics = rustix::fs::statvfs(&self.directory);
+        let free_bytes = statistics.map_or(0, |value| value.f_bavail.saturating_mul(value.f_frsize));
+        let mut state = self.state.lock();
+        state.free_bytes = free_bytes;
+        if state.history.back().is_none_or(|(time, _)| time.elapsed() >= HISTORY_INTERVAL) {
+            state.history.push_back((Instant::now(), free_bytes));
+        }
+        if state.history.len() > HISTORY_LENGTH {
+            state.history.pop_front();
+        }
+    }
+
+    pub fn is_low(&self) -> bool {
+        self.state.lock().is_low()
+    }
+
+    pub fn get_status(&self) -> DiskStatus {
+        let state = self.state.lock();
+        let oldest = state.history.front().filter(|_| state.history.len() > 1);
+        let remaining_seconds = oldest.and_then(|(time, free_bytes)| {
+            let bytes_per_second =
+                free_bytes.saturating_sub(state.free_bytes) / time.elapsed().as_secs();
+            state.free_bytes.saturating_sub(LOW_FREE_BYTES).checked_div(bytes_per_second)
+        });
+        DiskStatus {
+            free_bytes: state.free_bytes,
+            is_low: state.is_low(),
+            remaining_seconds,
+            write_error: state.get_write_error().cloned(),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The file that holds a member's layer seeds and coin secrets.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use qmix_crypto::hash_bytes;
+use qmix_protocol::driver::Secrets;
+use zeroize::Zeroizing;
+
+use super::{
+    PREAMBLE_BYTES, StorageError, create_file, encode_preamble, ignore_missing, strip_preamble,
+    sync_directory,
+};
+
+const MAGIC: &[u8; 8] = b"qmix-sec";
+const CHECKSUM_DOMAIN: &str = "qmix v1 secrets file";
+
+/// Old content keeps a name until it is overwritten, so a crash cannot leave it in free blocks.
+pub struct SecretsFile {
+    directory: PathBuf,
+    current_path: PathBuf,
+    new_path: PathBuf,
+    old_path: PathBuf,
+}
+
+impl SecretsFile {
+    fn new(directory: &Path) -> Self {
+        Self {
+            directory: directory.into(),
+            current_path: directory.join("secrets"),
+            new_path: directory.join("secrets.new"),
+            old_path: directory.join("secrets.old"),
+        }
+    }
+
+    /// Returns empty secrets if the file does not exist.
+    pub fn open(directory: &Path) -> Result<(Self, Secrets), StorageError> {
+        let file = Self::new(directory);
+        file.remove_leftovers()?;
+        let path = &file.current_path;
+        let Some(bytes) = ignore_missing(fs::read(path))?.map(Zeroizing::new) else {
+            return Ok((file, Secrets::default()));
+        };
+        match strip_preamble(&bytes, MAGIC, path)?.split_first_chunk() {
+            Some((checksum, content)) if hash_bytes(CHECKSUM_DOMAIN, content).0 == *checksum => {
+                Ok((file, Secrets(Zeroizing::new(content.to_vec()))))
+            }
+            _ => Err(StorageError::Corrupt { path: path.clone(), offset: PREAMBLE_BYTES }),
+        }
+    }
+
+    pub(super) fn discard(directory: &Path) -> io::Result<()> {
+        let file = Self::new(directory);
+        file.remove_leftovers()?;
+        erase_file(&file.current_path)?;
+        sync_directory(directory)
+    }
+
+    /// Replaces the content atomically and durably, and overwrites the old content with zeros.
+    pub fn write_secrets(&mut self, secrets: &Secrets) -> io::Result<()> {
+        self.remove_leftovers()?;
+        let mut file = create_file(&self.new_path)?;
+        file.write_all(&encode_preamble(MAGIC))?;
+        file.write_all(&hash_bytes(CHECKSUM_DOMAIN, &secrets.0).0)?;
+        file.write_all(&secrets.0)?;
+        file.sync_all()?;
+        ignore_missing(fs::rename(&self.current_path, &self.old_path))?;
+        fs::rename(&self.new_path, &self.current_path)?;
+        sync_directory(&self.directory)?;
+        erase_file(&self.old_path)
+    }
+
+    /// Completes or reverts an interrupted [`Self::write_secrets`].
+    fn remove_leftovers(&self) -> io::Result<()> {
+        if !self.current_path.try_exists()? {
+            ignore_missing(fs::rename(&self.old_path, &self.current_path))?;
+        }
+        // The renames must be durable before a file that they replaced is overwritten.
+        sync_directory(&self.directory)?;
+        erase_file(&self.new_path)?;
+        erase_file(&self.old_path)
+    }
+}
+
+fn erase_file(path: &Path) -> io::Result<()> {
+    let Some(mut file) = ignore_missing(File::options().write(true).open(path))? else {
+        return Ok(());
+    };
+    io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+    file.sync_data()?;
+    fs::remove_file(path)
+}

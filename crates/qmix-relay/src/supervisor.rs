@@ -1,0 +1,166 @@
+//! Starts and stops members as the directory changes.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use qmix_client::config::DirectoryLocation;
+use qmix_client::directory::DirectoryLoader;
+use qmix_crypto::IdentitySecret;
+use qmix_protocol::committee::Signer;
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::{Cascade, Directory};
+use qmix_protocol::member::Member;
+use qmix_protocol::{CascadeId, Input, Peer, Time};
+use tokio::sync::watch;
+
+use crate::MemberHandle;
+use crate::buckets::BucketStore;
+use crate::config::RelayConfig;
+use crate::driver::{DriverParts, InputQueue, start_driver};
+use crate::scope::Scope;
+use crate::services::Services;
+use crate::storage::MemberStorage;
+use crate::transport::{Transport, list_members};
+
+const FILE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const URL_POLL_INTERVAL: Duration = Duration::from_secs(30);
+
+pub struct Supervisor {
+    pub scope: Scope,
+    pub services: Arc<Services>,
+    pub config: RelayConfig,
+    pub identity: IdentitySecret,
+    pub loader: DirectoryLoader,
+    pub directory: watch::Sender<Arc<Directory>>,
+    pub members: watch::Sender<BTreeMap<CascadeId, Arc<MemberHandle>>>,
+}
+
+impl Supervisor {
+    pub async fn follow_directory(&mut self) -> Infallible {
+        let interval = match self.config.network.directory {
+            DirectoryLocation::Path(_) => FILE_POLL_INTERVAL,
+            DirectoryLocation::Url(_) => URL_POLL_INTERVAL,
+        };
+        if self.members.borrow().is_empty() {
+            tracing::warn!("no cascade lists this relay; waiting for a new directory version");
+        }
+        let mut last_problem = None;
+        loop {
+            let problem = self.refresh_directory().await.err().map(|error| format!("{error:#}"));
+            if let Some(message) = problem.as_ref().filter(|_| problem != last_problem) {
+                tracing::warn!("{message}");
+            }
+            last_problem = problem;
+            tokio::time::sleep(interval).await;
+        }
+    }
+
+    async fn refresh_directory(&mut self) -> Result<()> {
+        let loaded = self.loader.load().await?;
+        let directory = loaded.directory;
+        if directory.version > self.directory.borrow().version {
+            tracing::info!("using directory version {}", directory.version);
+            for (&id, member) in self.members.borrow().iter() {
+                if let Some(cascade) = directory.get_cascade(id) {
+                    member.transport.update_addresses(cascade);
+                    member.inputs.push_local(Input::Directory(directory.clone()));
+                }
+            }
+            self.directory.send_replace(directory);
+        }
+        self.update_members().await?;
+        loaded.warning.map_or(Ok(()), |warning| Err(warning.into()))
+    }
+
+    /// Runs a member for each cascade that lists this relay, and no other. A member that fails to
+    /// start does not keep the others from starting.
+    pub async fn update_members(&mut self) -> Result<()> {
+        let directory = self.directory.borrow().clone();
+        let running = self.members.borrow().clone();
+        for (id, member) in running.iter().filter(|(id, _)| directory.get_cascade(**id).is_none()) {
+            self.members.send_modify(|members| drop(members.remove(id)));
+            member.scope.stop().await;
+            let path = self.services.disk.get_cascade_directory(*id);
+            tracing::info!("cascade {id} was removed, so {} can be deleted", path.display());
+        }
+        let identity = self.identity.get_public();
+        let mut result = Ok(());
+        for cascade in directory.cascades.iter().filter(|item| !running.contains_key(&item.id)) {
+            let own_entry = list_members(cascade).find(|(_, relay)| relay.identity == identity);
+            let Some((position, _)) = own_entry else { continue };
+            let (id, scope) = (cascade.id, self.scope.create_child());
+            match self.start_member(&scope, &directory, cascade, position).await {
+                Ok(member) => {
+                    self.members.send_modify(|members| drop(members.insert(id, member)));
+                    let Peer { group, member } = position;
+                    tracing::info!("running member {member} of group {group} in cascade {id}");
+                }
+                Err(error) => {
+                    scope.stop().await;
+                    result = Err(error.context(format!("cannot start the member of cascade {id}")));
+                }
+            }
+        }
+        result
+    }
+
+    async fn start_member(
+        &self,
+        scope: &Scope,
+        directory: &Arc<Directory>,
+        cascade: &Cascade,
+        position: Peer,
+    ) -> Result<Arc<MemberHandle>> {
+        let committees = cascade.build_committees(directory.network)?;
+        let signer = Signer {
+            committee: committees[position.group.index()].clone(),
+            index: position.member,
+            secret: Arc::new(self.identity.clone()),
+        };
+        let parameters = cascade.parameters.clone();
+        let config = MemberConfig { signer, committees, parameters, directory: directory.clone() };
+        let services = self.services.clone();
+        let path = services.disk.get_cascade_directory(cascade.id);
+        let load = {
+            let (config, hooks) = (config.clone(), services.hooks.clone());
+            let (archive, directory) = (self.config.archive.clone(), self.directory.subscribe());
+            move || -> Result<_> {
+                let (storage, state) = MemberStorage::open(&path)
+                    .with_context(|| format!("cannot load {}", path.display()))?;
+                let is_exit = position.group.next().index() == config.committees.len();
+                let buckets = is_exit.then(|| {
+                    let path = path.join("buckets");
+                    BucketStore::open(&path, archive.as_ref(), &config, directory, hooks.clone())
+                });
+                let member = Member::new(config.clone(), state, rand::random(), Time::default())?;
+                Ok((storage, buckets.transpose()?, hooks.wrap_member(Box::new(member), &config)))
+            }
+        };
+        let (storage, buckets, member) = tokio::task::spawn_blocking(load).await??;
+        if let Some(buckets) = &buckets {
+            scope.spawn_task(buckets.clone().run());
+        }
+        let inputs = Arc::new(InputQueue::default());
+        let transport = Arc::new(Transport::start(scope, &services, &inputs, cascade, position));
+        let parts = DriverParts {
+            scope: scope.clone(),
+            services,
+            inputs: inputs.clone(),
+            transport: transport.clone(),
+            storage,
+            buckets: buckets.clone(),
+        };
+        let status = start_driver(member, parts)?;
+        let scope = scope.clone();
+        Ok(Arc::new(MemberHandle { config, buckets, status, inputs, transport, scope }))
+    }
+
+    pub async fn stop_members(&mut self) {
+        for member in self.members.send_replace(BTreeMap::new()).values() {
+            member.scope.stop().await;
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! The connections that carry a member's messages to one peer.
+//!
+//! A session is one control connection and a pool of bulk connections. It ends with its control
+//! connection, while a bulk connection is replaced by itself.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use qmix_client::tls::get_server_name;
+use qmix_protocol::context::encode;
+use qmix_protocol::{Input, Message};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_rustls::client::TlsStream;
+
+use super::Link;
+use super::send_queue::QueuedMessage;
+use super::wire::{
+    ACCEPTED, Class, HANDSHAKE_TIMEOUT, Hello, LENGTH_PREFIX_BYTES, MAX_POOL_SIZE,
+    configure_socket,
+};
+use crate::hooks::Direction;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// A peer that reconnects repeatedly makes the member resend its state at most this often.
+const MIN_SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
+/// Small messages are combined into writes of up to this size.
+const MAX_COALESCED_BYTES: usize = 16 << 10;
+/// With default kernel buffers a connection carries about 2.5 MB per round trip, so one connection
+/// for each such part of the round trip gives a peer 125 MB/s.
+const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(20);
+const MIN_POOL_SIZE: usize = 2;
+
+impl Link {
+    /// Queues `message`, or drops it if there is no session. Never blocks.
+    pub(super) fn send_message(&self, message: Message) {
+        if !self.is_connected.load(Ordering::SeqCst) {
+            return;
+        }
+        let class = Class::classify(&message);
+        let encoded_length = borsh::object_length(&message).unwrap_or(usize::MAX);
+        let max_bytes = class.get_max_message_bytes();
+        if encoded_length > max_bytes {
+            tracing::error!(
+                "dropping a {class:?} message of {encoded_length} bytes; the limit is {max_bytes}"
+            );
+            return;
+        }
+        let send_time = self.services.shaper.draw_send_time(&self.name);
+        let queue = &self.queues[class as usize];
+        if queue.push_message(QueuedMessage { message, encoded_length, send_time }) {
+            return;
+        }
+        self.services.metrics.queue_overflows.inc();
+        if class == Class::Control {
+            // No later message may follow the gap in the same session.
+            self.is_connected.store(false, Ordering::SeqCst);
+            self.overflow.notify_waiters();
+        } else {
+            queue.clear();
+            self.loss.notify_one();
+        }
+    }
+
+    /// Gives the member an [`Input::Connected`] after each possible loss.
+    pub(super) async fn signal_losses(self: Arc<Self>) {
+        loop {
+            self.loss.notified().await;
+            // Without a session, the next one signals.
+            if self.is_connected.load(Ordering::SeqCst) {
+                self.inputs.push_local(Input::Connected(self.peer));
+                sleep(MIN_SIGNAL_INTERVAL).await;
+            }
+        }
+    }
+
+    pub(super) async fn maintain_session(self: Arc<Self>) {
+        let mut delay = MIN_RECONNECT_DELAY;
+        loop {
+            let start = Instant::now();
+            let Err(error) = self.run_session().await;
+            self.is_connected.store(false, Ordering::SeqCst);
+            self.clear_queues();
+            let message = error.to_string();
+            if self.last_error.lock().replace(message).is_none() {
+                tracing::info!("no link to relay {:?}: {error}", self.name);
+            }
+            if start.elapsed() > MAX_RECONNECT_DELAY {
+                delay = MIN_RECONNECT_DELAY;
+            }
+            sleep(MIN_RECONNECT_DELAY).await;
+            let _ = timeout(delay - MIN_RECONNECT_DELAY, self.peer_seen.notified()).await;
+            delay = (2 * delay).min(MAX_RECONNECT_DELAY);
+        }
+    }
+
+    async fn run_session(self: &Arc<Self>) -> io::Result<Infallible> {
+        let (stream, round_trip) = self.open_connection(Class::Control).await?;
+        let overflow = self.overflow.notified();
+        self.clear_queues();
+        self.is_connected.store(true, Ordering::SeqCst);
+        self.loss.notify_one();
+        self.services.metrics.sessions.inc();
+        *self.last_error.lock() = None;
+        tracing::debug!("linked to relay {:?}, round trip {round_trip:?}", self.name);
+        let needed_count = round_trip.div_duration_f32(ROUND_TRIP_PER_CONNECTION).ceil() as usize;
+        let pool_size =
+            if self.is_upstream { 1 } else { needed_count.clamp(MIN_POOL_SIZE, MAX_POOL_SIZE) };
+        let mut pool = JoinSet::new();
+        for _ in 0..pool_size {
+            pool.spawn(self.clone().maintain_bulk_connection());
+        }
+        tokio::select! {
+            result = self.drive_connection(stream, Class::Control) => result,
+            () = overflow => Err(io::Error::other("the peer does not read its messages")),
+        }
+    }
+
+    fn clear_queues(&self) {
+        self.queues.iter().for_each(|queue| queue.clear());
+    }
+
+    async fn maintain_bulk_connection(self: Arc<Self>) {
+        loop {
+            if let Ok((stream, _)) = self.open_connection(Class::Bulk).await {
+                let Err(error) = self.drive_connection(stream, Class::Bulk).await;
+                tracing::debug!("a bulk connection to relay {:?} failed: {error}", self.name);
+                self.loss.notify_one();
+            }
+            sleep(MAX_RECONNECT_DELAY).await;
+        }
+    }
+
+    /// Returns the connection and an estimate of its round-trip time.
+    async fn open_connection(&self, class: Class) -> io::Result<(TlsStream<TcpStream>, Duration)> {
+        self.check_open(Direction::Outbound)?;
+        let address = self.address.lock().clone();
+        let start = Instant::now();
+        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        let connect_duration = start.elapsed();
+        configure_socket(&stream, class)?;
+        let handshake = async {
+            let mut stream = self.connector.connect(get_server_name(), stream).await?;
+            let start = Instant::now();
+            stream.write_all(&encode(&Hello { cascade: self.cascade, class })).await?;
+            stream.flush().await?;
+            if stream.read_u8().await.ok() != Some(ACCEPTED) {
+                let message = format!("the peer does not accept this relay in cascade {}", self.cascade);
+                return Err(io::Error::other(message));
+            }
+            Ok((stream, connect_duration.min(start.elapsed())))
+        };
+        timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await?
+    }
+
+    async fn drive_connection(
+        &self,
+        stream: TlsStream<TcpStream>,
+        class: Class,
+    ) -> io::Result<Infallible> {
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        tokio::select! {
+            biased;
+            // The peer sends nothing, so a completed read means that the connection has ended.
+            result = reader.read_u8() => Err(result.err().unwrap_or(io::ErrorKind::InvalidData.into())),
+            result = self.write_messages(&mut writer, class) => result,
+        }
+    }
+
+    async fn write_messages(
+        &self,
+        writer: &mut (impl AsyncWrite + Unpin),
+        class: Class,
+    ) -> io::Result<Infallible> {
+        loop {
+            let frames = self.collect_frames(class).await?;
+            self.services.shaper.wait_for_bandwidth(Direction::Outbound, class, frames.len()).await;
+            self.check_open(Direction::Outbound)?;
+            writer.write_all(&frames).await?;
+            writer.flush().await?;
+            self.services.metrics.sent_bytes.inc_by(frames.len() as u64);
+        }
+    }
+
+    /// Returns one or more encoded frames.
+    async fn collect_frames(&self, class: Class) -> io::Result<Vec<u8>> {
+        let queue = &self.queues[class as usize];
+        let first = match class {
+            Class::Bulk => queue.wait_for_message().await,
+            Class::Control => match timeout(HEARTBEAT_INTERVAL, queue.wait_for_message()).await {
+                Ok(message) => message,
+                Err(_) => return Ok(vec![0; LENGTH_PREFIX_BYTES]),
+            },
+        };
+        if let Some(send_time) = first.send_time.filter(|&time| time > Instant::now()) {
+            sleep_until(send_time).await;
+        }
+        let mut frames = Vec::with_capacity(LENGTH_PREFIX_BYTES + first.encoded_length);
+        let mut next = Some(first);
+        while let Some(QueuedMessage { message, encoded_length, .. }) = next {
+            (encoded_length as u32, message).serialize(&mut frames)?;
+            next = queue.pop_message_if(|next| {
+                frames.len() + next.encoded_length <= MAX_COALESCED_BYTES
+                    && next.send_time.is_none_or(|time| time <= Instant::now())
+            });
+        }
+        Ok(frames)
+    }
+}
