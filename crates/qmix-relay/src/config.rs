@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use qmix_crypto::PublicIdentity;
+use anyhow::Result;
+use qmix_client::config::ClientConfig;
+use qmix_client::files::{get_parent_directory, read_toml, write_public_file};
 use serde::{Deserialize, Serialize};
 
 /// Relative paths in the file are relative to the file's directory.
@@ -23,18 +24,10 @@ pub struct RelayConfig {
     pub public_listen_address: SocketAddr,
     /// The number of threads for computation. The default is the number of cores.
     pub thread_count: Option<NonZeroUsize>,
-    pub network: NetworkConfig,
+    /// The directory's location and the keys that sign it, as in `client.toml`.
+    pub network: ClientConfig,
     pub archive: Option<ArchiveConfig>,
     pub link_delay: Option<LinkDelayConfig>,
-}
-
-/// The directory's location and the keys that sign it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NetworkConfig {
-    pub directory: String,
-    pub authorities: Vec<PublicIdentity>,
-    pub threshold: usize,
 }
 
 /// The bucket store's archive.
@@ -54,18 +47,16 @@ pub struct LinkDelayConfig {
 
 impl RelayConfig {
     pub fn load(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read the relay configuration {}", path.display()))?;
-        let mut config: Self = toml::from_str(text.trim_start_matches('\u{feff}'))
-            .with_context(|| format!("the relay configuration {} is invalid", path.display()))?;
-        let base_directory = path.parent().unwrap_or(Path::new(""));
+        let mut config: Self = read_toml(path)?;
+        let base_directory = get_parent_directory(path);
+        config.network.cache.get_or_insert_with(|| config.data_directory.join("directory"));
+        config.network = config.network.resolve(path)?;
         config.identity_key_file = base_directory.join(&config.identity_key_file);
         config.data_directory = base_directory.join(&config.data_directory);
         Ok(config)
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, toml::to_string(self)?)
-            .with_context(|| format!("cannot write the relay configuration {}", path.display()))
+        Ok(write_public_file(path, toml::to_string(self)?.as_bytes())?)
     }
 }

@@ -9,18 +9,23 @@ use qmix_protocol::api::{
 };
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::Directory;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
+
+use crate::buckets::BucketStore;
+use crate::driver::InputQueue;
+use crate::scope::Scope;
+use crate::services::Services;
+use crate::transport::Transport;
 
 /// The retry time of a refusal that the member's state machine did not produce.
-const RETRY_AFTER_MS: u32 = 1000;
-
-pub(crate) type PendingRequest = (Request, oneshot::Sender<Response>);
+pub(crate) const RETRY_AFTER_MS: u32 = 1000;
 
 /// The state of every route. Cloning is cheap.
 #[derive(Clone)]
 pub struct RelayHandle {
     pub(crate) members: watch::Receiver<BTreeMap<CascadeId, Arc<MemberHandle>>>,
     pub(crate) directory: watch::Receiver<Arc<Directory>>,
+    pub(crate) services: Arc<Services>,
 }
 
 impl RelayHandle {
@@ -41,14 +46,23 @@ impl RelayHandle {
     pub fn watch_directory(&self) -> watch::Receiver<Arc<Directory>> {
         self.directory.clone()
     }
+
+    /// Returns the bytes of all frames and response bodies sent, without TLS and TCP overhead.
+    pub fn get_egress_byte_count(&self) -> u64 {
+        self.services.metrics.sent_bytes.get() + self.services.metrics.response_bytes.get()
+    }
 }
 
 /// This relay's member of one cascade.
 pub struct MemberHandle {
     /// `config.directory` is the directory at the member's start.
     pub config: MemberConfig,
+    /// Present in an exit group.
+    pub buckets: Option<Arc<BucketStore>>,
     pub(crate) status: watch::Receiver<Arc<MemberStatus>>,
-    pub(crate) requests: mpsc::Sender<PendingRequest>,
+    pub(crate) inputs: Arc<InputQueue>,
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) scope: Scope,
 }
 
 impl MemberHandle {
@@ -62,12 +76,13 @@ impl MemberHandle {
     pub async fn send_request(&self, request: Request) -> Response {
         let is_submission = matches!(request, Request::Submit { .. });
         let (sender, receiver) = oneshot::channel();
-        let reason = match self.requests.try_send((request, sender)) {
-            Err(mpsc::error::TrySendError::Full(_)) => RefusalReason::Overloaded,
-            _ => match receiver.await {
+        let reason = if self.inputs.push_request((request, sender)) {
+            match receiver.await {
                 Ok(response) => return response,
                 Err(_) => RefusalReason::NotReady,
-            },
+            }
+        } else {
+            RefusalReason::Overloaded
         };
         if is_submission {
             let refusal = Refusal { reason, retry_after_ms: RETRY_AFTER_MS };

@@ -1,10 +1,23 @@
 //! Sockets, disks, threads and clocks around the qmix protocol.
 
+pub mod buckets;
 pub mod config;
+mod driver;
 pub mod gateway;
 mod handle;
 pub mod hooks;
 pub mod identity_file;
+mod listener;
+mod metrics;
+mod relay;
+mod scope;
+mod server;
+mod services;
+pub mod storage;
+mod supervisor;
+mod tls;
+mod transport;
 
 pub use config::RelayConfig;
 pub use handle::{MemberHandle, RelayHandle};
+pub use relay::{Relay, build_runtime, run_relay};

@@ -22,7 +22,7 @@ struct Cli {
 pub fn run_cli() -> ExitCode {
     let cli = Cli::parse();
     initialize_logging();
-    match run_command(cli.command) {
+    match cli.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -43,12 +43,4 @@ pub fn initialize_logging() {
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)
         .init();
-}
-
-fn run_command(command: Command) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(command.run());
-    // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
-    runtime.shutdown_background();
-    result
 }

@@ -60,7 +60,10 @@ impl Committer {
             executor: committer.executor.clone(),
             pending_action_count: committer.pending_action_count.clone(),
         };
-        scope.spawn_thread("writer", move || while writer.commit_next_group(&receiver).is_some() {})?;
+        scope.spawn_thread(
+            "writer",
+            move || while writer.commit_next_group(&receiver).is_some() {},
+        )?;
         Ok(committer)
     }
 

@@ -10,7 +10,6 @@ use tokio::sync::oneshot;
 use crate::services::Services;
 use crate::transport::Transport;
 
-#[expect(clippy::large_enum_variant, reason = "most effects are the largest variant")]
 pub enum Effect {
     Send(Peer, Message),
     Respond(oneshot::Sender<Response>, Response),

@@ -66,7 +66,10 @@ impl InputQueue {
     pub fn push_local(&self, input: Input) {
         let mut state = self.state.lock();
         let is_queued = |peer| {
-            state.local.iter().any(|other| matches!(other, Input::Connected(other) if *other == peer))
+            state
+                .local
+                .iter()
+                .any(|other| matches!(other, Input::Connected(other) if *other == peer))
         };
         if !matches!(input, Input::Connected(peer) if is_queued(peer)) {
             state.local.push_back(input);

@@ -55,7 +55,8 @@ impl BlobStore {
         let checksum = hash_value(CHECKSUM_DOMAIN, &(id, &index));
         let header = [encode_preamble(MAGIC), encode(&(checksum, index))].concat();
         let chunks = blob.chunks.iter().map(|chunk| &chunk.bytes()[..]);
-        let mut slices: Vec<_> = [&header[..]].into_iter().chain(chunks).map(IoSlice::new).collect();
+        let mut slices: Vec<_> =
+            [&header[..]].into_iter().chain(chunks).map(IoSlice::new).collect();
         let path = self.get_path(id);
         let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
         let mut file = create_file(&temporary_path)?;
@@ -160,9 +161,9 @@ impl BlobFile {
         let offset = self.data_offset + entry.offset;
         let mut bytes = vec![0; entry.length as usize];
         self.file.read_exact_at(&mut bytes, offset)?;
-        Some(Chunk::new(bytes.into()))
-            .filter(|chunk| chunk.digest() == entry.digest)
-            .ok_or_else(|| StorageError::Corrupt { path: self.path.clone(), offset: offset as usize })
+        Some(Chunk::new(bytes.into())).filter(|chunk| chunk.digest() == entry.digest).ok_or_else(
+            || StorageError::Corrupt { path: self.path.clone(), offset: offset as usize },
+        )
     }
 }
 

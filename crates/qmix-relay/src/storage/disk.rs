@@ -110,7 +110,8 @@ impl Disk {
     /// Updates the free space. A file system that cannot be queried counts as full.
     pub fn measure_free_space(&self) {
         let statistics = rustix::fs::statvfs(&self.directory);
-        let free_bytes = statistics.map_or(0, |value| value.f_bavail.saturating_mul(value.f_frsize));
+        let free_bytes =
+            statistics.map_or(0, |value| value.f_bavail.saturating_mul(value.f_frsize));
         let mut state = self.state.lock();
         state.free_bytes = free_bytes;
         if state.history.back().is_none_or(|(time, _)| time.elapsed() >= HISTORY_INTERVAL) {

@@ -47,7 +47,9 @@ impl MemberStorage {
         create_directory(directory)?;
         match Self::load(directory) {
             Err(error @ StorageError::Corrupt { .. }) => {
-                tracing::error!("{error}; discarding the records and secrets to recover from peers");
+                tracing::error!(
+                    "{error}; discarding the records and secrets to recover from peers"
+                );
                 // The log is replaced last, so a crash in between leaves no usable half.
                 RecordLog::invalidate(directory)?;
                 SecretsFile::discard(directory)?;

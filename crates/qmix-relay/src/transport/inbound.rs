@@ -119,7 +119,9 @@ impl Link {
         let build_error = |message| io::Error::new(io::ErrorKind::InvalidData, message);
         let max_bytes = class.get_max_message_bytes();
         if length > max_bytes {
-            return Err(build_error(format!("a frame has {length} bytes; the limit is {max_bytes}")));
+            return Err(build_error(format!(
+                "a frame has {length} bytes; the limit is {max_bytes}"
+            )));
         }
         let budget = self.budgets[class as usize].clone();
         let permit = budget.acquire_many_owned((length + MESSAGE_OVERHEAD_BYTES) as u32).await;

@@ -22,8 +22,7 @@ use tokio_rustls::client::TlsStream;
 use super::Link;
 use super::send_queue::QueuedMessage;
 use super::wire::{
-    ACCEPTED, Class, HANDSHAKE_TIMEOUT, Hello, LENGTH_PREFIX_BYTES, MAX_POOL_SIZE,
-    configure_socket,
+    ACCEPTED, Class, HANDSHAKE_TIMEOUT, Hello, LENGTH_PREFIX_BYTES, MAX_POOL_SIZE, configure_socket,
 };
 use crate::hooks::Direction;
 
@@ -154,7 +153,8 @@ impl Link {
             stream.write_all(&encode(&Hello { cascade: self.cascade, class })).await?;
             stream.flush().await?;
             if stream.read_u8().await.ok() != Some(ACCEPTED) {
-                let message = format!("the peer does not accept this relay in cascade {}", self.cascade);
+                let message =
+                    format!("the peer does not accept this relay in cascade {}", self.cascade);
                 return Err(io::Error::other(message));
             }
             Ok((stream, connect_duration.min(start.elapsed())))

@@ -1,4 +1,4 @@
-//! One module per command group. Each has an `Arguments` type with an async `run` method.
+//! One module per command group. Each has an `Arguments` type with a `run` method.
 
 pub mod authority;
 pub mod demo;
@@ -27,15 +27,23 @@ pub enum Command {
 }
 
 impl Command {
-    pub async fn run(self) -> anyhow::Result<()> {
+    pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Source(arguments) => arguments.run().await,
-            Self::Newsroom(arguments) => arguments.run().await,
-            Self::Relay(arguments) => arguments.run().await,
-            Self::Authority(arguments) => arguments.run().await,
-            Self::Status(arguments) => arguments.run().await,
-            Self::Devnet(arguments) => arguments.run().await,
-            Self::Demo(arguments) => arguments.run().await,
+            Self::Source(arguments) => run_async(arguments.run()),
+            Self::Newsroom(arguments) => run_async(arguments.run()),
+            Self::Relay(arguments) => arguments.run(),
+            Self::Authority(arguments) => run_async(arguments.run()),
+            Self::Status(arguments) => run_async(arguments.run()),
+            Self::Devnet(arguments) => run_async(arguments.run()),
+            Self::Demo(arguments) => run_async(arguments.run()),
         }
     }
+}
+
+fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
+    runtime.shutdown_background();
+    result
 }

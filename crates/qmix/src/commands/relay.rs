@@ -1,10 +1,37 @@
 //! `qmix relay`.
 
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use qmix_relay::RelayConfig;
+use qmix_relay::hooks::DefaultHooks;
+
+use crate::exit::{ExitStatus, WithExitStatus};
+
 #[derive(Debug, clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Run a relay until SIGINT or SIGTERM
+    Run {
+        /// The relay's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
 
 impl Arguments {
-    pub async fn run(self) -> anyhow::Result<()> {
-        anyhow::bail!("qmix relay is not implemented")
+    /// Must be called outside a Tokio runtime: a relay sizes its own from its configuration.
+    pub fn run(self) -> anyhow::Result<()> {
+        match self.command {
+            Command::Run { config } => {
+                let config = RelayConfig::load(&config).with_exit_status(ExitStatus::BadInput)?;
+                qmix_relay::run_relay(config, Arc::new(DefaultHooks))
+            }
+        }
     }
 }
