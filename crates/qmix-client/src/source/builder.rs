@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use super::network::DirectoryView;
 use super::tip::Content;
-use super::{InputError, Packet, Tip, VerifiedEpoch};
+use super::{InputError, Packet, RefusalError, SendError, Tip, VerifiedEpoch};
 
 /// Time for which the first request of a batch waits for others. A packet costs several times less
 /// in a full batch than alone.
@@ -34,10 +34,14 @@ impl VerifiedEpoch {
         self: &Arc<Self>,
         view: &DirectoryView,
         content: &Content,
-    ) -> Result<Packet, InputError> {
+    ) -> Result<Packet, SendError> {
         let (bucket, payload) = match content {
             Content::Tip(tip) => {
                 let mailbox = view.find_mailbox(&tip.mailbox)?;
+                // An exit group that does not know the mailbox would delete its tips unread.
+                if mailbox.added_version > self.exit_directory_version {
+                    return Err(RefusalError::MailboxNotOpen { name: tip.mailbox.clone() }.into());
+                }
                 (mailbox.bucket.0, Payload::Tip(tip.clone(), mailbox.sealing_key))
             }
             Content::Cover => (rand::random_range(0..view.directory.bucket_count), Payload::Cover),

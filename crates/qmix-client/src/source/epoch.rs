@@ -25,6 +25,7 @@ pub struct VerifiedEpoch {
     pub seal_context: SealContext,
     /// Entry group first.
     pub envelopes: Vec<EnvelopeKeys>,
+    pub(super) exit_directory_version: u64,
     pub(super) build_queue: BuildQueue,
 }
 
@@ -100,6 +101,7 @@ fn verify_certificates(
         directory_version: versions.max()?,
         seal_context: SealContext { network, cascade: cascade.0, epoch: epoch.0 },
         envelopes,
+        exit_directory_version: keys.certificates.last()?.statement.directory_version,
         build_queue: BuildQueue::default(),
     }))
 }

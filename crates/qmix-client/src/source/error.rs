@@ -52,6 +52,8 @@ pub enum RefusalError {
     UnknownCascade { cascade: CascadeId },
     #[error("the relays use directory version {required_version}; the mirror has only {version}")]
     DirectoryOutdated { version: u64, required_version: u64 },
+    #[error("mailbox {name:?} is new and opens with a later epoch")]
+    MailboxNotOpen { name: String },
     #[error("the timeout expired or the command was interrupted before the packet was posted")]
     Stopped,
 }

@@ -12,6 +12,7 @@ mod inclusion;
 mod network;
 mod outbox;
 mod post;
+mod scheduler;
 mod submission;
 mod timing;
 mod tip;
@@ -27,6 +28,7 @@ use tokio::time::sleep;
 pub use epoch::VerifiedEpoch;
 pub use error::{InputError, RefusalError, SendError};
 pub use outbox::{Outbox, OutboxEntry};
+pub use scheduler::{DEFAULT_SLOT_INTERVAL, Scheduler, SchedulerStatus, TipState, TipStatus};
 pub use submission::{Packet, Saved};
 pub use timing::Timing;
 pub use tip::Tip;
@@ -91,7 +93,7 @@ impl Source {
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
         let entry = outbox.create_entry(tip.id, self.get_directory().network)?;
-        self.submit(Submission::from_tip(tip), Some(entry), stop).await
+        self.submit(Submission::from_tip(tip), Some(&entry), stop).await
     }
 
     /// Continues to send an entry that an earlier run left in the outbox.
@@ -100,7 +102,7 @@ impl Source {
         entry: OutboxEntry,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        self.submit(entry.read_submission()?, Some(entry), stop).await
+        self.submit(entry.read_submission()?, Some(&entry), stop).await
     }
 
     /// Posts `packet` as it is, without a health check. It is never replaced by a new packet.

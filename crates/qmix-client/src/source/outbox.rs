@@ -53,6 +53,10 @@ impl Outbox {
         Self { keeps_text: false, ..self }
     }
 
+    pub fn keeps_text(&self) -> bool {
+        self.keeps_text
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -160,7 +164,7 @@ impl OutboxEntry {
     }
 
     /// Stores what a later run needs to continue.
-    pub(super) async fn suspend(self, submission: Submission) -> Result<(), FileError> {
+    pub(super) async fn suspend(&self, submission: Submission) -> Result<(), FileError> {
         let content = submission.content.filter(|_| self.keeps_text);
         self.update_file(move |stored| {
             *stored =
@@ -169,7 +173,7 @@ impl OutboxEntry {
         .await
     }
 
-    pub(super) async fn remove(self) -> Result<(), FileError> {
+    pub(super) async fn remove(&self) -> Result<(), FileError> {
         self.run_exclusively(|path| {
             let result = match fs::remove_file(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

@@ -9,7 +9,7 @@ use qmix_protocol::api::{InclusionQuery, Receipt};
 use qmix_protocol::{CascadeId, Epoch};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::health::{EpochEvidence, Route};
 use super::inclusion::BuildTime;
@@ -99,13 +99,13 @@ impl Source {
     pub(super) async fn submit(
         &self,
         mut submission: Submission,
-        entry: Option<OutboxEntry>,
+        entry: Option<&OutboxEntry>,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
         let progress = Progress::default();
         let result = tokio::select! {
             biased;
-            result = self.settle_submission(&mut submission, entry.as_ref(), &progress) => Some(result),
+            result = self.settle_submission(&mut submission, entry, &progress) => Some(result),
             () = stop => None,
         };
         let result = result.unwrap_or_else(|| match submission.packet.clone() {
@@ -188,7 +188,16 @@ impl Source {
             self.network.get_view().find_mailbox(&tip.mailbox)?;
         }
         let (view, admission) = self.choose_cascade(evidence).await?;
-        Ok((admission.epoch.build_packet(&view, content).await?, admission.route))
+        let error = match admission.epoch.build_packet(&view, content).await {
+            Ok(packet) => return Ok((packet, admission.route)),
+            Err(error) => error,
+        };
+        // A health check without a post would show that the recipient is new or was just retired.
+        let cover = admission.epoch.build_packet(&view, &Content::Cover).await?;
+        let progress = Progress::default();
+        let exchange = self.settle_packet(&cover, admission.route, None, &progress);
+        drop(timeout(self.timing.request_timeout, exchange).await);
+        Err(error)
     }
 
     /// Retries until a cascade takes a packet for a later epoch than that of `excluded`. The epoch

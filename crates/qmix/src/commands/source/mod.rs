@@ -1,6 +1,7 @@
 //! `qmix source`.
 
 mod send;
+mod serve;
 
 use std::path::PathBuf;
 
@@ -23,6 +24,8 @@ enum Command {
     Send(send::SendArguments),
     /// Wait for the receipts of the tips in the outbox
     Resume(send::ResumeArguments),
+    /// Serve a page on this machine for writing tips, and send cover while it runs
+    Serve(serve::ServeArguments),
 }
 
 impl Arguments {
@@ -30,6 +33,7 @@ impl Arguments {
         match self.command {
             Command::Send(arguments) => arguments.run().await,
             Command::Resume(arguments) => arguments.run().await,
+            Command::Serve(arguments) => arguments.run().await,
         }
     }
 }
