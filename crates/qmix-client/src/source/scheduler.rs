@@ -157,6 +157,8 @@ impl Scheduler {
         let mut jobs: FuturesUnordered<_> =
             resumed.into_iter().map(|job| self.run_job(job, stop.clone())).collect();
         let mut slot_time = self.schedule_slot();
+        // Without cover, the queued tips of an earlier run leave at once.
+        self.tip_added.notify_one();
         loop {
             tokio::select! {
                 () = stop.clone() => break,

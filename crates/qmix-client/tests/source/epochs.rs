@@ -1,0 +1,107 @@
+//! Epoch changes, false epochs and directory versions.
+
+use qmix_client::source::{RefusalError, SendError, Tip};
+use qmix_crypto::MailboxSecret;
+use qmix_protocol::Epoch;
+use qmix_protocol::api::Receipt;
+use qmix_protocol::directory::{Directory, Mailbox};
+
+use crate::mock::{Behavior, MockNetwork, TEXT, TIMEOUT, create_tip};
+
+/// Returns the number of distinct packets that were posted.
+async fn assert_saved_in_open_epoch(network: &MockNetwork) -> usize {
+    let tip = create_tip();
+    let saved = network.open_source().await.send(tip.clone(), TIMEOUT / 2).await.unwrap();
+    assert_eq!(saved.packet.epoch, network.lock_state().epoch);
+    assert_eq!(network.deliver_tips(), [(tip.id(), TEXT.into())]);
+    network.count_distinct_packets()
+}
+
+#[tokio::test]
+async fn closed_epoch_from_a_gateway_costs_one_new_packet() {
+    // Members no longer retain the hashes of epoch 0.
+    for epoch in [4999, 0] {
+        let network = MockNetwork::start(&[Behavior::OfferEpoch(epoch); 2]).await;
+        assert_eq!(assert_saved_in_open_epoch(&network).await, 2, "epoch {epoch}");
+    }
+}
+
+#[tokio::test]
+async fn no_packet_is_built_for_an_epoch_that_has_not_opened() {
+    let network = MockNetwork::start(&[Behavior::OfferEpoch(5001); 2]).await;
+    assert_eq!(assert_saved_in_open_epoch(&network).await, 1);
+}
+
+#[tokio::test]
+async fn epoch_without_a_proof_needs_three_members() {
+    let network = MockNetwork::start(&[]).await;
+    network.lock_state().has_opening_proof = false;
+    assert_eq!(assert_saved_in_open_epoch(&network).await, 1);
+    assert_eq!(network.lock_state().connection_count, 3);
+}
+
+#[tokio::test]
+async fn two_signed_exclusions_do_not_cause_a_new_packet() {
+    let network = MockNetwork::start(&[Behavior::FalselyExclude; 2]).await;
+    network.lock_state().default_behavior = Behavior::Censor;
+    let stop = network.wait_until(|state| {
+        state.requests.iter().filter(|(path, _)| path.ends_with("inclusion")).count() > 40
+    });
+    let (source, outbox) = (network.open_source().await, network.open_outbox());
+    let error = source.send_with_outbox(create_tip(), &outbox, stop).await.unwrap_err();
+    assert!(matches!(error, SendError::Pending { .. }), "{error}");
+    let state = network.lock_state();
+    assert_eq!(state.requests.iter().filter(|(path, _)| path.ends_with("health")).count(), 1);
+}
+
+#[tokio::test]
+async fn included_packet_of_a_closed_epoch_gets_a_decided_receipt() {
+    let network = MockNetwork::start(&[]).await;
+    let source = network.open_source().await;
+    let packet = source.send(create_tip(), TIMEOUT).await.unwrap().packet;
+    network.lock_state().epoch = Epoch(5001);
+    network.lock_state().faults = [Behavior::FalselyExclude; 2].into();
+    let receipt = source.post_packet(packet.clone(), TIMEOUT).await.unwrap().receipt;
+    assert!(matches!(receipt, Receipt::Decided(_)));
+    assert!(receipt.verify(network.entry_committee(), packet.build_query()));
+}
+
+#[tokio::test]
+async fn older_directory_than_the_certificates_name_is_never_used() {
+    let network = MockNetwork::start(&[]).await;
+    let source = network.open_source().await;
+    network.lock_state().directory_version = 2;
+    let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
+    let expected = RefusalError::DirectoryOutdated { version: 1, required_version: 2 };
+    assert!(matches!(&error, SendError::Refused(error) if *error == expected), "{error}");
+    assert!(network.lock_state().posts.is_empty());
+
+    network.publish_directory(Directory { version: 2, ..network.directory.clone() });
+    // Fetches are at least one second apart.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    source.send(create_tip(), TIMEOUT).await.unwrap();
+    assert_eq!(source.get_directory().version, 2);
+}
+
+#[tokio::test]
+async fn mailbox_that_the_exit_group_does_not_know_is_refused_with_the_usual_traffic() {
+    let network = MockNetwork::start(&[]).await;
+    let mut directory = Directory { version: 2, ..network.directory.clone() };
+    directory.mailboxes.push(Mailbox {
+        name: "new".into(),
+        sealing_key: MailboxSecret::from_bytes([5; 32]).get_public(),
+        acknowledgement_key: [2; 32],
+        added_version: 2,
+        ..directory.mailboxes[0].clone()
+    });
+    network.publish_directory(directory);
+    let source = network.open_source().await;
+    let error = source.send(Tip::new("new", TEXT).unwrap(), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, SendError::Refused(RefusalError::MailboxNotOpen { .. })), "{error}");
+    let refused_requests = std::mem::take(&mut network.lock_state().requests);
+    source.send(create_tip(), TIMEOUT).await.unwrap();
+    assert_eq!(network.lock_state().requests, refused_requests);
+
+    network.lock_state().directory_version = 2;
+    source.send(Tip::new("new", TEXT).unwrap(), TIMEOUT).await.unwrap();
+}

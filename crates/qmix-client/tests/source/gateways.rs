@@ -1,0 +1,114 @@
+//! Health checks, receipts and hedging with faulty entry members.
+
+use std::time::Duration;
+
+use qmix_client::source::{InputError, RefusalError, SendError, Timing, Tip};
+use qmix_protocol::api::RefusalReason;
+use qmix_protocol::directory::{CascadeState, Directory};
+
+use crate::mock::{Behavior, MockNetwork, TEXT, TIMEOUT, UNHEDGED, create_tip};
+
+const HEDGED: Timing = Timing {
+    health_hedge_delay: Duration::from_millis(100),
+    post_hedge_delay: Duration::from_millis(100),
+    ..UNHEDGED
+};
+
+/// Sends one tip and checks that one packet was built for it, which has a receipt and arrives.
+async fn assert_saved_once(network: &MockNetwork, timing: Timing) -> u32 {
+    let tip = create_tip();
+    let source = network.open_source().await.with_timing(timing);
+    let saved = source.send(tip.clone(), TIMEOUT / 2).await.unwrap();
+    assert!(saved.receipt.verify(network.entry_committee(), saved.packet.build_query()));
+    assert_eq!(network.count_distinct_packets(), 1);
+    assert_eq!(network.deliver_tips(), [(tip.id(), TEXT.into())]);
+    saved.post_count
+}
+
+#[tokio::test]
+async fn normal_path_uses_one_connection_and_two_requests() {
+    let network = MockNetwork::start(&[]).await;
+    assert_eq!(assert_saved_once(&network, UNHEDGED).await, 1);
+    let state = network.lock_state();
+    assert_eq!((state.connection_count, state.requests.len()), (1, 2));
+}
+
+#[tokio::test]
+async fn two_failed_health_checks_do_not_cause_a_refusal() {
+    for behavior in [Behavior::Disconnect, Behavior::Refuse, Behavior::ForgeKeys] {
+        let network = MockNetwork::start(&[behavior; 2]).await;
+        assert_eq!(assert_saved_once(&network, UNHEDGED).await, 1, "{behavior:?}");
+    }
+}
+
+#[tokio::test]
+async fn two_false_answers_to_a_post_cause_a_repost_of_the_same_bytes() {
+    use Behavior::{ForgeReceipt, RefusePacket, ShortenReceipt, SwapReceipt};
+    for behavior in [RefusePacket, ForgeReceipt, SwapReceipt, ShortenReceipt] {
+        let network = MockNetwork::start(&[behavior; 2]).await;
+        assert_eq!(assert_saved_once(&network, UNHEDGED).await, 3, "{behavior:?}");
+    }
+}
+
+#[tokio::test]
+async fn two_silent_members_are_hedged() {
+    use Behavior::{Censor, Stall};
+    for faults in [[Stall, Stall], [Censor, Censor], [Stall, Censor], [Censor, Stall]] {
+        assert_saved_once(&*MockNetwork::start(&faults).await, HEDGED).await;
+    }
+}
+
+#[tokio::test]
+async fn three_refusals_rule_the_cascade_out_before_a_post() {
+    let network = MockNetwork::start(&[Behavior::Refuse, Behavior::Disconnect, Behavior::Refuse]).await;
+    let error = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap_err();
+    let SendError::Refused(RefusalError::Refusing { reason, .. }) = error else { panic!("{error}") };
+    assert_eq!(reason, RefusalReason::Overloaded);
+    assert!(network.lock_state().posts.is_empty());
+}
+
+#[tokio::test]
+async fn silent_group_is_refused_at_the_health_timeout() {
+    let network = MockNetwork::start(&[Behavior::Stall; 7]).await;
+    let timing = Timing { health_timeout: Duration::from_millis(500), ..HEDGED };
+    let source = network.open_source().await.with_timing(timing);
+    let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, SendError::Refused(RefusalError::Unreachable { .. })), "{error}");
+}
+
+#[tokio::test]
+async fn only_active_cascades_are_chosen() {
+    let network = MockNetwork::start(&[]).await;
+    let mut directory = Directory { version: 2, ..network.directory.clone() };
+    directory.cascades[0].state = CascadeState::Standby;
+    network.publish_directory(directory);
+    let error = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, SendError::Refused(RefusalError::NoActiveCascade)), "{error}");
+}
+
+#[tokio::test]
+async fn unknown_or_retired_mailbox_causes_no_traffic() {
+    let network = MockNetwork::start(&[]).await;
+    let mut directory = Directory { version: 2, ..network.directory.clone() };
+    directory.mailboxes[0].is_retired = true;
+    network.publish_directory(directory);
+    let source = network.open_source().await;
+    let error = source.send(Tip::new("nobody", TEXT).unwrap(), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, SendError::Input(InputError::UnknownMailbox { .. })), "{error}");
+    let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, SendError::Input(InputError::RetiredMailbox { .. })), "{error}");
+    assert_eq!(network.lock_state().connection_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_tips_get_their_own_packets() {
+    let network = MockNetwork::start(&[]).await;
+    let source = network.open_source().await;
+    let tips: Vec<_> = (1..=140).map(|length| (create_tip().id(), vec![b'x'; length])).collect();
+    let sends = tips.iter().map(|(id, body)| {
+        source.send(Tip::new(crate::mock::MAILBOX, body.clone()).unwrap().with_id(*id), TIMEOUT)
+    });
+    let saved = futures_util::future::try_join_all(sends).await.unwrap();
+    network.lock_state().included = saved.into_iter().map(|saved| saved.packet).collect();
+    assert_eq!(network.deliver_tips(), tips);
+}

@@ -1,0 +1,8 @@
+//! Tests of the source library against entry members that misbehave on request.
+
+mod epochs;
+mod gateways;
+mod mock;
+mod outbox;
+mod proxy;
+mod scheduler;

@@ -1,0 +1,166 @@
+//! The HTTPS interface of one scripted entry member.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Path, State};
+use axum::http::Uri;
+use axum::routing::{get, post};
+use bytes::Bytes;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use qmix_client::source::Packet;
+use qmix_client::tls::get_provider;
+use qmix_crypto::{Digest, MerkleTree};
+use qmix_protocol::api::{
+    ExcludedStatement, Health, IncludedStatement, InclusionQuery, InclusionResponse, LaneReceipt,
+    ReceiptStatement, Refusal, RefusalReason, SubmitResponse,
+};
+use qmix_protocol::committee::Signer;
+use qmix_protocol::context::encode;
+use qmix_protocol::{CascadeId, Epoch, MemberSet};
+use rustls::ServerConfig;
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+use super::{Behavior, MockNetwork};
+
+const OVERLOADED: Refusal = Refusal { reason: RefusalReason::Overloaded, retry_after_ms: u32::MAX };
+
+#[derive(Clone)]
+struct Member {
+    network: Arc<MockNetwork>,
+    signer: Signer,
+}
+
+pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: TcpListener) {
+    let key = PrivatePkcs8KeyDer::from(signer.secret.to_pkcs8_der());
+    let key_pair = rcgen::KeyPair::try_from(&key).unwrap();
+    let certificate = rcgen::CertificateParams::default().self_signed(&key_pair).unwrap();
+    let builder = ServerConfig::builder_with_provider(get_provider());
+    let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
+    let config = builder.with_no_client_auth().with_single_cert(vec![certificate.into()], key.into());
+    let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
+    let member = Member { network, signer };
+    let router = Router::new()
+        .route("/v1/cascades/0/health", get(get_health))
+        .route("/v1/cascades/0/epochs/{epoch}/packets", post(submit_packet))
+        .route("/v1/cascades/0/inclusion", post(query_inclusion))
+        .with_state(member.clone());
+    loop {
+        let (stream, _) = listener.accept().await.unwrap();
+        if member.register_connection() == Behavior::Disconnect {
+            continue;
+        }
+        let (handshake, service) = (acceptor.accept(stream), TowerToHyperService::new(router.clone()));
+        tokio::spawn(async move {
+            let stream = TokioIo::new(handshake.await.ok()?);
+            hyper::server::conn::http1::Builder::new().serve_connection(stream, service).await.ok()
+        });
+    }
+}
+
+impl Member {
+    fn register_connection(&self) -> Behavior {
+        let state = &mut *self.network.lock_state();
+        state.connection_count += 1;
+        if !state.assigned_behaviors.contains_key(&self.signer.index) {
+            let fault = state.faults.pop_front();
+            state.assigned_behaviors.extend(fault.map(|fault| (self.signer.index, fault)));
+        }
+        self.get_behavior(state)
+    }
+
+    fn get_behavior(&self, state: &super::State) -> Behavior {
+        *state.assigned_behaviors.get(&self.signer.index).unwrap_or(&state.default_behavior)
+    }
+
+    /// Returns the member's behavior and the open epoch.
+    async fn register_request(&self, uri: &Uri, body: &[u8]) -> (Behavior, Epoch) {
+        let (behavior, epoch) = {
+            let mut state = self.network.lock_state();
+            state.requests.push((uri.to_string(), body.len()));
+            (self.get_behavior(&state), state.epoch)
+        };
+        if behavior == Behavior::Stall { pending().await } else { (behavior, epoch) }
+    }
+
+    fn build_receipt(&self, epoch: Epoch, packet_hash: Digest, signer_count: usize) -> LaneReceipt {
+        let tree = MerkleTree::new(vec![Digest([1; 32]), Digest([2; 32]), packet_hash]);
+        let statement = ReceiptStatement { epoch, lane: self.signer.index, height: 1, root: tree.root() };
+        let certificate = self.network.certify(0, signer_count, statement);
+        LaneReceipt { certificate, path: tree.get_proof(2) }
+    }
+}
+
+async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
+    let (behavior, open_epoch) = member.register_request(&uri, &[]).await;
+    let epoch = match behavior {
+        Behavior::Refuse => return encode(&Health::Refusing(OVERLOADED)),
+        Behavior::OfferEpoch(epoch) => Epoch(epoch),
+        _ => open_epoch,
+    };
+    let state = member.network.lock_state();
+    let mut keys = member.network.certify_keys(epoch, state.directory_version);
+    if behavior == Behavior::ForgeKeys {
+        keys.certificates[1].statement.layer_keys[20].0 = [9; 32];
+    }
+    // For an epoch that has not opened, the best available certificate is of the open one.
+    let proof = member.build_receipt(epoch.min(open_epoch), Digest::default(), 5).certificate;
+    let opening_proof = state.has_opening_proof.then_some(proof);
+    encode(&Health::Accepting { epoch, keys: keys.into(), opening_proof })
+}
+
+async fn submit_packet(
+    State(member): State<Member>,
+    Path(epoch): Path<Epoch>,
+    uri: Uri,
+    bytes: Bytes,
+) -> Vec<u8> {
+    let (behavior, open_epoch) = member.register_request(&uri, &bytes).await;
+    let packet = Packet { cascade: CascadeId(0), epoch, bytes };
+    let packet_hash = packet.build_query().packet_hash;
+    member.network.lock_state().posts.push(packet.clone());
+    encode(&match behavior {
+        Behavior::Censor => pending().await,
+        Behavior::Refuse | Behavior::RefusePacket | Behavior::OfferEpoch(_) => {
+            SubmitResponse::Refused(OVERLOADED)
+        }
+        Behavior::FalselyExclude => SubmitResponse::EpochClosed,
+        Behavior::ForgeReceipt => {
+            let mut receipt = member.build_receipt(epoch, packet_hash, 1);
+            receipt.certificate.signature.signers = MemberSet::all(5);
+            SubmitResponse::Saved(receipt)
+        }
+        Behavior::SwapReceipt => SubmitResponse::Saved(member.build_receipt(epoch, Digest::default(), 5)),
+        Behavior::ShortenReceipt => SubmitResponse::Saved(member.build_receipt(epoch, packet_hash, 4)),
+        _ if epoch < open_epoch => SubmitResponse::EpochClosed,
+        _ if epoch > open_epoch => {
+            SubmitResponse::Refused(Refusal { reason: RefusalReason::UnknownEpoch { epoch }, ..OVERLOADED })
+        }
+        _ => {
+            let included = &mut member.network.lock_state().included;
+            if !included.contains(&packet) {
+                included.push(packet);
+            }
+            SubmitResponse::Saved(member.build_receipt(epoch, packet_hash, 5))
+        }
+    })
+}
+
+async fn query_inclusion(State(member): State<Member>, uri: Uri, body: Bytes) -> Vec<u8> {
+    let (behavior, open_epoch) = member.register_request(&uri, &body).await;
+    let query: InclusionQuery = borsh::from_slice(&body).unwrap();
+    let retained_count = member.network.directory.cascades[0].parameters.retained_epoch_count;
+    let is_included = member.network.lock_state().included.iter().any(|item| item.build_query() == query);
+    let exclusion = InclusionResponse::Excluded(member.signer.sign(&ExcludedStatement(query)));
+    encode(&match behavior {
+        Behavior::FalselyExclude => exclusion,
+        _ if query.epoch >= open_epoch => InclusionResponse::Pending,
+        _ if open_epoch.0 - query.epoch.0 > retained_count.into() => InclusionResponse::Unknown,
+        _ if is_included => InclusionResponse::Included(member.signer.sign_bls(&IncludedStatement(query))),
+        _ => exclusion,
+    })
+}

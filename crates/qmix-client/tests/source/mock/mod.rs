@@ -1,0 +1,262 @@
+//! Entry members on loopback with real TLS, keys and signatures, and scripted answers.
+
+mod member;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use qmix_client::config::{ClientConfig, DirectoryLocation};
+use qmix_client::source::{Outbox, Packet, Source, Timing, Tip};
+use qmix_crypto::{
+    Digest, IdentitySecret, LayerContext, LayerSecret, LayerSeed, MailboxSecret, SealContext, TipId,
+    aggregate_bls, open_entries, peel_packet,
+};
+use qmix_protocol::api::EpochKeys;
+use qmix_protocol::certificate::EpochKeysStatement;
+use qmix_protocol::committee::{Certificate, Committee, MultiSignature, Signer, Statement};
+use qmix_protocol::directory::{
+    Authorities, Cascade, CascadeState, Directory, Mailbox, Parameters, RelayDescriptor,
+    SignedDirectory,
+};
+use qmix_protocol::ids::{BucketIndex, CascadeId, Epoch, MemberIndex, MemberSet};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+pub const MAILBOX: &str = "desk";
+pub const TEXT: &str = "The ledger has a second set of pages.";
+/// Bounds a wait that is expected to succeed.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+const NETWORK: Digest = Digest([7; 32]);
+const MEMBER_COUNT: usize = 7;
+const GROUP_COUNT: usize = 2;
+
+/// No hedge fires, so request counts do not depend on the machine's speed.
+pub const UNHEDGED: Timing = Timing {
+    health_hedge_delay: TIMEOUT,
+    health_timeout: TIMEOUT,
+    post_hedge_delay: TIMEOUT,
+    hedge_budget: TIMEOUT,
+    request_timeout: TIMEOUT,
+    min_retry_delay: Duration::from_millis(10),
+    max_retry_delay: Duration::from_millis(50),
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Closes the connection after the handshake.
+    Disconnect,
+    /// Answers no request.
+    Stall,
+    /// Refuses health requests and packets.
+    Refuse,
+    /// Accepts a packet and never answers.
+    Censor,
+    RefusePacket,
+    /// Signs alone for a quorum.
+    ForgeReceipt,
+    /// Returns a valid receipt of another packet.
+    SwapReceipt,
+    /// Returns a receipt of 2f members.
+    ShortenReceipt,
+    /// Says that the epoch is closed and signs an exclusion.
+    FalselyExclude,
+    /// Offers its own layer keys under a genuine signature.
+    ForgeKeys,
+    /// Offers this epoch's valid keys, with a proof if the epoch has opened, and drops the packet.
+    OfferEpoch(u64),
+}
+
+pub struct State {
+    pub epoch: Epoch,
+    /// The version that key certificates name.
+    pub directory_version: u64,
+    pub has_opening_proof: bool,
+    /// Members take these behaviors in the order in which a source first connects to them.
+    pub faults: VecDeque<Behavior>,
+    /// The behavior of the other members.
+    pub default_behavior: Behavior,
+    assigned_behaviors: BTreeMap<MemberIndex, Behavior>,
+    pub connection_count: usize,
+    /// The path and body length of every request.
+    pub requests: Vec<(String, usize)>,
+    pub posts: Vec<Packet>,
+    /// The packets that a batch holds.
+    pub included: Vec<Packet>,
+}
+
+pub struct MockNetwork {
+    pub directory: Directory,
+    pub config: ClientConfig,
+    pub root: TempDir,
+    /// Indexed by group and member.
+    signers: Vec<Vec<Signer>>,
+    authority: IdentitySecret,
+    mailbox_secret: MailboxSecret,
+    state: Mutex<State>,
+}
+
+impl MockNetwork {
+    pub async fn start(faults: &[Behavior]) -> Arc<Self> {
+        let rng = &mut rand::rng();
+        let mut listeners = Vec::new();
+        for _ in 0..MEMBER_COUNT {
+            listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        }
+        let secrets: Vec<_> =
+            (0..GROUP_COUNT * MEMBER_COUNT).map(|_| IdentitySecret::generate(rng)).collect();
+        let describe_relay = |index: usize| RelayDescriptor {
+            name: format!("relay-{index}"),
+            identity: secrets[index].get_public(),
+            peer_address: format!("peer-{index}.invalid:1"),
+            public_address: listeners.get(index).map_or(format!("public-{index}.invalid:1"), |item| {
+                item.local_addr().unwrap().to_string()
+            }),
+        };
+        let relays: Vec<_> = (0..secrets.len()).map(describe_relay).collect();
+        let cascade = Cascade {
+            id: CascadeId(0),
+            state: CascadeState::Active,
+            parameters: Parameters::default(),
+            groups: relays.chunks(MEMBER_COUNT).map(<[_]>::to_vec).collect(),
+        };
+        let build_signers = |(committee, secrets): (Arc<Committee>, &[IdentitySecret])| {
+            let members = committee.members().iter().zip(secrets.iter().cloned().map(Arc::new));
+            let build = |(index, secret)| Signer { committee: committee.clone(), index, secret };
+            members.map(build).collect()
+        };
+        let committees = cascade.build_committees(NETWORK).unwrap().into_iter();
+        let (authority, mailbox_secret) = (IdentitySecret::generate(rng), MailboxSecret::generate(rng));
+        let mailbox = Mailbox {
+            name: MAILBOX.into(),
+            bucket: BucketIndex(2),
+            sealing_key: mailbox_secret.get_public(),
+            acknowledgement_key: [1; 32],
+            is_retired: false,
+            added_version: 1,
+        };
+        let root = TempDir::new().unwrap();
+        let authorities = Authorities { network: NETWORK, keys: vec![(&authority).into()], threshold: 1 };
+        let location = DirectoryLocation::Path(root.path().join("directory.bin"));
+        let network = Arc::new(Self {
+            signers: committees.zip(secrets.chunks(MEMBER_COUNT)).map(build_signers).collect(),
+            directory: Directory {
+                network: NETWORK,
+                version: 1,
+                cascades: vec![cascade],
+                bucket_count: 4,
+                mailboxes: vec![mailbox],
+            },
+            config: ClientConfig::new(location, authorities),
+            root,
+            authority,
+            mailbox_secret,
+            state: Mutex::new(State {
+                epoch: Epoch(5000),
+                directory_version: 1,
+                has_opening_proof: true,
+                faults: faults.iter().copied().collect(),
+                default_behavior: Behavior::Honest,
+                assigned_behaviors: BTreeMap::new(),
+                connection_count: 0,
+                requests: Vec::new(),
+                posts: Vec::new(),
+                included: Vec::new(),
+            }),
+        });
+        network.publish_directory(network.directory.clone());
+        for (signer, listener) in network.signers[0].iter().zip(listeners) {
+            tokio::spawn(member::serve_member(network.clone(), signer.clone(), listener));
+        }
+        network
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    pub fn publish_directory(&self, directory: Directory) {
+        let mut signed = SignedDirectory::new(directory);
+        signed.sign(&self.authority).unwrap();
+        std::fs::write(self.root.path().join("directory.bin"), signed.encode()).unwrap();
+    }
+
+    pub async fn open_source(&self) -> Source {
+        Source::open(&self.config).await.unwrap().with_timing(UNHEDGED)
+    }
+
+    pub fn open_outbox(&self) -> Outbox {
+        Outbox::open(&self.root.path().join("outbox")).unwrap()
+    }
+
+    /// Returns the content of every file in the outbox but the empty lock files.
+    pub fn read_outbox_files(&self) -> Vec<String> {
+        let items = std::fs::read_dir(self.open_outbox().path()).unwrap();
+        let texts = items.map(|item| std::fs::read_to_string(item.unwrap().path()).unwrap());
+        texts.filter(|text| !text.is_empty()).collect()
+    }
+
+    pub fn entry_committee(&self) -> &Committee {
+        &self.signers[0][0].committee
+    }
+
+    pub fn count_distinct_packets(&self) -> usize {
+        let state = self.lock_state();
+        state.posts.iter().map(|post| &post.bytes).collect::<std::collections::BTreeSet<_>>().len()
+    }
+
+    /// Peels the included packets, and returns the tips among them for [`MAILBOX`].
+    pub fn deliver_tips(&self) -> Vec<(TipId, Vec<u8>)> {
+        let deliver = |packet: Packet| {
+            let secrets = (0..GROUP_COUNT).flat_map(|group| self.derive_secrets(group, packet.epoch));
+            let entry = secrets.fold(packet.bytes.to_vec(), |bytes, secret| {
+                peel_packet(&secret, &bytes).expect("every layer authenticates")
+            });
+            let context = SealContext { network: NETWORK, cascade: 0, epoch: packet.epoch.0 };
+            open_entries(&self.mailbox_secret, &context, &entry)
+        };
+        let included = self.lock_state().included.clone();
+        included.into_iter().flat_map(deliver).collect()
+    }
+
+    pub async fn wait_until(&self, condition: impl Fn(&State) -> bool) {
+        wait_until(|| condition(&self.lock_state())).await;
+    }
+
+    fn derive_secrets(&self, group: usize, epoch: Epoch) -> Vec<LayerSecret> {
+        let layout = self.entry_committee().layout;
+        let context = LayerContext { network: NETWORK, cascade: 0, group: group as u8, epoch: epoch.0 };
+        let derive = |layer| LayerSeed::from_bytes([3; 32]).derive_secret(&context, layout, layer);
+        (0..layout.layer_count()).map(derive).collect()
+    }
+
+    fn certify<S: Statement>(&self, group: usize, signer_count: usize, statement: S) -> Certificate<S> {
+        let signers = self.signers[group][..signer_count].iter();
+        let signatures: Vec<_> = signers.map(|signer| signer.sign_bls(&statement)).collect();
+        let signature = aggregate_bls(&signatures).unwrap();
+        let signers = MemberSet::all(signer_count);
+        Certificate { statement, signature: MultiSignature { signers, signature } }
+    }
+
+    fn certify_keys(&self, epoch: Epoch, directory_version: u64) -> EpochKeys {
+        let certify_group = |group| {
+            let layer_keys = self.derive_secrets(group, epoch).iter().map(LayerSecret::get_public).collect();
+            self.certify(group, 5, EpochKeysStatement { epoch, directory_version, layer_keys })
+        };
+        EpochKeys { certificates: (0..GROUP_COUNT).map(certify_group).collect() }
+    }
+}
+
+pub fn create_tip() -> Tip {
+    Tip::new(MAILBOX, TEXT).unwrap()
+}
+
+pub async fn wait_until(condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll).await.expect("the condition holds within the timeout");
+}

@@ -1,0 +1,113 @@
+//! What the outbox holds, and how later runs continue.
+
+use std::os::unix::fs::PermissionsExt;
+
+use qmix_client::source::{Outbox, Packet, Saved, SendError};
+use qmix_crypto::{Digest, TipId};
+use qmix_protocol::Epoch;
+use tokio::time::sleep;
+
+use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, create_tip};
+
+const SAMPLE_NAME: &str = "000102030405060708090a0b0c0d0e0f.json";
+const SAMPLE: &str = include_str!("samples/000102030405060708090a0b0c0d0e0f.json");
+
+/// Sends a tip that every member censors, stops after the first post, and restores the members.
+async fn leave_pending_tip(network: &MockNetwork, outbox: &Outbox) -> (TipId, Packet) {
+    network.lock_state().default_behavior = Behavior::Censor;
+    let stop = async {
+        network.wait_until(|state| !state.posts.is_empty()).await;
+        let [file] = &network.read_outbox_files()[..] else { panic!("expected one entry") };
+        assert!(file.contains(&hex::encode(&network.lock_state().posts[0].bytes)));
+        assert!(!file.contains(MAILBOX) && !file.contains(&hex::encode(TEXT)));
+        assert!(outbox.claim_entries(network.directory.network).unwrap().is_empty());
+    };
+    let tip = create_tip();
+    let result = network.open_source().await.send_with_outbox(tip.clone(), outbox, stop).await;
+    let Err(SendError::Pending { packet, .. }) = result else { panic!("{result:?}") };
+    network.lock_state().default_behavior = Behavior::Honest;
+    (tip.id(), packet)
+}
+
+async fn resume_only_entry(network: &MockNetwork) -> Result<Saved, SendError> {
+    let outbox = network.open_outbox();
+    let [entry] = outbox.claim_entries(network.directory.network).unwrap().try_into().unwrap();
+    let result = network.open_source().await.resume(entry, sleep(TIMEOUT)).await;
+    assert_eq!(std::fs::read_dir(outbox.path()).unwrap().count(), 0);
+    result
+}
+
+#[tokio::test]
+async fn saved_or_refused_tip_leaves_no_file() {
+    for (behavior, is_saved) in [(Behavior::Honest, true), (Behavior::Refuse, false)] {
+        let network = MockNetwork::start(&[behavior; 7]).await;
+        let (source, outbox) = (network.open_source().await, network.open_outbox());
+        let result = source.send_with_outbox(create_tip(), &outbox, sleep(TIMEOUT)).await;
+        assert_eq!(result.is_ok(), is_saved);
+        assert_eq!(std::fs::read_dir(outbox.path()).unwrap().count(), 0);
+    }
+}
+
+#[tokio::test]
+async fn later_run_posts_the_same_bytes() {
+    let network = MockNetwork::start(&[]).await;
+    let outbox = network.open_outbox();
+    let (id, packet) = leave_pending_tip(&network, &outbox).await;
+    let file = std::fs::read_dir(outbox.path()).unwrap().next().unwrap().unwrap();
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(outbox.claim_entries(Digest::default()).unwrap().is_empty());
+    assert_eq!(resume_only_entry(&network).await.unwrap().packet, packet);
+    assert_eq!(network.deliver_tips(), [(id, TEXT.into())]);
+}
+
+#[tokio::test]
+async fn later_run_replaces_an_excluded_packet() {
+    let network = MockNetwork::start(&[]).await;
+    let (id, _) = leave_pending_tip(&network, &network.open_outbox()).await;
+    network.lock_state().epoch = Epoch(5001);
+    assert_eq!(resume_only_entry(&network).await.unwrap().packet.epoch, Epoch(5001));
+    assert_eq!(network.deliver_tips(), [(id, TEXT.into())]);
+}
+
+#[tokio::test]
+async fn later_run_does_not_replace_a_packet_whose_epoch_is_forgotten() {
+    let network = MockNetwork::start(&[]).await;
+    let outbox = network.open_outbox();
+    leave_pending_tip(&network, &outbox).await;
+    network.lock_state().epoch = Epoch(9000);
+    let [entry] = outbox.claim_entries(network.directory.network).unwrap().try_into().unwrap();
+    let stop = network.wait_until(|state| state.requests.len() > 60);
+    let result = network.open_source().await.resume(entry, stop).await;
+    assert!(matches!(result, Err(SendError::Pending { .. })), "{result:?}");
+    assert_eq!(network.count_distinct_packets(), 1);
+}
+
+#[tokio::test]
+async fn excluded_packet_without_text_is_reported() {
+    let network = MockNetwork::start(&[]).await;
+    leave_pending_tip(&network, &network.open_outbox().without_text()).await;
+    assert!(!network.read_outbox_files()[0].contains(&hex::encode(TEXT)));
+    network.lock_state().epoch = Epoch(5001);
+    assert!(matches!(resume_only_entry(&network).await, Err(SendError::Excluded)));
+}
+
+#[tokio::test]
+async fn sample_of_format_1_is_resumed() {
+    let network = MockNetwork::start(&[]).await;
+    std::fs::write(network.open_outbox().path().join(SAMPLE_NAME), SAMPLE).unwrap();
+    resume_only_entry(&network).await.unwrap();
+    assert_eq!(network.lock_state().posts[0].bytes, [0xab; 16][..]);
+    let id = TipId(std::array::from_fn(|index| index as u8));
+    assert_eq!(network.deliver_tips(), [(id, b"sample".to_vec())]);
+}
+
+#[tokio::test]
+async fn unreadable_entries_are_skipped_and_kept() {
+    let network = MockNetwork::start(&[]).await;
+    let outbox = network.open_outbox();
+    for text in [&SAMPLE[..100], &SAMPLE.replace("\"format_version\": 1", "\"format_version\": 2")] {
+        std::fs::write(outbox.path().join(SAMPLE_NAME), text).unwrap();
+        assert!(outbox.claim_entries(network.directory.network).unwrap().is_empty());
+        assert_eq!(network.read_outbox_files(), [text]);
+    }
+}

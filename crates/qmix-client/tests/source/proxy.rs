@@ -1,0 +1,91 @@
+//! Sending through a SOCKS5 server on loopback.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use fast_socks5::server::{Socks5ServerProtocol, run_tcp_proxy};
+use fast_socks5::util::target_addr::TargetAddr;
+use qmix_client::config::{ClientConfig, DirectoryLocation};
+use qmix_client::source::{RefusalError, SendError, Source};
+use qmix_protocol::directory::Directory;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::mock::{Behavior, MockNetwork, TIMEOUT, UNHEDGED, create_tip};
+
+/// A name that only the proxy resolves.
+const HIDDEN_HOST: &str = "hidden.invalid";
+
+/// The user name of each connection.
+type ProxyLog = Arc<Mutex<Vec<String>>>;
+
+/// Returns the address of a proxy that forwards [`HIDDEN_HOST`] to loopback and nothing else.
+async fn start_proxy(log: ProxyLog) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(forward_connection(listener.accept().await.unwrap().0, log.clone()));
+        }
+    });
+    address
+}
+
+async fn forward_connection(stream: TcpStream, log: ProxyLog) -> Option<TcpStream> {
+    let record_user = |user, _| {
+        log.lock().unwrap().push(user);
+        true
+    };
+    let (protocol, _) = Socks5ServerProtocol::accept_password_auth(stream, record_user).await.ok()?;
+    let (protocol, _, TargetAddr::Domain(host, port)) = protocol.read_command().await.ok()? else {
+        return None;
+    };
+    let target = (host == HIDDEN_HOST).then_some(TargetAddr::Ip(([127, 0, 0, 1], port).into()))?;
+    run_tcp_proxy(protocol, &target, TIMEOUT, true).await.ok()
+}
+
+#[tokio::test]
+async fn proxy_resolves_every_name_and_isolates_every_connection() {
+    let network = MockNetwork::start(&[Behavior::RefusePacket]).await;
+    let mut directory = Directory { version: 2, ..network.directory.clone() };
+    for relay in &mut directory.cascades[0].groups[0] {
+        relay.public_address = relay.public_address.replace("127.0.0.1", HIDDEN_HOST);
+    }
+    network.publish_directory(directory);
+    let directory_bytes = std::fs::read(network.root.path().join("directory.bin")).unwrap();
+    let mirror = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{HIDDEN_HOST}:{}/", mirror.local_addr().unwrap().port());
+    let router = axum::Router::new().route("/", axum::routing::get(directory_bytes));
+    tokio::spawn(axum::serve(mirror, router).into_future());
+
+    let log = ProxyLog::default();
+    let config = ClientConfig {
+        directory: url.parse::<DirectoryLocation>().unwrap(),
+        proxy: Some(start_proxy(log.clone()).await),
+        ..network.config.clone()
+    };
+    let source = Source::open(&config).await.unwrap().with_timing(UNHEDGED);
+    for _ in 0..3 {
+        source.send(create_tip(), TIMEOUT).await.unwrap();
+    }
+    assert_eq!(network.deliver_tips().len(), 3);
+    let users = log.lock().unwrap();
+    assert_eq!(users.len(), network.lock_state().connection_count + 1);
+    assert_eq!(BTreeSet::from_iter(&*users).len(), users.len());
+}
+
+#[tokio::test]
+async fn failed_proxy_never_leads_to_a_direct_connection() {
+    let network = MockNetwork::start(&[]).await;
+    // A socket that is bound and does not listen refuses connections.
+    let closed_socket = tokio::net::TcpSocket::new_v4().unwrap();
+    closed_socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let closed_address = closed_socket.local_addr().unwrap().to_string();
+    for proxy in [closed_address, start_proxy(ProxyLog::default()).await] {
+        let config = ClientConfig { proxy: Some(proxy), ..network.config.clone() };
+        let source = Source::open(&config).await.unwrap();
+        let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
+        assert!(matches!(error, SendError::Refused(RefusalError::Unreachable { .. })), "{error}");
+        assert!(error.to_string().contains("SOCKS5 proxy"), "{error}");
+    }
+    assert_eq!(network.lock_state().connection_count, 0);
+}
