@@ -86,7 +86,8 @@ impl State {
 
     fn add_job(&mut self, job: Job) {
         let has_packet = job.submission.packet.is_some();
-        let (id, state) = (job.entry.id(), if has_packet { TipState::Pending } else { TipState::Queued });
+        let (id, state) =
+            (job.entry.id(), if has_packet { TipState::Pending } else { TipState::Queued });
         match &job.submission.content {
             Some(Content::Cover) => {}
             Some(Content::Tip(tip)) => {
@@ -110,7 +111,11 @@ pub struct Scheduler {
 impl Scheduler {
     /// Takes over the entries of `outbox`. `slot_interval` is the mean time between slots; with
     /// `None` there is no cover, and tips are sent at once.
-    pub fn new(source: Source, outbox: Outbox, slot_interval: Option<Duration>) -> Result<Self, FileError> {
+    pub fn new(
+        source: Source,
+        outbox: Outbox,
+        slot_interval: Option<Duration>,
+    ) -> Result<Self, FileError> {
         let mut state = State::default();
         for entry in outbox.claim_entries(source.get_directory().network)? {
             state.add_job(Job { submission: entry.read_submission()?, entry });
@@ -192,7 +197,10 @@ impl Scheduler {
             let network = self.source.get_directory().network;
             let entry = self.outbox.create_entry(TipId(rand::random()), network);
             let entry = entry.inspect_err(|error| tracing::warn!("outbox: {error}")).ok()?;
-            Some(Job { submission: Submission { packet: None, content: Some(Content::Cover) }, entry })
+            Some(Job {
+                submission: Submission { packet: None, content: Some(Content::Cover) },
+                entry,
+            })
         };
         state.queue.pop_front().or_else(create_cover).into_iter().collect()
     }

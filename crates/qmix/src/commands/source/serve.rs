@@ -81,7 +81,9 @@ impl ServeArguments {
         for tip in state.scheduler.get_status().tips {
             let outcome = match tip.state {
                 TipState::Saved | TipState::Failed(_) => continue,
-                TipState::Queued | TipState::Refused(_) if !state.keeps_text => "was not sent".into(),
+                TipState::Queued | TipState::Refused(_) if !state.keeps_text => {
+                    "was not sent".into()
+                }
                 _ => format!("stays in {} for the next run", outbox.path().display()),
             };
             eprintln!("tip {} {outcome}", hex::encode(tip.id.0));
