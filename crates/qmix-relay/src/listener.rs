@@ -21,12 +21,12 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG_LENGTH)
 }
 
-/// Runs `serve` for each connection, without revealing its address. At `max_connection_count` it
+/// Runs `serve` for each connection. At `max_connection_count` it
 /// closes the oldest connection, so that idle clients cannot lock out new ones.
 pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
     max_connection_count: usize,
-    serve: impl Fn(TcpStream) -> F,
+    serve: impl Fn(TcpStream, SocketAddr) -> F,
 ) {
     let mut tasks = JoinSet::new();
     let mut abort_handles = BTreeMap::new();
@@ -42,14 +42,14 @@ pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
                 Err(_) => {}
             },
             result = listener.accept() => match result {
-                Ok((stream, _)) => {
+                Ok((stream, address)) => {
                     if abort_handles.len() >= max_connection_count
                         && let Some((_, oldest)) = abort_handles.pop_first()
                     {
                         oldest.abort();
                     }
                     // Boxing keeps the large future from being copied into the task.
-                    let (index, connection) = (next_index, Box::pin(serve(stream)));
+                    let (index, connection) = (next_index, Box::pin(serve(stream, address)));
                     let task = tasks.spawn(async move {
                         connection.await;
                         index

@@ -1,11 +1,13 @@
-//! The HTTPS server. It never reads or logs a client's address.
+//! The HTTPS server. It never logs or stores a client's address.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
+use axum::extract::ConnectInfo;
 use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -70,16 +72,17 @@ impl Server {
         }
         let server = Arc::new(self);
         let max_connection_count = server.limits.max_connection_count;
-        let serve = |stream| server.clone().serve_connection(stream);
+        let serve = |stream, address| server.clone().serve_connection(stream, address);
         accept_connections(listener, max_connection_count, serve).await;
     }
 
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream) {
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, address: SocketAddr) {
         let Ok(Ok(stream)) = timeout(self.limits.read_timeout, self.acceptor.accept(stream)).await
         else {
             return;
         };
-        let service = service_fn(|request| async {
+        let service = service_fn(|mut request: Request<Incoming>| async {
+            request.extensions_mut().insert(ConnectInfo(address));
             Ok::<_, Infallible>(self.handle_request(request).await.into_response())
         });
         let connection = http1::Builder::new()

@@ -12,6 +12,7 @@ use qmix_crypto::IdentitySecret;
 use qmix_protocol::committee::Signer;
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{Cascade, Directory};
+use qmix_protocol::member::Member;
 use qmix_protocol::{CascadeId, Input, Peer, Time};
 use tokio::sync::watch;
 
@@ -23,28 +24,6 @@ use crate::scope::Scope;
 use crate::services::Services;
 use crate::storage::MemberStorage;
 use crate::transport::{Transport, list_members};
-
-// TEMPORARY: replace this type with `use qmix_protocol::member::Member;`.
-struct Member;
-impl Member {
-    fn new(
-        _: MemberConfig,
-        _: qmix_protocol::driver::DiskState,
-        _: [u8; 32],
-        _: Time,
-    ) -> Result<Self> {
-        anyhow::bail!("Member is not implemented")
-    }
-}
-impl qmix_protocol::driver::StateMachine for Member {
-    fn handle_input(&mut self, _: Time, _: Input) {}
-    fn poll_actions(&mut self, now: Time) -> (Vec<qmix_protocol::Action>, Time) {
-        (Vec::new(), now)
-    }
-    fn get_status(&self, _: Time) -> qmix_protocol::api::MemberStatus {
-        Default::default()
-    }
-}
 
 const FILE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const URL_POLL_INTERVAL: Duration = Duration::from_secs(30);

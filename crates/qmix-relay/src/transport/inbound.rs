@@ -39,7 +39,7 @@ pub async fn serve_peers(
     acceptor: TlsAcceptor,
     find_transport: impl Fn(CascadeId) -> Option<Arc<Transport>> + Clone + Send + Sync + 'static,
 ) {
-    let serve = |stream| {
+    let serve = |stream, _| {
         let (acceptor, find_transport) = (acceptor.clone(), find_transport.clone());
         async move {
             // The port is public, so a failure may concern a client and is not logged.
