@@ -5,3 +5,4 @@ pub mod checker;
 pub mod history;
 pub mod report;
 pub mod scenario;
+pub mod simulator;

@@ -10,6 +10,7 @@ use qmix_lab::checker::Checker;
 use qmix_lab::history::read_history;
 use qmix_lab::report::{Measurements, Report, write_json};
 use qmix_lab::scenario::Scenario;
+use qmix_lab::simulator;
 
 /// Tests and measurements of qmix. Exits 0 if all checks pass, 1 if one fails, and 2 on an error.
 #[derive(Parser)]
@@ -17,6 +18,8 @@ use qmix_lab::scenario::Scenario;
 enum Command {
     /// Runs a microbenchmark.
     Bench(BenchArguments),
+    /// Runs whole cascades under seeded faults in virtual time.
+    Simulate(simulator::Arguments),
     /// Checks a recorded history against the promises.
     Check {
         scenario: PathBuf,
@@ -31,6 +34,7 @@ enum Command {
 fn run_command(command: Command) -> Result<bool> {
     match command {
         Command::Bench(arguments) => run_bench(arguments).map(|()| true),
+        Command::Simulate(arguments) => simulator::run_command(arguments),
         Command::Check { scenario, history, report } => {
             let scenario = Scenario::load(&scenario)?;
             let mut checker = Checker::new(&scenario);

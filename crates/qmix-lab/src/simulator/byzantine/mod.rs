@@ -1,0 +1,212 @@
+//! A cheating member: an unmodified one whose messages are rewritten with its real keys.
+
+mod agreement;
+mod data;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qmix_crypto::hash_packet;
+use qmix_protocol::api::{ExcludedStatement, InclusionResponse, MemberStatus, Request, Response};
+use qmix_protocol::context::{MemberConfig, encode};
+use qmix_protocol::driver::{DiskState, RecordError, RequestId, StateMachine};
+use qmix_protocol::member::Member;
+use qmix_protocol::{Action, Input, MemberSet, Message, Peer, Time, recovery};
+use rand::{Rng, RngCore, SeedableRng};
+
+use super::Random;
+use super::class::Class;
+use super::plan::draw_duration;
+use agreement::AgreementAttack;
+
+const FLOOD_BLOCK_COUNT: usize = 8;
+/// Longer than the gateway's minimum time between blocks.
+const FLOOD_INTERVAL: Duration = Duration::from_millis(160);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    /// Never sends some classes of messages to some members.
+    Omit,
+    /// Proposes another value to some members, and ignores locks.
+    Equivocate,
+    /// Votes for everything at once, times out at once, and hides its lock.
+    VoteForEverything,
+    /// Leaves lanes out of its report, and proposes values that leave them out.
+    Censor,
+    /// Serves batches with a packet removed, repeated or replaced.
+    TamperWithData,
+    /// Attests wrong digests.
+    AttestFalsely,
+    /// Signs wrong batch statements, and sends certificates without a quorum.
+    ForgeCertificates,
+    /// Lies in heartbeats, recovery replies and inclusion answers.
+    MisreportState,
+    /// Changes one byte of some messages.
+    Corrupt,
+    /// Fills its lane with invalid packets, regardless of the cap.
+    Flood,
+}
+
+impl Behavior {
+    pub const ALL: [Self; 10] = [
+        Self::Omit,
+        Self::Equivocate,
+        Self::VoteForEverything,
+        Self::Censor,
+        Self::TamperWithData,
+        Self::AttestFalsely,
+        Self::ForgeCertificates,
+        Self::MisreportState,
+        Self::Corrupt,
+        Self::Flood,
+    ];
+}
+
+pub struct ByzantineMember {
+    member: Member,
+    config: MemberConfig,
+    rng: Random,
+    behaviors: Vec<Behavior>,
+    /// The members of any group that get different messages than the others.
+    targets: MemberSet,
+    omitted_classes: Vec<Class>,
+    agreement: AgreementAttack,
+    extra_actions: Vec<Action>,
+    /// The earliest watermark of each peer, with which it answers recovery checks.
+    first_watermarks: BTreeMap<Peer, recovery::SignedWatermark>,
+    next_flood_time: Time,
+    flood_count: usize,
+}
+
+impl ByzantineMember {
+    pub fn new(
+        config: MemberConfig,
+        disk: DiskState,
+        seed: [u8; 32],
+        behaviors: Vec<Behavior>,
+    ) -> Result<Self, RecordError> {
+        let mut rng = Random::from_seed(seed);
+        let mut member_config = config.clone();
+        if behaviors.contains(&Behavior::Flood) {
+            member_config.parameters.max_lane_backlog = 30_000;
+        }
+        Ok(Self {
+            member: Member::new(member_config, disk, seed, Time::default())?,
+            config,
+            behaviors,
+            targets: MemberSet(rng.random()),
+            omitted_classes: Class::ALL.into_iter().filter(|_| rng.random()).collect(),
+            agreement: AgreementAttack::default(),
+            extra_actions: Vec::new(),
+            first_watermarks: BTreeMap::new(),
+            next_flood_time: Time(draw_duration(&mut rng, 0..6000)),
+            flood_count: 0,
+            rng,
+        })
+    }
+
+    fn has_behavior(&self, behavior: Behavior) -> bool {
+        self.behaviors.contains(&behavior)
+    }
+
+    fn flood_lane(&mut self, now: Time) {
+        if !self.has_behavior(Behavior::Flood)
+            || self.flood_count == FLOOD_BLOCK_COUNT
+            || now < self.next_flood_time
+        {
+            return;
+        }
+        self.next_flood_time = now + FLOOD_INTERVAL;
+        let Some(epoch) = self.member.get_status(now).submission_epoch else { return };
+        let layout = self.config.signer.committee.layout;
+        let mut packet = vec![0; layout.get_packet_length(self.config.committees.len())];
+        self.rng.fill_bytes(&mut packet);
+        let request = Request::Submit { epoch, packet_hash: hash_packet(&packet), packet: packet.into() };
+        self.member.handle_input(now, Input::Request { id: RequestId(0), request });
+        self.flood_count += 1;
+    }
+
+    /// Returns what `to` gets instead of `message`.
+    fn rewrite_message(&mut self, to: Peer, mut message: Message) -> Vec<Message> {
+        if self.has_behavior(Behavior::Omit)
+            && self.targets.contains(to.member)
+            && self.omitted_classes.contains(&Class::from_message(&message))
+        {
+            return Vec::new();
+        }
+        if self.has_behavior(Behavior::Corrupt) && self.rng.random_ratio(1, 8) {
+            let mut bytes = encode(&message);
+            // The headers, at the start, select the most code paths.
+            let index = (self.rng.random::<f64>().powi(3) * bytes.len() as f64) as usize;
+            bytes[index] ^= 1 << self.rng.random_range(0..8);
+            return borsh::from_slice(&bytes).into_iter().collect();
+        }
+        match &mut message {
+            Message::Agreement(message) => return self.rewrite_agreement_message(to, message),
+            Message::Attestations(message) => self.rewrite_attestations(message),
+            Message::Handoff(message) => self.rewrite_handoff(message),
+            _ if !self.has_behavior(Behavior::MisreportState) => {}
+            Message::Heartbeat(heartbeat) => {
+                heartbeat.state.retired_batch.0 += 3;
+                heartbeat.state.output_sources = self.targets;
+                heartbeat.cascade.delivered_batch.0 += 3;
+                heartbeat.penalties = self.rng.random();
+            }
+            Message::Recovery(recovery::Message::Reply { watermark, latest_proof, .. }) => {
+                *watermark = self.first_watermarks.get(&to).copied();
+                if let Some(signed) = watermark.as_mut().filter(|_| self.rng.random()) {
+                    signed.watermark.log_index = u64::MAX / 2;
+                }
+                if let Some(proof) = latest_proof {
+                    proof.statement.batch.0 += 1000;
+                }
+            }
+            _ => {}
+        }
+        vec![message]
+    }
+}
+
+impl StateMachine for ByzantineMember {
+    fn handle_input(&mut self, now: Time, input: Input) {
+        match input {
+            Input::Message { from, message: Message::Agreement(ref message) } => {
+                self.observe_agreement_message(from.member, message);
+            }
+            Input::Message { from, message: Message::Recovery(recovery::Message::Watermark(signed)) } => {
+                self.first_watermarks.entry(from).or_insert(signed);
+            }
+            Input::Request { id, request: Request::QueryInclusion(query) }
+                if self.has_behavior(Behavior::MisreportState) =>
+            {
+                let signature = self.config.signer.sign(&ExcludedStatement(query));
+                let response = Response::Inclusion(InclusionResponse::Excluded(signature));
+                return self.extra_actions.push(Action::Respond { id, response });
+            }
+            _ => {}
+        }
+        self.member.handle_input(now, input);
+    }
+
+    fn poll_actions(&mut self, now: Time) -> (Vec<Action>, Time) {
+        self.flood_lane(now);
+        let (member_actions, deadline) = self.member.poll_actions(now);
+        let mut actions = std::mem::take(&mut self.extra_actions);
+        let mut member_actions = member_actions.into_iter().peekable();
+        while let Some(mut action) = member_actions.next() {
+            self.tamper_with_blob(&mut action, member_actions.peek_mut());
+            match action {
+                Action::Send { to, message } => {
+                    let messages = self.rewrite_message(to, message);
+                    actions.extend(messages.into_iter().map(|message| Action::Send { to, message }));
+                }
+                _ => actions.push(action),
+            }
+        }
+        (actions, deadline)
+    }
+
+    fn get_status(&self, now: Time) -> MemberStatus {
+        self.member.get_status(now)
+    }
+}

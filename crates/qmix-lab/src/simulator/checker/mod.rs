@@ -1,0 +1,162 @@
+//! Checks every action of the honest members, and what reaches the mailbox.
+
+mod delivery;
+mod messages;
+mod rollback;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use qmix_crypto::{Digest, hash_value};
+use qmix_protocol::committee::Committee;
+use qmix_protocol::directory::Parameters;
+use qmix_protocol::driver::Event;
+use qmix_protocol::{
+    Action, BatchNumber, Epoch, GroupIndex, MemberIndex, Message, Peer, Time, entry,
+};
+
+use super::Summary;
+use super::deployment::Deployment;
+use super::node::Node;
+use super::plan::Plan;
+use super::world::format_peer;
+pub use delivery::Deliveries;
+use messages::Slot;
+pub use rollback::Rollbacks;
+
+/// The epoch, lane and height of a block.
+type BlockPosition = (Epoch, MemberIndex, u64);
+
+pub struct Checker {
+    pub deliveries: Deliveries,
+    pub rollbacks: Rollbacks,
+    parameters: Parameters,
+    committees: Vec<Arc<Committee>>,
+    /// What each honest member signed in each slot.
+    member_slots: BTreeMap<(Peer, Slot), Digest>,
+    /// Results on which all honest members of a group must agree.
+    group_slots: BTreeMap<(GroupIndex, Slot), Digest>,
+    decision_views: BTreeMap<(GroupIndex, BatchNumber), u64>,
+    certified_outputs: BTreeMap<(GroupIndex, BatchNumber), Digest>,
+    decided_heights: BTreeMap<(Epoch, MemberIndex), u64>,
+    /// The last batch for which each entry member has reported.
+    reported_batches: BTreeMap<MemberIndex, BatchNumber>,
+    /// That batch at the time when the member signed a block's receipt.
+    receipt_signers: BTreeMap<(BlockPosition, MemberIndex), BatchNumber>,
+}
+
+impl Checker {
+    pub fn new(plan: &Plan, deployment: &Deployment) -> Self {
+        Self {
+            deliveries: Deliveries::new(plan, deployment),
+            rollbacks: Rollbacks::default(),
+            parameters: plan.parameters.clone(),
+            committees: deployment.committees.clone(),
+            member_slots: BTreeMap::new(),
+            group_slots: BTreeMap::new(),
+            decision_views: BTreeMap::new(),
+            certified_outputs: BTreeMap::new(),
+            decided_heights: BTreeMap::new(),
+            reported_batches: BTreeMap::new(),
+            receipt_signers: BTreeMap::new(),
+        }
+    }
+
+    /// Sees each action when the member queues it. A power loss may still discard it.
+    pub fn observe_queued_action(&mut self, node: &Node, action: &Action) -> Result<()> {
+        let Peer { group, member } = node.peer;
+        self.rollbacks.observe_queued_action(node.peer, action);
+        match action {
+            Action::Emit(event) => self.observe_event(node, event)?,
+            Action::Send { to, message: Message::Entry(message) } if group == GroupIndex(0) => {
+                if let entry::Message::ReceiptShare { epoch, height, .. } = *message {
+                    let batch = self.reported_batches.get(&member).copied().unwrap_or_default();
+                    self.receipt_signers.insert(((epoch, to.member, height), member), batch);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The inner members of faulty nodes are unmodified, so their events are checked too.
+    fn observe_event(&mut self, node: &Node, event: &Event) -> Result<()> {
+        let Peer { group, member } = node.peer;
+        match *event {
+            Event::Reported { batch } if group == GroupIndex(0) && node.is_honest() => {
+                let reported = self.reported_batches.entry(member).or_default();
+                *reported = batch.max(*reported);
+            }
+            Event::Decided { batch, view } => {
+                self.decision_views.entry((group, batch)).or_insert(view);
+            }
+            Event::LanesDecided { epoch, ref lane_heights, .. } => {
+                for (lane, &height) in (0..).map(MemberIndex).zip(lane_heights) {
+                    let decided = self.decided_heights.entry((epoch, lane)).or_default();
+                    *decided = height.max(*decided);
+                }
+            }
+            Event::Certified { batch, packet_count, digest, .. } => {
+                let min_batch_size = self.parameters.min_batch_size;
+                ensure!(
+                    packet_count >= min_batch_size,
+                    "group {group} certified batch {batch} with {packet_count} packets, below \
+                     min_batch_size {min_batch_size}"
+                );
+                let first = *self.certified_outputs.entry((group, batch)).or_insert(digest);
+                ensure!(first == digest, "group {group} certified two outputs for batch {batch}");
+            }
+            Event::Alarm { ref reason } if node.is_honest() => {
+                bail!("member {} raised an alarm: {reason}", format_peer(node.peer));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the first batch for which no honest signer had reported when it signed the receipt.
+    pub fn find_next_batch(
+        &self,
+        block: BlockPosition,
+        signers: impl Iterator<Item = MemberIndex>,
+    ) -> BatchNumber {
+        // The gateway's own signature crosses no link, so its latest report stands in.
+        let get_reported = |signer| {
+            self.receipt_signers.get(&(block, signer)).or(self.reported_batches.get(&signer))
+        };
+        signers.filter_map(get_reported).max().copied().unwrap_or_default().next()
+    }
+
+    /// Returns the reason for which the run is not finished.
+    pub fn check_progress(&self, now: Time, nodes: &[Node]) -> Result<(), String> {
+        let last_batch = self.deliveries.check_progress(nodes)?;
+        for node in nodes.iter().filter(|node| node.is_honest() && !node.is_stopped) {
+            let is_current = node.get_status(now).is_some_and(|status| {
+                !status.is_recovering && !status.is_abstaining && status.retired_batch >= last_batch
+            });
+            if !is_current {
+                let name = format_peer(node.peer);
+                return Err(format!("member {name} abstains or has not retired batch {last_batch}"));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(&self, now: Time, event_count: u64) -> Result<Summary> {
+        let fault_count = self.committees[0].fault_count() as u64;
+        let count_views = |min_view| self.decision_views.values().filter(|&&v| v >= min_view).count();
+        let (detected_rollback_count, undetected_rollback_count) = self.rollbacks.get_counts();
+        Ok(Summary {
+            virtual_time: now.0,
+            event_count,
+            decision_count: count_views(0),
+            view_change_count: count_views(1),
+            coin_decision_count: count_views(fault_count + 1),
+            tip_count: self.deliveries.check_deadlines()?,
+            detected_rollback_count,
+            undetected_rollback_count,
+            digest: hash_value("qmix/simulator-run", &self.group_slots),
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! The keys and the directory of a simulated cascade.
+
+use std::sync::{Arc, LazyLock};
+
+use qmix_crypto::{Digest, IdentitySecret, MailboxSecret, SealContext};
+use qmix_protocol::committee::{Committee, Signer};
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor};
+use qmix_protocol::{CascadeId, Epoch, Peer};
+
+use super::plan::{MAX_MEMBER_COUNT, Plan};
+
+const NETWORK: Digest = Digest([7; 32]);
+pub const CASCADE: CascadeId = CascadeId(0);
+pub const BUCKET_COUNT: u32 = 2;
+
+/// All seeds share the identities, which are expensive to generate.
+static IDENTITIES: LazyLock<Vec<Arc<IdentitySecret>>> = LazyLock::new(|| {
+    (0..MAX_MEMBER_COUNT as u8).map(|index| IdentitySecret::from_seed([index; 32]).into()).collect()
+});
+
+pub struct Deployment {
+    directory: Arc<Directory>,
+    /// Members share them, and with them the cache of successful verifications.
+    pub committees: Vec<Arc<Committee>>,
+    pub mailbox: MailboxSecret,
+}
+
+impl Deployment {
+    pub fn new(plan: &Plan) -> Self {
+        let describe = |secret: &Arc<IdentitySecret>| RelayDescriptor {
+            name: String::new(),
+            identity: secret.get_public(),
+            peer_address: String::new(),
+            public_address: String::new(),
+        };
+        let groups = IDENTITIES.chunks(plan.member_count).take(plan.group_count);
+        let cascade = Cascade {
+            id: CASCADE,
+            state: CascadeState::Active,
+            parameters: plan.parameters.clone(),
+            groups: groups.map(|group| group.iter().map(describe).collect()).collect(),
+        };
+        let committees = cascade.build_committees(NETWORK).expect("the plan has a valid size");
+        let directory = Directory {
+            network: NETWORK,
+            version: 1,
+            cascades: vec![cascade],
+            bucket_count: BUCKET_COUNT,
+            mailboxes: Vec::new(),
+        };
+        let mailbox = MailboxSecret::from_bytes([9; 32]);
+        Self { directory: Arc::new(directory), committees, mailbox }
+    }
+
+    pub fn build_config(&self, peer: Peer) -> MemberConfig {
+        let committee = self.committees[peer.group.index()].clone();
+        let identity_index = peer.group.index() * committee.member_count() + peer.member.index();
+        MemberConfig {
+            signer: Signer { committee, index: peer.member, secret: IDENTITIES[identity_index].clone() },
+            committees: self.committees.clone(),
+            parameters: self.directory.cascades[0].parameters.clone(),
+            directory: self.directory.clone(),
+        }
+    }
+}
+
+pub fn build_seal_context(epoch: Epoch) -> SealContext {
+    SealContext { network: NETWORK, cascade: CASCADE.0, epoch: epoch.0 }
+}

@@ -1,0 +1,120 @@
+//! A deterministic simulator that runs the production members of a whole cascade under faults.
+//!
+//! A seed determines the parameters, the faults and the order of all events. See
+//! `docs/simulator.md`.
+
+mod byzantine;
+mod checker;
+mod class;
+mod deployment;
+mod disk;
+mod faults;
+mod network;
+mod node;
+mod plan;
+mod sources;
+mod world;
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use qmix_crypto::Digest;
+
+use world::World;
+
+type Random = rand_chacha::ChaCha8Rng;
+
+/// What one run did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    pub virtual_time: Duration,
+    pub event_count: u64,
+    pub decision_count: usize,
+    /// Decisions after a view change, those in coin views included.
+    pub view_change_count: usize,
+    pub coin_decision_count: usize,
+    pub tip_count: usize,
+    pub detected_rollback_count: usize,
+    pub undetected_rollback_count: usize,
+    /// Covers every decision and batch certificate.
+    pub digest: Digest,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The seeds to run: one number, or START..END without END.
+    #[arg(long, value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// Prints every fault and action of one seed.
+    #[arg(long)]
+    trace: bool,
+    /// Number of seeds that run in parallel [default: the number of cores].
+    #[arg(long)]
+    threads: Option<std::num::NonZeroUsize>,
+    /// Starts no further seed after a failure.
+    #[arg(long)]
+    fail_fast: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((start, end)) => start.parse()?..end.parse()?,
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
+    };
+    ensure!(!seeds.is_empty(), "the range {text} is empty");
+    Ok(seeds)
+}
+
+/// Runs one seed on one thread. The error describes the first failed check or panic.
+pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Summary> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
+    let result = pool.install(|| catch_unwind(|| World::new(seed, is_tracing).run()));
+    result.unwrap_or_else(|_| Err(anyhow!("a panic ended the run")))
+}
+
+/// Runs the seeds, prints each failure and the totals, and returns whether all passed.
+pub fn run_command(arguments: Arguments) -> Result<bool> {
+    let Arguments { seeds, trace, threads, fail_fast } = arguments;
+    ensure!(!trace || seeds.end - seeds.start == 1, "--trace takes one seed, not {seeds:?}");
+    let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    let start_time = Instant::now();
+    let (seeds, results) = (Mutex::new(seeds), Mutex::new(Vec::new()));
+    let lock_seeds = || seeds.lock().expect("no thread panics while it holds the lock");
+    let run_worker = || {
+        for seed in std::iter::from_fn(|| lock_seeds().next()) {
+            let result = run_seed(seed, trace);
+            if let Err(error) = &result {
+                println!("seed {seed} failed: {error:#}");
+                if fail_fast {
+                    *lock_seeds() = 0..0;
+                }
+            }
+            results.lock().expect("no thread panics while it holds the lock").push(result.ok());
+        }
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_worker))));
+
+    let results = results.into_inner()?;
+    let summaries: Vec<_> = results.iter().flatten().collect();
+    let sum = |get_count: fn(&Summary) -> usize| summaries.iter().copied().map(get_count).sum::<usize>();
+    println!(
+        "{} of {} seeds passed in {:.1?} on {thread_count} threads: {} virtual seconds, {} events, \
+         {} tips, {} decisions ({} after a view change, {} in coin views), {} detected and {} \
+         undetected rollbacks",
+        summaries.len(),
+        results.len(),
+        start_time.elapsed(),
+        sum(|summary| summary.virtual_time.as_millis() as usize) / 1000,
+        sum(|summary| summary.event_count as usize),
+        sum(|summary| summary.tip_count),
+        sum(|summary| summary.decision_count),
+        sum(|summary| summary.view_change_count),
+        sum(|summary| summary.coin_decision_count),
+        sum(|summary| summary.detected_rollback_count),
+        sum(|summary| summary.undetected_rollback_count),
+    );
+    Ok(summaries.len() == results.len())
+}

@@ -1,0 +1,82 @@
+//! Links with delays, loss and partitions.
+
+use std::time::Duration;
+
+use qmix_protocol::{Message, Peer, Time};
+use rand::Rng;
+
+use super::Random;
+use super::class::Class;
+use super::node::NodeIndex;
+use super::plan::{Effect, Filter, Plan, draw_duration};
+
+/// One direction between two nodes.
+pub struct Link {
+    delay: Duration,
+    last_control_arrival: Time,
+    /// The link has lost a message, and the sender has not been told yet.
+    pub is_reconnect_scheduled: bool,
+}
+
+pub enum Route {
+    Arrives(Time),
+    Lost { reconnect_time: Time },
+}
+
+pub struct Network {
+    links: Vec<Vec<Link>>,
+    heal_time: Time,
+    pub filters: Vec<Filter>,
+}
+
+impl Network {
+    pub fn new(plan: &Plan, node_count: usize, rng: &mut Random) -> Self {
+        let mut build_link = |_| Link {
+            delay: plan.max_link_delay.mul_f64(rng.random_range(0.15..0.9)),
+            last_control_arrival: Time::default(),
+            is_reconnect_scheduled: false,
+        };
+        let links = (0..node_count).map(|_| (0..node_count).map(&mut build_link).collect());
+        Self { links: links.collect(), heal_time: plan.heal_time, filters: Vec::new() }
+    }
+
+    pub fn get_link(&mut self, from: NodeIndex, to: NodeIndex) -> &mut Link {
+        &mut self.links[from][to]
+    }
+
+    /// Control messages on a link arrive in order, and bulk messages in any order.
+    pub fn route_message(
+        &mut self,
+        rng: &mut Random,
+        now: Time,
+        (from, sender): (NodeIndex, Peer),
+        (to, receiver): (NodeIndex, Peer),
+        message: &Message,
+    ) -> Route {
+        self.filters.retain(|filter| filter.end > now);
+        let (link, class) = (&mut self.links[from][to], Class::from_message(message));
+        let mut arrival = now + link.delay.mul_f64(rng.random_range(1.0..1.1));
+        for filter in self.filters.iter().filter(|filter| {
+            filter.classes.contains(&class)
+                && filter.senders.contains(&sender)
+                && filter.receivers.contains(&receiver)
+        }) {
+            match filter.effect {
+                Effect::Partition => return Route::Lost { reconnect_time: filter.end },
+                Effect::Loss(probability) if rng.random_bool(probability) => {
+                    return Route::Lost { reconnect_time: now + draw_duration(rng, 50..1500) };
+                }
+                Effect::Loss(_) => {}
+                Effect::Delay(max_delay) => {
+                    let delayed = arrival + max_delay.mul_f64(rng.random());
+                    arrival = arrival.max(delayed.min(self.heal_time));
+                }
+            }
+        }
+        if message.is_bulk() {
+            return Route::Arrives(arrival + draw_duration(rng, 0..30));
+        }
+        link.last_control_arrival = link.last_control_arrival.max(arrival);
+        Route::Arrives(link.last_control_arrival)
+    }
+}

@@ -1,0 +1,72 @@
+//! One simulated machine.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use qmix_protocol::api::MemberStatus;
+use qmix_protocol::blob::BlobId;
+use qmix_protocol::driver::StateMachine;
+use qmix_protocol::{Input, Peer, Time};
+
+use super::disk::{BulkWrite, Disk, Step};
+use super::plan::Role;
+
+/// Index into the list of nodes. Members come first, in order, then the second instances of twins.
+pub type NodeIndex = usize;
+
+/// What a power loss destroys.
+pub struct Process {
+    pub machine: Box<dyn StateMachine>,
+    pub start_time: Time,
+    pub inputs: Vec<Input>,
+    pub next_poll: Time,
+    pub steps: VecDeque<Step>,
+    pub is_syncing: bool,
+    /// Unfinished writes in order, by blob; `None` is the bucket store.
+    pub bulk_writes: BTreeMap<Option<BlobId>, VecDeque<BulkWrite>>,
+}
+
+pub struct Node {
+    pub peer: Peer,
+    pub role: Option<Role>,
+    pub disk: Disk,
+    pub snapshot: Option<Disk>,
+    pub process: Option<Process>,
+    /// Increases with each power loss, which invalidates the node's pending events.
+    pub incarnation: u32,
+    pub is_stopped: bool,
+    pub pause_end: Time,
+    pub slow_disk_end: Time,
+    /// The peers with which an instance of a twin exchanges messages; `None` is all.
+    pub reachable_peers: Option<BTreeSet<Peer>>,
+}
+
+impl Node {
+    pub fn new(peer: Peer, role: Option<Role>) -> Self {
+        Self {
+            peer,
+            role,
+            disk: Disk::default(),
+            snapshot: None,
+            process: None,
+            incarnation: 0,
+            is_stopped: false,
+            pause_end: Time::default(),
+            slow_disk_end: Time::default(),
+            reachable_peers: None,
+        }
+    }
+
+    /// Returns whether the node is the only holder of its key and runs unmodified code.
+    pub fn is_honest(&self) -> bool {
+        !matches!(self.role, Some(Role::Byzantine(_) | Role::Twin))
+    }
+
+    pub fn can_reach(&self, peer: Peer) -> bool {
+        self.reachable_peers.as_ref().is_none_or(|peers| peers.contains(&peer))
+    }
+
+    pub fn get_status(&self, now: Time) -> Option<MemberStatus> {
+        let process = self.process.as_ref()?;
+        Some(process.machine.get_status(Time(now.since(process.start_time))))
+    }
+}

@@ -1,0 +1,224 @@
+//! Model sources, which follow the client's rules, and replay their packets afterwards.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use qmix_crypto::{EnvelopeKeys, LayerContext, TipId, hash_packet, seal_tip, wrap_packets};
+use qmix_protocol::api::{
+    EpochKeys, ExcludedStatement, InclusionQuery, InclusionResponse, Receipt, ReceiptStatement, Request, Response,
+    SubmitResponse,
+};
+use qmix_protocol::driver::RequestId;
+use qmix_protocol::{Epoch, GroupIndex, Input, MemberSet, Time};
+use rand::Rng;
+
+use super::Random;
+use super::checker::Checker;
+use super::deployment::{Deployment, build_seal_context};
+use super::node::{Node, NodeIndex};
+use super::plan::{Plan, draw_duration, draw_item};
+
+/// Number of posts after which a source also queries inclusion.
+const POSTS_BEFORE_QUERY: usize = 3;
+const REPLAY_COUNT: usize = 2;
+
+struct Packet {
+    bytes: Bytes,
+    query: InclusionQuery,
+    post_count: usize,
+    is_epoch_closed: bool,
+    including_members: MemberSet,
+    excluding_members: MemberSet,
+}
+
+/// The sender of one tip.
+struct Source {
+    tip_id: TipId,
+    next_attempt: Time,
+    packet: Option<Packet>,
+    is_saved: bool,
+    remaining_replay_count: usize,
+}
+
+pub struct Sources {
+    sources: Vec<Source>,
+    /// The index of the source and the packet of each unanswered request.
+    requests: BTreeMap<RequestId, (usize, InclusionQuery)>,
+    request_count: u64,
+}
+
+/// Returns the text of the tip with `tip_id`.
+pub fn build_tip_body(tip_id: TipId) -> Vec<u8> {
+    tip_id.0.repeat(3)
+}
+
+impl Sources {
+    pub fn new(plan: &Plan) -> Self {
+        let sources = (1..).zip(&plan.source_times).map(|(number, &next_attempt)| Source {
+            tip_id: TipId([number; 16]),
+            next_attempt,
+            packet: None,
+            is_saved: false,
+            remaining_replay_count: REPLAY_COUNT,
+        });
+        Self { sources: sources.collect(), requests: BTreeMap::new(), request_count: 0 }
+    }
+
+    pub fn check_progress(&self) -> Result<(), String> {
+        let unsaved = self.sources.iter().position(|source| !source.is_saved);
+        unsaved.map_or(Ok(()), |index| Err(format!("tip {} has no receipt", index + 1)))
+    }
+
+    /// Returns the requests that are due.
+    pub fn poll(
+        &mut self,
+        rng: &mut Random,
+        now: Time,
+        nodes: &[Node],
+        deployment: &Deployment,
+        checker: &mut Checker,
+    ) -> Vec<(NodeIndex, Input)> {
+        let gateways: Vec<_> =
+            (0..nodes.len()).filter(|&index| nodes[index].peer.group == GroupIndex(0)).collect();
+        let mut inputs = Vec::new();
+        for (source_index, source) in self.sources.iter_mut().enumerate() {
+            if source.next_attempt > now || source.remaining_replay_count == 0 {
+                continue;
+            }
+            let gateway = draw_item(rng, &gateways);
+            if source.packet.is_none() && nodes[gateway].role.is_none() {
+                source.packet = build_packet(rng, now, &nodes[gateway], deployment, source.tip_id);
+                checker.deliveries.observe_tip(source.tip_id);
+            }
+            let Some(packet) = &mut source.packet else { continue };
+            let (query, bytes) = (packet.query, packet.bytes.clone());
+            let build_post = |epoch, packet: Bytes| {
+                (gateway, Request::Submit { epoch, packet_hash: hash_packet(&packet), packet })
+            };
+            let mut requests = vec![build_post(query.epoch, bytes.clone())];
+            packet.post_count += 1;
+            source.next_attempt = now + draw_duration(rng, 300..1500);
+            if source.is_saved {
+                // An eavesdropper's copies: as they are, in the next epoch, and with one bit changed.
+                source.remaining_replay_count -= 1;
+                let mut modified = bytes.to_vec();
+                modified[rng.random_range(0..bytes.len())] ^= 1;
+                let variants = [(query.epoch.next(), bytes), (query.epoch, modified.into())];
+                let variants = variants.into_iter().filter(|_| rng.random_bool(0.3));
+                requests.extend(variants.map(|(epoch, bytes)| build_post(epoch, bytes)));
+            }
+            if source.is_saved || packet.is_epoch_closed || packet.post_count > POSTS_BEFORE_QUERY {
+                requests.extend(gateways.iter().map(|&node| (node, Request::QueryInclusion(query))));
+            }
+            for (node, request) in requests {
+                self.request_count += 1;
+                let id = RequestId(self.request_count);
+                let is_original = match &request {
+                    &Request::Submit { epoch, packet_hash, .. } => {
+                        query == InclusionQuery { epoch, packet_hash }
+                    }
+                    Request::QueryInclusion(_) => true,
+                };
+                if is_original {
+                    self.requests.insert(id, (source_index, query));
+                }
+                inputs.push((node, Input::Request { id, request }));
+            }
+        }
+        inputs
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: Time,
+        node: &Node,
+        id: RequestId,
+        response: Response,
+        deployment: &Deployment,
+        checker: &mut Checker,
+    ) -> Result<()> {
+        let Some((source_index, query)) = self.requests.remove(&id) else { return Ok(()) };
+        let (committee, member) = (&deployment.committees[0], node.peer.member);
+        let source = &mut self.sources[source_index];
+        let tip = (source.tip_id, query.epoch);
+        let mut packet = source.packet.as_mut().filter(|packet| packet.query == query);
+        match response {
+            Response::Submit(SubmitResponse::Saved(receipt)) => {
+                let ReceiptStatement { epoch, lane, height, .. } = receipt.certificate.statement;
+                let signers = receipt.certificate.signature.signers.iter();
+                if Receipt::Lane(receipt).verify(committee, query) {
+                    source.is_saved = true;
+                    let next_batch = checker.find_next_batch((epoch, lane, height), signers);
+                    checker.deliveries.observe_saved(now, tip, Some(next_batch))?;
+                } else {
+                    ensure!(!node.is_honest(), "honest gateway {member} sent an invalid receipt");
+                }
+            }
+            Response::Submit(SubmitResponse::EpochClosed) => {
+                if let Some(packet) = packet.filter(|packet| !packet.is_epoch_closed) {
+                    packet.is_epoch_closed = true;
+                    source.next_attempt = now + Duration::from_millis(200);
+                }
+            }
+            Response::Inclusion(InclusionResponse::Included(_)) if node.is_honest() => {
+                checker.deliveries.observe_saved(now, tip, None)?;
+                if let Some(packet) = packet {
+                    packet.including_members.insert(member);
+                    source.is_saved |= packet.including_members.len() >= committee.quorum_size();
+                }
+            }
+            Response::Inclusion(InclusionResponse::Excluded(signature)) => {
+                if node.is_honest() {
+                    checker.deliveries.observe_excluded(tip)?;
+                }
+                if let Some(packet) = &mut packet
+                    && committee.verify(member, &ExcludedStatement(query), &signature)
+                {
+                    packet.excluding_members.insert(member);
+                    if packet.excluding_members.len() > committee.fault_count() {
+                        source.packet = None;
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Builds a packet for the epoch that `gateway` names, if it names one.
+fn build_packet(
+    rng: &mut Random,
+    now: Time,
+    gateway: &Node,
+    deployment: &Deployment,
+    tip_id: TipId,
+) -> Option<Packet> {
+    let status = gateway.get_status(now)?;
+    let epoch = status.submission_epoch?;
+    let envelopes = build_envelopes(epoch, status.epoch_keys.get(&epoch)?);
+    let (context, recipient) = (build_seal_context(epoch), deployment.mailbox.get_public());
+    let entry = seal_tip(rng, &context, 0, &recipient, tip_id, &build_tip_body(tip_id));
+    let entry = entry.expect("the tip is short and the key is valid");
+    let bytes = Bytes::from(wrap_packets(rng, &envelopes, &[entry]).remove(0));
+    Some(Packet {
+        query: InclusionQuery { epoch, packet_hash: hash_packet(&bytes) },
+        bytes,
+        post_count: 0,
+        is_epoch_closed: false,
+        including_members: MemberSet::EMPTY,
+        excluding_members: MemberSet::EMPTY,
+    })
+}
+
+fn build_envelopes(epoch: Epoch, keys: &EpochKeys) -> Vec<EnvelopeKeys> {
+    let seal_context = build_seal_context(epoch);
+    let (network, cascade) = (seal_context.network, seal_context.cascade);
+    let envelopes = (0..).zip(&keys.certificates).map(|(group, certificate)| EnvelopeKeys {
+        context: LayerContext { network, cascade, group, epoch: epoch.0 },
+        layers: certificate.statement.layer_keys.clone(),
+    });
+    envelopes.collect()
+}

@@ -1,0 +1,397 @@
+//! The event loop that drives all nodes and sources in virtual time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail};
+use qmix_protocol::blob::BlobId;
+use qmix_protocol::driver::Job;
+use qmix_protocol::{Action, Input, Message, Peer, Time};
+use rand::{Rng, SeedableRng};
+
+use super::checker::Checker;
+use super::class::Class;
+use super::deployment::Deployment;
+use super::disk::{BulkWrite, Step, enqueue_actions};
+use super::network::{Network, Route};
+use super::node::{Node, NodeIndex, Process};
+use super::plan::{Fault, Plan, Role, draw_duration};
+use super::sources::Sources;
+use super::{Random, Summary};
+
+/// Time after healing within which every tip must arrive and every honest member catch up.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(90);
+const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_TRACE_LINE_LENGTH: usize = 260;
+
+/// An event of one process, which a power loss cancels.
+pub enum ProcessEvent {
+    Poll,
+    /// This many steps of the ordered queue are durable.
+    Sync(usize),
+    FinishBulkWrite(Option<BlobId>),
+    FinishJob(Job),
+    Reconnect(NodeIndex),
+}
+
+pub enum Event {
+    Process { node: NodeIndex, incarnation: u32, event: ProcessEvent },
+    /// `incarnations` are those of `from` and `to` at the time of sending.
+    Deliver { from: NodeIndex, to: NodeIndex, incarnations: [u32; 2], message: Box<Message> },
+    Start(NodeIndex),
+    Fault(Box<Fault>),
+    PollSources,
+}
+
+pub struct World {
+    pub plan: Plan,
+    pub deployment: Deployment,
+    pub rng: Random,
+    pub now: Time,
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub checker: Checker,
+    /// Power losses that wait for their trigger.
+    pub armed_faults: Vec<Fault>,
+    sources: Sources,
+    /// The second part of the key keeps simultaneous events in order.
+    events: BTreeMap<(Time, u64), Event>,
+    event_count: u64,
+    is_tracing: bool,
+}
+
+impl World {
+    pub fn new(seed: u64, is_tracing: bool) -> Self {
+        let mut rng = Random::seed_from_u64(seed);
+        let plan = Plan::generate(seed, &mut rng);
+        let twins = plan.iter_peers().filter(|peer| plan.roles.get(peer) == Some(&Role::Twin));
+        let nodes: Vec<_> = (plan.iter_peers().chain(twins))
+            .map(|peer| Node::new(peer, plan.roles.get(&peer).cloned()))
+            .collect();
+        let deployment = Deployment::new(&plan);
+        let mut world = Self {
+            network: Network::new(&plan, nodes.len(), &mut rng),
+            checker: Checker::new(&plan, &deployment),
+            sources: Sources::new(&plan),
+            plan,
+            deployment,
+            rng,
+            now: Time::default(),
+            nodes,
+            armed_faults: Vec::new(),
+            events: BTreeMap::new(),
+            event_count: 0,
+            is_tracing,
+        };
+        world.write_trace(None, format_args!("{:?}", world.plan.parameters));
+        for (index, node) in world.nodes.iter().enumerate() {
+            world.write_trace(Some(index), format_args!("role {:?}", node.role));
+        }
+        for node in 0..world.nodes.len() {
+            let start_time = Time(draw_duration(&mut world.rng, 0..200));
+            world.schedule_event(start_time, Event::Start(node));
+        }
+        for (time, fault) in world.plan.faults.clone() {
+            world.schedule_event(time, Event::Fault(fault.into()));
+        }
+        world.schedule_event(Time::default(), Event::PollSources);
+        world
+    }
+
+    /// Runs until the cascade has healed and delivered everything, or a check fails.
+    pub fn run(&mut self) -> Result<Summary> {
+        while let Some(((time, _), event)) = self.events.pop_first() {
+            self.now = time;
+            let may_finish = matches!(event, Event::PollSources) && time > self.plan.heal_time;
+            self.handle_event(event).with_context(|| format!("at {:?}", time.0))?;
+            if !may_finish {
+                continue;
+            }
+            let progress = self.checker.check_progress(time, &self.nodes);
+            match self.sources.check_progress().and(progress) {
+                Ok(()) => break,
+                Err(reason) if time > self.plan.heal_time + LIVENESS_TIMEOUT => {
+                    for (index, node) in self.nodes.iter().enumerate() {
+                        let status = serde_json::to_string(&node.get_status(time))?;
+                        self.write_trace(Some(index), format_args!("{status}"));
+                    }
+                    bail!("no progress {LIVENESS_TIMEOUT:?} after healing: {reason}");
+                }
+                Err(_) => {}
+            }
+        }
+        self.checker.finish(self.now, self.event_count)
+    }
+
+    pub fn write_trace(&self, node: Option<NodeIndex>, text: std::fmt::Arguments) {
+        if self.is_tracing {
+            let name = node.map(|index| format_peer(self.nodes[index].peer)).unwrap_or_default();
+            let twin_mark = if node >= Some(self.plan.iter_peers().count()) { "'" } else { " " };
+            println!("{:8.3} {name:3}{twin_mark} {text}", self.now.0.as_secs_f64());
+        }
+    }
+
+    pub fn schedule_event(&mut self, time: Time, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time.max(self.now), self.event_count), event);
+    }
+
+    fn schedule_process_event(&mut self, node: NodeIndex, time: Time, event: ProcessEvent) {
+        let incarnation = self.nodes[node].incarnation;
+        self.schedule_event(time, Event::Process { node, incarnation, event });
+    }
+
+    /// Returns the nodes that hold the key of `peer`.
+    pub fn find_nodes(&self, peer: Peer) -> Vec<NodeIndex> {
+        (0..self.nodes.len()).filter(|&index| self.nodes[index].peer == peer).collect()
+    }
+
+    fn get_process(&mut self, node: NodeIndex) -> &mut Process {
+        self.nodes[node].process.as_mut().expect("the node is running")
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Process { node, incarnation, event } => {
+                if incarnation == self.nodes[node].incarnation {
+                    self.handle_process_event(node, event)?;
+                }
+            }
+            Event::Deliver { from, to, incarnations, message } => {
+                self.deliver_message(from, to, incarnations, *message);
+            }
+            Event::Start(node) => self.start_node(node)?,
+            Event::Fault(fault) => self.apply_fault(*fault)?,
+            Event::PollSources => {
+                let Self { sources, rng, nodes, deployment, checker, .. } = self;
+                for (node, input) in sources.poll(rng, self.now, nodes, deployment, checker) {
+                    self.push_input(node, input);
+                }
+                self.schedule_event(self.now + SOURCE_POLL_INTERVAL, Event::PollSources);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_process_event(&mut self, node: NodeIndex, event: ProcessEvent) -> Result<()> {
+        match event {
+            ProcessEvent::Poll => self.poll_node(node)?,
+            ProcessEvent::Sync(step_count) => {
+                self.execute_steps(node, step_count)?;
+                self.get_process(node).is_syncing = false;
+                self.advance_steps(node)?;
+            }
+            ProcessEvent::FinishBulkWrite(target) => {
+                let bulk_writes = &mut self.get_process(node).bulk_writes;
+                let write = bulk_writes.get_mut(&target).and_then(|queue| queue.pop_front());
+                let write = write.expect("each write has one event");
+                match write {
+                    BulkWrite::Blob(id, _) => self.push_input(node, Input::BlobStored(id)),
+                    BulkWrite::Output(batch, _) => self.push_input(node, Input::OutputStored(batch)),
+                    BulkWrite::Certificate(_) | BulkWrite::DeleteBlob(_) => {}
+                }
+                self.nodes[node].disk.apply_bulk_write(write);
+                if target.is_none() {
+                    self.checker.deliveries.read_store(self.now, &self.nodes[node].disk)?;
+                }
+            }
+            ProcessEvent::FinishJob(job) => {
+                let output = (job.function)(&self.nodes[node].disk);
+                self.push_input(node, Input::JobFinished(output));
+            }
+            ProcessEvent::Reconnect(to) if self.nodes[to].process.is_none() => {
+                let time = self.now + draw_duration(&mut self.rng, 100..500);
+                self.schedule_process_event(node, time, ProcessEvent::Reconnect(to));
+            }
+            ProcessEvent::Reconnect(to) => {
+                self.network.get_link(node, to).is_reconnect_scheduled = false;
+                self.push_input(node, Input::Connected(self.nodes[to].peer));
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops `input` if the node is down.
+    pub fn push_input(&mut self, node: NodeIndex, input: Input) {
+        if let Some(process) = &mut self.nodes[node].process {
+            process.inputs.push(input);
+            self.schedule_poll(node, self.now);
+        }
+    }
+
+    /// Schedules a poll for the first multiple of the poll interval after `time`.
+    pub fn schedule_poll(&mut self, node: NodeIndex, time: Time) {
+        let interval = self.plan.poll_interval;
+        let time = time.max(self.nodes[node].pause_end);
+        let time = Time(interval * (time.0.as_nanos() / interval.as_nanos() + 1) as u32);
+        let process = self.get_process(node);
+        if time < process.next_poll {
+            process.next_poll = time;
+            self.schedule_process_event(node, time, ProcessEvent::Poll);
+        }
+    }
+
+    fn poll_node(&mut self, node: NodeIndex) -> Result<()> {
+        let (now, pause_end) = (self.now, self.nodes[node].pause_end);
+        let process = self.get_process(node);
+        if process.next_poll != now {
+            return Ok(());
+        }
+        process.next_poll = Time(Duration::MAX);
+        if now < pause_end {
+            self.schedule_poll(node, now);
+            return Ok(());
+        }
+        let local_time = Time(now.since(process.start_time));
+        for input in process.inputs.drain(..) {
+            process.machine.handle_input(local_time, input);
+        }
+        let (actions, deadline) = process.machine.poll_actions(local_time);
+        let deadline = process.start_time + deadline.0;
+        self.schedule_poll(node, deadline.max(now));
+        for action in &actions {
+            self.checker.observe_queued_action(&self.nodes[node], action)?;
+            self.trigger_faults(node, action);
+        }
+        for action in enqueue_actions(&mut self.get_process(node).steps, actions) {
+            self.execute_action(node, action)?;
+        }
+        self.advance_steps(node)
+    }
+
+    fn trigger_faults(&mut self, node: NodeIndex, action: &Action) {
+        let Action::Send { message, .. } = action else { return };
+        let index = self.armed_faults.iter().position(|fault| {
+            matches!(fault, Fault::PowerLoss { peers, trigger, .. }
+                if *trigger == Some(Class::from_message(message))
+                    && peers.contains(&self.nodes[node].peer))
+        });
+        if let Some(Fault::PowerLoss { peers, downtime, .. }) =
+            index.map(|index| self.armed_faults.swap_remove(index))
+        {
+            let time = self.now + self.plan.max_link_delay.mul_f64(self.rng.random::<f64>().powi(3));
+            let fault = Fault::PowerLoss { peers, trigger: None, downtime };
+            if time < self.plan.heal_time {
+                self.schedule_event(time, Event::Fault(fault.into()));
+            }
+        }
+    }
+
+    fn draw_disk_time(&mut self, node: NodeIndex) -> Time {
+        let is_slow = self.now < self.nodes[node].slow_disk_end;
+        self.now + draw_duration(&mut self.rng, if is_slow { 1..700 } else { 1..10 })
+    }
+
+    /// Executes the actions that wait for no write, and starts a sync for the rest.
+    fn advance_steps(&mut self, node: NodeIndex) -> Result<()> {
+        let process = self.get_process(node);
+        if process.is_syncing {
+            return Ok(());
+        }
+        let steps = process.steps.iter();
+        let ready_count = steps.take_while(|step| matches!(step, Step::Action(_))).count();
+        let waiting_count = process.steps.len() - ready_count;
+        process.is_syncing = waiting_count > 0;
+        if process.is_syncing {
+            let time = self.draw_disk_time(node);
+            self.schedule_process_event(node, time, ProcessEvent::Sync(waiting_count));
+        }
+        self.execute_steps(node, ready_count)
+    }
+
+    pub fn execute_steps(&mut self, node: NodeIndex, step_count: usize) -> Result<()> {
+        for _ in 0..step_count {
+            let step = self.get_process(node).steps.pop_front().expect("step_count is in range");
+            if let Some(action) = self.nodes[node].disk.apply_step(step) {
+                self.execute_action(node, action)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn execute_action(&mut self, node: NodeIndex, action: Action) -> Result<()> {
+        if self.is_tracing {
+            self.trace_action(node, &action);
+        }
+        let (target, write) = match action {
+            Action::Send { to, message } => return self.send_message(node, to, message),
+            Action::Respond { id, response } => {
+                let Self { sources, deployment, checker, .. } = self;
+                let (now, node) = (self.now, &self.nodes[node]);
+                return sources.handle_response(now, node, id, response, deployment, checker);
+            }
+            Action::RunJob(job) => {
+                let time = self.now + draw_duration(&mut self.rng, 1..20);
+                self.schedule_process_event(node, time, ProcessEvent::FinishJob(job));
+                return Ok(());
+            }
+            Action::StoreBlob { id, blob } => (Some(id), BulkWrite::Blob(id, blob)),
+            Action::DeleteBlob(id) => (Some(id), BulkWrite::DeleteBlob(id)),
+            Action::StoreOutput { batch, output } => (None, BulkWrite::Output(batch, output)),
+            Action::PublishOutput(certificate) => (None, BulkWrite::Certificate(certificate)),
+            _ => return Ok(()),
+        };
+        self.get_process(node).bulk_writes.entry(target).or_default().push_back(write);
+        let time = self.draw_disk_time(node);
+        self.schedule_process_event(node, time, ProcessEvent::FinishBulkWrite(target));
+        Ok(())
+    }
+
+    fn trace_action(&self, node: NodeIndex, action: &Action) {
+        let text = match action {
+            Action::Send { message: Message::Heartbeat(_), .. } => return,
+            Action::Send { to, message } => format!("-> {} {message:?}", format_peer(*to)),
+            _ => format!("{action:?}"),
+        };
+        self.write_trace(Some(node), format_args!("{text:.MAX_TRACE_LINE_LENGTH$}"));
+    }
+
+    fn send_message(&mut self, from: NodeIndex, receiver: Peer, message: Message) -> Result<()> {
+        self.checker.observe_message(&self.nodes[from], receiver, &message)?;
+        let sender = self.nodes[from].peer;
+        for to in self.find_nodes(receiver) {
+            if !self.nodes[from].can_reach(receiver) || !self.nodes[to].can_reach(sender) {
+                continue;
+            }
+            let (rng, now) = (&mut self.rng, self.now);
+            match self.network.route_message(rng, now, (from, sender), (to, receiver), &message) {
+                Route::Lost { reconnect_time } => self.schedule_reconnect(from, to, reconnect_time),
+                Route::Arrives(time) => {
+                    let incarnations = [from, to].map(|node| self.nodes[node].incarnation);
+                    let message = Box::new(message.clone());
+                    self.schedule_event(time, Event::Deliver { from, to, incarnations, message });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver_message(
+        &mut self,
+        from: NodeIndex,
+        to: NodeIndex,
+        [sender_incarnation, receiver_incarnation]: [u32; 2],
+        message: Message,
+    ) {
+        let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
+        if receiver.process.is_none() || receiver.incarnation != receiver_incarnation {
+            self.schedule_reconnect(from, to, self.now);
+        } else if sender.incarnation == sender_incarnation || (from + to).is_multiple_of(2) {
+            // Half of the links lose what was in flight when the sender lost power.
+            self.checker.rollbacks.observe_delivery(sender, receiver, &message);
+            self.push_input(to, Input::Message { from: sender.peer, message });
+        }
+    }
+
+    pub fn schedule_reconnect(&mut self, from: NodeIndex, to: NodeIndex, time: Time) {
+        let link = self.network.get_link(from, to);
+        if self.nodes[from].process.is_some() && !link.is_reconnect_scheduled {
+            link.is_reconnect_scheduled = true;
+            self.schedule_process_event(from, time, ProcessEvent::Reconnect(to));
+        }
+    }
+}
+
+pub fn format_peer(peer: Peer) -> String {
+    format!("{}.{}", peer.group, peer.member)
+}
