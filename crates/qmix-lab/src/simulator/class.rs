@@ -33,10 +33,28 @@ impl Class {
     pub const ALL: [Self; 22] = {
         use Class::*;
         [
-            Recovery, Report, Value, Propose, Prepare, Commit, ViewEnd, ViewChange, Decide, Status,
-            EntryControl, EntryData, Keys, Attestations, TransferControl, TransferData,
-            BatchSignature, BatchCertificate, AcceptanceSignature, AcceptanceCertificate,
-            Checkpoint, Heartbeat,
+            Recovery,
+            Report,
+            Value,
+            Propose,
+            Prepare,
+            Commit,
+            ViewEnd,
+            ViewChange,
+            Decide,
+            Status,
+            EntryControl,
+            EntryData,
+            Keys,
+            Attestations,
+            TransferControl,
+            TransferData,
+            BatchSignature,
+            BatchCertificate,
+            AcceptanceSignature,
+            AcceptanceCertificate,
+            Checkpoint,
+            Heartbeat,
         ]
     };
 

@@ -57,7 +57,11 @@ impl Deployment {
         let committee = self.committees[peer.group.index()].clone();
         let identity_index = peer.group.index() * committee.member_count() + peer.member.index();
         MemberConfig {
-            signer: Signer { committee, index: peer.member, secret: IDENTITIES[identity_index].clone() },
+            signer: Signer {
+                committee,
+                index: peer.member,
+                secret: IDENTITIES[identity_index].clone(),
+            },
             committees: self.committees.clone(),
             parameters: self.directory.cascades[0].parameters.clone(),
             directory: self.directory.clone(),

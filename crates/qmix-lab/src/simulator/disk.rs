@@ -34,7 +34,10 @@ pub enum BulkWrite {
 pub enum Step {
     Secrets(Secrets),
     /// The record changes of one poll; `None` deletes.
-    Records { changes: Vec<(RecordKey, Option<Bytes>)>, log_index: Option<u64> },
+    Records {
+        changes: Vec<(RecordKey, Option<Bytes>)>,
+        log_index: Option<u64>,
+    },
     Action(Action),
 }
 

@@ -102,7 +102,8 @@ impl World {
         self.write_trace(Some(index), format_args!("loses power"));
         let node = &mut self.nodes[index];
         node.incarnation += 1;
-        for queue in node.process.take().into_iter().flat_map(|item| item.bulk_writes.into_values()) {
+        for queue in node.process.take().into_iter().flat_map(|item| item.bulk_writes.into_values())
+        {
             let write_count = self.rng.random_range(0..=queue.len());
             queue.into_iter().take(write_count).for_each(|write| node.disk.apply_bulk_write(write));
         }

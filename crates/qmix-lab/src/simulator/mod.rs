@@ -99,7 +99,8 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
 
     let results = results.into_inner()?;
     let summaries: Vec<_> = results.iter().flatten().collect();
-    let sum = |get_count: fn(&Summary) -> usize| summaries.iter().copied().map(get_count).sum::<usize>();
+    let sum =
+        |get_count: fn(&Summary) -> usize| summaries.iter().copied().map(get_count).sum::<usize>();
     println!(
         "{} of {} seeds passed in {:.1?} on {thread_count} threads: {} virtual seconds, {} events, \
          {} tips, {} decisions ({} after a view change, {} in coin views), {} detected and {} \

@@ -51,17 +51,33 @@ pub struct Filter {
 #[derive(Clone, Debug)]
 pub enum Fault {
     /// Cuts the power of `peers` at once: now, or just after one of them queues a `trigger` message.
-    PowerLoss { peers: Vec<Peer>, trigger: Option<Class>, downtime: Duration },
-    Pause { peer: Peer, end: Time },
-    SlowDisk { peer: Peer, end: Time },
+    PowerLoss {
+        peers: Vec<Peer>,
+        trigger: Option<Class>,
+        downtime: Duration,
+    },
+    Pause {
+        peer: Peer,
+        end: Time,
+    },
+    SlowDisk {
+        peer: Peer,
+        end: Time,
+    },
     Filter(Filter),
     /// Copies the disk for a later `Rollback`.
     Snapshot(Peer),
     /// Restarts the member from its last snapshot, or with an empty disk if there is none.
-    Rollback { peer: Peer, downtime: Duration },
+    Rollback {
+        peer: Peer,
+        downtime: Duration,
+    },
     Stop(Peer),
     /// Lets each instance of a twin reach the peers in its set.
-    SplitTwin { peer: Peer, sides: [BTreeSet<Peer>; 2] },
+    SplitTwin {
+        peer: Peer,
+        sides: [BTreeSet<Peer>; 2],
+    },
 }
 
 #[derive(Debug)]
@@ -215,7 +231,8 @@ impl Plan {
                 draw_subset(rng, directions.map(partition), 0.8)
             }
             9..12 => {
-                let [senders, receivers] = [(); 2].map(|()| draw_subset(rng, self.iter_peers(), 0.8));
+                let [senders, receivers] =
+                    [(); 2].map(|()| draw_subset(rng, self.iter_peers(), 0.8));
                 let class_probability = draw_item(rng, &[0.1, 0.3, 1.0]);
                 let classes: Vec<_> = draw_subset(rng, Class::ALL, class_probability);
                 let delay = Effect::Delay(draw_duration(rng, 100..3000));
@@ -224,7 +241,8 @@ impl Plan {
             }
             // Only `peer` can decide, and the others change views without learning of it.
             _ => {
-                let rest: BTreeSet<_> = members.into_iter().filter(|&other| other != peer).collect();
+                let rest: BTreeSet<_> =
+                    members.into_iter().filter(|&other| other != peer).collect();
                 let commit_loss = Effect::Loss(draw_item(rng, &[0.5, 0.8, 1.0]));
                 let prepare_loss = Effect::Loss(draw_item(rng, &[0.0, 0.2]));
                 vec![

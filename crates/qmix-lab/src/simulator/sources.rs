@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use qmix_crypto::{EnvelopeKeys, LayerContext, TipId, hash_packet, seal_tip, wrap_packets};
 use qmix_protocol::api::{
-    EpochKeys, ExcludedStatement, InclusionQuery, InclusionResponse, Receipt, ReceiptStatement, Request, Response,
-    SubmitResponse,
+    EpochKeys, ExcludedStatement, InclusionQuery, InclusionResponse, Receipt, ReceiptStatement,
+    Request, Response, SubmitResponse,
 };
 use qmix_protocol::driver::RequestId;
 use qmix_protocol::{Epoch, GroupIndex, Input, MemberSet, Time};
@@ -110,7 +110,8 @@ impl Sources {
                 requests.extend(variants.map(|(epoch, bytes)| build_post(epoch, bytes)));
             }
             if source.is_saved || packet.is_epoch_closed || packet.post_count > POSTS_BEFORE_QUERY {
-                requests.extend(gateways.iter().map(|&node| (node, Request::QueryInclusion(query))));
+                requests
+                    .extend(gateways.iter().map(|&node| (node, Request::QueryInclusion(query))));
             }
             for (node, request) in requests {
                 self.request_count += 1;

@@ -35,9 +35,18 @@ pub enum ProcessEvent {
 }
 
 pub enum Event {
-    Process { node: NodeIndex, incarnation: u32, event: ProcessEvent },
+    Process {
+        node: NodeIndex,
+        incarnation: u32,
+        event: ProcessEvent,
+    },
     /// `incarnations` are those of `from` and `to` at the time of sending.
-    Deliver { from: NodeIndex, to: NodeIndex, incarnations: [u32; 2], message: Box<Message> },
+    Deliver {
+        from: NodeIndex,
+        to: NodeIndex,
+        incarnations: [u32; 2],
+        message: Box<Message>,
+    },
     Start(NodeIndex),
     Fault(Box<Fault>),
     PollSources,
@@ -187,7 +196,9 @@ impl World {
                 let write = write.expect("each write has one event");
                 match write {
                     BulkWrite::Blob(id, _) => self.push_input(node, Input::BlobStored(id)),
-                    BulkWrite::Output(batch, _) => self.push_input(node, Input::OutputStored(batch)),
+                    BulkWrite::Output(batch, _) => {
+                        self.push_input(node, Input::OutputStored(batch))
+                    }
                     BulkWrite::Certificate(_) | BulkWrite::DeleteBlob(_) => {}
                 }
                 self.nodes[node].disk.apply_bulk_write(write);
@@ -269,7 +280,8 @@ impl World {
         if let Some(Fault::PowerLoss { peers, downtime, .. }) =
             index.map(|index| self.armed_faults.swap_remove(index))
         {
-            let time = self.now + self.plan.max_link_delay.mul_f64(self.rng.random::<f64>().powi(3));
+            let time =
+                self.now + self.plan.max_link_delay.mul_f64(self.rng.random::<f64>().powi(3));
             let fault = Fault::PowerLoss { peers, trigger: None, downtime };
             if time < self.plan.heal_time {
                 self.schedule_event(time, Event::Fault(fault.into()));

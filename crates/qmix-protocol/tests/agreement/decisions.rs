@@ -109,10 +109,12 @@ fn a_flood_of_status_messages_gets_one_replay() {
     let mut group = Group::new(4, 5);
     group.run_for(2.0, |_| false);
     group.delivered.clear();
-    let message = Message::Status { open_batch: BatchNumber(0), needs_reply: true, latest_proof: None };
+    let message =
+        Message::Status { open_batch: BatchNumber(0), needs_reply: true, latest_proof: None };
     group.in_flight.extend((0..100).map(|_| Envelope { from: 3, to: 0, message: message.clone() }));
     group.run_for(0.2, |_| false);
-    let replies = group.delivered.iter().filter(|item| matches!(item.message, Message::Decide { .. }));
+    let replies =
+        group.delivered.iter().filter(|item| matches!(item.message, Message::Decide { .. }));
     assert_eq!(replies.count(), 5);
 }
 

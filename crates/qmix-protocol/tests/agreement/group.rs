@@ -19,10 +19,16 @@ pub fn build_configs(member_count: u8) -> Vec<MemberConfig> {
     let secrets: Vec<_> = (0..member_count).map(|i| IdentitySecret::from_seed([i; 32])).collect();
     let identities = secrets.iter().map(IdentitySecret::get_public).collect();
     let network = Digest::default();
-    let committee = Arc::new(Committee::new(network, CascadeId(0), GroupIndex(0), identities).unwrap());
-    let directory = Directory { network, version: 1, cascades: vec![], bucket_count: 1, mailboxes: vec![] };
+    let committee =
+        Arc::new(Committee::new(network, CascadeId(0), GroupIndex(0), identities).unwrap());
+    let directory =
+        Directory { network, version: 1, cascades: vec![], bucket_count: 1, mailboxes: vec![] };
     let build_config = |(index, secret)| MemberConfig {
-        signer: Signer { committee: committee.clone(), index: MemberIndex(index), secret: Arc::new(secret) },
+        signer: Signer {
+            committee: committee.clone(),
+            index: MemberIndex(index),
+            secret: Arc::new(secret),
+        },
         committees: vec![committee.clone()],
         parameters: Parameters::default(),
         directory: Arc::new(directory.clone()),
@@ -57,7 +63,8 @@ impl Replica {
         let schedule = Schedule::new(config.signer.committee.member_count());
         let mut context = Context::new(config, [0; 32], now);
         let first = BatchNumber(0);
-        let agreement = Agreement::new(&mut context, &disk, first, schedule.clone(), first).unwrap();
+        let agreement =
+            Agreement::new(&mut context, &disk, first, schedule.clone(), first).unwrap();
         Self { context, agreement, disk, digests: Vec::new(), schedule, events: Vec::new() }
     }
 
@@ -95,7 +102,8 @@ impl Group {
 
     pub fn restart_member(&mut self, index: usize) {
         let replica = &self.replicas[index];
-        self.replicas[index] = Replica::start(replica.context.config.clone(), replica.disk.clone(), self.now);
+        self.replicas[index] =
+            Replica::start(replica.context.config.clone(), replica.disk.clone(), self.now);
     }
 
     /// Runs for `seconds`, and drops the messages for which `is_lost` is true.

@@ -54,7 +54,9 @@ fn write_record(member: &mut StartedMember, disk: &mut DiskState) -> Option<Sign
     member.context.broadcast(Message::Resynchronize);
     member.watermarks.stamp_actions(&mut member.context, BatchNumber(1));
     match sync_records(&mut member.context, disk)[0] {
-        Action::Send { message: Message::Recovery(recovery::Message::Watermark(signed)), .. } => Some(signed),
+        Action::Send {
+            message: Message::Recovery(recovery::Message::Watermark(signed)), ..
+        } => Some(signed),
         _ => panic!("the first message is not a watermark"),
     }
 }

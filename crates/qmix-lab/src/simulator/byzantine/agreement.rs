@@ -38,7 +38,11 @@ fn count_lanes(signed: &SignedReport) -> usize {
 }
 
 impl ByzantineMember {
-    pub(super) fn observe_agreement_message(&mut self, from: MemberIndex, message: &agreement::Message) {
+    pub(super) fn observe_agreement_message(
+        &mut self,
+        from: MemberIndex,
+        message: &agreement::Message,
+    ) {
         match message {
             agreement::Message::Report(signed) => self.insert_report(signed),
             agreement::Message::Value { value, .. } => {
@@ -46,10 +50,13 @@ impl ByzantineMember {
             }
             &agreement::Message::View { batch, view, ref message } => match *message {
                 ViewMessage::ViewChange { ref lock, signature, .. } => {
-                    let view_changes = self.agreement.view_changes.entry((batch, view)).or_default();
+                    let view_changes =
+                        self.agreement.view_changes.entry((batch, view)).or_default();
                     view_changes.insert(from, (lock.clone(), signature));
                 }
-                ViewMessage::Propose { digest, .. } => self.vote_at_once((batch, view), from, digest),
+                ViewMessage::Propose { digest, .. } => {
+                    self.vote_at_once((batch, view), from, digest)
+                }
                 _ => {}
             },
             _ => {}
@@ -108,9 +115,15 @@ impl ByzantineMember {
         self.config.signer.sign(&ViewChangeStatement { batch, view, lock_view: None })
     }
 
-    fn build_votes(&self, (batch, view): ViewId, instance: MemberIndex, digest: Digest) -> [Message; 2] {
+    fn build_votes(
+        &self,
+        (batch, view): ViewId,
+        instance: MemberIndex,
+        digest: Digest,
+    ) -> [Message; 2] {
         [Phase::Prepare, Phase::Commit].map(|phase| {
-            let signature = self.config.signer.sign(&VoteStatement { batch, view, phase, instance, digest });
+            let signature =
+                self.config.signer.sign(&VoteStatement { batch, view, phase, instance, digest });
             wrap_message((batch, view), ViewMessage::Vote { phase, instance, digest, signature })
         })
     }
@@ -129,7 +142,8 @@ impl ByzantineMember {
         }
         for member in signer.committee.members().iter().filter(|&member| member != signer.index) {
             let to = Peer { group: signer.committee.group, member };
-            let sends = messages.iter().map(|message| Action::Send { to, message: message.clone() });
+            let sends =
+                messages.iter().map(|message| Action::Send { to, message: message.clone() });
             self.extra_actions.extend(sends);
         }
     }
@@ -170,7 +184,8 @@ impl ByzantineMember {
     fn build_lowest_certificate(&mut self, (batch, view): ViewId) -> Option<ViewCertificate> {
         let previous_id = (batch, view.checked_sub(1)?);
         let mut view_changes = self.agreement.view_changes.get(&previous_id)?.clone();
-        view_changes.insert(self.config.signer.index, (None, self.sign_unlocked_view_change(previous_id)));
+        view_changes
+            .insert(self.config.signer.index, (None, self.sign_unlocked_view_change(previous_id)));
         let get_lock_view = |lock: &Option<Lock>| lock.as_ref().map(|lock| lock.view);
         let mut entries: Vec<_> = view_changes.into_iter().collect();
         entries.sort_by_key(|(_, (lock, _))| get_lock_view(lock));

@@ -22,7 +22,11 @@ impl ByzantineMember {
     }
 
     /// If `action` is a manifest and `next_action` one of its chunks, changes both consistently.
-    pub(super) fn tamper_with_blob(&mut self, action: &mut Action, next_action: Option<&mut Action>) {
+    pub(super) fn tamper_with_blob(
+        &mut self,
+        action: &mut Action,
+        next_action: Option<&mut Action>,
+    ) {
         if self.has_behavior(Behavior::TamperWithData)
             && let Action::Send { message: Message::Transfer(message), .. } = action
             && let transfer::Message::Manifest { object, manifest } = message
@@ -35,7 +39,9 @@ impl ByzantineMember {
                 ObjectKind::Step(step) => {
                     layout.get_peeled_length(group_count - committee.group.index(), step.into())
                 }
-                ObjectKind::Output(group) => layout.get_packet_length(group_count - group.index() - 1),
+                ObjectKind::Output(group) => {
+                    layout.get_packet_length(group_count - group.index() - 1)
+                }
                 ObjectKind::Hashes => size_of::<Digest>(),
             };
             let mut items: Vec<_> = chunk.bytes().chunks(item_length).map(<[u8]>::to_vec).collect();

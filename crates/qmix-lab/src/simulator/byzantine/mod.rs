@@ -121,7 +121,8 @@ impl ByzantineMember {
         let layout = self.config.signer.committee.layout;
         let mut packet = vec![0; layout.get_packet_length(self.config.committees.len())];
         self.rng.fill_bytes(&mut packet);
-        let request = Request::Submit { epoch, packet_hash: hash_packet(&packet), packet: packet.into() };
+        let request =
+            Request::Submit { epoch, packet_hash: hash_packet(&packet), packet: packet.into() };
         self.member.handle_input(now, Input::Request { id: RequestId(0), request });
         self.flood_count += 1;
     }
@@ -173,7 +174,10 @@ impl StateMachine for ByzantineMember {
             Input::Message { from, message: Message::Agreement(ref message) } => {
                 self.observe_agreement_message(from.member, message);
             }
-            Input::Message { from, message: Message::Recovery(recovery::Message::Watermark(signed)) } => {
+            Input::Message {
+                from,
+                message: Message::Recovery(recovery::Message::Watermark(signed)),
+            } => {
                 self.first_watermarks.entry(from).or_insert(signed);
             }
             Input::Request { id, request: Request::QueryInclusion(query) }
@@ -198,7 +202,8 @@ impl StateMachine for ByzantineMember {
             match action {
                 Action::Send { to, message } => {
                     let messages = self.rewrite_message(to, message);
-                    actions.extend(messages.into_iter().map(|message| Action::Send { to, message }));
+                    actions
+                        .extend(messages.into_iter().map(|message| Action::Send { to, message }));
                 }
                 _ => actions.push(action),
             }

@@ -125,7 +125,8 @@ impl Deliveries {
             self.opened_batch = batch;
             let epoch = statement.position.epoch;
             let entries = output.to_slices().concat();
-            for (tip_id, body) in open_entries(&self.mailbox, &build_seal_context(epoch), &entries) {
+            for (tip_id, body) in open_entries(&self.mailbox, &build_seal_context(epoch), &entries)
+            {
                 self.update_tip(tip_id, |tip| {
                     ensure!(body == build_tip_body(tip_id), "it arrived modified");
                     let previous = tip.delivery.replace(Delivery { batch, epoch, time: now });
@@ -141,7 +142,8 @@ impl Deliveries {
     pub(super) fn check_progress(&self, nodes: &[Node]) -> Result<BatchNumber, String> {
         let mut last_batch = BatchNumber::CEREMONY;
         for (tip_id, tip) in &self.tips {
-            let delivery = tip.delivery.ok_or_else(|| format!("tip {} has not arrived", tip_id.0[0]))?;
+            let delivery =
+                tip.delivery.ok_or_else(|| format!("tip {} has not arrived", tip_id.0[0]))?;
             last_batch = last_batch.max(delivery.batch);
         }
         let disks = nodes.iter().filter(|node| node.role.is_none()).map(|node| &node.disk);

@@ -20,7 +20,12 @@ use crate::simulator::world::format_peer;
 pub enum Slot {
     Report(BatchNumber),
     Proposal(BatchNumber, u64),
-    Vote { batch: BatchNumber, view: u64, instance: MemberIndex, is_commit: bool },
+    Vote {
+        batch: BatchNumber,
+        view: u64,
+        instance: MemberIndex,
+        is_commit: bool,
+    },
     ViewChange(BatchNumber, u64),
     Block(BlockPosition),
     BlockAcknowledgement(BlockPosition),
@@ -64,7 +69,8 @@ impl Checker {
         let is_linked = to != node.peer && to.group.0.abs_diff(node.peer.group.0) <= 1;
         ensure!(is_linked, "the members have no link");
         let length = borsh::object_length(message)?;
-        let limit = if message.is_bulk() { MAX_BULK_MESSAGE_BYTES } else { MAX_CONTROL_MESSAGE_BYTES };
+        let limit =
+            if message.is_bulk() { MAX_BULK_MESSAGE_BYTES } else { MAX_CONTROL_MESSAGE_BYTES };
         ensure!(length <= limit, "length {length} exceeds {limit}");
         match message {
             Message::Agreement(message) => self.check_agreement_message(node, message)?,
@@ -96,10 +102,16 @@ impl Checker {
         if self.rollbacks.is_undetected(node.peer) {
             return Ok(false);
         }
-        fill_slot(&mut self.member_slots, node.peer, slot, content).context("the sender equivocates")
+        fill_slot(&mut self.member_slots, node.peer, slot, content)
+            .context("the sender equivocates")
     }
 
-    fn fill_group_slot(&mut self, node: &Node, slot: Slot, content: &impl BorshSerialize) -> Result<()> {
+    fn fill_group_slot(
+        &mut self,
+        node: &Node,
+        slot: Slot,
+        content: &impl BorshSerialize,
+    ) -> Result<()> {
         let result = fill_slot(&mut self.group_slots, node.peer.group, slot, content);
         result.map(drop).context("honest members disagree")
     }
@@ -118,7 +130,8 @@ impl Checker {
                     self.fill_member_slot(node, Slot::Proposal(batch, view), &digest)?;
                 }
                 ViewMessage::Vote { phase, instance, digest, .. } => {
-                    let slot = Slot::Vote { batch, view, instance, is_commit: phase == Phase::Commit };
+                    let slot =
+                        Slot::Vote { batch, view, instance, is_commit: phase == Phase::Commit };
                     let has_ended =
                         self.member_slots.contains_key(&(node.peer, Slot::ViewChange(batch, view)));
                     let is_new = self.fill_member_slot(node, slot, &digest)?;
@@ -134,7 +147,12 @@ impl Checker {
         Ok(())
     }
 
-    fn check_entry_message(&mut self, node: &Node, to: MemberIndex, message: &entry::Message) -> Result<()> {
+    fn check_entry_message(
+        &mut self,
+        node: &Node,
+        to: MemberIndex,
+        message: &entry::Message,
+    ) -> Result<()> {
         let mut stored_ids = node.disk.blobs.keys().copied();
         match *message {
             entry::Message::Block(entry::Block { ref header, .. }) => {
@@ -152,7 +170,10 @@ impl Checker {
                     let decided_height = self.decided_heights.get(&(epoch, to)).copied();
                     let backlog = height.saturating_sub(decided_height.unwrap_or(0));
                     let cap = self.parameters.max_lane_backlog;
-                    ensure!(backlog <= cap.into(), "{backlog} blocks exceed max_lane_backlog {cap}");
+                    ensure!(
+                        backlog <= cap.into(),
+                        "{backlog} blocks exceed max_lane_backlog {cap}"
+                    );
                 }
             }
             entry::Message::AcknowledgeCover { epoch, batch, signature } => {
@@ -183,15 +204,23 @@ impl Checker {
             }
             handoff::Message::BatchCertificate { certificate, .. } => {
                 let statement = &certificate.statement;
-                self.fill_group_slot(node, Slot::BatchStatement(statement.position.number), statement)?;
+                self.fill_group_slot(
+                    node,
+                    Slot::BatchStatement(statement.position.number),
+                    statement,
+                )?;
             }
             handoff::Message::AcceptanceSignature { statement, .. } => {
                 let batch = statement.position.number;
                 self.fill_group_slot(node, Slot::Acceptance(batch), statement)?;
                 let upstream = node.peer.group.previous().context("the entry group accepts")?;
                 let certified = self.certified_outputs.get(&(upstream, batch));
-                ensure!(certified == Some(&statement.digest), "accepted batch {batch} is not certified");
-                let is_stored = has_digest(disk.blobs.get(&BlobId::Input { batch }), statement.digest);
+                ensure!(
+                    certified == Some(&statement.digest),
+                    "accepted batch {batch} is not certified"
+                );
+                let is_stored =
+                    has_digest(disk.blobs.get(&BlobId::Input { batch }), statement.digest);
                 ensure!(is_stored, "batch {batch} is accepted before it is on disk");
             }
             _ => {}
@@ -199,8 +228,14 @@ impl Checker {
         Ok(())
     }
 
-    fn check_transfer_message(&mut self, node: &Node, to: Peer, message: &transfer::Message) -> Result<()> {
-        let transfer::Message::Manifest { object: ObjectId { batch, kind }, ref manifest } = *message
+    fn check_transfer_message(
+        &mut self,
+        node: &Node,
+        to: Peer,
+        message: &transfer::Message,
+    ) -> Result<()> {
+        let transfer::Message::Manifest { object: ObjectId { batch, kind }, ref manifest } =
+            *message
         else {
             return Ok(());
         };
@@ -211,7 +246,9 @@ impl Checker {
                 "the output of batch {batch} leaves group {group} without a certificate"
             ),
             _ if to.group != node.peer.group => anyhow::bail!("{kind:?} leaves the group"),
-            ObjectKind::Step(step) => self.fill_group_slot(node, Slot::Step(batch, step), &digest)?,
+            ObjectKind::Step(step) => {
+                self.fill_group_slot(node, Slot::Step(batch, step), &digest)?
+            }
             ObjectKind::Hashes => {}
         }
         Ok(())

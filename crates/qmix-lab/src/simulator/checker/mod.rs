@@ -137,7 +137,9 @@ impl Checker {
             });
             if !is_current {
                 let name = format_peer(node.peer);
-                return Err(format!("member {name} abstains or has not retired batch {last_batch}"));
+                return Err(format!(
+                    "member {name} abstains or has not retired batch {last_batch}"
+                ));
             }
         }
         Ok(())
@@ -145,7 +147,8 @@ impl Checker {
 
     pub fn finish(&self, now: Time, event_count: u64) -> Result<Summary> {
         let fault_count = self.committees[0].fault_count() as u64;
-        let count_views = |min_view| self.decision_views.values().filter(|&&v| v >= min_view).count();
+        let count_views =
+            |min_view| self.decision_views.values().filter(|&&v| v >= min_view).count();
         let (detected_rollback_count, undetected_rollback_count) = self.rollbacks.get_counts();
         Ok(Summary {
             virtual_time: now.0,

@@ -51,7 +51,10 @@ impl Rollbacks {
     pub(super) fn observe_queued_action(&mut self, peer: Peer, action: &Action) {
         let Some(check) = self.checks.get_mut(&peer) else { return };
         match action {
-            Action::Send { message: Message::Recovery(recovery::Message::Recover { nonce }), .. } => {
+            Action::Send {
+                message: Message::Recovery(recovery::Message::Recover { nonce }),
+                ..
+            } => {
                 check.nonce = *nonce;
             }
             // The first write ends the check.
