@@ -10,6 +10,8 @@ use qmix_client::config::ClientConfig;
 use qmix_client::files::{get_parent_directory, read_toml, write_public_file};
 use serde::{Deserialize, Serialize};
 
+pub use crate::buckets::ArchiveConfig;
+
 /// Relative paths in the file are relative to the file's directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,9 +31,6 @@ pub struct RelayConfig {
     pub archive: Option<ArchiveConfig>,
     pub link_delay: Option<LinkDelayConfig>,
 }
-
-/// The bucket store's archive.
-pub type ArchiveConfig = toml::Table;
 
 /// Slows the messages that this relay sends to other relays, for development networks only.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +52,9 @@ impl RelayConfig {
         config.network = config.network.resolve(path)?;
         config.identity_key_file = base_directory.join(&config.identity_key_file);
         config.data_directory = base_directory.join(&config.data_directory);
+        if let Some(archive) = &mut config.archive {
+            archive.resolve_location(base_directory);
+        }
         Ok(config)
     }
 

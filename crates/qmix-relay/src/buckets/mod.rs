@@ -1,37 +1,225 @@
-//! Placeholder for the bucket store.
+//! An exit member's store of bucket entries.
+//!
+//! Data moves in one direction through three tiers, and is deleted from any of them once every
+//! mailbox of its bucket has acknowledged it:
+//!
+//! 1. `outputs`: one file per batch, written once. Most batches are deleted from here.
+//! 2. `backlog`: a database of the pages that were still unacknowledged when their file expired. So
+//!    an absent newsroom keeps only its own bucket's data.
+//! 3. `archive`: objects with the oldest pages of buckets whose backlog exceeds the quota.
+//!
+//! Every page carries its certificate and proof in every tier, and is checked when it is read.
 
-use std::sync::Arc;
+mod acknowledgements;
+mod archive;
+mod backlog;
+mod maintenance;
+mod outputs;
+mod read;
+mod refill;
+mod routes;
+mod state;
+mod status;
+mod sync;
 
-use anyhow::{Result, bail};
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
-pub struct BucketStore;
+use anyhow::{Context, Result};
+use qmix_client::buckets::ExitGroup;
+use qmix_protocol::blob::Blob;
+use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::Directory;
+use qmix_protocol::{BatchNumber, MemberSet};
+use tokio::sync::watch;
 
-pub fn build_router() -> axum::Router<crate::RelayHandle> {
-    axum::Router::new()
+pub use archive::ArchiveConfig;
+pub use routes::build_router;
+pub use status::{BucketStatus, LaggingMailbox};
+
+use crate::hooks::RelayHooks;
+use acknowledgements::AcknowledgementTable;
+use archive::Archive;
+use backlog::Backlog;
+use outputs::{OutputDirectory, OutputFile};
+use state::State;
+
+/// Periods and sizes of the background work.
+#[derive(Clone, Copy, Debug)]
+struct Limits {
+    /// Period of deletion, archiving and the exchange with each peer.
+    maintenance_interval: Duration,
+    /// A missing batch is fetched once it is one to two of these periods old. Until then it may
+    /// still arrive, or be acknowledged.
+    refill_interval: Duration,
+    /// An output file expires at this age, or earlier if the files exceed `max_output_bytes`.
+    max_output_age: Duration,
+    max_output_bytes: u64,
+}
+
+const LIMITS: Limits = Limits {
+    maintenance_interval: Duration::from_secs(2),
+    refill_interval: Duration::from_secs(10),
+    max_output_age: Duration::from_secs(30),
+    max_output_bytes: 3 << 29,
+};
+
+/// The buckets of one cascade at one exit member.
+pub struct BucketStore {
+    group: Arc<ExitGroup>,
+    peers: MemberSet,
+    directory: watch::Receiver<Arc<Directory>>,
+    hooks: Arc<dyn RelayHooks>,
+    limits: Limits,
+    outputs: OutputDirectory,
+    backlog: Backlog,
+    archive: Option<Archive>,
+    state: Mutex<State>,
+    acknowledgements: Mutex<AcknowledgementTable>,
+    latest_certificate: watch::Sender<Option<Arc<BatchCertificate>>>,
+    /// A read waits for a batch above this one, and is answered at once otherwise.
+    served_batch: watch::Sender<BatchNumber>,
 }
 
 impl BucketStore {
+    /// Opens or creates the store in the directory `path`. Blocks.
     pub fn open(
-        _: &std::path::Path,
-        _: Option<&crate::config::ArchiveConfig>,
-        _: &qmix_protocol::context::MemberConfig,
-        _: tokio::sync::watch::Receiver<Arc<qmix_protocol::directory::Directory>>,
-        _: Arc<dyn crate::hooks::RelayHooks>,
+        path: &Path,
+        archive: Option<&ArchiveConfig>,
+        config: &MemberConfig,
+        directory: watch::Receiver<Arc<Directory>>,
+        hooks: Arc<dyn RelayHooks>,
     ) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self))
+        Self::open_with_limits(path, archive, config, directory, hooks, LIMITS)
+            .with_context(|| format!("cannot open the bucket store {}", path.display()))
     }
 
-    pub fn store_output(
-        &self,
-        _: qmix_protocol::BatchNumber,
-        _: &qmix_protocol::blob::Blob,
-    ) -> Result<()> {
-        bail!("the bucket store is not implemented")
+    fn open_with_limits(
+        path: &Path,
+        archive: Option<&ArchiveConfig>,
+        config: &MemberConfig,
+        directory: watch::Receiver<Arc<Directory>>,
+        hooks: Arc<dyn RelayHooks>,
+        limits: Limits,
+    ) -> Result<Arc<Self>> {
+        let committee = &config.signer.committee;
+        let cascade = config.directory.get_cascade(committee.cascade);
+        let relays = cascade.and_then(|cascade| cascade.groups.last());
+        let relays = relays.context("the directory does not list the member's cascade")?;
+        let outputs = OutputDirectory::open(&path.join("outputs"))?;
+        let backlog = Backlog::open(&path.join("backlog.sqlite"))?;
+        let snapshot = backlog.load_snapshot()?;
+        let acknowledgements =
+            AcknowledgementTable::new(&directory.borrow(), snapshot.acknowledgements);
+        let store = Self {
+            group: Arc::new(ExitGroup::new(committee.clone(), relays, None)),
+            peers: committee.members().difference(MemberSet::of(config.signer.index)),
+            directory,
+            hooks,
+            limits,
+            outputs,
+            backlog,
+            archive: archive.map(|archive| Archive::open(archive, &config.signer)).transpose()?,
+            state: Mutex::new(State::new(snapshot.floors)),
+            acknowledgements: Mutex::new(acknowledgements),
+            latest_certificate: watch::Sender::default(),
+            served_batch: watch::Sender::default(),
+        };
+        for output in store.outputs.load_files()? {
+            store.insert_output(output);
+        }
+        for certificate in snapshot.certificates {
+            if committee.verify_certificate(&certificate) {
+                store.insert_certificate(certificate);
+            }
+        }
+        store.raise_served_batch(store.group.get_latest_batch());
+        Ok(Arc::new(store))
     }
 
-    pub fn publish_output(&self, _: &qmix_protocol::certificate::BatchCertificate) -> Result<()> {
-        bail!("the bucket store is not implemented")
+    /// Makes `output` durable. Blocks.
+    pub fn store_output(&self, batch: BatchNumber, output: &Blob) -> Result<()> {
+        self.hooks.check_disk_write()?;
+        self.outputs.write_file(batch, output, |file| self.insert_output(file))
     }
 
-    pub async fn run(self: Arc<Self>) {}
+    /// Serves the batch of the verified `certificate` as soon as its output is stored. The
+    /// certificate becomes durable within the maintenance interval.
+    pub fn publish_output(&self, certificate: &BatchCertificate) -> Result<()> {
+        self.insert_certificate(certificate.clone());
+        Ok(())
+    }
+
+    /// Deletes, archives and refills in the background. Never returns.
+    pub async fn run(self: Arc<Self>) {
+        let sync_loops = self.peers.iter().map(|peer| self.run_sync_loop(peer));
+        tokio::join!(
+            self.run_maintenance_loop(),
+            self.run_archive_loop(),
+            self.run_refill_loop(),
+            futures_util::future::join_all(sync_loops),
+        );
+    }
+
+    fn insert_output(&self, output: OutputFile) {
+        let batch = output.batch;
+        if self.lock_state().update_recent(batch, |recent| recent.output = Some(Arc::new(output))) {
+            self.raise_served_batch(batch);
+        }
+    }
+
+    fn insert_certificate(&self, certificate: BatchCertificate) {
+        let batch = certificate.statement.position.number;
+        let certificate = Arc::new(certificate);
+        let copy = certificate.clone();
+        if self.lock_state().update_recent(batch, |recent| recent.certificate = Some(copy)) {
+            self.raise_served_batch(batch);
+        }
+        self.group.record_certified_batch(batch);
+        self.latest_certificate.send_if_modified(|latest| {
+            let is_newer = latest.as_ref().is_none_or(|old| old.statement.position.number < batch);
+            if is_newer {
+                *latest = Some(certificate);
+            }
+            is_newer
+        });
+    }
+
+    fn raise_served_batch(&self, batch: BatchNumber) {
+        self.served_batch
+            .send_if_modified(|served| std::mem::replace(served, batch.max(*served)) < batch);
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no code panics under the lock")
+    }
+
+    fn lock_acknowledgements(&self) -> MutexGuard<'_, AcknowledgementTable> {
+        self.acknowledgements.lock().expect("no code panics under the lock")
+    }
+
+    /// Runs `operation` on Tokio's threads for blocking calls.
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let store = self.clone();
+        tokio::task::spawn_blocking(move || operation(&store)).await?
+    }
+
+    /// Sets or clears the alarm of a background `task`, and logs a new one.
+    fn record_outcome(&self, task: &'static str, outcome: Result<()>) {
+        let alarms = &mut self.lock_state().alarms;
+        match outcome {
+            Ok(()) => drop(alarms.remove(task)),
+            Err(error) => {
+                let message = format!("{task} failed: {error:#}");
+                if alarms.insert(task, message.clone()).is_none() {
+                    tracing::warn!("cascade {}: {message}", self.group.committee.cascade);
+                }
+            }
+        }
+    }
 }

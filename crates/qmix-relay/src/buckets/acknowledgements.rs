@@ -1,0 +1,85 @@
+//! The latest acknowledgement of each mailbox.
+
+use std::collections::HashMap;
+
+use qmix_protocol::BatchNumber;
+use qmix_protocol::directory::Directory;
+use qmix_protocol::mailbox::{Acknowledgement, SyncPosition};
+
+use super::BucketStore;
+
+pub struct AcknowledgementTable {
+    /// Has a key for each mailbox of the directory. The number is the position in the sequence.
+    latest: HashMap<[u8; 32], Option<(Acknowledgement, u64)>>,
+    position: SyncPosition,
+    pub directory_version: u64,
+}
+
+impl AcknowledgementTable {
+    /// `stored` were verified before they were stored.
+    pub fn new(directory: &Directory, stored: Vec<Acknowledgement>) -> Self {
+        let position = SyncPosition { incarnation: rand::random(), sequence: 0 };
+        let mut table = Self { latest: HashMap::new(), position, directory_version: 0 };
+        table.apply_directory(directory);
+        stored.into_iter().for_each(|acknowledgement| table.insert(acknowledgement));
+        table
+    }
+
+    pub fn apply_directory(&mut self, directory: &Directory) {
+        self.directory_version = directory.version;
+        for mailbox in &directory.mailboxes {
+            self.latest.entry(mailbox.acknowledgement_key).or_default();
+        }
+    }
+
+    /// Returns the batch that the mailbox with `key` has acknowledged, or 0.
+    pub fn get_batch(&self, key: &[u8; 32]) -> BatchNumber {
+        self.latest.get(key).copied().flatten().map_or(BatchNumber(0), |(item, _)| item.batch)
+    }
+
+    fn is_new(&self, acknowledgement: &Acknowledgement) -> bool {
+        self.latest.contains_key(&acknowledgement.key)
+            && self.get_batch(&acknowledgement.key) < acknowledgement.batch
+    }
+
+    fn insert(&mut self, acknowledgement: Acknowledgement) {
+        if self.is_new(&acknowledgement) {
+            self.position.sequence += 1;
+            self.latest
+                .insert(acknowledgement.key, Some((acknowledgement, self.position.sequence)));
+        }
+    }
+
+    /// Returns the first `limit` acknowledgements after `position`, and the position after them.
+    pub fn list_after(
+        &self,
+        position: SyncPosition,
+        limit: usize,
+    ) -> (Vec<Acknowledgement>, SyncPosition) {
+        let is_same_run = position.incarnation == self.position.incarnation;
+        let after = if is_same_run { position.sequence } else { 0 };
+        let mut items: Vec<_> =
+            self.latest.values().flatten().filter(|item| item.1 > after).collect();
+        items.sort_unstable_by_key(|item| item.1);
+        items.truncate(limit);
+        let sequence = items.last().map_or(after, |item| item.1);
+        (items.iter().map(|item| item.0).collect(), SyncPosition { sequence, ..self.position })
+    }
+}
+
+impl BucketStore {
+    /// Keeps the new ones among `acknowledgements`. Returns false at the first invalid signature.
+    pub(super) fn accept_acknowledgements(&self, acknowledgements: &[Acknowledgement]) -> bool {
+        let committee = &self.group.committee;
+        for acknowledgement in acknowledgements {
+            if !self.lock_acknowledgements().is_new(acknowledgement) {
+                continue;
+            }
+            if !acknowledgement.verify(committee.network, committee.cascade) {
+                return false;
+            }
+            self.lock_acknowledgements().insert(*acknowledgement);
+        }
+        true
+    }
+}

@@ -1,0 +1,297 @@
+//! The second tier, the index of the third, and the store's small durable state, in SQLite.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+
+use anyhow::{Result, ensure};
+use borsh::BorshDeserialize;
+use qmix_protocol::BatchNumber;
+use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::context::encode;
+use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::mailbox::{Acknowledgement, Page};
+use rusqlite::{Connection, OptionalExtension, Row, params};
+
+use super::state::{BucketRange, Floors};
+
+/// The database header's `user_version`.
+const FORMAT_VERSION: u32 = 1;
+/// Free database pages of 8 KiB that are kept for reuse. Each commit releases up to as many.
+const SPARE_PAGE_COUNT: u32 = 8192;
+/// A row of `records` is either one page (`page`), or the index entry of an archived object.
+const SCHEMA: &str = "
+    CREATE TABLE records (
+        bucket INTEGER NOT NULL, first_batch INTEGER NOT NULL, last_batch INTEGER NOT NULL,
+        page_index INTEGER NOT NULL, page_count INTEGER NOT NULL, byte_count INTEGER NOT NULL,
+        is_archived INTEGER NOT NULL, page BLOB,
+        UNIQUE (bucket, last_batch, page_index)
+    );
+    CREATE INDEX records_by_tier ON records (bucket, is_archived, last_batch, page_index);
+    CREATE TABLE usage (
+        bucket INTEGER, is_archived INTEGER, byte_count INTEGER, PRIMARY KEY (bucket, is_archived)
+    ) WITHOUT ROWID;
+    CREATE TRIGGER add_usage AFTER INSERT ON records BEGIN
+        INSERT INTO usage VALUES (new.bucket, new.is_archived, new.byte_count)
+        ON CONFLICT DO UPDATE SET byte_count = byte_count + new.byte_count;
+    END;
+    CREATE TRIGGER subtract_usage AFTER DELETE ON records BEGIN
+        UPDATE usage SET byte_count = byte_count - old.byte_count
+        WHERE bucket = old.bucket AND is_archived = old.is_archived;
+    END;
+    CREATE TABLE acknowledgements (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+    CREATE TABLE floors (value BLOB NOT NULL);
+    CREATE TABLE certificates (value BLOB NOT NULL);";
+const RECORD_COLUMNS: &str =
+    "bucket, first_batch, last_batch, page_index, page_count, byte_count, is_archived";
+
+/// Page `page_index` of each batch in `range`. It spans several batches only if it is archived and
+/// each of them has one page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub range: BucketRange,
+    pub page_index: u32,
+    pub page_count: u32,
+    pub byte_count: u64,
+    pub is_archived: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Snapshot {
+    pub floors: Floors,
+    /// The certificates of the output files, and the latest one.
+    pub certificates: Vec<BatchCertificate>,
+    /// When saving, only those that have changed.
+    pub acknowledgements: Vec<Acknowledgement>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BucketUsage {
+    pub local_bytes: u64,
+    pub archived_bytes: u64,
+}
+
+/// Every method blocks, and every change is durable when it returns.
+pub struct Backlog(Mutex<Connection>);
+
+impl Backlog {
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut connection = Connection::open(std::path::absolute(path)?)?;
+        // A rollback journal, unlike a write-ahead log, writes new pages only once. Entries are
+        // ciphertext, so deleted ones are not overwritten.
+        connection.execute_batch(
+            "PRAGMA page_size = 8192; PRAGMA auto_vacuum = INCREMENTAL;
+             PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF;
+             PRAGMA recursive_triggers = ON; PRAGMA temp_store = MEMORY;",
+        )?;
+        let mut version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        if version == 0 {
+            version = FORMAT_VERSION;
+            let transaction = connection.transaction()?;
+            transaction.execute_batch(SCHEMA)?;
+            transaction.pragma_update(None, "user_version", version)?;
+            transaction.commit()?;
+        }
+        ensure!(
+            version == FORMAT_VERSION,
+            "{} has format version {version}; this program reads version {FORMAT_VERSION}",
+            path.display()
+        );
+        Ok(Self(Mutex::new(connection)))
+    }
+
+    fn lock_connection(&self) -> MutexGuard<'_, Connection> {
+        self.0.lock().expect("no code panics under the lock")
+    }
+
+    fn run_transaction(&self, operation: impl FnOnce(&Connection) -> Result<()>) -> Result<()> {
+        let mut connection = self.lock_connection();
+        let transaction = connection.transaction()?;
+        operation(&transaction)?;
+        Ok(transaction.commit()?)
+    }
+
+    pub fn load_snapshot(&self) -> Result<Snapshot> {
+        let connection = self.lock_connection();
+        Ok(Snapshot {
+            floors: load_values(&connection, "floors")?.pop().unwrap_or_default(),
+            certificates: load_values(&connection, "certificates")?,
+            acknowledgements: load_values(&connection, "acknowledgements")?,
+        })
+    }
+
+    /// Saves `snapshot`, and deletes the local pages up to its floors.
+    pub fn save_snapshot(&self, snapshot: &Snapshot) -> Result<()> {
+        self.run_transaction(|connection| {
+            connection.execute_batch("DELETE FROM floors; DELETE FROM certificates")?;
+            connection.execute("INSERT INTO floors VALUES (?1)", [encode(&snapshot.floors)])?;
+            let mut insert = connection.prepare_cached("INSERT INTO certificates VALUES (?1)")?;
+            for certificate in &snapshot.certificates {
+                insert.execute([encode(certificate)])?;
+            }
+            let mut insert =
+                connection.prepare_cached("REPLACE INTO acknowledgements VALUES (?1, ?2)")?;
+            for acknowledgement in &snapshot.acknowledgements {
+                insert.execute(params![acknowledgement.key, encode(acknowledgement)])?;
+            }
+            let mut delete = connection.prepare_cached(
+                "DELETE FROM records WHERE bucket = ?1 AND is_archived = 0 AND last_batch <= ?2",
+            )?;
+            for (bucket, floor) in snapshot.floors.iter() {
+                delete.execute(params![bucket.0, floor.0])?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns part of the space of deleted pages to the file system.
+    pub fn release_free_space(&self) -> Result<()> {
+        let connection = self.lock_connection();
+        let free_count: u32 =
+            connection.pragma_query_value(None, "freelist_count", |row| row.get(0))?;
+        let release_count = free_count.saturating_sub(SPARE_PAGE_COUNT).min(SPARE_PAGE_COUNT);
+        if release_count > 0 {
+            connection.pragma(None, "incremental_vacuum", release_count, |_| Ok(()))?;
+        }
+        Ok(())
+    }
+
+    /// Stores checked pages, each with its bucket. A page replaces any record with the same key.
+    pub fn insert_pages(&self, pages: impl IntoIterator<Item = (BucketIndex, Page)>) -> Result<()> {
+        self.run_transaction(|connection| {
+            // The index entry of an object is replaced only if no earlier batch depends on it.
+            let mut insert = connection.prepare_cached(
+                "REPLACE INTO records SELECT ?1, ?2, ?2, ?3, ?4, length(?5), 0, ?5
+                 WHERE NOT EXISTS (
+                     SELECT 1 FROM records AS object
+                     WHERE bucket = ?1 AND last_batch = ?2 AND page_index = ?3 AND ?2 - first_batch > (
+                         SELECT count(*) FROM records WHERE bucket = ?1 AND page_index = ?3
+                         AND last_batch BETWEEN object.first_batch AND ?2 - 1))",
+            )?;
+            for (bucket, page) in pages {
+                let page_count = page.get_page_count(bucket);
+                let page_index = if page_count > 1 { page.header.page_index } else { 0 };
+                let batch = page.get_batch().0;
+                insert.execute(params![bucket.0, batch, page_index, page_count, encode(&page)])?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the record that holds the page, with the encoded page unless it is archived.
+    pub fn find_page(
+        &self,
+        bucket: BucketIndex,
+        batch: BatchNumber,
+        page_index: u32,
+    ) -> Result<Option<(Record, Option<Vec<u8>>)>> {
+        let connection = self.lock_connection();
+        // Only a page 0 can be in a record that ends with a later batch.
+        let last_batch = if page_index == 0 { i64::MAX as u64 } else { batch.0 };
+        let mut select = connection.prepare_cached(&format!(
+            "SELECT {RECORD_COLUMNS}, page FROM records WHERE bucket = ?1 AND page_index = ?3
+             AND last_batch BETWEEN ?2 AND ?4 AND first_batch <= ?2 ORDER BY last_batch LIMIT 1"
+        ))?;
+        let key = params![bucket.0, batch.0, page_index, last_batch];
+        Ok(select.query_row(key, |row| Ok((read_record(row)?, row.get("page")?))).optional()?)
+    }
+
+    /// Returns the first `limit` records of `bucket` that end with `first_batch` or later, in order.
+    pub fn list_records(
+        &self,
+        bucket: BucketIndex,
+        first_batch: BatchNumber,
+        limit: usize,
+    ) -> Result<Vec<Record>> {
+        self.select_records("bucket = ?1 AND last_batch >= ?2", (bucket.0, first_batch.0), limit)
+    }
+
+    /// Returns the oldest `limit` records of one tier of `bucket`.
+    pub fn list_oldest_records(
+        &self,
+        bucket: BucketIndex,
+        is_archived: bool,
+        limit: usize,
+    ) -> Result<Vec<Record>> {
+        self.select_records("bucket = ?1 AND is_archived = ?2", (bucket.0, is_archived), limit)
+    }
+
+    fn select_records(
+        &self,
+        condition: &str,
+        parameters: impl rusqlite::Params,
+        limit: usize,
+    ) -> Result<Vec<Record>> {
+        let connection = self.lock_connection();
+        let mut select = connection.prepare_cached(&format!(
+            "SELECT {RECORD_COLUMNS} FROM records WHERE {condition} ORDER BY last_batch, page_index"
+        ))?;
+        Ok(select.query_map(parameters, read_record)?.take(limit).collect::<Result<_, _>>()?)
+    }
+
+    /// Replaces the pages that each of `objects` holds by its index entry.
+    pub fn insert_objects(&self, objects: &[Record]) -> Result<()> {
+        self.run_transaction(|connection| {
+            let mut insert = connection
+                .prepare_cached("REPLACE INTO records VALUES (?1, ?2, ?3, ?4, ?5, ?6, 1, NULL)")?;
+            for object in objects {
+                delete_records(connection, object, false)?;
+                let BucketRange { bucket, first_batch, last_batch } = object.range;
+                let Record { page_index, page_count, byte_count, .. } = *object;
+                let (first, last) = (first_batch.0, last_batch.0);
+                insert.execute((bucket.0, first, last, page_index, page_count, byte_count))?;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn delete_objects(&self, objects: &[Record]) -> Result<()> {
+        self.run_transaction(|connection| {
+            objects.iter().try_for_each(|object| delete_records(connection, object, true))
+        })
+    }
+
+    pub fn get_usage(&self) -> Result<BTreeMap<BucketIndex, BucketUsage>> {
+        let connection = self.lock_connection();
+        let mut select = connection.prepare_cached(
+            "SELECT bucket, sum(byte_count * NOT is_archived), sum(byte_count * is_archived)
+             FROM usage WHERE byte_count > 0 GROUP BY bucket",
+        )?;
+        let read_usage = |row: &Row| {
+            let usage = BucketUsage { local_bytes: row.get(1)?, archived_bytes: row.get(2)? };
+            Ok((BucketIndex(row.get(0)?), usage))
+        };
+        Ok(select.query_map([], read_usage)?.collect::<Result<_, _>>()?)
+    }
+}
+
+/// Deletes the records of one tier that end within the range of `object`.
+fn delete_records(connection: &Connection, object: &Record, is_archived: bool) -> Result<()> {
+    let mut delete = connection.prepare_cached(
+        "DELETE FROM records WHERE bucket = ?1 AND is_archived = ?2
+         AND last_batch BETWEEN ?3 AND ?4 AND page_index = ?5",
+    )?;
+    let BucketRange { bucket, first_batch, last_batch } = object.range;
+    delete.execute((bucket.0, is_archived, first_batch.0, last_batch.0, object.page_index))?;
+    Ok(())
+}
+
+fn load_values<T: BorshDeserialize>(connection: &Connection, table: &str) -> Result<Vec<T>> {
+    let mut select = connection.prepare(&format!("SELECT value FROM {table}"))?;
+    let values = select.query_map([], |row| row.get::<_, Vec<u8>>(0))?;
+    values.map(|value| Ok(borsh::from_slice(&value?)?)).collect()
+}
+
+fn read_record(row: &Row) -> rusqlite::Result<Record> {
+    Ok(Record {
+        range: BucketRange {
+            bucket: BucketIndex(row.get(0)?),
+            first_batch: BatchNumber(row.get(1)?),
+            last_batch: BatchNumber(row.get(2)?),
+        },
+        page_index: row.get(3)?,
+        page_count: row.get(4)?,
+        byte_count: row.get(5)?,
+        is_archived: row.get(6)?,
+    })
+}

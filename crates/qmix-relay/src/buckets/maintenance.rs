@@ -1,0 +1,190 @@
+//! Raises the floors, deletes what is below them, and moves expired output files to the backlog.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use qmix_protocol::BatchNumber;
+use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::directory::Directory;
+use qmix_protocol::mailbox::SyncPosition;
+use tokio::time::sleep;
+
+use super::BucketStore;
+use super::backlog::Snapshot;
+use super::outputs::OutputFile;
+use super::state::{BucketRange, Floors, RecentBatch};
+
+/// What the database holds already.
+#[derive(Clone, Default)]
+struct SavedState {
+    snapshot: Snapshot,
+    acknowledgement_position: SyncPosition,
+}
+
+impl BucketStore {
+    pub(super) async fn run_maintenance_loop(self: &Arc<Self>) {
+        let mut saved = SavedState::default();
+        loop {
+            let previous = saved.clone();
+            let outcome = self.run_blocking(|store| store.run_maintenance(previous)).await;
+            self.record_outcome("bucket maintenance", outcome.map(|current| saved = current));
+            let outcome = self.run_blocking(Self::update_status).await;
+            self.record_outcome("measuring the buckets", outcome);
+            sleep(self.limits.maintenance_interval).await;
+        }
+    }
+
+    fn run_maintenance(&self, saved: SavedState) -> Result<SavedState> {
+        let directory = self.directory.borrow().clone();
+        let cascade = directory.get_cascade(self.group.committee.cascade);
+        if let Some(relays) = cascade.and_then(|cascade| cascade.groups.last()) {
+            self.group.update_relays(relays);
+        }
+        let floors = self.raise_floors(&directory);
+        let saved = self.save_state(saved, &floors);
+        // On a full disk, deleting one file makes room for the database. The peers can restore
+        // floors that a crash loses in between.
+        let removal_limit = if saved.is_ok() { usize::MAX } else { 1 };
+        self.remove_acknowledged_batches(&floors, removal_limit)?;
+        let saved = saved?;
+        self.move_expired_batches(&floors)?;
+        self.backlog.release_free_space()?;
+        self.record_outcome("deleting entries", self.check_directory_version(&directory));
+        Ok(saved)
+    }
+
+    fn check_directory_version(&self, directory: &Directory) -> Result<()> {
+        let latest = self.latest_certificate.borrow();
+        let version = latest.as_ref().map_or(0, |latest| latest.statement.directory_version);
+        ensure!(
+            version <= directory.version,
+            "the group uses directory version {version}, but this relay has version {}",
+            directory.version
+        );
+        Ok(())
+    }
+
+    fn raise_floors(&self, directory: &Directory) -> Floors {
+        let mut acknowledged = vec![BatchNumber(u64::MAX); directory.bucket_count as usize];
+        let mut table = self.lock_acknowledgements();
+        if table.directory_version != directory.version {
+            table.apply_directory(directory);
+        }
+        for mailbox in directory.mailboxes.iter().filter(|mailbox| !mailbox.is_retired) {
+            if let Some(batch) = acknowledged.get_mut(mailbox.bucket.index()) {
+                *batch = table.get_batch(&mailbox.acknowledgement_key).min(*batch);
+            }
+        }
+        drop(table);
+        let mut state = self.lock_state();
+        // A batch that names a newer directory may hold tips for mailboxes that are unknown here.
+        let known_batch = (state.recent.values().rev())
+            .filter_map(|recent| Some(&recent.certificate.as_ref()?.statement))
+            .find(|statement| statement.directory_version <= directory.version)
+            .map_or(BatchNumber(0), |statement| statement.position.number);
+        let floors = &mut state.floors;
+        floors.listed.resize(floors.listed.len().max(acknowledged.len()), floors.unlisted);
+        floors.unlisted = floors.unlisted.max(known_batch);
+        for (floor, batch) in floors.listed.iter_mut().zip(acknowledged) {
+            *floor = batch.min(known_batch).max(*floor);
+        }
+        floors.clone()
+    }
+
+    fn save_state(&self, saved: SavedState, floors: &Floors) -> Result<SavedState> {
+        let (acknowledgements, acknowledgement_position) =
+            self.lock_acknowledgements().list_after(saved.acknowledgement_position, usize::MAX);
+        let certificates = (self.lock_state().recent.values())
+            .filter_map(|recent| recent.certificate.as_deref().cloned())
+            .collect();
+        let mut snapshot = Snapshot { floors: floors.clone(), certificates, acknowledgements };
+        if snapshot != saved.snapshot {
+            self.hooks.check_disk_write()?;
+            self.backlog.save_snapshot(&snapshot)?;
+        }
+        snapshot.acknowledgements.clear();
+        Ok(SavedState { snapshot, acknowledgement_position })
+    }
+
+    fn list_recent_batches(&self, last_batch: BatchNumber) -> Vec<(BatchNumber, RecentBatch)> {
+        let state = self.lock_state();
+        state.recent.range(..=last_batch).map(|(&batch, recent)| (batch, recent.clone())).collect()
+    }
+
+    fn remove_acknowledged_batches(&self, floors: &Floors, limit: usize) -> Result<()> {
+        let batches = self.list_recent_batches(floors.get_lowest());
+        batches.iter().take(limit).try_for_each(|(batch, recent)| self.remove_batch(*batch, recent))
+    }
+
+    fn move_expired_batches(&self, floors: &Floors) -> Result<()> {
+        let get_size =
+            |recent: &RecentBatch| recent.output.as_ref().map_or(0, |file| file.byte_count);
+        let state = self.lock_state();
+        let mut byte_count: u64 = state.recent.values().map(get_size).sum();
+        let complete_batch = state.complete_batch;
+        drop(state);
+        for (batch, recent) in self.list_recent_batches(floors.unlisted) {
+            let is_young = recent.first_seen.elapsed() < self.limits.max_output_age;
+            if is_young && byte_count <= self.limits.max_output_bytes {
+                continue;
+            }
+            match recent.get_certified_output() {
+                Some((output, certificate)) => {
+                    self.copy_to_backlog(&output, &certificate, floors)?
+                }
+                // An output without a certificate, or the reverse, may be the group's only copy.
+                None if batch > complete_batch => continue,
+                None => {}
+            }
+            self.remove_batch(batch, &recent)?;
+            byte_count = byte_count.saturating_sub(get_size(&recent));
+        }
+        Ok(())
+    }
+
+    fn copy_to_backlog(
+        &self,
+        output: &OutputFile,
+        certificate: &BatchCertificate,
+        floors: &Floors,
+    ) -> Result<()> {
+        let batch = output.batch;
+        let list_pages = |bucket| {
+            let page_count = output.table.locate_page(bucket, 0).map_or(0, |page| page.page_count);
+            (0..page_count).map(move |page_index| (bucket, page_index))
+        };
+        let mut damaged_buckets = Vec::new();
+        let pages = (floors.iter().filter(|&(_, floor)| floor < batch))
+            .flat_map(|(bucket, _)| list_pages(bucket))
+            .filter_map(|(bucket, page_index)| {
+                let page = output.read_page(certificate, bucket, page_index);
+                Some((bucket, page.inspect_err(|_| damaged_buckets.push(bucket)).ok()??))
+            });
+        self.hooks.check_disk_write()?;
+        self.backlog.insert_pages(pages)?;
+        for bucket in damaged_buckets {
+            let range = BucketRange { bucket, first_batch: batch, last_batch: batch };
+            self.report_damage(range, "an output file");
+        }
+        Ok(())
+    }
+
+    /// Removes the file of `batch`, unless the batch has changed since `observed` was read.
+    fn remove_batch(&self, batch: BatchNumber, observed: &RecentBatch) -> Result<()> {
+        self.outputs.remove_file(batch, || {
+            let mut state = self.lock_state();
+            if state.get_certified_output(batch).is_some()
+                && observed.get_certified_output().is_none()
+            {
+                return false;
+            }
+            // The latest certificate stays: it tells readers and peers how far the cascade is.
+            if batch >= self.group.get_latest_batch() {
+                state.update_recent(batch, |recent| recent.output = None);
+            } else {
+                state.recent.remove(&batch);
+            }
+            true
+        })
+    }
+}

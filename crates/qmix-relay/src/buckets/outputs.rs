@@ -1,0 +1,151 @@
+//! The first tier: one file per exit output.
+//!
+//! A file holds the format version, the Borsh-encoded page headers, and the entries.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Seek, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
+use qmix_protocol::BatchNumber;
+use qmix_protocol::blob::Blob;
+use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::context::encode;
+use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::mailbox::{BucketTable, Page, PageHeader};
+
+const FORMAT_VERSION: u32 = 1;
+const EXTENSION: &str = "output";
+const TEMPORARY_NAME: &str = "incomplete";
+
+pub struct OutputFile {
+    pub batch: BatchNumber,
+    pub table: BucketTable,
+    pub byte_count: u64,
+    path: PathBuf,
+    entries_offset: u64,
+}
+
+impl OutputFile {
+    /// Returns `None` if `bucket` has no such page, and an error if the file is damaged.
+    pub fn read_page(
+        &self,
+        certificate: &BatchCertificate,
+        bucket: BucketIndex,
+        page_index: u32,
+    ) -> Result<Option<Page>> {
+        let Some(location) = self.table.locate_page(bucket, page_index) else { return Ok(None) };
+        let range = &location.byte_range;
+        let mut entries = vec![0; (range.end - range.start) as usize];
+        if !entries.is_empty() {
+            File::open(&self.path)?
+                .read_exact_at(&mut entries, self.entries_offset + range.start)?;
+        }
+        let page = self.table.build_page(&location, certificate.clone(), entries.into());
+        page.check_content(bucket, self.batch, page_index)?;
+        Ok(Some(page))
+    }
+}
+
+pub struct OutputDirectory {
+    path: PathBuf,
+    /// Makes a file's creation or removal atomic with the change of its entry in memory.
+    change_lock: Mutex<()>,
+}
+
+impl OutputDirectory {
+    pub fn open(path: &Path) -> Result<Self> {
+        fs::create_dir_all(path)?;
+        // The entries of this directory and of the store's must be durable too.
+        for directory in path.canonicalize()?.ancestors().take(3) {
+            File::open(directory)?.sync_all()?;
+        }
+        Ok(Self { path: path.into(), change_lock: Mutex::default() })
+    }
+
+    fn get_path(&self, batch: BatchNumber) -> PathBuf {
+        self.path.join(format!("{batch}.{EXTENSION}"))
+    }
+
+    /// Reads the headers of every file. A file with damaged headers is removed, so that its batch
+    /// is refilled.
+    pub fn load_files(&self) -> Result<Vec<OutputFile>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let path = entry?.path();
+            let stem = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+            let Some(batch) = stem.map(BatchNumber).filter(|&batch| path == self.get_path(batch))
+            else {
+                continue;
+            };
+            let mut reader = BufReader::new(File::open(&path)?);
+            let version = u32::deserialize_reader(&mut reader).unwrap_or(FORMAT_VERSION);
+            ensure!(
+                version == FORMAT_VERSION,
+                "{} has format version {version}; this program reads version {FORMAT_VERSION}",
+                path.display()
+            );
+            match Vec::<PageHeader>::deserialize_reader(&mut reader) {
+                Ok(headers) => files.push(OutputFile {
+                    batch,
+                    table: BucketTable::from_headers(headers),
+                    byte_count: reader.get_ref().metadata()?.len(),
+                    entries_offset: reader.stream_position()?,
+                    path,
+                }),
+                Err(error) if error.raw_os_error().is_some() => return Err(error.into()),
+                Err(error) => {
+                    tracing::warn!("removing the damaged file {}: {error}", path.display());
+                    fs::remove_file(path)?;
+                }
+            }
+        }
+        Ok(files)
+    }
+
+    /// Writes `output` durably, and passes the file to `register`.
+    pub fn write_file(
+        &self,
+        batch: BatchNumber,
+        output: &Blob,
+        register: impl FnOnce(OutputFile),
+    ) -> Result<()> {
+        let table = BucketTable::build(output);
+        let prefix = encode(&(FORMAT_VERSION, table.headers()));
+        let (path, temporary_path) = (self.get_path(batch), self.path.join(TEMPORARY_NAME));
+        let _guard = self.change_lock.lock().expect("no code panics under the lock");
+        let write = || {
+            let mut file = File::create(&temporary_path)?;
+            file.write_all(&prefix)?;
+            output.chunks.iter().try_for_each(|chunk| file.write_all(chunk.bytes()))?;
+            file.sync_all()?;
+            fs::rename(&temporary_path, &path)?;
+            File::open(&self.path)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))?;
+        let entries_offset = prefix.len() as u64;
+        let byte_count = entries_offset + output.byte_count() as u64;
+        register(OutputFile { batch, table, byte_count, path, entries_offset });
+        Ok(())
+    }
+
+    /// Removes the file of `batch`, if there is one, provided that `unregister` returns true.
+    pub fn remove_file(&self, batch: BatchNumber, unregister: impl FnOnce() -> bool) -> Result<()> {
+        let guard = self.change_lock.lock().expect("no code panics under the lock");
+        if !unregister() {
+            return Ok(());
+        }
+        let path = self.get_path(batch);
+        // The open handle defers the slow release of the file's blocks until the lock is free.
+        let _file = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            file => file?,
+        };
+        let result = fs::remove_file(&path);
+        drop(guard);
+        result.with_context(|| format!("cannot remove {}", path.display()))
+    }
+}

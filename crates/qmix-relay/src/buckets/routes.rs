@@ -1,0 +1,90 @@
+//! The HTTPS routes of a bucket store. See `docs/mailbox-protocol.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::http::StatusCode;
+use axum::routing::post;
+use borsh::BorshDeserialize;
+use qmix_protocol::CascadeId;
+use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::context::encode;
+use qmix_protocol::mailbox::{Acknowledgement, CertificateQuery, MAX_WAIT_MS};
+
+use super::BucketStore;
+use crate::RelayHandle;
+
+const MAX_REQUEST_BYTES: usize = 64 << 10;
+
+type RouteError = (StatusCode, String);
+
+pub fn build_router() -> Router<RelayHandle> {
+    Router::new()
+        .route("/v1/cascades/{cascade}/buckets/{operation}", post(route_request))
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+}
+
+async fn route_request(
+    State(relay): State<RelayHandle>,
+    Path((cascade, operation)): Path<(CascadeId, String)>,
+    body: Bytes,
+) -> Result<Vec<u8>, RouteError> {
+    let store = relay.get_member(cascade).and_then(|member| member.buckets.clone());
+    let store = store.ok_or_else(|| {
+        (StatusCode::NOT_FOUND, format!("this relay is not an exit member of cascade {cascade}"))
+    })?;
+    store.handle_request(&operation, &body).await
+}
+
+impl BucketStore {
+    pub(super) async fn handle_request(
+        self: &Arc<Self>,
+        operation: &str,
+        body: &[u8],
+    ) -> Result<Vec<u8>, RouteError> {
+        match operation {
+            "read" => {
+                let reply = self.read_pages(decode_request(body)?).await;
+                let reply = reply.map_err(|error| self.hide_error("reading pages", error))?;
+                self.record_outcome("reading pages", Ok(()));
+                Ok(encode(&reply))
+            }
+            "certificate" => Ok(encode(&self.wait_for_certificate(decode_request(body)?).await)),
+            "acknowledge" => {
+                let acknowledgements: Vec<Acknowledgement> = decode_request(body)?;
+                let accept =
+                    move |store: &Self| Ok(store.accept_acknowledgements(&acknowledgements));
+                match self.run_blocking(accept).await {
+                    Ok(true) => Ok(Vec::new()),
+                    _ => Err((StatusCode::BAD_REQUEST, "a signature is invalid".into())),
+                }
+            }
+            "sync" => Ok(encode(&self.answer_sync(&decode_request(body)?))),
+            _ => Err((StatusCode::NOT_FOUND, format!("{operation:?} is not an operation"))),
+        }
+    }
+
+    /// Gives the cause to the operator instead of the client.
+    fn hide_error(&self, task: &'static str, error: anyhow::Error) -> RouteError {
+        self.record_outcome(task, Err(error));
+        (StatusCode::INTERNAL_SERVER_ERROR, format!("{task} failed"))
+    }
+
+    async fn wait_for_certificate(&self, query: CertificateQuery) -> Option<Arc<BatchCertificate>> {
+        let mut latest = self.latest_certificate.subscribe();
+        let arrival = latest.wait_for(|latest| {
+            latest.as_ref().is_some_and(|latest| latest.statement.position.number > query.after)
+        });
+        let wait = Duration::from_millis(query.wait_ms.min(MAX_WAIT_MS).into());
+        drop(tokio::time::timeout(wait, arrival).await);
+        latest.borrow().clone()
+    }
+}
+
+fn decode_request<T: BorshDeserialize>(body: &[u8]) -> Result<T, RouteError> {
+    borsh::from_slice(body)
+        .map_err(|error| (StatusCode::BAD_REQUEST, format!("the body does not decode: {error}")))
+}

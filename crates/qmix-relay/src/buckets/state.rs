@@ -1,0 +1,100 @@
+//! The store's state in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_protocol::BatchNumber;
+use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::ids::BucketIndex;
+
+use super::BucketStatus;
+use super::outputs::OutputFile;
+
+/// For each bucket, the batch up to which no mailbox needs its entries. A floor never decreases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Floors {
+    /// Indexed by bucket.
+    pub listed: Vec<BatchNumber>,
+    /// The floor of all higher bucket numbers, and the bound on every floor that acknowledgements
+    /// raise: the last batch for which the store's directory lists every possible recipient.
+    pub unlisted: BatchNumber,
+}
+
+impl Floors {
+    pub fn get(&self, bucket: BucketIndex) -> BatchNumber {
+        self.listed.get(bucket.index()).copied().unwrap_or(self.unlisted)
+    }
+
+    pub fn get_lowest(&self) -> BatchNumber {
+        self.listed.iter().copied().fold(self.unlisted, Ord::min)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (BucketIndex, BatchNumber)> {
+        (0..).map(BucketIndex).zip(self.listed.iter().copied())
+    }
+}
+
+/// A batch that has not been deleted or moved to the backlog.
+#[derive(Clone)]
+pub struct RecentBatch {
+    pub certificate: Option<Arc<BatchCertificate>>,
+    pub output: Option<Arc<OutputFile>>,
+    pub first_seen: Instant,
+}
+
+impl RecentBatch {
+    /// Returns both parts if they exist and match.
+    pub fn get_certified_output(&self) -> Option<(Arc<OutputFile>, Arc<BatchCertificate>)> {
+        (self.output.clone().zip(self.certificate.clone())).filter(|(output, certificate)| {
+            certificate.statement.bucket_root == Some(output.table.get_root())
+        })
+    }
+}
+
+/// Consecutive batches of one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BucketRange {
+    pub bucket: BucketIndex,
+    pub first_batch: BatchNumber,
+    pub last_batch: BatchNumber,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub recent: BTreeMap<BatchNumber, RecentBatch>,
+    pub floors: Floors,
+    /// Up to this batch, every page above its bucket's floor is in some tier.
+    pub complete_batch: BatchNumber,
+    /// Stored pages that failed their check, and are to be fetched again.
+    pub damaged_ranges: BTreeSet<BucketRange>,
+    /// The last error of each background task that is failing.
+    pub alarms: BTreeMap<&'static str, String>,
+    pub status: BucketStatus,
+}
+
+impl State {
+    pub fn new(floors: Floors) -> Self {
+        Self { floors, ..Self::default() }
+    }
+
+    /// Applies `update` to the entry of `batch`, and returns whether the batch can be served.
+    pub fn update_recent(
+        &mut self,
+        batch: BatchNumber,
+        update: impl FnOnce(&mut RecentBatch),
+    ) -> bool {
+        let empty = RecentBatch { certificate: None, output: None, first_seen: Instant::now() };
+        let recent = self.recent.entry(batch).or_insert(empty);
+        update(recent);
+        recent.get_certified_output().is_some()
+    }
+
+    pub fn get_certified_output(
+        &self,
+        batch: BatchNumber,
+    ) -> Option<(Arc<OutputFile>, Arc<BatchCertificate>)> {
+        self.recent.get(&batch)?.get_certified_output()
+    }
+}

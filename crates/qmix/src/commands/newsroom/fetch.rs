@@ -1,0 +1,110 @@
+//! `qmix newsroom fetch`.
+
+use std::io::{self, Stdout};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use qmix_client::newsroom::{CascadeProgress, Follower, StoredTip};
+use qmix_protocol::CascadeId;
+use tokio::time::{Instant, interval_at, timeout};
+
+use super::MailboxArguments;
+use super::format::{TipFormat, TipWriter};
+use crate::arguments::parse_seconds;
+use crate::exit::{ExitStatus, WithExitStatus};
+
+/// The command gives up on a cascade that makes no progress for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    mailbox: MailboxArguments,
+    /// If there is no new tip, wait up to this long for one
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    wait: Option<Duration>,
+    /// Print one JSON object per tip
+    #[arg(long)]
+    json: bool,
+}
+
+struct Printer {
+    writer: TipWriter<Stdout>,
+    tip_count: usize,
+}
+
+impl Printer {
+    fn print_tips(&mut self, tips: &[StoredTip]) -> Result<()> {
+        self.tip_count += tips.len();
+        let result = tips.iter().try_for_each(|tip| self.writer.write_tip(tip));
+        (result.and_then(|()| self.writer.flush()))
+            .context("the tips are stored but cannot be printed; use `qmix newsroom list`")
+    }
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<()> {
+        let start_time = Instant::now();
+        let mailbox = self.mailbox.open_mailbox().await?;
+        let mut follower = Follower::start(&mailbox.network, mailbox.key, mailbox.inbox)
+            .with_exit_status(ExitStatus::BadInput)?;
+        let monitor = follower.get_monitor();
+        let format = if self.json { TipFormat::Json } else { TipFormat::Text };
+        let mut printer = Printer { writer: TipWriter::new(format, io::stdout())?, tip_count: 0 };
+        let mut stalled_cascades = catch_up(&mut follower, &mut printer).await?;
+        let remaining_wait = self.wait.unwrap_or_default().saturating_sub(start_time.elapsed());
+        if printer.tip_count == 0 && !remaining_wait.is_zero() {
+            if let Ok(result) = timeout(remaining_wait, follower.next_tips()).await {
+                printer.print_tips(&result?.1)?;
+            }
+            stalled_cascades = catch_up(&mut follower, &mut printer).await?;
+        }
+        let tips: Vec<_> = follower.finish().await?.into_iter().map(|(_, tip)| tip).collect();
+        printer.print_tips(&tips)?;
+        for CascadeProgress { cascade, skipped_batch, .. } in monitor.get_progress() {
+            if let Some(batch) = skipped_batch {
+                eprintln!(
+                    "note: cascade {cascade} had deleted the batches up to {batch}. They are older \
+                     than this mailbox, or another inbox with this key has received them."
+                );
+            }
+        }
+        if !self.json {
+            let plural = if printer.tip_count == 1 { "" } else { "s" };
+            eprintln!("{} new tip{plural} for {}", printer.tip_count, mailbox.name);
+        }
+        if !stalled_cascades.is_empty() {
+            let names: Vec<_> = stalled_cascades.iter().map(CascadeId::to_string).collect();
+            bail!(
+                "the exit group of cascade {} did not answer for {} s; it keeps any tips that it \
+                 has for the next fetch",
+                names.join(", "),
+                STALL_TIMEOUT.as_secs()
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Prints tips and progress until the inbox is current. Returns the cascades that stalled.
+async fn catch_up(follower: &mut Follower, printer: &mut Printer) -> Result<Vec<CascadeId>> {
+    let monitor = follower.get_monitor();
+    let mut completion = std::pin::pin!(monitor.wait_until_caught_up(STALL_TIMEOUT));
+    let mut ticks = interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
+    loop {
+        tokio::select! {
+            biased;
+            stalled_cascades = &mut completion => return Ok(stalled_cascades),
+            _ = ticks.tick() => match count_remaining_batches(&monitor.get_progress()) {
+                0 => eprintln!("waiting for the relays: {} new tips so far", printer.tip_count),
+                count => eprintln!("{count} batches to go: {} new tips so far", printer.tip_count),
+            },
+            result = follower.next_tips() => printer.print_tips(&result?.1)?,
+        }
+    }
+}
+
+pub(super) fn count_remaining_batches(progress: &[CascadeProgress]) -> u64 {
+    progress.iter().map(|cascade| cascade.latest_batch.0 - cascade.stored_batch.0).sum()
+}

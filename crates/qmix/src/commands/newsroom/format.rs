@@ -1,0 +1,114 @@
+//! Output formats for tips. Anyone can write a tip, so each format keeps its content inert.
+
+use std::io::{self, BufWriter, Write};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use qmix_client::newsroom::StoredTip;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TipFormat {
+    /// A table for spreadsheets
+    Csv,
+    /// One JSON object per line, with the exact bytes of the tip
+    Json,
+    /// Plain text
+    Text,
+}
+
+pub struct TipWriter<W: Write> {
+    format: TipFormat,
+    output: BufWriter<W>,
+}
+
+impl<W: Write> TipWriter<W> {
+    pub fn new(format: TipFormat, output: W) -> io::Result<Self> {
+        let mut output = BufWriter::with_capacity(1 << 16, output);
+        if format == TipFormat::Csv {
+            // Spreadsheets read a file as UTF-8 only after a byte order mark.
+            output.write_all("\u{feff}number,tip_id,received_at,is_read,text\r\n".as_bytes())?;
+        }
+        Ok(Self { format, output })
+    }
+
+    pub fn write_tip(&mut self, tip: &StoredTip) -> io::Result<()> {
+        let StoredTip { sequence, is_read, .. } = tip;
+        let (tip_id, received_at) = (hex::encode(tip.tip_id.0), format_time(tip.received_at));
+        let output = &mut self.output;
+        match self.format {
+            TipFormat::Json => {
+                let object = serde_json::json!({
+                    "tip_id": tip_id,
+                    "body_base64": BASE64_STANDARD.encode(&tip.body),
+                    "number": sequence,
+                    "received_at": received_at,
+                    "is_read": is_read,
+                });
+                writeln!(output, "{object}")
+            }
+            TipFormat::Text => {
+                writeln!(output, "Tip {sequence}  {received_at}  {tip_id}")?;
+                // The prefix keeps a tip from imitating the header of another.
+                let text = decode_text(&tip.body);
+                text.lines().try_for_each(|line| writeln!(output, "  | {line}"))?;
+                writeln!(output)
+            }
+            TipFormat::Csv => {
+                let text = quote_cell(&decode_text(&tip.body));
+                // The prefix keeps a spreadsheet from rounding an identifier that looks numeric.
+                write!(output, "{sequence},id-{tip_id},{received_at},{is_read},{text}\r\n")
+            }
+        }
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.output.flush()
+    }
+}
+
+fn format_time(unix_seconds: u64) -> String {
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(unix_seconds);
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+/// Decodes `body` as UTF-8. Invalid bytes, control characters other than tab and line feed, and
+/// characters that reorder text become visible escapes such as `\x1b` and `\u{202e}`.
+pub fn decode_text(body: &[u8]) -> String {
+    let mut text = String::with_capacity(body.len());
+    for chunk in body.utf8_chunks() {
+        for character in chunk.valid().replace("\r\n", "\n").chars() {
+            match character {
+                '\t' | '\n' => text.push(character),
+                '\0'..='\x1f' | '\x7f' => text.push_str(&format!("\\x{:02x}", character as u8)),
+                '\u{80}'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
+                    text.extend(character.escape_unicode());
+                }
+                _ => text.push(character),
+            }
+        }
+        text.extend(chunk.invalid().iter().map(|byte| format!("\\x{byte:02x}")));
+    }
+    text
+}
+
+/// Quotes `text` as a CSV field. A spreadsheet would evaluate or convert a cell that does not start
+/// with a letter, so an apostrophe precedes such a text.
+///
+/// A spreadsheet that splits at semicolons or tabs ignores the quotes, so an apostrophe also
+/// precedes a formula character that follows one of those or a line break.
+fn quote_cell(text: &str) -> String {
+    let mut cell = String::from("\"");
+    if text.starts_with(|first: char| !first.is_alphabetic()) {
+        cell.push('\'');
+    }
+    let mut is_after_separator = false;
+    for character in text.chars() {
+        if is_after_separator && "=+-@＝＋－＠".contains(character) {
+            cell.push('\'');
+        }
+        is_after_separator =
+            ";\t\n".contains(character) || is_after_separator && " \"".contains(character);
+        cell.extend(std::iter::repeat_n(character, if character == '"' { 2 } else { 1 }));
+    }
+    cell + "\""
+}
