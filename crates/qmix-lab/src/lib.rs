@@ -1,6 +1,7 @@
 //! Scenarios, simulator, attacks and benchmarks for qmix.
 
 pub mod bench;
+pub mod byzantine;
 pub mod checker;
 pub mod history;
 pub mod report;

@@ -1,0 +1,71 @@
+//! Serves omitted, repeated, altered and stale bucket data.
+
+use std::sync::Arc;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use qmix_crypto::BUCKET_ENTRY_BYTES;
+use qmix_protocol::BatchNumber;
+use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::context::encode;
+use qmix_protocol::mailbox::{Page, ReadReply};
+
+use super::Controller;
+use super::forgery::alter_bytes;
+use crate::scenario::FaultKind;
+
+pub(super) async fn corrupt_reply(
+    State(controller): State<Arc<Controller>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let path = request.uri().path().to_owned();
+    let response = next.run(request).await;
+    if controller.get_plan(FaultKind::CorruptMailbox).is_none() || !response.status().is_success() {
+        return response;
+    }
+    if path.ends_with("/buckets/certificate") {
+        controller.count_action(FaultKind::CorruptMailbox);
+        return encode(&None::<BatchCertificate>).into_response();
+    }
+    if !path.ends_with("/buckets/read") {
+        return response;
+    }
+    let Ok(body) = to_bytes(response.into_body(), usize::MAX).await else {
+        return StatusCode::INTERNAL_SERVER_ERROR.into_response();
+    };
+    match borsh::from_slice(&body) {
+        Ok(ReadReply::Pages(pages)) if !pages.is_empty() => {
+            match corrupt_pages(pages, controller.count_action(FaultKind::CorruptMailbox)) {
+                Some(reply) => encode(&reply).into_response(),
+                None => std::future::pending().await,
+            }
+        }
+        _ => Response::new(Body::from(body)),
+    }
+}
+
+/// `pages` must not be empty. `None` means that the request is never answered.
+fn corrupt_pages(mut pages: Vec<Page>, action_index: u64) -> Option<ReadReply> {
+    let first = &mut pages[0];
+    let entry_length = BUCKET_ENTRY_BYTES.min(first.entries.len());
+    match action_index % 8 {
+        0 => first.entries = first.entries.slice(entry_length..),
+        1 => first.entries = [&first.entries[..entry_length], &first.entries].concat().into(),
+        2 => first.entries = alter_bytes(&first.entries, BUCKET_ENTRY_BYTES / 2),
+        3 => pages = [pages[0].clone()].into_iter().chain(pages).collect(),
+        4 => drop(pages.remove(0)),
+        // An old page, relabelled as that of the next batch.
+        5 => {
+            let mut stale = first.clone();
+            stale.certificate.statement.position.number = stale.get_batch().next();
+            pages = vec![first.clone(), stale];
+        }
+        6 => return Some(ReadReply::DeletedThrough(BatchNumber(first.get_batch().0 + 100))),
+        _ => return None,
+    }
+    Some(ReadReply::Pages(pages))
+}

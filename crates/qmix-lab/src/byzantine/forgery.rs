@@ -1,0 +1,137 @@
+//! Messages that a member can forge with its own key.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use qmix_crypto::{Chunk, Digest, MerkleTree, hash_packet, hash_value};
+use qmix_protocol::agreement::{self, Phase, ViewMessage, VoteStatement, hash_proposal};
+use qmix_protocol::committee::Signer;
+use qmix_protocol::entry::Block;
+use qmix_protocol::report::{Report, SignedReport, Value};
+use qmix_protocol::{BatchNumber, MemberIndex, Peer};
+
+use super::adversary::Adversary;
+
+/// Returns a wrong digest. Colluders get the same one.
+pub(super) fn alter_digest(digest: Digest) -> Digest {
+    hash_value("qmix-lab/altered-digest", &digest)
+}
+
+/// Inverts the byte at `offset` modulo the length.
+pub(super) fn alter_bytes(bytes: &[u8], offset: usize) -> Bytes {
+    let mut altered = bytes.to_vec();
+    if let Some(index) = offset.checked_rem(altered.len()) {
+        altered[index] ^= 0xff;
+    }
+    altered.into()
+}
+
+pub(super) fn alter_chunk(chunk: &Chunk) -> Chunk {
+    Chunk::new(alter_bytes(chunk.bytes(), chunk.bytes().len() / 2))
+}
+
+pub(super) fn build_packet_tree(packets: &[u8], packet_length: usize) -> MerkleTree {
+    MerkleTree::new(packets.chunks(packet_length).map(hash_packet).collect())
+}
+
+/// Returns a well-formed block with the same parent and one altered packet.
+pub(super) fn fork_block(block: &Block, packet_length: usize) -> Block {
+    let mut fork = Block { header: block.header, packets: alter_chunk(&block.packets) };
+    fork.header.root = build_packet_tree(fork.packets.bytes(), packet_length).root();
+    fork
+}
+
+/// Signs the member's own `report` again after `alter` has changed it.
+pub(super) fn alter_report(
+    signer: &Signer,
+    report: &Report,
+    alter: impl FnOnce(&mut Report),
+) -> SignedReport {
+    let mut report = report.clone();
+    alter(&mut report);
+    SignedReport { signature: signer.sign(&report), report }
+}
+
+/// Sends a prepare vote and a commit vote for `digest`.
+pub(super) fn send_votes(
+    adversary: &mut Adversary,
+    to: Peer,
+    (batch, view): (BatchNumber, u64),
+    instance: MemberIndex,
+    digest: Digest,
+) {
+    for phase in [Phase::Prepare, Phase::Commit] {
+        let signature =
+            adversary.signer().sign(&VoteStatement { batch, view, phase, instance, digest });
+        let message = ViewMessage::Vote { phase, instance, digest, signature };
+        adversary.send_message(to, agreement::Message::View { batch, view, message });
+    }
+}
+
+/// Proposes `value` in the member's own instance, and votes for it.
+pub(super) fn send_proposal(
+    adversary: &mut Adversary,
+    to: Peer,
+    (batch, view): (BatchNumber, u64),
+    value: Value,
+    certificate: Option<agreement::ViewCertificate>,
+) {
+    let (digest, value) = (hash_proposal(&value), Arc::new(value));
+    adversary.send_message(to, agreement::Message::Value { batch, view, digest, value });
+    let message = ViewMessage::Propose { digest, certificate };
+    adversary.send_message(to, agreement::Message::View { batch, view, message });
+    send_votes(adversary, to, (batch, view), adversary.own_index(), digest);
+}
+
+/// The reports of the newest batch that the member has seen.
+#[derive(Default)]
+pub(super) struct ReportPool {
+    pub reports: Vec<SignedReport>,
+}
+
+impl ReportPool {
+    pub fn observe_message(&mut self, message: &agreement::Message) {
+        match message {
+            agreement::Message::Report(signed) => self.insert_report(signed),
+            agreement::Message::Value { value, .. } => {
+                value.reports.iter().for_each(|signed| self.insert_report(signed));
+            }
+            _ => {}
+        }
+    }
+
+    fn insert_report(&mut self, signed: &SignedReport) {
+        let Report { batch, member, .. } = signed.report;
+        self.reports.retain(|held| held.report.batch >= batch);
+        if self
+            .reports
+            .iter()
+            .all(|held| held.report.batch == batch && held.report.member != member)
+        {
+            self.reports.push(signed.clone());
+        }
+    }
+
+    /// Returns a value for `batch` with the `report_count` reports of the lowest `get_rank`, the
+    /// member's own being first changed by `alter_own`.
+    pub fn build_value<K: Ord>(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        report_count: usize,
+        alter_own: impl Fn(&mut Report),
+        get_rank: impl Fn(&Report) -> K,
+    ) -> Option<Value> {
+        let mut reports: Vec<_> =
+            (self.reports.iter().filter(|signed| signed.report.batch == batch))
+                .map(|signed| match signed.report.member == signer.index {
+                    true => alter_report(signer, &signed.report, &alter_own),
+                    false => signed.clone(),
+                })
+                .collect();
+        reports.sort_by_key(|signed| get_rank(&signed.report));
+        reports.truncate(report_count);
+        reports.sort_by_key(|signed| signed.report.member);
+        (reports.len() == report_count).then_some(Value { reports })
+    }
+}
