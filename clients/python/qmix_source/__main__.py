@@ -1,0 +1,29 @@
+"""Sends standard input as one tip."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+from . import PendingError, RefusedError, load_directory, send_tip
+
+EXIT_CODES = {RefusedError: 3, PendingError: 4}
+BAD_INPUT_EXIT_CODE = 2
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m qmix_source", description=__doc__)
+    parser.add_argument("--config", type=Path, required=True, help="the network's client.toml")
+    parser.add_argument("--to", required=True, help="the newsroom's mailbox")
+    arguments = parser.parse_args()
+    try:
+        saved = send_tip(load_directory(arguments.config), arguments.to, sys.stdin.buffer.read())
+    except (OSError, ValueError, RefusedError, PendingError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return EXIT_CODES.get(type(error), BAD_INPUT_EXIT_CODE)
+    print(json.dumps({"tip_id": saved.tip_id.hex(), "signer_count": saved.signer_count}))
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,153 @@
+"""The steps of sending a tip."""
+
+import contextlib
+import os
+import random
+import struct
+import time
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from .directory import Cascade, Directory, Mailbox
+from .encoding import hash_packet
+from .gateway import MEMBER_ERRORS, Offer, read_refusal, request_offer, send_request, verify_receipt
+from .packet import GENERATOR, MAX_TIP_BYTES, multiply_point, seal_tip, wrap_envelope
+from .signatures import aggregate_bls, verify_bls, verify_ed25519
+
+Item = TypeVar("Item")
+
+RETRY_DELAY_SECONDS = 1
+
+
+class RefusedError(Exception):
+    """No packet of the tip can be delivered."""
+
+
+class PendingError(Exception):
+    """The packet was posted without a receipt, and may be delivered."""
+
+
+@dataclass(frozen=True)
+class Saved:
+    tip_id: bytes
+    cascade: Cascade
+    epoch: int
+    packet: bytes
+    receipt: bytes
+    signer_count: int
+
+
+def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float = 120) -> Saved:
+    """Sends tip to the mailbox called name, and returns its verified receipt."""
+    if not 1 <= len(tip) <= MAX_TIP_BYTES:
+        raise ValueError(f"the tip has {len(tip)} bytes; expected 1 to {MAX_TIP_BYTES}")
+    mailbox = directory.mailboxes.get(name)
+    if mailbox is None or mailbox.is_retired:
+        raise ValueError(f"mailbox {name!r} is unknown or retired")
+    tip_id, deadline = os.urandom(16), time.monotonic() + timeout_seconds
+    accepts_proof = True
+    while True:
+        offer = choose_offer(directory, accepts_proof)
+        if mailbox.added_version > offer.directory_versions[-1]:
+            with contextlib.suppress(PendingError):
+                settle_packet(offer.cascade, offer.epoch, build_cover(directory, offer), deadline)
+            raise RefusedError(f"mailbox {name!r} is new and opens with a later epoch")
+        packet = build_packet(offer, mailbox, tip_id, tip)
+        if result := settle_packet(offer.cascade, offer.epoch, packet, deadline):
+            return Saved(tip_id, offer.cascade, offer.epoch, packet, *result)
+        accepts_proof = False
+
+
+def shuffle_items(items: Sequence[Item]) -> list[Item]:
+    return random.SystemRandom().sample(items, len(items))
+
+
+def choose_offer(directory: Directory, accepts_proof: bool) -> Offer:
+    """With accepts_proof, one member's opening proof replaces f+1 matching answers."""
+    reason = "the directory has no active cascade"
+    for cascade in shuffle_items([item for item in directory.cascades if item.is_active]):
+        group = cascade.groups[0]
+        votes: Counter[int] = Counter()
+        failure_count = 0
+        reason = f"cascade {cascade.id}: the entry members disagree on the epoch"
+        for member in shuffle_items(group.members):
+            try:
+                offer = request_offer(cascade, member)
+            except MEMBER_ERRORS as error:
+                reason = f"cascade {cascade.id}: {error}"
+                failure_count += 1
+                if failure_count > group.fault_count:
+                    break
+                continue
+            if (version := max(offer.directory_versions)) > directory.version:
+                raise RefusedError(f"the relays use directory version {version}; load it again")
+            votes[offer.epoch] += 1
+            if votes[offer.epoch] > group.fault_count or (accepts_proof and offer.is_proven_open):
+                return offer
+    raise RefusedError(reason)
+
+
+def build_packet(offer: Offer, mailbox: Mailbox, tip_id: bytes, tip: bytes) -> bytes:
+    cascade = offer.cascade
+    context = cascade.network + struct.pack("<IQ", cascade.id, offer.epoch)
+    packet = seal_tip(context, mailbox.bucket, mailbox.sealing_key, tip_id, tip)
+    for group, keys in zip(cascade.groups[::-1], offer.layer_keys[::-1], strict=True):
+        context = group.context + struct.pack("<Q", offer.epoch)
+        packet = wrap_envelope(context, keys, os.urandom(32), packet)
+    return packet
+
+
+def build_cover(directory: Directory, offer: Offer) -> bytes:
+    bucket = random.SystemRandom().randrange(directory.bucket_count)
+    mailbox = Mailbox("", bucket, multiply_point(os.urandom(32), GENERATOR), 0, False)
+    return build_packet(offer, mailbox, bytes(16), b"")
+
+
+def settle_packet(
+    cascade: Cascade, epoch: int, packet: bytes, deadline: float
+) -> tuple[bytes, int] | None:
+    """Returns the receipt and its signer count, or None once f+1 members exclude the packet.
+
+    deadline is a value of time.monotonic().
+    """
+    group, packet_hash = cascade.groups[0], hash_packet(packet)
+    query = struct.pack("<Q", epoch) + packet_hash
+    inclusions: dict[int, bytes] = {}
+    exclusions: set[int] = set()
+    reason = "no verdict on the closed epoch"
+
+    def request_receipt(index: int) -> bytes | None:
+        member = group.members[index]
+        reader = send_request(cascade, member, f"/epochs/{epoch}/packets", packet)
+        variant = reader.read_integer(1)
+        if variant == 0:
+            # Submission::Saved has the encoding of Receipt::Lane.
+            return reader.data
+        if variant == 1:
+            raise read_refusal(reader)
+        reader = send_request(cascade, member, "/inclusion", query)
+        variant, signature = reader.read_integer(1), reader.data[1:]
+        included_digest = group.hash_statement("qmix/included", query)
+        excluded_digest = group.hash_statement("qmix/excluded", query)
+        if variant == 0 and verify_bls([member.bls_key], included_digest, signature):
+            inclusions[index] = signature
+        if variant == 1 and verify_ed25519(member.signing_key, excluded_digest, signature):
+            exclusions.add(index)
+        if len(inclusions) <= 2 * group.fault_count:
+            return None
+        mask = sum(1 << signer for signer in inclusions)
+        return b"\x01" + query + bytes([mask]) + aggregate_bls(inclusions.values())
+
+    while time.monotonic() < deadline:
+        for index in shuffle_items(range(len(group.members))):
+            try:
+                if receipt := request_receipt(index):
+                    return receipt, verify_receipt(group, epoch, packet_hash, receipt)
+            except MEMBER_ERRORS as error:
+                reason = f"entry member {index}: {error}"
+            if len(exclusions) > group.fault_count:
+                return None
+        time.sleep(RETRY_DELAY_SECONDS)
+    raise PendingError(f"the packet was posted but has no receipt: {reason}")

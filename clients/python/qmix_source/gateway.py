@@ -1,0 +1,116 @@
+"""Requests to entry members, and verification of their answers.
+
+A failed request raises one of MEMBER_ERRORS.
+"""
+
+import http.client
+import ssl
+from contextlib import closing
+from dataclasses import dataclass
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from .directory import Cascade, Group, Relay
+from .encoding import Reader, read_merkle_root
+
+MEMBER_ERRORS = (OSError, ValueError, http.client.HTTPException)
+MAX_RESPONSE_BYTES = 16 << 10
+SOCKET_TIMEOUT_SECONDS = 6
+BLOCK_STATEMENT_BYTES = 49
+REFUSAL_REASONS = dict(
+    enumerate(
+        ["NotReady", "NoQuorum", "Overloaded", "DiskLow", "Inactive", "WrongLength", "UnknownEpoch"]
+    )
+)
+
+
+@dataclass(frozen=True)
+class Offer:
+    """Verified keys of one epoch. The lists have one item per group."""
+
+    cascade: Cascade
+    epoch: int
+    directory_versions: list[int]
+    layer_keys: list[list[bytes]]
+    is_proven_open: bool
+
+
+def send_request(cascade: Cascade, member: Relay, path: str, body: bytes | None = None) -> Reader:
+    """Sends a POST if there is a body, or else a GET, on a new connection."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # The pinned key below replaces certificate authorities and names.
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    address = member.public_address
+    connection = http.client.HTTPSConnection(
+        address, timeout=SOCKET_TIMEOUT_SECONDS, context=context
+    )
+    with closing(connection):
+        connection.connect()
+        certificate = x509.load_der_x509_certificate(connection.sock.getpeercert(binary_form=True))
+        if certificate.public_key() != Ed25519PublicKey.from_public_bytes(member.signing_key):
+            raise ValueError(f"the server at {address} does not have the listed identity key")
+        method = "GET" if body is None else "POST"
+        connection.request(method, f"/v1/cascades/{cascade.id}{path}", body)
+        response = connection.getresponse()
+        if response.status != 200:
+            raise ValueError(f"{address} answered with HTTP status {response.status}")
+        return Reader(response.read(MAX_RESPONSE_BYTES))
+
+
+def read_refusal(reader: Reader) -> ValueError:
+    return ValueError(f"refused: {REFUSAL_REASONS.get(reader.read_integer(1))}")
+
+
+def request_offer(cascade: Cascade, member: Relay) -> Offer:
+    reader = send_request(cascade, member, "/health")
+    if reader.read_integer(1) != 0:
+        raise read_refusal(reader)
+    epoch, certificate_count = reader.read_integer(8), reader.read_integer(4)
+    if certificate_count != len(cascade.groups):
+        raise ValueError(f"received keys of {certificate_count} of {len(cascade.groups)} groups")
+    statements = [read_keys_certificate(reader, group, epoch) for group in cascade.groups]
+    has_proof = reader.read_integer(1) == 1
+    if has_proof:
+        read_block_certificate(reader, cascade.groups[0], epoch)
+    reader.check_end()
+    versions, layer_keys = zip(*statements, strict=True)
+    return Offer(cascade, epoch, list(versions), list(layer_keys), has_proof)
+
+
+def read_keys_certificate(reader: Reader, group: Group, epoch: int) -> tuple[int, list[bytes]]:
+    """Returns the directory version and the layer keys."""
+    start = reader.offset
+    certified_epoch, directory_version = reader.read_integer(8), reader.read_integer(8)
+    keys = reader.read_list(lambda: reader.read_bytes(32))
+    group.read_signature(reader, "qmix/epoch-keys", reader.data[start : reader.offset])
+    if (certified_epoch, len(keys)) != (epoch, group.layer_count):
+        raise ValueError(f"received {len(keys)} keys of epoch {certified_epoch} for epoch {epoch}")
+    return directory_version, keys
+
+
+def read_block_certificate(reader: Reader, group: Group, epoch: int) -> tuple[bytes, int]:
+    """Returns the block's Merkle root and the number of signers."""
+    statement = reader.read_bytes(BLOCK_STATEMENT_BYTES)
+    if Reader(statement).read_integer(8) != epoch:
+        raise ValueError(f"the block certificate is not of epoch {epoch}")
+    return statement[-32:], group.read_signature(reader, "qmix/receipt", statement)
+
+
+def verify_receipt(group: Group, epoch: int, packet_hash: bytes, receipt: bytes) -> int:
+    """Verifies an encoded Receipt of the entry group. Returns the number of signers."""
+    reader = Reader(receipt)
+    variant = reader.read_integer(1)
+    if variant == 0:
+        root, signer_count = read_block_certificate(reader, group, epoch)
+        is_covered = read_merkle_root(reader, packet_hash) == root
+    else:
+        statement = reader.read_bytes(40)
+        signer_count = group.read_signature(reader, "qmix/included", statement)
+        is_covered = variant == 1 and statement == epoch.to_bytes(8, "little") + packet_hash
+    reader.check_end()
+    if not is_covered:
+        raise ValueError("the receipt does not cover the packet")
+    return signer_count
