@@ -1,0 +1,132 @@
+"""The page of qmix source serve."""
+
+import http.client
+import shutil
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+from playwright.sync_api import BrowserContext, Page, expect
+
+from ..conftest import Devnet, StartServer
+
+# No slot occurs during a test.
+LONG_INTERVAL = "30000000"
+
+
+def start_source(start_server: StartServer, config: Path, outbox: Path, *arguments: str) -> str:
+    return start_server("source", "serve", "--config", config, "--outbox", outbox, *arguments)
+
+
+def fill_form(page: Page, mailbox: str, text: str) -> None:
+    expect(page.locator("#mailbox-hint")).to_contain_text("newsroom")
+    page.get_by_role("combobox").fill(mailbox)
+    page.get_by_role("option", name=mailbox, exact=True).click()
+    page.get_by_label("Your tip", exact=True).fill(text)
+
+
+def test_tip_typed_by_keyboard_reaches_the_inbox_page(
+    context: BrowserContext, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    text = '<img src=x onerror="alert(1)"> Prüfbericht №7\n=1+1'
+    inbox = context.new_page()
+    inbox.goto(start_server("newsroom", "serve", *devnet.get_newsroom_arguments("newsroom-3217")))
+    page = context.new_page()
+    page.goto(start_source(start_server, devnet.config, tmp_path, "--cover-interval", "2"))
+    expect(page.locator("#mailbox-hint")).to_contain_text("4,000 newsrooms")
+    expect(page.get_by_text("Cover traffic on")).to_be_visible()
+
+    page.keyboard.press("Tab")
+    page.keyboard.type("321")
+    expect(page.get_by_role("option")).to_have_count(14)
+    page.keyboard.type("7")
+    page.keyboard.press("ArrowDown")
+    page.keyboard.press("Enter")
+    page.keyboard.type(text)
+    expect(page.locator("#byte-counter")).to_have_text(f"{len(text.encode())} of 2,048 bytes")
+    page.keyboard.press("Tab")
+    page.keyboard.press("Enter")
+
+    expect(page.locator("#tips strong")).to_have_text("newsroom-3217")
+    expect(page.locator("#tips .badge")).to_have_text("Saved")
+    expect(page.get_by_label("Your tip", exact=True)).to_be_empty()
+    expect(page.locator("#cover-count")).not_to_have_text("0")
+    inbox.bring_to_front()
+    expect(inbox.get_by_text('<img src=x onerror="alert(1)"> Prüfbericht №7').first).to_be_visible()
+    assert inbox.locator("img[src=x]").count() == 0
+
+
+def test_invalid_form_keeps_the_text_on_a_narrow_screen(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    page.set_viewport_size({"width": 320, "height": 640})
+    page.goto(start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL))
+    send_button, alert = page.get_by_role("button", name="Send tip"), page.get_by_role("alert")
+    send_button.click()
+    expect(alert).to_have_text("Choose a newsroom from the list.")
+    fill_form(page, "newsroom-5", "")
+    send_button.click()
+    expect(alert).to_have_text("Write your tip first.")
+
+    text_area = page.get_by_label("Your tip", exact=True)
+    text_area.fill("€" * 683)
+    expect(page.locator("#byte-counter")).to_have_text("2,049 of 2,048 bytes, 1 too many")
+    send_button.click()
+    expect(alert).to_contain_text("2,049 bytes and the limit is 2,048")
+    expect(text_area).to_have_value("€" * 683)
+
+    text_area.fill("€" * 682 + "ab")
+    send_button.click()
+    expect(page.locator("#tips .badge")).to_have_text("Waiting")
+    assert page.evaluate("document.documentElement.scrollWidth") <= 320
+    page.get_by_role("button", name="Discard").click()
+    expect(page.locator("#tips li")).to_have_count(0)
+
+
+def test_refusal_is_explained(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    # The page's own server is not a SOCKS5 proxy, so no relay is reachable through it.
+    proxy = urlsplit(start_source(start_server, devnet.config, tmp_path, "--no-cover")).netloc
+    config = tmp_path / "client.toml"
+    config.write_text(f'proxy = "{proxy}"\n{devnet.config.read_text()}')
+    shutil.copy(devnet.path / "directory.bin", tmp_path)
+    page.goto(start_source(start_server, config, tmp_path / "outbox", "--no-cover"))
+    expect(page.get_by_text("Cover traffic off")).to_be_visible()
+    fill_form(page, "newsroom-6", "A refused tip.")
+    page.get_by_role("button", name="Send tip").click()
+    expect(page.locator("#tips .badge")).to_have_text("Refused")
+    expect(page.locator("#tips p")).to_contain_text("Not sent")
+    expect(page.locator("#tips p")).to_contain_text("SOCKS5 proxy")
+
+
+@pytest.mark.parametrize(
+    ("method", "headers", "expected_status"),
+    [
+        ("GET", {}, 200),
+        ("GET", {"Host": "localhost:{port}"}, 200),
+        ("GET", {"Host": "example.invalid:{port}"}, 403),
+        ("GET", {"Host": "127.0.0.1:1"}, 403),
+        ("GET", {"Origin": "http://example.invalid"}, 403),
+        ("GET", {"Sec-Fetch-Site": "same-site"}, 403),
+        ("POST", {}, 403),
+        ("POST", {"Origin": "null"}, 403),
+        ("POST", {"Origin": "http://127.0.0.1:1"}, 403),
+        ("POST", {"Origin": "http://127.0.0.1:{port}", "Content-Type": "application/json"}, 400),
+    ],
+)
+def test_other_hosts_and_origins_are_refused(
+    method: str,
+    headers: dict[str, str],
+    expected_status: int,
+    devnet: Devnet,
+    start_server: StartServer,
+    tmp_path: Path,
+) -> None:
+    url = urlsplit(start_source(start_server, devnet.config, tmp_path, "--no-cover"))
+    connection = http.client.HTTPConnection(url.netloc)
+    headers = {name: value.format(port=url.port) for name, value in headers.items()}
+    connection.request(method, "/api/tips", '{"mailbox": "newsroom-0", "text": ""}', headers)
+    response = connection.getresponse()
+    assert response.status == expected_status
+    assert "default-src 'none'" in response.headers["Content-Security-Policy"]

@@ -1,0 +1,48 @@
+"""The Python client on a development network."""
+
+import dataclasses
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from qmix_source import load_directory, send_tip
+from qmix_source.encoding import hash_packet
+from qmix_source.gateway import request_offer, verify_receipt
+
+from ..conftest import Devnet
+
+
+def test_tips_get_receipts_and_arrive(devnet: Devnet) -> None:
+    body = os.urandom(2048)
+    saved = send_tip(load_directory(devnet.config), "newsroom-100", body)
+    group, packet_hash = saved.cascade.groups[0], hash_packet(saved.packet)
+    assert verify_receipt(group, saved.epoch, packet_hash, saved.receipt) >= 5
+    with pytest.raises(ValueError, match="does not cover"):
+        verify_receipt(group, saved.epoch, bytes(32), saved.receipt)
+    with pytest.raises(ValueError, match="not of epoch"):
+        verify_receipt(group, saved.epoch + 1, packet_hash, saved.receipt)
+    with pytest.raises(ValueError, match="invalid signature"):
+        verify_receipt(saved.cascade.groups[1], saved.epoch, packet_hash, saved.receipt)
+
+    arguments = ["-m", "qmix_source", "--config", str(devnet.config), "--to", "newsroom-100"]
+    output = json.loads(subprocess.check_output([sys.executable, *arguments], input=b"x"))
+    expected = sorted([(saved.tip_id, body), (bytes.fromhex(output["tip_id"]), b"x")])
+    assert devnet.wait_for_tips("newsroom-100", 2) == expected
+
+
+def test_relay_with_another_identity_is_rejected(devnet: Devnet) -> None:
+    cascade = load_directory(devnet.config).cascades[0]
+    first, second = cascade.groups[0].members[:2]
+    with pytest.raises(ValueError, match="identity key"):
+        request_offer(cascade, dataclasses.replace(first, public_address=second.public_address))
+
+
+def test_altered_directory_is_rejected(devnet: Devnet, tmp_path: Path) -> None:
+    (tmp_path / "client.toml").write_bytes(devnet.config.read_bytes())
+    data = (devnet.path / "directory.bin").read_bytes()
+    (tmp_path / "directory.bin").write_bytes(data.replace(b"newsroom-100", b"newsroom-1oo"))
+    with pytest.raises(ValueError, match="0 valid signatures"):
+        load_directory(tmp_path / "client.toml")
