@@ -2,6 +2,7 @@
 
 import http.client
 import shutil
+import socket
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -60,7 +61,9 @@ def test_invalid_form_keeps_the_text_on_a_narrow_screen(
     page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:
     page.set_viewport_size({"width": 320, "height": 640})
-    page.goto(start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL))
+    page.goto(
+        start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL)
+    )
     send_button, alert = page.get_by_role("button", name="Send tip"), page.get_by_role("alert")
     send_button.click()
     expect(alert).to_have_text("Choose a newsroom from the list.")
@@ -86,8 +89,10 @@ def test_invalid_form_keeps_the_text_on_a_narrow_screen(
 def test_refusal_is_explained(
     page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:
-    # The page's own server is not a SOCKS5 proxy, so no relay is reachable through it.
-    proxy = urlsplit(start_source(start_server, devnet.config, tmp_path, "--no-cover")).netloc
+    # A socket that is bound and does not listen refuses connections.
+    closed_socket = socket.socket()
+    closed_socket.bind(("127.0.0.1", 0))
+    proxy = f"127.0.0.1:{closed_socket.getsockname()[1]}"
     config = tmp_path / "client.toml"
     config.write_text(f'proxy = "{proxy}"\n{devnet.config.read_text()}')
     shutil.copy(devnet.path / "directory.bin", tmp_path)

@@ -49,7 +49,8 @@ def send_request(cascade: Cascade, member: Relay, path: str, body: bytes | None 
     )
     with closing(connection):
         connection.connect()
-        certificate = x509.load_der_x509_certificate(connection.sock.getpeercert(binary_form=True))
+        certificate_bytes = connection.sock.getpeercert(binary_form=True) or b""
+        certificate = x509.load_der_x509_certificate(certificate_bytes)
         if certificate.public_key() != Ed25519PublicKey.from_public_bytes(member.signing_key):
             raise ValueError(f"the server at {address} does not have the listed identity key")
         method = "GET" if body is None else "POST"

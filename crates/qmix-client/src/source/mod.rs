@@ -2,7 +2,33 @@
 //!
 //! A [`Source`] checks a random active cascade, builds a packet, and posts the same bytes to one
 //! entry member after another until it holds a verified receipt. Only the packet's encrypted
-//! content depends on the recipient.
+//! content depends on the recipient. A [`Scheduler`] adds cover traffic.
+//!
+//! ```
+//! # #[path = "../../tests/source/mock/mod.rs"]
+//! # mod mock;
+//! use std::time::Duration;
+//!
+//! use qmix_client::config::ClientConfig;
+//! use qmix_client::source::{Outbox, Source, Tip};
+//!
+//! # #[tokio::main]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let network = mock::MockNetwork::start(&[]).await;
+//! # let state_directory = network.root.path();
+//! # std::fs::write(state_directory.join("client.toml"), network.config.to_toml()?)?;
+//! let config = ClientConfig::load(&state_directory.join("client.toml"))?;
+//! let source = Source::open(&config).await?;
+//! let outbox = Outbox::open(&state_directory.join("outbox"))?;
+//!
+//! let tip = Tip::new("desk", "The audit was altered.")?;
+//! let stop = tokio::time::sleep(Duration::from_secs(60));
+//! let saved = source.send_with_outbox(tip, &outbox, stop).await?;
+//! assert!(saved.receipt.get_signers().len() >= 5);
+//! # assert_eq!(network.deliver_tips()[0].1, b"The audit was altered.");
+//! # Ok(())
+//! # }
+//! ```
 
 mod builder;
 mod epoch;

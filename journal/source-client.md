@@ -1,0 +1,50 @@
+# How a source chooses an epoch, and when it posts again
+
+## A gateway can name the wrong epoch
+
+The first design took the epoch from one gateway's health answer and checked the certificates on its keys.
+That trusts the gateway in two ways, both found by reasoning before any run.
+
+**The next epoch.** Keys of epoch e+1 are certified when e opens. A gateway that offers them gets a packet
+that honest members refuse for up to 10 minutes, and the client may not build another. Two of seven first
+contacts could be delayed like that.
+
+| Option | Cost | Outcome |
+|---|---|---|
+| Always ask f+1 members | 3 TLS connections per tip | Kept as the fallback |
+| Certify the entry keys only when the epoch is about to open | Delays cover and the first receipts of every epoch | Rejected |
+| The health answer carries a receipt certificate of the epoch | 99 bytes and one cached pairing check | Chosen |
+
+The gateway keeps the first certificate that it returned in the epoch. Until it has one, clients fall back
+to f+1 matching answers.
+
+**A forgotten epoch.** A closed epoch normally costs one extra packet: f+1 members sign an exclusion. After
+1,008 epochs they answer `Unknown`, so a gateway that offers epoch 0 of an old cascade would leave the tip
+pending forever. The client therefore counts a member that answers `Unknown` and names an epoch so far
+ahead that the packet's epoch closed before the packet existed. With default parameters that holds for
+packets under 150 s old, and only the process that built the packet applies it. This departs from the rule
+that only signatures allow a second packet.
+
+What remains: the lying gateway gets one packet under old keys. That matters if it has all layer keys of
+that epoch in all groups. Asking f+1 members every time would close this too.
+
+The health answer also contains the keys, so a tip takes four round trips (TCP, TLS, health, post) instead
+of five, and its requests do not depend on what the client has cached.
+
+## Hedging
+
+Two faulty members are the first two choices for 1 tip in 21, which is above the 99th percentile. A fixed
+delay would have to be under 2.5 s to reach the third member within 5 s, and an honest receipt takes up to
+3 s. So the second post waits 3.3 s, and the third follows at the latest 4.8 s after the health check began.
+A member that already stalled in the health check counts as one of the two.
+
+## Text in the outbox
+
+A sealed tip is bound to its epoch, so a new packet needs the text. Storing it always would put every tip
+on disk; never storing it would lose tips whose epoch closed during an outage. The text is written only
+when a run ends without a receipt. A crash therefore leaves a packet that can be settled but not replaced.
+
+## Building packets
+
+Wrapping costs far less per packet in batches of 64 than alone. Batching only when the thread pool is busy
+would keep all cores at the expensive rate first, so requests wait 30 ms for others instead.
