@@ -5,8 +5,10 @@ mod support;
 use std::process::Output;
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::Signal;
-use support::{Devnet, assert_exit_code, create_command, parse_json_lines, run_with_input, wait_until};
+use rustix::process::Signal;
+use support::{
+    Devnet, assert_exit_code, create_command, parse_json_lines, run_with_input, wait_until,
+};
 
 const MAILBOX: &str = "newsroom-9";
 
@@ -45,7 +47,11 @@ fn bad_input_names_the_value_and_the_limit() {
 #[test]
 fn tips_arrive_byte_for_byte() {
     let devnet = Devnet::start(&[]);
-    assert_exit_code(&devnet.send_tip("newsroom-16", b"x", &[]), 2, "\"newsroom-16\" is not among the 16");
+    assert_exit_code(
+        &devnet.send_tip("newsroom-16", b"x", &[]),
+        2,
+        "\"newsroom-16\" is not among the 16",
+    );
     assert_exit_code(&devnet.send_tip(MAILBOX, b"x", &["--timeout", "0"]), 3, "not posted");
 
     let longest: Vec<u8> = (0..2048).map(|index| (2048 - index) as u8).collect();
@@ -77,7 +83,7 @@ fn interrupted_tip_is_resumed_and_arrives_once() {
         let items = std::fs::read_dir(devnet.path().join("outbox")).into_iter().flatten().flatten();
         items.map(|item| item.path()).any(|path| path.extension() == Some("json".as_ref()))
     });
-    support::send_signal(child.id(), Signal::SIGINT);
+    support::send_signal(child.id(), Signal::INT);
     assert_exit_code(&child.wait_with_output().unwrap(), 4, "qmix source resume");
     assert_eq!(count_outbox_files(&devnet), 1);
 
@@ -105,11 +111,15 @@ fn three_dead_members_of_any_group_cause_a_refusal_and_no_loss() {
     };
     for group in 0..3 {
         send_until_saved(&devnet, format!("saved before the outage of group {group}"));
-        devnet.signal_members(group, &DEAD_MEMBERS, Signal::SIGKILL);
+        devnet.signal_members(group, &DEAD_MEMBERS, Signal::KILL);
         let outage_time = Instant::now();
         // The entry members learn of the outage from their peers.
         std::thread::sleep(REFUSAL_LIMIT / 2);
-        assert_exit_code(&devnet.send_tip(MAILBOX, b"refused", &["--timeout", "10"]), 3, "cascade 0");
+        assert_exit_code(
+            &devnet.send_tip(MAILBOX, b"refused", &["--timeout", "10"]),
+            3,
+            "cascade 0",
+        );
         assert!(outage_time.elapsed() < REFUSAL_LIMIT, "group {group}");
         assert_eq!(count_outbox_files(&devnet), 0);
         devnet.restart_members(group, &DEAD_MEMBERS);

@@ -11,8 +11,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -59,7 +58,7 @@ pub fn wait_until(mut condition: impl FnMut() -> bool) {
 }
 
 pub fn send_signal(pid: u32, signal: Signal) {
-    kill(Pid::from_raw(pid as i32), signal).unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
 /// A child process that receives SIGTERM when it is dropped.
@@ -69,7 +68,8 @@ impl Process {
     /// Starts `command` and returns with its first line of output that starts with `ready`.
     pub fn start_until_ready(command: &mut Command) -> (Self, String) {
         let mut process = Self(command.stdout(Stdio::piped()).spawn().unwrap());
-        let mut lines = BufReader::new(process.0.stdout.take().unwrap()).lines().map_while(Result::ok);
+        let mut lines =
+            BufReader::new(process.0.stdout.take().unwrap()).lines().map_while(Result::ok);
         let line = lines.find(|line| line.starts_with("ready")).expect("the command prints ready");
         std::thread::spawn(move || lines.count());
         (process, line)
@@ -79,7 +79,7 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         if let Ok(None) = self.0.try_wait() {
-            send_signal(self.0.id(), Signal::SIGTERM);
+            send_signal(self.0.id(), Signal::TERM);
             self.0.wait().unwrap();
         }
     }
