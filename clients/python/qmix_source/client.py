@@ -51,8 +51,11 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
     while True:
         offer = choose_offer(directory, accepts_proof)
         if mailbox.added_version > offer.directory_versions[-1]:
+            cover = build_cover(directory, offer)
             with contextlib.suppress(PendingError):
-                settle_packet(offer.cascade, offer.epoch, build_cover(directory, offer), deadline)
+                if settle_packet(offer.cascade, offer.epoch, cover, deadline) is None:
+                    accepts_proof = False
+                    continue
             raise RefusedError(f"mailbox {name!r} is new and opens with a later epoch")
         packet = build_packet(offer, mailbox, tip_id, tip)
         if result := settle_packet(offer.cascade, offer.epoch, packet, deadline):

@@ -182,22 +182,27 @@ impl Source {
     async fn prepare_packet(
         &self,
         content: &Content,
-        evidence: EpochEvidence,
+        mut evidence: EpochEvidence,
     ) -> Result<(Packet, Route), SendError> {
         if let Content::Tip(tip) = content {
             self.network.get_view().find_mailbox(&tip.mailbox)?;
         }
-        let (view, admission) = self.choose_cascade(evidence).await?;
-        let error = match admission.epoch.build_packet(&view, content).await {
-            Ok(packet) => return Ok((packet, admission.route)),
-            Err(error) => error,
-        };
-        // A health check without a post would show that the recipient is new or was just retired.
-        let cover = admission.epoch.build_packet(&view, &Content::Cover).await?;
-        let progress = Progress::default();
-        let exchange = self.settle_packet(&cover, admission.route, None, &progress);
-        drop(timeout(self.timing.request_timeout, exchange).await);
-        Err(error)
+        loop {
+            let (view, admission) = self.choose_cascade(evidence).await?;
+            let error = match admission.epoch.build_packet(&view, content).await {
+                Ok(packet) => return Ok((packet, admission.route)),
+                Err(error) => error,
+            };
+            // A health check without a post would show that the recipient is new or just retired.
+            let cover = admission.epoch.build_packet(&view, &Content::Cover).await?;
+            let (build_time, progress) = (Some(BuildTime::now()), Progress::default());
+            let exchange = self.settle_packet(&cover, admission.route, build_time, &progress);
+            // If the cover is excluded, the epoch was stale, and the mailbox may be open by now.
+            if timeout(self.timing.request_timeout, exchange).await != Ok(None) {
+                return Err(error);
+            }
+            evidence = EpochEvidence::Votes;
+        }
     }
 
     /// Retries until a cascade takes a packet for a later epoch than that of `excluded`. The epoch

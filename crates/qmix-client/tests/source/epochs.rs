@@ -102,6 +102,8 @@ async fn mailbox_that_the_exit_group_does_not_know_is_refused_with_the_usual_tra
     source.send(create_tip(), TIMEOUT).await.unwrap();
     assert_eq!(network.lock_state().requests, refused_requests);
 
+    // A gateway that offers an epoch from before the mailbox cannot cause the refusal.
     network.lock_state().directory_version = 2;
+    network.lock_state().faults = [Behavior::OfferEpoch(4999)].into();
     source.send(Tip::new("new", TEXT).unwrap(), TIMEOUT).await.unwrap();
 }

@@ -41,7 +41,8 @@ pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: T
     let certificate = rcgen::CertificateParams::default().self_signed(&key_pair).unwrap();
     let builder = ServerConfig::builder_with_provider(get_provider());
     let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
-    let config = builder.with_no_client_auth().with_single_cert(vec![certificate.into()], key.into());
+    let config =
+        builder.with_no_client_auth().with_single_cert(vec![certificate.into()], key.into());
     let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
     let member = Member { network, signer };
     let router = Router::new()
@@ -54,7 +55,8 @@ pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: T
         if member.register_connection() == Behavior::Disconnect {
             continue;
         }
-        let (handshake, service) = (acceptor.accept(stream), TowerToHyperService::new(router.clone()));
+        let (handshake, service) =
+            (acceptor.accept(stream), TowerToHyperService::new(router.clone()));
         tokio::spawn(async move {
             let stream = TokioIo::new(handshake.await.ok()?);
             hyper::server::conn::http1::Builder::new().serve_connection(stream, service).await.ok()
@@ -89,7 +91,8 @@ impl Member {
 
     fn build_receipt(&self, epoch: Epoch, packet_hash: Digest, signer_count: usize) -> LaneReceipt {
         let tree = MerkleTree::new(vec![Digest([1; 32]), Digest([2; 32]), packet_hash]);
-        let statement = ReceiptStatement { epoch, lane: self.signer.index, height: 1, root: tree.root() };
+        let statement =
+            ReceiptStatement { epoch, lane: self.signer.index, height: 1, root: tree.root() };
         let certificate = self.network.certify(0, signer_count, statement);
         LaneReceipt { certificate, path: tree.get_proof(2) }
     }
@@ -103,7 +106,8 @@ async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
         _ => open_epoch,
     };
     let state = member.network.lock_state();
-    let mut keys = member.network.certify_keys(epoch, state.directory_version);
+    let directory_version = if epoch < open_epoch { 1 } else { state.directory_version };
+    let mut keys = member.network.certify_keys(epoch, directory_version);
     if behavior == Behavior::ForgeKeys {
         keys.certificates[1].statement.layer_keys[20].0 = [9; 32];
     }
@@ -134,12 +138,17 @@ async fn submit_packet(
             receipt.certificate.signature.signers = MemberSet::all(5);
             SubmitResponse::Saved(receipt)
         }
-        Behavior::SwapReceipt => SubmitResponse::Saved(member.build_receipt(epoch, Digest::default(), 5)),
-        Behavior::ShortenReceipt => SubmitResponse::Saved(member.build_receipt(epoch, packet_hash, 4)),
-        _ if epoch < open_epoch => SubmitResponse::EpochClosed,
-        _ if epoch > open_epoch => {
-            SubmitResponse::Refused(Refusal { reason: RefusalReason::UnknownEpoch { epoch }, ..OVERLOADED })
+        Behavior::SwapReceipt => {
+            SubmitResponse::Saved(member.build_receipt(epoch, Digest::default(), 5))
         }
+        Behavior::ShortenReceipt => {
+            SubmitResponse::Saved(member.build_receipt(epoch, packet_hash, 4))
+        }
+        _ if epoch < open_epoch => SubmitResponse::EpochClosed,
+        _ if epoch > open_epoch => SubmitResponse::Refused(Refusal {
+            reason: RefusalReason::UnknownEpoch { epoch },
+            ..OVERLOADED
+        }),
         _ => {
             let included = &mut member.network.lock_state().included;
             if !included.contains(&packet) {
@@ -154,13 +163,16 @@ async fn query_inclusion(State(member): State<Member>, uri: Uri, body: Bytes) ->
     let (behavior, open_epoch) = member.register_request(&uri, &body).await;
     let query: InclusionQuery = borsh::from_slice(&body).unwrap();
     let retained_count = member.network.directory.cascades[0].parameters.retained_epoch_count;
-    let is_included = member.network.lock_state().included.iter().any(|item| item.build_query() == query);
+    let is_included =
+        member.network.lock_state().included.iter().any(|item| item.build_query() == query);
     let exclusion = InclusionResponse::Excluded(member.signer.sign(&ExcludedStatement(query)));
     encode(&match behavior {
         Behavior::FalselyExclude => exclusion,
         _ if query.epoch >= open_epoch => InclusionResponse::Pending,
         _ if open_epoch.0 - query.epoch.0 > retained_count.into() => InclusionResponse::Unknown,
-        _ if is_included => InclusionResponse::Included(member.signer.sign_bls(&IncludedStatement(query))),
+        _ if is_included => {
+            InclusionResponse::Included(member.signer.sign_bls(&IncludedStatement(query)))
+        }
         _ => exclusion,
     })
 }
