@@ -16,6 +16,7 @@ use crate::{BlsSignature, BlsVerifyingKey, CryptoError, Digest};
 
 const ED25519_DOMAIN: &str = "qmix v1 identity ed25519";
 const BLS_DOMAIN: &str = "qmix v1 identity bls";
+const FINGERPRINT_DOMAIN: &str = "qmix v1 identity fingerprint";
 
 /// An Ed25519 signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -61,6 +62,11 @@ impl PublicIdentity {
             .verify(POSSESSION_CIPHERSUITE, &self.bls_key, &proof)
             .then_some(())
             .ok_or(CryptoError::InvalidPossessionProof)
+    }
+
+    /// Returns a 128-bit hash of both keys in hexadecimal, for people to compare.
+    pub fn compute_fingerprint(&self) -> String {
+        hex::encode(&crate::hash_value(FINGERPRINT_DOMAIN, self).0[..16])
     }
 
     /// Returns whether `signature` is this identity's Ed25519 signature on `digest`.

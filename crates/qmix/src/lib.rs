@@ -3,6 +3,7 @@
 //! This crate holds the command line and the local web pages.
 
 pub mod arguments;
+pub mod authority;
 pub mod cli;
 pub mod commands;
 pub mod exit;

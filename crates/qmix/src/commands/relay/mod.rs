@@ -1,5 +1,7 @@
 //! `qmix relay`.
 
+mod init;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -16,6 +18,8 @@ pub struct Arguments {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
+    /// Create a relay's identity key, configuration and public descriptor
+    Init(init::Arguments),
     /// Run a relay until SIGINT or SIGTERM
     Run {
         /// The relay's configuration file
@@ -28,6 +32,7 @@ impl Arguments {
     /// Must be called outside a Tokio runtime: a relay sizes its own from its configuration.
     pub fn run(self) -> anyhow::Result<()> {
         match self.command {
+            Command::Init(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
             Command::Run { config } => {
                 let config = RelayConfig::load(&config).with_exit_status(ExitStatus::BadInput)?;
                 qmix_relay::run_relay(config, Arc::new(DefaultHooks))

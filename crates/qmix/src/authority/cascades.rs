@@ -1,0 +1,96 @@
+//! Changes to the cascades of a draft.
+
+use anyhow::{Context, Result, bail, ensure};
+use qmix_protocol::CascadeId;
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor};
+
+use super::Draft;
+
+/// Fills groups and then cascades with `relays`, in their order.
+pub fn split_into_cascades(
+    relays: &[RelayDescriptor],
+    group_count: usize,
+    group_size: usize,
+) -> Result<Vec<Vec<Vec<RelayDescriptor>>>> {
+    let (relay_count, cascade_size) = (relays.len(), group_count * group_size);
+    ensure!(
+        relay_count > 0 && relay_count.is_multiple_of(cascade_size),
+        "received {relay_count} descriptors; expected a multiple of {cascade_size} \
+         (--groups {group_count} times --group-size {group_size})"
+    );
+    let split_into_groups =
+        |members: &[RelayDescriptor]| members.chunks(group_size).map(Vec::from).collect();
+    Ok(relays.chunks(cascade_size).map(split_into_groups).collect())
+}
+
+fn find_cascade(directory: &mut Directory, id: CascadeId) -> Result<&mut Cascade> {
+    let cascade = directory.cascades.iter_mut().find(|cascade| cascade.id == id);
+    cascade.with_context(|| format!("the directory has no cascade {id}; see `qmix authority show`"))
+}
+
+pub fn set_cascade_state(
+    directory: &mut Directory,
+    id: CascadeId,
+    state: CascadeState,
+) -> Result<()> {
+    find_cascade(directory, id)?.state = state;
+    Ok(())
+}
+
+/// Removes a cascade that was never published, or that is draining in the published version.
+pub fn remove_cascade(
+    directory: &mut Directory,
+    published: Option<&Directory>,
+    id: CascadeId,
+) -> Result<()> {
+    find_cascade(directory, id)?;
+    let published_cascade = published.and_then(|published| published.get_cascade(id));
+    ensure!(
+        published_cascade.is_none_or(|cascade| cascade.state == CascadeState::Draining),
+        "cascade {id} may hold tips; run `qmix authority cascade drain {id}` and publish that first"
+    );
+    directory.cascades.retain(|cascade| cascade.id != id);
+    Ok(())
+}
+
+/// Returns the only cascade that lists relay `name` and is not draining.
+pub fn find_member_cascade(directory: &Directory, name: &str) -> Result<CascadeId> {
+    let lists_member = |cascade: &&Cascade| {
+        cascade.state != CascadeState::Draining
+            && cascade.iter_members().any(|relay| relay.name == name)
+    };
+    let ids: Vec<_> =
+        directory.cascades.iter().filter(lists_member).map(|cascade| cascade.id.0).collect();
+    match ids[..] {
+        [id] => Ok(CascadeId(id)),
+        [] => bail!("no active or standby cascade lists relay {name:?}"),
+        _ => bail!("cascades {ids:?} list relay {name:?}; choose one with --cascade"),
+    }
+}
+
+/// Adds a standby copy of cascade `id` with `successor` in the position of relay `name`, and
+/// returns the copy's identifier.
+pub fn replace_member(
+    draft: &mut Draft,
+    id: CascadeId,
+    name: &str,
+    successor: RelayDescriptor,
+) -> Result<CascadeId> {
+    let Cascade { mut groups, parameters, .. } = find_cascade(&mut draft.directory, id)?.clone();
+    let member = groups.iter_mut().flatten().find(|relay| relay.name == name);
+    *member.with_context(|| format!("cascade {id} does not list relay {name:?}"))? = successor;
+    Ok(draft.add_cascade(groups, parameters, CascadeState::Standby))
+}
+
+/// Sets the name and addresses of the relay that has the identity of `descriptor`.
+pub fn update_relay(directory: &mut Directory, descriptor: &RelayDescriptor) -> Result<()> {
+    let relays = directory.cascades.iter_mut().flat_map(|cascade| &mut cascade.groups).flatten();
+    let entries: Vec<_> = relays.filter(|relay| relay.identity == descriptor.identity).collect();
+    ensure!(
+        !entries.is_empty(),
+        "no cascade lists the identity of relay {:?}; for a new identity use `qmix authority member replace`",
+        descriptor.name
+    );
+    entries.into_iter().for_each(|relay| relay.clone_from(descriptor));
+    Ok(())
+}

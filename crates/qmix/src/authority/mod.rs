@@ -1,0 +1,20 @@
+//! The directory authority's work: drafting, signing and publishing directory versions.
+
+mod buckets;
+mod cascades;
+mod descriptor;
+mod mailboxes;
+mod newsroom_list;
+mod summary;
+mod workspace;
+
+pub use buckets::DEFAULT_BUCKET_SIZE;
+pub use cascades::{
+    find_member_cascade, remove_cascade, replace_member, set_cascade_state, split_into_cascades,
+    update_relay,
+};
+pub use descriptor::{read_descriptor, write_descriptor};
+pub use mailboxes::{add_mailboxes, retire_mailbox};
+pub use newsroom_list::{Newsroom, parse_newsroom_list, read_newsroom_list};
+pub use summary::{describe_directory, list_changes};
+pub use workspace::{Draft, Workspace, read_signed_directory};

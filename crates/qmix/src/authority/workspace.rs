@@ -1,0 +1,215 @@
+//! The authority's working directory, which holds no secret.
+//!
+//! | File | Content |
+//! |---|---|
+//! | `client.toml` | The pinned authorities and the directory's URL |
+//! | `draft.bin` | The next version, with the signatures collected so far |
+//! | `versions/<version>.bin` | Every published version |
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use qmix_client::config::ClientConfig;
+use qmix_client::files::{FileError, read_bytes, write_public_file};
+use qmix_crypto::IdentitySecret;
+use qmix_protocol::CascadeId;
+use qmix_protocol::directory::{
+    AuthorityKey, Cascade, CascadeState, Directory, MAX_DIRECTORY_BYTES, Parameters,
+    RelayDescriptor, SignedDirectory,
+};
+
+const CONFIG_FILE: &str = "client.toml";
+const DRAFT_FILE: &str = "draft.bin";
+const VERSIONS_DIRECTORY: &str = "versions";
+
+pub struct Workspace {
+    path: PathBuf,
+    pub config: ClientConfig,
+    /// In ascending order.
+    published_versions: Vec<u64>,
+    /// The newest published version.
+    pub published: Option<Directory>,
+}
+
+/// The next directory version while it is edited.
+pub struct Draft {
+    pub directory: Directory,
+    /// Higher than the identifier of every cascade that was ever published.
+    next_cascade_id: CascadeId,
+}
+
+impl Draft {
+    pub fn add_cascade(
+        &mut self,
+        groups: Vec<Vec<RelayDescriptor>>,
+        parameters: Parameters,
+        state: CascadeState,
+    ) -> CascadeId {
+        let id = self.next_cascade_id;
+        self.next_cascade_id = id.next();
+        self.directory.cascades.push(Cascade { id, state, parameters, groups });
+        id
+    }
+}
+
+pub fn read_signed_directory(path: &Path) -> Result<SignedDirectory, FileError> {
+    let bytes = read_bytes(path, MAX_DIRECTORY_BYTES)?;
+    SignedDirectory::decode(&bytes).map_err(|error| FileError::invalid(path, error))
+}
+
+impl Workspace {
+    /// Writes `client.toml` in `path` and returns its path. It never replaces an existing one.
+    pub fn create(path: &Path, config: &ClientConfig) -> Result<PathBuf> {
+        config.authorities.validate()?;
+        let path = path.join(CONFIG_FILE);
+        ensure!(!path.exists(), FileError::Exists { path });
+        write_public_file(&path, config.to_toml()?.as_bytes())?;
+        Ok(path)
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let config_path = path.join(CONFIG_FILE);
+        ensure!(
+            config_path.exists(),
+            "{} does not exist; run `qmix authority init` or pass --dir",
+            config_path.display()
+        );
+        let versions_path = path.join(VERSIONS_DIRECTORY);
+        let mut published_versions = Vec::new();
+        if versions_path.exists() {
+            let describe = || format!("cannot list {}", versions_path.display());
+            for entry in fs::read_dir(&versions_path).with_context(describe)? {
+                let name = entry.with_context(describe)?.file_name();
+                published_versions.extend(
+                    name.to_str().and_then(|name| name.strip_suffix(".bin")?.parse::<u64>().ok()),
+                );
+            }
+            published_versions.sort_unstable();
+        }
+        let config = ClientConfig::load(&config_path)?;
+        let mut workspace = Self { path: path.into(), config, published_versions, published: None };
+        if let Some(path) = workspace.get_published_path() {
+            let directory = read_signed_directory(&path)?.verify(&workspace.config.authorities);
+            workspace.published =
+                Some(directory.map_err(|error| FileError::invalid(&path, error))?);
+        }
+        Ok(workspace)
+    }
+
+    /// Returns the file of the newest published version.
+    pub fn get_published_path(&self) -> Option<PathBuf> {
+        self.published_versions.last().map(|&version| self.get_version_path(version))
+    }
+
+    pub fn read_draft(&self) -> Result<Option<SignedDirectory>> {
+        let path = self.path.join(DRAFT_FILE);
+        let draft = path.exists().then(|| read_signed_directory(&path)).transpose()?;
+        // An interrupted publication leaves behind a draft that equals the published version.
+        Ok(draft.filter(|draft| Some(draft.get_unverified()) != self.published.as_ref()))
+    }
+
+    /// Continues the draft, or starts one from the published version.
+    pub fn open_draft(&self) -> Result<Draft> {
+        let directory = match (self.read_draft()?, &self.published) {
+            (Some(draft), _) => draft.get_unverified().clone(),
+            (None, Some(published)) => {
+                Directory { version: published.version + 1, ..published.clone() }
+            }
+            (None, None) => anyhow::bail!("there is no directory yet; run `qmix authority build`"),
+        };
+        let find_next_id = |directory: &Directory| {
+            directory.cascades.iter().map(|cascade| cascade.id.next()).max()
+        };
+        let mut next_cascade_id = find_next_id(&directory);
+        for &version in &self.published_versions {
+            let published = read_signed_directory(&self.get_version_path(version))?;
+            next_cascade_id = next_cascade_id.max(find_next_id(published.get_unverified()));
+        }
+        Ok(Draft { directory, next_cascade_id: next_cascade_id.unwrap_or_default() })
+    }
+
+    /// Starts an empty draft of version 1.
+    pub fn start_first_draft(&self) -> Result<Draft> {
+        ensure!(
+            self.published.is_none(),
+            "a directory is already published; change it with the `mailbox`, `cascade` and `member` commands"
+        );
+        let (network, cascades, mailboxes) =
+            (self.config.authorities.network, Vec::new(), Vec::new());
+        let directory = Directory { network, version: 1, cascades, bucket_count: 0, mailboxes };
+        Ok(Draft { directory, next_cascade_id: CascadeId(0) })
+    }
+
+    /// Checks and stores `draft`. Signatures on different content are discarded.
+    pub fn save_draft(&self, draft: Draft) -> Result<()> {
+        let directory = draft.directory;
+        self.check_draft(&directory)?;
+        if self.read_draft()?.is_none_or(|stored| *stored.get_unverified() != directory) {
+            write_public_file(
+                &self.path.join(DRAFT_FILE),
+                &SignedDirectory::new(directory).encode(),
+            )?;
+        }
+        Ok(())
+    }
+
+    pub fn sign_draft(&self, secret: &IdentitySecret) -> Result<()> {
+        let key = AuthorityKey::from(secret);
+        ensure!(
+            self.config.authorities.keys.contains(&key),
+            "{CONFIG_FILE} does not list key {key} as an authority"
+        );
+        let mut draft = self.read_draft()?.context("there is no draft to sign")?;
+        self.check_draft(draft.get_unverified())?;
+        draft.sign(secret)?;
+        Ok(write_public_file(&self.path.join(DRAFT_FILE), &draft.encode())?)
+    }
+
+    /// Makes the signed draft the published version, copies the published version to `output`, and
+    /// returns its number.
+    pub fn publish(&mut self, output: &Path) -> Result<u64> {
+        if let Some(draft) = self.read_draft()? {
+            let bytes = draft.encode();
+            let directory =
+                draft.verify(&self.config.authorities).context("cannot publish the draft")?;
+            self.check_draft(&directory)?;
+            // The archive comes first, so that a version that may be public is never drafted again.
+            write_public_file(&self.get_version_path(directory.version), &bytes)?;
+            self.published_versions.push(directory.version);
+            self.published = Some(directory);
+        }
+        let &version = self
+            .published_versions
+            .last()
+            .context("there is nothing to publish; run `qmix authority build`")?;
+        self.discard_draft()?;
+        write_public_file(
+            output,
+            &read_bytes(&self.get_version_path(version), MAX_DIRECTORY_BYTES)?,
+        )?;
+        Ok(version)
+    }
+
+    pub fn discard_draft(&self) -> Result<()> {
+        let path = self.path.join(DRAFT_FILE);
+        if path.exists() {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    fn check_draft(&self, directory: &Directory) -> Result<()> {
+        let (network, expected) = (directory.network, self.config.authorities.network);
+        ensure!(network == expected, "the draft is for network {network}; expected {expected}");
+        directory.validate()?;
+        Ok(self
+            .published
+            .as_ref()
+            .map_or(Ok(()), |published| published.validate_successor(directory))?)
+    }
+
+    fn get_version_path(&self, version: u64) -> PathBuf {
+        self.path.join(VERSIONS_DIRECTORY).join(format!("{version}.bin"))
+    }
+}

@@ -1,0 +1,239 @@
+//! The `qmix authority` commands that change the draft.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use qmix_client::files::read_toml;
+use qmix_client::newsroom::NewsroomPublicKey;
+use qmix_protocol::CascadeId;
+use qmix_protocol::directory::{CascadeState, Parameters};
+
+use crate::authority::{
+    self, DEFAULT_BUCKET_SIZE, Draft, Newsroom, Workspace, read_descriptor, read_newsroom_list,
+};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Draft the first directory from relay descriptors and a list of newsrooms
+    Build {
+        /// A CSV file with the columns name, public_key and optionally popularity
+        #[arg(long, value_name = "FILE")]
+        newsrooms: PathBuf,
+        #[command(flatten)]
+        buckets: BucketArguments,
+        #[command(flatten)]
+        cascades: CascadeArguments,
+    },
+    /// Add or retire mailboxes in the draft
+    #[command(subcommand)]
+    Mailbox(MailboxCommand),
+    /// Add, activate, drain or remove a cascade in the draft
+    #[command(subcommand)]
+    Cascade(CascadeCommand),
+    /// Replace a member or change its addresses in the draft
+    #[command(subcommand)]
+    Member(MemberCommand),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct BucketArguments {
+    /// The minimum number of mailboxes in a new bucket
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_BUCKET_SIZE)]
+    bucket_size: NonZeroUsize,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct CascadeArguments {
+    /// The number of groups in a cascade
+    #[arg(long, value_name = "COUNT", default_value_t = 3)]
+    groups: u8,
+    /// The number of members in a group: 7 tolerates two faults, 4 tolerates one
+    #[arg(long, value_name = "COUNT", default_value_t = 7)]
+    group_size: u8,
+    /// A TOML file with the protocol parameters that differ from their defaults
+    #[arg(long, value_name = "FILE")]
+    parameters: Option<PathBuf>,
+    /// Descriptor files, which fill the groups in this order, entry group first
+    #[arg(required = true, value_name = "DESCRIPTOR")]
+    descriptors: Vec<PathBuf>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum MailboxCommand {
+    /// Add one mailbox to an existing bucket
+    Add {
+        name: String,
+        /// The key that `qmix newsroom keygen` printed
+        public_key: String,
+        /// Use the bucket of this mailbox, which is about as popular [default: the smallest bucket]
+        #[arg(long, value_name = "NAME")]
+        like: Option<String>,
+    },
+    /// Add the newsrooms of a CSV file that are not listed yet
+    Import {
+        file: PathBuf,
+        #[command(flatten)]
+        buckets: BucketArguments,
+    },
+    /// Close a mailbox for good; relays then delete the tips that it has not fetched
+    Retire { name: String },
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum CascadeCommand {
+    /// Add standby cascades
+    Add(CascadeArguments),
+    /// Let sources choose a cascade
+    Activate { id: u32 },
+    /// Keep a cascade ready, but stop sources from choosing it
+    Standby { id: u32 },
+    /// Make a cascade refuse new tips and deliver the ones it has
+    Drain { id: u32 },
+    /// Remove a drained cascade, after asking its relays whether every tip was fetched
+    Remove {
+        id: u32,
+        /// Do not ask the relays; tips that are still in the cascade are lost
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum MemberCommand {
+    /// Add a standby copy of a cascade in which another relay has this member's position
+    Replace {
+        /// The name of the member to replace
+        name: String,
+        /// The descriptor file of its successor
+        descriptor: PathBuf,
+        /// The cascade to copy, if the member is in several
+        #[arg(long, value_name = "ID")]
+        cascade: Option<u32>,
+    },
+    /// Change the name and addresses of a relay that keeps its identity key
+    Update { descriptor: PathBuf },
+}
+
+impl Command {
+    /// Saves the changed draft and returns advice on the next steps.
+    pub async fn run(self, workspace: &Workspace) -> Result<Vec<String>> {
+        let is_first = matches!(self, Self::Build { .. });
+        let mut draft =
+            if is_first { workspace.start_first_draft()? } else { workspace.open_draft()? };
+        let mut advice = Vec::new();
+        match self {
+            Self::Build { newsrooms, buckets, cascades } => {
+                cascades.add_cascades(&mut draft, CascadeState::Active)?;
+                MailboxCommand::Import { file: newsrooms, buckets }.apply(&mut draft)?;
+            }
+            Self::Mailbox(command) => command.apply(&mut draft)?,
+            Self::Cascade(command) => command.apply(workspace, &mut draft).await?,
+            Self::Member(command) => advice.extend(command.apply(&mut draft)?),
+        }
+        if draft.directory.cascades.iter().all(|cascade| cascade.state != CascadeState::Active) {
+            advice.push("Warning: no cascade is active, so sources cannot send.".into());
+        }
+        workspace.save_draft(draft)?;
+        Ok(advice)
+    }
+}
+
+impl CascadeArguments {
+    fn add_cascades(self, draft: &mut Draft, state: CascadeState) -> Result<()> {
+        let parameters: Parameters =
+            self.parameters.as_deref().map(read_toml).transpose()?.unwrap_or_default();
+        let relays: Vec<_> =
+            self.descriptors.iter().map(|path| read_descriptor(path)).collect::<Result<_, _>>()?;
+        for groups in
+            authority::split_into_cascades(&relays, self.groups.into(), self.group_size.into())?
+        {
+            draft.add_cascade(groups, parameters.clone(), state);
+        }
+        Ok(())
+    }
+}
+
+impl MailboxCommand {
+    fn apply(self, draft: &mut Draft) -> Result<()> {
+        let directory = &mut draft.directory;
+        match self {
+            Self::Add { name, public_key, like } => {
+                ensure!(
+                    directory.get_mailbox(&name).is_none(),
+                    "mailbox {name:?} is already listed"
+                );
+                // Clap would quote a secret key that was passed by mistake.
+                let key: NewsroomPublicKey =
+                    public_key.parse().context("the public key is invalid")?;
+                let find_bucket = |name: String| {
+                    let mailbox =
+                        directory.get_mailbox(&name).filter(|mailbox| !mailbox.is_retired);
+                    mailbox
+                        .map(|mailbox| mailbox.bucket)
+                        .with_context(|| format!("--like {name:?} is not an open mailbox"))
+                };
+                let bucket = like.map(find_bucket).transpose()?;
+                authority::add_mailboxes(
+                    directory,
+                    &[Newsroom { name, key, popularity: None }],
+                    DEFAULT_BUCKET_SIZE,
+                )?;
+                if let Some((mailbox, bucket)) = directory.mailboxes.last_mut().zip(bucket) {
+                    mailbox.bucket = bucket;
+                }
+                Ok(())
+            }
+            Self::Import { file, buckets } => authority::add_mailboxes(
+                directory,
+                &read_newsroom_list(&file)?,
+                buckets.bucket_size,
+            ),
+            Self::Retire { name } => authority::retire_mailbox(directory, &name),
+        }
+    }
+}
+
+impl CascadeCommand {
+    async fn apply(self, workspace: &Workspace, draft: &mut Draft) -> Result<()> {
+        let (id, state) = match self {
+            Self::Add(arguments) => return arguments.add_cascades(draft, CascadeState::Standby),
+            Self::Activate { id } => (id, CascadeState::Active),
+            Self::Standby { id } => (id, CascadeState::Standby),
+            Self::Drain { id } => (id, CascadeState::Draining),
+            Self::Remove { id, force } => {
+                let (id, published) = (CascadeId(id), workspace.published.as_ref());
+                authority::remove_cascade(&mut draft.directory, published, id)?;
+                ensure!(
+                    force || published.and_then(|published| published.get_cascade(id)).is_none(),
+                    "pass --force to remove a published cascade"
+                );
+                return Ok(());
+            }
+        };
+        authority::set_cascade_state(&mut draft.directory, CascadeId(id), state)
+    }
+}
+
+impl MemberCommand {
+    fn apply(self, draft: &mut Draft) -> Result<Option<String>> {
+        match self {
+            Self::Replace { name, descriptor, cascade } => {
+                let old = cascade.map_or_else(
+                    || authority::find_member_cascade(&draft.directory, &name),
+                    |id| Ok(CascadeId(id)),
+                )?;
+                let new =
+                    authority::replace_member(draft, old, &name, read_descriptor(&descriptor)?)?;
+                Ok(Some(format!(
+                    "Sign and publish. When `qmix status` shows cascade {new} as healthy, run \
+                     `qmix authority cascade activate {new}` and `qmix authority cascade drain {old}`."
+                )))
+            }
+            Self::Update { descriptor } => {
+                authority::update_relay(&mut draft.directory, &read_descriptor(&descriptor)?)?;
+                Ok(None)
+            }
+        }
+    }
+}
