@@ -122,6 +122,14 @@ impl Batch {
         }
     }
 
+    /// Data from an earlier plan may be wrong, or follow a step that the new plan never attests.
+    /// Either way it would keep the member from computing its part.
+    pub fn discard_untrusted_data(&mut self) {
+        for step in self.steps.iter_mut().filter(|step| step.get_trusted_data().is_none()) {
+            step.data = None;
+        }
+    }
+
     /// Drops everything but the output.
     pub fn retire(&mut self) {
         (self.input, self.secrets) = (None, None);
