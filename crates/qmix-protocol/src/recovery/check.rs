@@ -72,7 +72,7 @@ impl RecoveryCheck {
     }
 
     /// Returns the first batch in which the member may sign, once 2f other members have replied.
-    /// Nothing is written before that, so a crash during the check leaves the disk as it was.
+    /// The check writes nothing; the first [`Watermarks::stamp_actions`] stores its result.
     pub fn poll(&mut self, context: &mut Context) -> Option<BatchNumber> {
         if self.responders.len() < 2 * context.committee().fault_count() {
             if context.is_due(self.next_send_time) {
@@ -91,7 +91,6 @@ impl RecoveryCheck {
                 record.first_voting_batch = record.first_voting_batch.max(first_unsigned_batch);
             }
             record.log_index = self.highest_log_index + LOG_INDEX_GAP;
-            self.watermarks.store_record(context);
         }
         Some(self.watermarks.record.first_voting_batch)
     }

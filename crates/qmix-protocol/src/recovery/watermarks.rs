@@ -31,10 +31,6 @@ impl Watermarks {
         Ok(Self { record: record.unwrap_or_default(), latest_own: None })
     }
 
-    pub(super) fn store_record(&self, context: &mut Context) {
-        context.put_record(Table::Recovery, &(), &self.record);
-    }
-
     /// `latest_proof` is the agreement's proof of the highest batch.
     pub fn handle_message(
         &mut self,
@@ -70,7 +66,8 @@ impl Watermarks {
     }
 
     /// If the queued actions write to the disk, increments the log index in the same atomic write,
-    /// and sends the new watermark ahead of every message that waits for that write.
+    /// and sends the new watermark ahead of every message that waits for that write. The first
+    /// call always writes, so that the result of the recovery check is durable before any send.
     pub fn stamp_actions(&mut self, context: &mut Context, open_batch: BatchNumber) {
         let is_write = |action: &Action| {
             matches!(
@@ -78,10 +75,14 @@ impl Watermarks {
                 Action::PutRecord { .. } | Action::DeleteRecord(_) | Action::WriteSecrets(_)
             )
         };
-        let Some(first_write_index) = context.actions.iter().position(is_write) else { return };
+        let first_write_index = match self.latest_own {
+            Some(_) => context.actions.iter().position(is_write),
+            None => Some(0),
+        };
+        let Some(first_write_index) = first_write_index else { return };
         let later_actions = context.actions.split_off(first_write_index);
         self.record.log_index += 1;
-        self.store_record(context);
+        context.put_record(Table::Recovery, &(), &self.record);
         let watermark = Watermark { open_batch, log_index: self.record.log_index };
         let signed = SignedWatermark { watermark, signature: context.signer().sign(&watermark) };
         self.latest_own = Some(signed);

@@ -44,8 +44,10 @@ fn start_member(disk: &mut DiskState, replies: [Reply; 2]) -> StartedMember {
         check.handle_message(&mut context, MemberIndex(member), reply);
     }
     let first_voting_batch = check.poll(&mut context).unwrap().0;
+    let mut watermarks = check.into_watermarks();
+    watermarks.stamp_actions(&mut context, BatchNumber(0));
     sync_records(&mut context, disk);
-    StartedMember { context, watermarks: check.into_watermarks(), first_voting_batch }
+    StartedMember { context, watermarks, first_voting_batch }
 }
 
 /// Writes a record, and returns the watermark that precedes the message that depends on it.
