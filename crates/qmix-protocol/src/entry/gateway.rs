@@ -18,6 +18,9 @@ use crate::ids::{MemberIndex, MemberSet, Time};
 
 /// Minimum time between two blocks, unless the second one is full.
 const BLOCK_INTERVAL: Duration = Duration::from_millis(150);
+/// The interval once a quarter of the cap on unbatched blocks is used, so that the cap lasts through
+/// a minute without a batch.
+const SLOW_BLOCK_INTERVAL: Duration = Duration::from_millis(600);
 /// The gateway refuses new packets while one of its blocks has been uncertified for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A request is refused if its block has no receipt after this time.
@@ -108,7 +111,9 @@ impl Gateway {
             let waiting_block = WaitingBlock { statement, tree, requests, shares, cut_at };
             self.waiting_blocks.insert(block.header.height, waiting_block);
             self.last_block = block.header.to_tip();
-            self.next_cut_at = context.now + BLOCK_INTERVAL;
+            let is_slow = parent.height >= lane.decided.height + MAX_UNBATCHED_BLOCK_COUNT / 4;
+            let interval = if is_slow { SLOW_BLOCK_INTERVAL } else { BLOCK_INTERVAL };
+            self.next_cut_at = context.now + interval;
             lane.insert_block(context, block);
         }
     }
