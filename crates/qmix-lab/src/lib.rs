@@ -5,5 +5,7 @@ pub mod byzantine;
 pub mod checker;
 pub mod history;
 pub mod report;
+pub mod runner;
 pub mod scenario;
 pub mod simulator;
+pub mod workload;

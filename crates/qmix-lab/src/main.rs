@@ -1,14 +1,19 @@
 //! The `qmix-lab` command line.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Parser;
+use qmix::devnet::process::ChildArguments;
 use qmix_lab::bench::{BenchArguments, run_bench};
 use qmix_lab::checker::Checker;
 use qmix_lab::history::read_history;
 use qmix_lab::report::{Measurements, Report, write_json};
+use qmix_lab::runner::merge::merge_histories;
+use qmix_lab::runner::relay::run_relay;
+use qmix_lab::runner::{MachineArguments, run_machine, run_scenario};
 use qmix_lab::scenario::Scenario;
 use qmix_lab::simulator;
 
@@ -16,6 +21,33 @@ use qmix_lab::simulator;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Runs a scenario on this machine and checks every promise.
+    Run {
+        scenario: PathBuf,
+        #[command(flatten)]
+        outputs: OutputArguments,
+        /// Keeps the relays' data and logs in this empty or new directory.
+        #[arg(long, value_name = "DIR")]
+        data: Option<PathBuf>,
+    },
+    /// Runs this machine's share of a scenario that spans several machines.
+    RunMachine {
+        scenario: PathBuf,
+        #[command(flatten)]
+        arguments: MachineArguments,
+    },
+    /// Merges the histories that run-machine wrote and checks every promise.
+    Merge {
+        scenario: PathBuf,
+        /// Machine histories, or directories that hold them at any depth.
+        #[arg(required = true)]
+        inputs: Vec<PathBuf>,
+        #[command(flatten)]
+        outputs: OutputArguments,
+    },
+    /// Runs one relay with hooks for events and faults.
+    #[command(hide = true)]
+    Relay(ChildArguments),
     /// Runs a microbenchmark.
     Bench(BenchArguments),
     /// Runs whole cascades under seeded faults in virtual time.
@@ -30,9 +62,44 @@ enum Command {
     },
 }
 
+#[derive(clap::Args)]
+struct OutputArguments {
+    /// Where to write the JSON report.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Where to write the history, as JSON Lines.
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+}
+
+impl OutputArguments {
+    /// Creates the files, so that a bad path fails before the run instead of after it.
+    fn create_files(&self) -> Result<()> {
+        for path in self.report.iter().chain(&self.history) {
+            File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        Ok(())
+    }
+}
+
 /// Returns whether all checks passed.
 fn run_command(command: Command) -> Result<bool> {
     match command {
+        Command::Run { scenario, outputs, data } => {
+            let scenario = Scenario::load(&scenario)?;
+            outputs.create_files()?;
+            let report = run_scenario(&scenario, data.as_deref(), outputs.history.as_deref())?;
+            publish_report(&report, outputs.report)
+        }
+        Command::RunMachine { scenario, arguments } => {
+            run_machine(&Scenario::load(&scenario)?, &arguments).map(|()| true)
+        }
+        Command::Merge { scenario, inputs, outputs } => {
+            let report =
+                merge_histories(&Scenario::load(&scenario)?, &inputs, outputs.history.as_deref())?;
+            publish_report(&report, outputs.report)
+        }
+        Command::Relay(arguments) => run_relay(&arguments).map(|()| true),
         Command::Bench(arguments) => run_bench(arguments).map(|()| true),
         Command::Simulate(arguments) => simulator::run_command(arguments),
         Command::Check { scenario, history, report } => {

@@ -5,7 +5,8 @@ use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use serde::Serialize;
+use qmix::devnet::RelayId;
+use serde::{Deserialize, Serialize};
 
 use crate::scenario::FaultKind;
 
@@ -57,7 +58,14 @@ pub struct Measurements {
     pub faults: Vec<FaultSummary>,
     pub max_member_rss_bytes: u64,
     pub delay_model: DelayModel,
+    pub machine_count: usize,
+    /// Machines whose history is missing or ends abruptly.
+    pub incomplete_machines: Vec<usize>,
+    /// Whether the newsrooms of a bucket shared one download, which understates the exit's egress.
+    pub share_bucket_downloads: bool,
+    /// Invalid packets that got a receipt.
     pub invalid_packet_count: u64,
+    /// Repeated packets that got a receipt.
     pub resubmission_count: u64,
     /// Alarms of honest members, with the number of times that each was raised.
     pub alarms: BTreeMap<String, u64>,
@@ -80,19 +88,21 @@ pub struct FaultSummary {
     pub kind: FaultKind,
     pub at_seconds: f64,
     pub duration_seconds: Option<f64>,
-    /// `[cascade, group, member]` of each relay on which the fault started.
-    pub members: Vec<[u32; 3]>,
+    /// The relays on which the fault started.
+    pub members: Vec<RelayId>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ResourceRow {
     pub second: u32,
     pub rss_bytes: u64,
+    /// The highest RSS since the process started.
+    pub peak_rss_bytes: u64,
     pub open_file_count: u64,
     pub disk_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum DelayModel {
     /// The machines' network delays each IP packet.

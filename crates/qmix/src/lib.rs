@@ -6,6 +6,7 @@ pub mod arguments;
 pub mod authority;
 pub mod cli;
 pub mod commands;
+pub mod devnet;
 pub mod exit;
 pub mod shutdown;
 pub mod web;

@@ -65,6 +65,10 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
+    pub fn kills_process(self) -> bool {
+        matches!(self, Self::Kill | Self::Wipe | Self::Rollback | Self::TornLog)
+    }
+
     /// Whether the member deviates from the protocol, so that its records prove nothing.
     pub fn is_byzantine(self) -> bool {
         self >= Self::SlowLeader

@@ -5,7 +5,7 @@ mod fault;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use qmix_crypto::MAX_TIP_BYTES;
+use qmix_crypto::{Digest, MAX_TIP_BYTES, hash_bytes};
 use qmix_protocol::directory::Parameters;
 use serde::Deserialize;
 
@@ -21,6 +21,9 @@ pub struct Scenario {
     pub seed: u64,
     /// Length of the load. Tips drain afterwards.
     pub duration_seconds: f64,
+    /// Bound on the wait for tips after the load and all faults with a duration have ended.
+    #[serde(default = "get_default_drain_timeout")]
+    pub drain_timeout_seconds: f64,
     #[serde(default)]
     pub topology: Topology,
     #[serde(default)]
@@ -32,6 +35,13 @@ pub struct Scenario {
     pub parameters: Parameters,
     #[serde(default)]
     pub expectations: Expectations,
+    /// Identifies the file's content, which every machine must share.
+    #[serde(skip)]
+    pub digest: Digest,
+}
+
+fn get_default_drain_timeout() -> f64 {
+    90.0
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -89,6 +99,12 @@ pub struct Traffic {
     pub resubmit_percent: f64,
     /// Newsrooms that fetch only after the load ends.
     pub offline_mailbox_percent: f64,
+    /// The time after which a source gives up on a receipt.
+    pub timeout_seconds: f64,
+    /// Lets the newsrooms of a bucket share one download, which divides their connections and the
+    /// exit's egress by 8. It is off because real newsrooms cannot do so. Turn it on when the
+    /// client machines cannot hold one connection per mailbox and cascade: see `journal/lab.md`.
+    pub share_bucket_downloads: bool,
 }
 
 impl Default for Traffic {
@@ -103,6 +119,8 @@ impl Default for Traffic {
             invalid_percent: 0.0,
             resubmit_percent: 0.0,
             offline_mailbox_percent: 0.0,
+            timeout_seconds: 30.0,
+            share_bucket_downloads: false,
         }
     }
 }
@@ -162,7 +180,8 @@ impl Scenario {
     }
 
     pub fn parse(text: &str) -> Result<Self> {
-        let scenario: Self = toml::from_str(text)?;
+        let digest = hash_bytes("qmix/lab/scenario", text.as_bytes());
+        let scenario = Self { digest, ..toml::from_str(text)? };
         scenario.validate()?;
         Ok(scenario)
     }
@@ -194,6 +213,8 @@ impl Scenario {
             traffic.tip_bytes
         );
         for (name, value, limit) in [
+            ("drain_timeout_seconds", self.drain_timeout_seconds, MAX_DURATION_SECONDS),
+            ("timeout_seconds", traffic.timeout_seconds, MAX_DURATION_SECONDS),
             ("source_zipf", traffic.source_zipf, 100.0),
             ("mailbox_zipf", traffic.mailbox_zipf, 100.0),
             ("invalid_percent", traffic.invalid_percent, 100.0),

@@ -1,10 +1,187 @@
 //! `qmix devnet`.
 
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::value_parser;
+use qmix_client::files::{read_toml, write_public_file, write_secret_file};
+use qmix_relay::hooks::DefaultHooks;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::devnet::process::ChildArguments;
+use crate::devnet::{Devnet, LinkSpec, NetworkSpec};
+use crate::exit::{ExitStatus, WithExitStatus};
+use crate::shutdown::wait_for_shutdown;
+
+const FORMAT_VERSION: u32 = 1;
+const MAX_DELAY_MS: u32 = 10_000;
+const REAP_INTERVAL: Duration = Duration::from_millis(100);
+
 #[derive(Debug, clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Creates or resumes a network on loopback ports, and runs it until SIGINT or SIGTERM.
+    Up(UpArguments),
+    /// Runs one relay that exits with its parent.
+    #[command(hide = true)]
+    Relay(ChildArguments),
+}
+
+#[derive(Debug, clap::Args)]
+struct UpArguments {
+    /// The directory for the network's keys, configuration and data.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The number of cascades [default: 1].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100))]
+    cascades: Option<u32>,
+    /// The number of groups in each cascade [default: 3].
+    #[arg(long, value_parser = value_parser!(u8).range(1..))]
+    groups: Option<u8>,
+    /// The number of mailboxes [default: 16].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
+    mailboxes: Option<u32>,
+    /// The range from which each link's one-way delay is drawn [default: no delay].
+    #[arg(long, value_name = "MIN-MAX", value_parser = parse_delay)]
+    delay_ms: Option<LinkSpec>,
+}
+
+/// The content of `network.toml`, from which all identity keys derive.
+#[derive(Serialize, Deserialize)]
+struct StoredNetwork {
+    format_version: u32,
+    first_port: u16,
+    spec: NetworkSpec,
+}
 
 impl Arguments {
-    pub async fn run(self) -> anyhow::Result<()> {
-        anyhow::bail!("qmix devnet is not implemented")
+    pub async fn run(self) -> Result<()> {
+        match self.command {
+            Command::Up(arguments) => {
+                let shutdown = wait_for_shutdown();
+                tokio::select! {
+                    result = arguments.run_network() => result,
+                    () = shutdown => Ok(()),
+                }
+            }
+            Command::Relay(arguments) => {
+                let config = arguments.attach_to_parent()?;
+                std::thread::spawn(|| qmix_relay::run_relay(config, Arc::new(DefaultHooks)))
+                    .join()
+                    .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            }
+        }
     }
+}
+
+impl UpArguments {
+    async fn run_network(self) -> Result<()> {
+        let root = std::path::absolute(&self.dir)?;
+        let _lock = lock_directory(&root).with_exit_status(ExitStatus::BadInput)?;
+        let StoredNetwork { spec, first_port, .. } = self
+            .load_or_create(&root.join("network.toml"))
+            .with_exit_status(ExitStatus::BadInput)?;
+        spec.write_newsroom_keys(&root)?;
+        let mut devnet = Devnet::start(&spec, &root, first_port).await?;
+        write_process_list(&devnet, &root)?;
+        eprintln!("started {} relays; waiting until they accept tips", devnet.processes.len());
+        devnet.wait_until_ready().await?;
+        println!(
+            "ready: {} relays, {} mailboxes, client configuration {}",
+            devnet.processes.len(),
+            spec.mailbox_count,
+            root.join("client.toml").display()
+        );
+        loop {
+            tokio::time::sleep(REAP_INTERVAL).await;
+            devnet.processes.retain_mut(|process| {
+                process.check_running().inspect_err(|error| tracing::warn!("{error}")).is_ok()
+            });
+        }
+    }
+
+    fn load_or_create(&self, path: &Path) -> Result<StoredNetwork> {
+        let apply_options = |spec: &NetworkSpec| NetworkSpec {
+            cascade_count: self.cascades.unwrap_or(spec.cascade_count),
+            group_count: self.groups.unwrap_or(spec.group_count),
+            mailbox_count: self.mailboxes.unwrap_or(spec.mailbox_count),
+            links: self.delay_ms.or(spec.links),
+            ..spec.clone()
+        };
+        if !path.exists() {
+            let spec = apply_options(&NetworkSpec::generate_default());
+            let first_port = spec.find_free_ports()?;
+            spec.build_directory(&spec.assign_loopback_addresses(first_port)).validate()?;
+            let network = StoredNetwork { format_version: FORMAT_VERSION, first_port, spec };
+            write_secret_file(path, toml::to_string(&network)?.as_bytes())?;
+        }
+        let network: StoredNetwork = read_toml(path)?;
+        let (path, version) = (path.display(), network.format_version);
+        ensure!(
+            version == FORMAT_VERSION,
+            "{path}: format_version {version} is not {FORMAT_VERSION}"
+        );
+        let stored_options = format_options(&network.spec);
+        let requested_options = format_options(&apply_options(&network.spec));
+        ensure!(
+            stored_options == requested_options,
+            "{path} was created with `{stored_options}` and cannot resume with \
+             `{requested_options}`; omit the options or choose another --dir"
+        );
+        Ok(network)
+    }
+}
+
+fn format_options(spec: &NetworkSpec) -> String {
+    let [min_delay, max_delay] = spec.links.unwrap_or_default().delay_ms;
+    format!(
+        "--cascades {} --groups {} --mailboxes {} --delay-ms {min_delay}-{max_delay}",
+        spec.cascade_count, spec.group_count, spec.mailbox_count
+    )
+}
+
+fn parse_delay(text: &str) -> Result<LinkSpec, String> {
+    let bounds =
+        text.split_once('-').and_then(|(min, max)| Some([min.parse().ok()?, max.parse().ok()?]));
+    bounds
+        .filter(|&[min, max]| min <= max && max <= MAX_DELAY_MS)
+        .map(|delay_ms| LinkSpec { delay_ms, ..LinkSpec::default() })
+        .ok_or_else(|| {
+            format!("expected MIN-MAX with MIN <= MAX <= {MAX_DELAY_MS}, such as 50-300")
+        })
+}
+
+fn lock_directory(root: &Path) -> Result<File> {
+    let lock = fs::create_dir_all(root)
+        .and_then(|()| File::create(root.join("devnet.lock")))
+        .with_context(|| format!("cannot write to --dir {}", root.display()))?;
+    lock.try_lock().with_context(|| format!("another devnet is running in {}", root.display()))?;
+    Ok(lock)
+}
+
+fn write_process_list(devnet: &Devnet, root: &Path) -> Result<()> {
+    let relays: Vec<_> = (devnet.processes.iter())
+        .map(|process| {
+            json!({
+                "cascade": process.relay.cascade,
+                "group": process.relay.group,
+                "member": process.relay.member,
+                "pid": process.get_pid(),
+                "config": process.relay.get_config_path(root).to_string_lossy(),
+                "data_directory": process.relay.get_data_directory(root).to_string_lossy(),
+                "log": process.relay.get_log_path(root).to_string_lossy(),
+            })
+        })
+        .collect();
+    let content = json!({ "format_version": FORMAT_VERSION, "relays": relays });
+    Ok(write_public_file(&root.join("devnet.json"), &serde_json::to_vec_pretty(&content)?)?)
 }

@@ -1,0 +1,138 @@
+//! One machine's sources and newsrooms.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use qmix::devnet::wait_until_accepting;
+use qmix_client::config::ClientConfig;
+use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
+use qmix_client::source::Source;
+use rayon::prelude::*;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+
+use super::agent::Agent;
+use super::load::Load;
+use super::outcomes::Outcomes;
+use super::record::Record;
+use super::usage::measure_process;
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Newsrooms keep fetching for this long after the last tip, which would reveal a late repeat.
+const LINGER_DURATION: Duration = Duration::from_secs(3);
+
+/// Records what the clients have observed, even if the run is cancelled.
+struct FlushGuard {
+    load: Arc<Load>,
+    start_cpu_ms: u64,
+}
+
+impl Drop for FlushGuard {
+    fn drop(&mut self) {
+        let outcomes = &self.load.outcomes;
+        outcomes.flush_tables();
+        outcomes.agent.recorder.record(Record::ClientTotals {
+            cpu_ms: get_cpu_ms().saturating_sub(self.start_cpu_ms),
+            invalid_packet_count: self.load.get_invalid_packet_count(),
+            resubmission_count: self.load.get_resubmission_count(),
+        });
+    }
+}
+
+fn get_cpu_ms() -> u64 {
+    measure_process(std::process::id()).map_or(0, |usage| usage.cpu_ms)
+}
+
+/// Offers the load, and returns when this machine's newsrooms have their tips or at the timeout.
+pub async fn run_clients(agent: &Arc<Agent>, config: ClientConfig) -> Result<()> {
+    let outcomes = Arc::new(Outcomes::new(agent.clone()));
+    let expected_tips = list_expected_tips(&outcomes);
+    let source = Source::open(&config).await?;
+    let directory = source.get_directory();
+    tokio::select! {
+        result = wait_until_accepting(&directory) => result?,
+        () = agent.clock.sleep_until(0.0) => {
+            tracing::warn!("the start time has come before every cascade was seen to accept tips");
+        }
+    }
+    let _newsrooms = start_newsrooms(&outcomes, &ExitNetwork::open(&config).await?)?;
+    agent.clock.start_after(0.5);
+    agent.clock.sleep_until(0.0).await;
+
+    let load = Arc::new(Load::new(outcomes.clone(), source));
+    let _guard = FlushGuard { load: load.clone(), start_cpu_ms: get_cpu_ms() };
+    let drain = async {
+        tokio::spawn(load.run()).await?;
+        for tip in expected_tips {
+            while !outcomes.is_settled(tip) {
+                sleep(DRAIN_POLL_INTERVAL).await;
+            }
+        }
+        sleep(LINGER_DURATION).await;
+        Ok(())
+    };
+    tokio::select! {
+        result = drain => result,
+        () = agent.clock.sleep_until(agent.get_timeout_seconds()) => Ok(()),
+    }
+}
+
+/// Returns the tips for this machine's mailboxes.
+fn list_expected_tips(outcomes: &Outcomes) -> Vec<u64> {
+    let Outcomes { agent, workload, .. } = outcomes;
+    let is_expected = |&index: &u64| {
+        agent.placement.get_newsroom_machine(workload.get_tip(index).mailbox) == agent.machine
+    };
+    (0..workload.tip_count()).into_par_iter().filter(is_expected).collect()
+}
+
+/// The newsrooms stop when the result is dropped.
+fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<JoinSet<()>> {
+    let Agent { scenario, placement, machine, .. } = &*outcomes.agent;
+    let local_mailboxes: Vec<u32> = (0..scenario.traffic.mailboxes)
+        .filter(|&mailbox| placement.get_newsroom_machine(mailbox) == *machine)
+        .collect();
+    let open_inbox = |&mailbox: &u32| Ok((mailbox, Inbox::open_in_memory()?));
+    let inboxes: Vec<_> = local_mailboxes.par_iter().map(open_inbox).collect::<Result<_>>()?;
+    let mut tasks = JoinSet::new();
+    for shared_inboxes in inboxes.chunks(placement.mailboxes_per_follower as usize) {
+        let (offline, online): (Vec<_>, Vec<_>) = (shared_inboxes.iter().cloned())
+            .partition(|(mailbox, _)| scenario.traffic.is_mailbox_offline(*mailbox));
+        for (inboxes, start_seconds) in
+            [(online, f64::NEG_INFINITY), (offline, scenario.duration_seconds)]
+        {
+            let Some(&(first_mailbox, _)) = inboxes.first() else { continue };
+            let (outcomes, network) = (outcomes.clone(), network.clone());
+            tasks.spawn(async move {
+                outcomes.agent.clock.sleep_until(start_seconds).await;
+                let result = follow_mailboxes(&outcomes, &network, inboxes).await;
+                if let Err(error) = result.context(format!("newsroom {first_mailbox} failed")) {
+                    outcomes.agent.recorder.record_failure(&error);
+                }
+            });
+        }
+    }
+    Ok(tasks)
+}
+
+async fn follow_mailboxes(
+    outcomes: &Arc<Outcomes>,
+    network: &ExitNetwork,
+    inboxes: Vec<(u32, Inbox)>,
+) -> Result<()> {
+    let spec = &outcomes.agent.placement.spec;
+    let recipients =
+        inboxes.iter().map(|(mailbox, inbox)| (spec.derive_newsroom_key(*mailbox), inbox.clone()));
+    let mut follower = Follower::start_shared(network, recipients.collect())?;
+    loop {
+        let (index, tips) = follower.next_tips().await?;
+        let (outcomes, (mailbox, inbox)) = (outcomes.clone(), inboxes[index].clone());
+        spawn_blocking(move || {
+            outcomes.record_deliveries(mailbox, &tips);
+            // This bounds memory. The inbox keeps the hashes with which it discards repeats.
+            inbox.delete_tips(&tips.iter().map(|tip| tip.sequence).collect::<Vec<_>>())
+        })
+        .await??;
+    }
+}

@@ -1,0 +1,160 @@
+//! The open-loop load of one machine: tips, resubmissions and invalid packets.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use qmix::devnet::get_mailbox_name;
+use qmix_client::source::{Packet, Source, Tip, VerifiedEpoch};
+use qmix_crypto::{TipId, seal_tip, wrap_packets};
+use qmix_protocol::CascadeId;
+use qmix_protocol::directory::Mailbox;
+use rand::Rng;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+
+use super::outcomes::Outcomes;
+use crate::scenario::FaultKind;
+use crate::workload::PlannedTip;
+
+/// Invalid packets that are due within this time share a cascade and a defect.
+const INVALID_WINDOW_MS: u32 = 20;
+
+pub struct Load {
+    pub outcomes: Arc<Outcomes>,
+    source: Source,
+    busiest_source: Source,
+    timeout: Duration,
+    /// Invalid packets that got a receipt.
+    invalid_packet_count: AtomicU64,
+    resubmission_count: AtomicU64,
+}
+
+impl Load {
+    pub fn new(outcomes: Arc<Outcomes>, source: Source) -> Self {
+        let (scenario, address) =
+            (&outcomes.agent.scenario, outcomes.agent.placement.busiest_source_address);
+        let has_censor = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Censor);
+        let busiest_source = match has_censor && address.is_loopback() {
+            true => source.clone().with_local_address(address),
+            false => source.clone(),
+        };
+        Self {
+            timeout: Duration::from_secs_f64(scenario.traffic.timeout_seconds),
+            outcomes,
+            source,
+            busiest_source,
+            invalid_packet_count: AtomicU64::new(0),
+            resubmission_count: AtomicU64::new(0),
+        }
+    }
+
+    pub fn get_invalid_packet_count(&self) -> u64 {
+        self.invalid_packet_count.load(Relaxed)
+    }
+
+    pub fn get_resubmission_count(&self) -> u64 {
+        self.resubmission_count.load(Relaxed)
+    }
+
+    /// Starts each of this machine's tips at its scheduled time, and waits until all have ended.
+    pub async fn run(self: Arc<Self>) {
+        let Outcomes { agent, workload, .. } = &*self.outcomes;
+        let mut tasks = JoinSet::new();
+        let (mut due_invalid_count, mut next_invalid_ms) = (0, 0);
+        for index in 0..workload.tip_count() {
+            let tip = workload.get_tip(index);
+            if agent.placement.get_source_machine(&tip) != agent.machine {
+                continue;
+            }
+            agent.clock.sleep_until(f64::from(tip.time_ms) / 1e3).await;
+            due_invalid_count += usize::from(tip.has_invalid_packet);
+            if due_invalid_count > 0 && tip.time_ms >= next_invalid_ms {
+                next_invalid_ms = tip.time_ms + INVALID_WINDOW_MS;
+                tasks.spawn(
+                    self.clone().post_invalid_packets(std::mem::take(&mut due_invalid_count)),
+                );
+            }
+            agent.progress.offered.fetch_add(1, Relaxed);
+            tasks.spawn(self.clone().send_tip(tip));
+            while let Some(result) = tasks.try_join_next() {
+                self.check_task(result);
+            }
+        }
+        while let Some(result) = tasks.join_next().await {
+            self.check_task(result);
+        }
+        agent.clock.sleep_until(agent.scenario.duration_seconds).await;
+    }
+
+    fn check_task(&self, result: Result<Result<()>, tokio::task::JoinError>) {
+        if let Err(error) = result.map_err(anyhow::Error::from).flatten() {
+            self.outcomes.agent.recorder.record_failure(&error.context("a source failed"));
+        }
+    }
+
+    async fn send_tip(self: Arc<Self>, planned: PlannedTip) -> Result<()> {
+        let tip = Tip::new(get_mailbox_name(planned.mailbox), planned.generate_body())?
+            .with_id(self.outcomes.workload.get_tip_id(planned.index));
+        let source = if planned.source == 0 { &self.busiest_source } else { &self.source };
+        let result = source.send(tip, self.timeout).await;
+        self.outcomes.record_submission(&planned, &result);
+        if let (Ok(saved), Some(delay_ms)) = (result, planned.resubmit_delay_ms) {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let is_saved = source.post_packet(saved.packet, self.timeout).await.is_ok();
+            self.resubmission_count.fetch_add(is_saved.into(), Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn post_invalid_packets(self: Arc<Self>, count: usize) -> Result<()> {
+        let cascade =
+            CascadeId(rand::random_range(0..self.outcomes.agent.scenario.topology.cascades));
+        let Ok(epoch) = self.source.check_cascade(cascade).await else { return Ok(()) };
+        let mailbox = self.source.get_directory().mailboxes[0].clone();
+        let packets =
+            spawn_blocking(move || build_invalid_packets(&epoch, &mailbox, count)).await??;
+        let posts = packets.into_iter().map(|packet| self.source.post_packet(packet, self.timeout));
+        let saved_count = futures_util::future::join_all(posts).await.into_iter().flatten().count();
+        self.invalid_packet_count.fetch_add(saved_count as u64, Relaxed);
+        Ok(())
+    }
+}
+
+/// Returns packets that fail at one random layer, or that pass all layers with a damaged entry.
+/// They are addressed to `mailbox`, so one that arrived would count as forged.
+fn build_invalid_packets(
+    epoch: &VerifiedEpoch,
+    mailbox: &Mailbox,
+    count: usize,
+) -> Result<Vec<Packet>> {
+    let mut rng = rand::rng();
+    let mut envelopes = epoch.envelopes.clone();
+    let defect_group = rng.random_range(0..=envelopes.len());
+    if let Some(envelope) = envelopes.get_mut(defect_group) {
+        let layer = rng.random_range(0..envelope.layers.len());
+        envelope.layers[layer] = envelope.layers[(layer + 1) % envelope.layers.len()];
+    }
+    let mut entries = Vec::new();
+    for _ in 0..count {
+        let (tip_id, bucket) = (TipId(rng.random()), mailbox.bucket.0);
+        let mut entry = seal_tip(
+            &mut rng,
+            &epoch.seal_context,
+            bucket,
+            &mailbox.sealing_key,
+            tip_id,
+            b"invalid",
+        )?;
+        if defect_group == envelopes.len() {
+            // Offset 0 makes the bucket number invalid, and the last one breaks the seal.
+            let offset = if rng.random() { 0 } else { entry.len() - 1 };
+            entry[offset] ^= 0xff;
+        }
+        entries.push(entry);
+    }
+    let build_packet =
+        |bytes: Vec<u8>| Packet { cascade: epoch.cascade, epoch: epoch.epoch, bytes: bytes.into() };
+    Ok(wrap_packets(&mut rng, &envelopes, &entries).into_iter().map(build_packet).collect())
+}

@@ -1,0 +1,190 @@
+//! The machines file, and the assignment of relays, sources and newsrooms to machines.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU32;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use qmix::devnet::network::MAILBOXES_PER_BUCKET;
+use qmix::devnet::{LinkSpec, NetworkSpec, RelayId};
+use qmix_crypto::hash_value;
+use serde::Deserialize;
+
+use crate::report::DelayModel;
+use crate::scenario::Scenario;
+use crate::workload::PlannedTip;
+
+const DEFAULT_FIRST_PORT: u16 = 7000;
+const PORT_LIMIT: usize = 16_384;
+/// On one machine, the busiest source connects from this address, so that relays can censor it.
+const BUSIEST_SOURCE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MachinesFile {
+    pub delay_model: DelayModel,
+    /// Each machine's relays take two ports each from here on.
+    pub first_port: Option<u16>,
+    pub machines: Vec<Machine>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    /// An IP address or a host name.
+    pub address: String,
+    pub site: String,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Relays,
+    Clients,
+}
+
+/// What each machine runs.
+pub struct Placement {
+    pub spec: NetworkSpec,
+    pub delay_model: DelayModel,
+    pub machine_count: usize,
+    pub relay_addresses: BTreeMap<RelayId, SocketAddr>,
+    pub relay_machines: BTreeMap<RelayId, usize>,
+    pub client_machines: Vec<usize>,
+    /// The address from which source 0 connects.
+    pub busiest_source_address: IpAddr,
+    /// The number of consecutive mailboxes whose newsrooms share one download.
+    pub mailboxes_per_follower: u32,
+}
+
+impl Placement {
+    /// Puts everything on machine 0, on free loopback ports.
+    pub fn place_locally(scenario: &Scenario) -> Result<Self> {
+        let mut placement = Self::new(scenario, DelayModel::Stream, 1, vec![0]);
+        let spec = &placement.spec;
+        placement.relay_addresses = spec.assign_loopback_addresses(spec.find_free_ports()?);
+        placement.relay_machines = spec.list_relays().into_iter().map(|relay| (relay, 0)).collect();
+        Ok(placement)
+    }
+
+    pub fn load(scenario: &Scenario, path: &Path) -> Result<Self> {
+        Self::place_on_machines(scenario, &qmix_client::files::read_toml(path)?)
+            .with_context(|| format!("cannot place the scenario on {}", path.display()))
+    }
+
+    /// Puts each member of a group at a different site, on that site's least loaded machine.
+    pub fn place_on_machines(scenario: &Scenario, file: &MachinesFile) -> Result<Self> {
+        let list_machines = |role| {
+            (file.machines.iter().enumerate()).filter(move |(_, machine)| machine.role == role)
+        };
+        let client_machines: Vec<_> =
+            list_machines(Role::Clients).map(|(index, _)| index).collect();
+        let first_client = *client_machines.first().context("0 machines have role \"clients\"")?;
+        let mut placement =
+            Self::new(scenario, file.delay_model, file.machines.len(), client_machines);
+        let addresses: Vec<_> = file.machines.iter().map(resolve_address).collect::<Result<_>>()?;
+        if !addresses[first_client].is_loopback() {
+            placement.busiest_source_address = addresses[first_client];
+        }
+
+        let mut sites = BTreeMap::<_, Vec<_>>::new();
+        for (index, machine) in list_machines(Role::Relays) {
+            sites.entry(&machine.site).or_default().push(index);
+        }
+        let sites: Vec<_> = sites.into_values().collect();
+        let group_size = usize::from(scenario.topology.group_size);
+        ensure!(
+            sites.len() >= group_size,
+            "machines with role \"relays\" are at {} sites, and group_size {group_size} needs as many",
+            sites.len()
+        );
+        let mut site_relay_counts = vec![0; sites.len()];
+        let mut next_ports = BTreeMap::new();
+        for (group_number, members) in placement.spec.list_relays().chunks(group_size).enumerate() {
+            // The offset keeps the leaders of adjacent groups at different sites.
+            for (site, &relay) in (group_number..).map(|site| site % sites.len()).zip(members) {
+                let machine = sites[site][site_relay_counts[site] % sites[site].len()];
+                site_relay_counts[site] += 1;
+                let port = (next_ports.entry(addresses[machine]))
+                    .or_insert(usize::from(file.first_port.unwrap_or(DEFAULT_FIRST_PORT)));
+                ensure!(
+                    *port + 2 <= PORT_LIMIT,
+                    "machine {machine} needs ports from {PORT_LIMIT} up"
+                );
+                placement.relay_addresses.insert(relay, (addresses[machine], *port as u16).into());
+                placement.relay_machines.insert(relay, machine);
+                *port += 2;
+            }
+        }
+        Ok(placement)
+    }
+
+    /// Returns a placement without relays.
+    fn new(
+        scenario: &Scenario,
+        delay_model: DelayModel,
+        machine_count: usize,
+        client_machines: Vec<usize>,
+    ) -> Self {
+        let Scenario { topology, network, traffic, .. } = scenario;
+        let mut links = LinkSpec {
+            bandwidth_mbit: network.bandwidth_mbit.and_then(NonZeroU32::new),
+            ..LinkSpec::default()
+        };
+        if delay_model == DelayModel::Stream {
+            (links.delay_ms, links.jitter_ms) = (network.delay_ms, network.jitter_ms);
+        }
+        let spec = NetworkSpec {
+            seed: hash_value("qmix/lab/network", &scenario.seed),
+            cascade_count: topology.cascades,
+            group_count: topology.groups_per_cascade,
+            group_size: topology.group_size,
+            mailbox_count: traffic.mailboxes,
+            parameters: scenario.parameters.clone(),
+            links: (links != LinkSpec::default()).then_some(links),
+        };
+        Self {
+            spec,
+            delay_model,
+            machine_count,
+            relay_addresses: BTreeMap::new(),
+            relay_machines: BTreeMap::new(),
+            client_machines,
+            busiest_source_address: BUSIEST_SOURCE_ADDRESS.into(),
+            mailboxes_per_follower: if traffic.share_bucket_downloads {
+                MAILBOXES_PER_BUCKET
+            } else {
+                1
+            },
+        }
+    }
+
+    pub fn list_relays(&self, machine: usize) -> Vec<RelayId> {
+        let relays = self.relay_machines.iter().filter(|&(_, &owner)| owner == machine);
+        relays.map(|(&relay, _)| relay).collect()
+    }
+
+    /// Source 0 is on the first client machine, and other tips are spread evenly.
+    pub fn get_source_machine(&self, tip: &PlannedTip) -> usize {
+        self.get_client_machine(if tip.source == 0 { 0 } else { tip.index as usize })
+    }
+
+    pub fn get_newsroom_machine(&self, mailbox: u32) -> usize {
+        self.get_client_machine((mailbox / self.mailboxes_per_follower) as usize)
+    }
+
+    fn get_client_machine(&self, number: usize) -> usize {
+        self.client_machines[number % self.client_machines.len()]
+    }
+}
+
+fn resolve_address(machine: &Machine) -> Result<IpAddr> {
+    let context = || format!("cannot resolve address {:?}", machine.address);
+    let addresses = (machine.address.as_str(), 0).to_socket_addrs().with_context(context)?;
+    addresses
+        .map(|address| address.ip())
+        .min_by_key(|ip| (ip.is_loopback(), *ip))
+        .with_context(context)
+}

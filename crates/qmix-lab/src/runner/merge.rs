@@ -1,0 +1,296 @@
+//! Expands machine histories into one history and checks it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use qmix_protocol::driver::Event as RelayEvent;
+use rayon::prelude::*;
+use sha2::{Digest, Sha256};
+
+use super::record::{FILE_EXTENSION, MachineHistory, Record};
+use super::table::{Row, TICK_MS, Table};
+use crate::checker::Checker;
+use crate::history::{Batch, Event, HistoryWriter};
+use crate::report::{FaultSummary, Measurements, Percentiles, Report, ResourceRow};
+use crate::scenario::Scenario;
+use crate::workload::Workload;
+
+/// The number of submit events that are in memory at once.
+const CHUNK_TIP_COUNT: usize = 1 << 16;
+
+/// Checks the machine histories in and below `inputs`, and writes the events to `history_path`.
+pub fn merge_histories(
+    scenario: &Scenario,
+    inputs: &[PathBuf],
+    history_path: Option<&Path>,
+) -> Result<Report> {
+    let histories = load_histories(scenario, inputs)?;
+    let records = || histories.iter().flat_map(|history| &history.records);
+    let workload = Workload::new(scenario);
+    let mut checker = Checker::new(scenario);
+    let mut writer = history_path.map(HistoryWriter::create).transpose()?;
+    let mut emit_events = |events: Vec<Event>| {
+        events.iter().try_for_each(|event| {
+            checker.handle_event(event);
+            writer.as_mut().map_or(Ok(()), |writer| writer.write_event(event))
+        })
+    };
+
+    let tip_count = workload.tip_count() as usize;
+    for start in (0..tip_count).step_by(CHUNK_TIP_COUNT) {
+        let indexes = (start..tip_count.min(start + CHUNK_TIP_COUNT)).into_par_iter();
+        emit_events(indexes.map(|index| build_submit(&workload, index as u64)).collect())?;
+    }
+    for record in records() {
+        emit_events(expand_source_record(&workload, record)?)?;
+    }
+    emit_events(collect_batches(records()))?;
+    for record in records() {
+        emit_events(expand_newsroom_record(&workload, record)?)?;
+    }
+    writer.map(HistoryWriter::finish).transpose()?;
+
+    let mut measurements = collect_measurements(scenario, records());
+    check_machines(&histories, &mut measurements);
+    Ok(checker.finish(measurements))
+}
+
+fn load_histories(scenario: &Scenario, inputs: &[PathBuf]) -> Result<Vec<MachineHistory>> {
+    // A file that was fetched twice counts once, in its longest copy.
+    let mut paths = BTreeMap::new();
+    for entry in inputs.iter().flat_map(walkdir::WalkDir::new) {
+        let entry = entry?;
+        if entry.path().extension().is_some_and(|extension| extension == FILE_EXTENSION) {
+            let copy = (entry.metadata()?.len(), entry.path().to_owned());
+            let longest = paths.entry(entry.file_name().to_owned()).or_default();
+            *longest = copy.max(std::mem::take(longest));
+        }
+    }
+    ensure!(!paths.is_empty(), "{inputs:?} hold 0 files with extension .{FILE_EXTENSION}");
+    let load = |(_, (_, path)): (_, (u64, PathBuf))| {
+        let history = MachineHistory::load(&path)?;
+        ensure!(
+            history.header.scenario_digest == scenario.digest,
+            "{} was recorded with a different scenario file",
+            path.display()
+        );
+        Ok(history)
+    };
+    paths.into_par_iter().map(load).collect()
+}
+
+/// A relay machine may be lost on purpose, but the verdict needs every client's whole history.
+fn check_machines(histories: &[MachineHistory], measurements: &mut Measurements) {
+    let header = &histories[0].header;
+    let complete_machines: BTreeSet<_> = (histories.iter())
+        .filter(|history| history.is_complete())
+        .map(|history| history.header.machine)
+        .collect();
+    measurements.delay_model = header.delay_model;
+    measurements.machine_count = header.machine_count;
+    for machine in (0..header.machine_count).filter(|index| !complete_machines.contains(index)) {
+        measurements.incomplete_machines.push(machine);
+        if header.client_machines.contains(&machine) {
+            measurements.failures.push(format!("client machine {machine} has no complete history"));
+        }
+    }
+}
+
+pub(super) fn compute_sha256(body: &[u8]) -> String {
+    hex::encode(Sha256::digest(body))
+}
+
+fn to_seconds(milliseconds: u32) -> f64 {
+    f64::from(milliseconds) / 1e3
+}
+
+fn build_submit(workload: &Workload, index: u64) -> Event {
+    let tip = workload.get_tip(index);
+    let sha256 = compute_sha256(&tip.generate_body());
+    let time = to_seconds(tip.time_ms);
+    Event::Submit { time, tip: index, source: tip.source, mailbox: tip.mailbox, sha256 }
+}
+
+/// Calls `build_event` with each row's time, tip index and fields.
+fn expand_table(
+    workload: &Workload,
+    table: &Table,
+    build_event: impl Fn(f64, u64, Row) -> Event + Sync,
+) -> Result<Vec<Event>> {
+    let expand_row = |row: Row| {
+        let time_ms = workload.get_time_ms(row.tip.into()).with_context(|| {
+            format!("tip {} is not below tip_count {}", row.tip, workload.tip_count())
+        })?;
+        let time_ms = time_ms.saturating_add(row.latency_ticks.saturating_mul(TICK_MS));
+        Ok(build_event(to_seconds(time_ms), row.tip.into(), row))
+    };
+    table.decode()?.into_par_iter().map(expand_row).collect()
+}
+
+fn expand_source_record(workload: &Workload, record: &Record) -> Result<Vec<Event>> {
+    match record {
+        Record::Receipts(table) => expand_table(workload, table, |time, tip, row| Event::Receipt {
+            time,
+            tip,
+            signer_count: row.signer_count as u8,
+            cascade: row.cascade,
+            epoch: row.epoch,
+            lane: (row.height > 0).then_some(row.lane as u8),
+            height: (row.height > 0).then_some(row.height),
+        }),
+        Record::Refusals { reason, table } => expand_table(workload, table, |time, tip, _| {
+            Event::Refusal { time, tip, reason: reason.clone() }
+        }),
+        _ => Ok(Vec::new()),
+    }
+}
+
+fn expand_newsroom_record(workload: &Workload, record: &Record) -> Result<Vec<Event>> {
+    match *record {
+        Record::Deliveries(ref table) => expand_table(workload, table, |time, index, _| {
+            let tip = workload.get_tip(index);
+            let sha256 = compute_sha256(&tip.generate_body());
+            Event::Delivery { time, tip: Some(index), mailbox: tip.mailbox, sha256 }
+        }),
+        Record::UnexpectedDelivery { time_ms, tip, mailbox, ref sha256 } => {
+            let (time, sha256) = (to_seconds(time_ms), sha256.clone());
+            Ok(vec![Event::Delivery { time, tip, mailbox, sha256 }])
+        }
+        _ => Ok(Vec::new()),
+    }
+}
+
+/// What the honest members of one group recorded for one batch.
+#[derive(Default)]
+struct BatchRecords<'a> {
+    first_report_ms: Option<u32>,
+    lane_heights: BTreeSet<&'a Vec<u64>>,
+    /// The first time of each distinct (epoch, packet count, digest).
+    certificates: BTreeMap<(u64, u32, [u8; 32]), u32>,
+}
+
+/// Returns one event for each distinct certificate and each distinct decision of lane heights.
+fn collect_batches<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<Event> {
+    let mut batches = BTreeMap::<_, BatchRecords>::new();
+    for record in records {
+        let &Record::Event { relay, time_ms, ref event } = record else { continue };
+        let get_key = |batch| (relay.cascade, relay.group, batch);
+        match *event {
+            RelayEvent::Reported { batch } => {
+                let first = &mut batches.entry(get_key(batch)).or_default().first_report_ms;
+                *first = Some(first.unwrap_or(time_ms).min(time_ms));
+            }
+            RelayEvent::LanesDecided { batch, ref lane_heights, .. } => {
+                batches.entry(get_key(batch)).or_default().lane_heights.insert(lane_heights);
+            }
+            RelayEvent::Certified { batch, epoch, packet_count, digest } => {
+                let certificates = &mut batches.entry(get_key(batch)).or_default().certificates;
+                let first =
+                    certificates.entry((epoch.0, packet_count, digest.0)).or_insert(time_ms);
+                *first = time_ms.min(*first);
+            }
+            _ => {}
+        }
+    }
+    let mut events = Vec::new();
+    for ((cascade, group, number), records) in batches {
+        let mut decisions: Vec<_> = records.lane_heights.into_iter().cloned().map(Some).collect();
+        decisions.resize(decisions.len().max(1), None);
+        for ((epoch, packet_count, digest), time_ms) in records.certificates {
+            events.extend(decisions.iter().map(|lane_heights| {
+                Event::Batch(Batch {
+                    time: to_seconds(time_ms),
+                    cascade,
+                    group,
+                    number: number.0,
+                    epoch: epoch as u32,
+                    packet_count,
+                    digest: hex::encode(digest),
+                    lane_heights: lane_heights.clone(),
+                    first_report_time: records
+                        .first_report_ms
+                        .filter(|_| group == 0)
+                        .map(to_seconds),
+                })
+            }));
+        }
+    }
+    events
+}
+
+fn collect_measurements<'a>(
+    scenario: &Scenario,
+    records: impl Iterator<Item = &'a Record>,
+) -> Measurements {
+    let summarize_fault = |fault: &crate::scenario::Fault| FaultSummary {
+        kind: fault.kind,
+        at_seconds: fault.at_seconds,
+        duration_seconds: fault.duration_seconds,
+        members: Vec::new(),
+    };
+    let mut result = Measurements {
+        faults: scenario.faults.iter().map(summarize_fault).collect(),
+        fault_action_count: vec![0; scenario.faults.len()],
+        share_bucket_downloads: scenario.traffic.share_bucket_downloads,
+        ..Measurements::default()
+    };
+    let group_count = scenario.topology.groups_per_cascade.into();
+    let mut stages = vec![BTreeMap::<&String, Vec<f32>>::new(); group_count];
+    let mut views = BTreeMap::<_, BTreeMap<_, u64>>::new();
+    let mut egress_totals = BTreeMap::<_, u64>::new();
+    let mut resource_rows = BTreeMap::<_, ResourceRow>::new();
+    for record in records {
+        match *record {
+            Record::Event { relay, ref event, .. } => match event {
+                RelayEvent::StageFinished { stage, duration, .. } => {
+                    let durations = stages[usize::from(relay.group)].entry(stage).or_default();
+                    durations.push(duration.as_secs_f32());
+                }
+                // The key ceremony runs before the load, while relays are still starting.
+                &RelayEvent::Decided { batch, view } if batch.0 > 0 => {
+                    let group_views = views.entry((relay.cascade, relay.group)).or_default();
+                    let highest_view = group_views.entry(batch).or_default();
+                    *highest_view = view.max(*highest_view);
+                }
+                RelayEvent::Alarm { reason } => {
+                    *result.alarms.entry(reason.clone()).or_default() += 1
+                }
+                _ => {}
+            },
+            Record::Usage { relay, resources, cpu_ms, egress_bytes } => {
+                result.relay_cpu_seconds += cpu_ms as f64 / 1e3;
+                *egress_totals.entry(relay).or_default() += egress_bytes;
+                result.max_member_rss_bytes =
+                    result.max_member_rss_bytes.max(resources.peak_rss_bytes);
+                let row = resource_rows.entry(resources.second).or_insert(resources);
+                row.rss_bytes = row.rss_bytes.max(resources.rss_bytes);
+                row.peak_rss_bytes = row.peak_rss_bytes.max(resources.peak_rss_bytes);
+                row.open_file_count = row.open_file_count.max(resources.open_file_count);
+                row.disk_bytes = row.disk_bytes.max(resources.disk_bytes);
+            }
+            Record::FaultStarted { fault, relay } => result.faults[fault].members.push(relay),
+            Record::FaultActions { fault, count } => result.fault_action_count[fault] += count,
+            Record::ClientTotals { cpu_ms, invalid_packet_count, resubmission_count } => {
+                result.client_cpu_seconds += cpu_ms as f64 / 1e3;
+                result.invalid_packet_count += invalid_packet_count;
+                result.resubmission_count += resubmission_count;
+            }
+            Record::Failure(ref failure) => result.failures.push(failure.clone()),
+            _ => {}
+        }
+    }
+    let summarize_stage = |(stage, mut durations): (&String, Vec<f32>)| {
+        (stage.clone(), Percentiles::compute(&mut durations))
+    };
+    result.stage_seconds =
+        stages.into_iter().map(|group| group.into_iter().map(summarize_stage).collect()).collect();
+    result.max_view_changes_per_group =
+        views.values().map(|group_views| group_views.values().sum()).max().unwrap_or(0);
+    for (relay, total) in egress_totals {
+        let highest_total = result.max_member_egress_bytes.entry(relay.cascade).or_default();
+        *highest_total = total.max(*highest_total);
+    }
+    result.resource_timeline = resource_rows.into_values().collect();
+    result
+}

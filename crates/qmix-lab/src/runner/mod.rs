@@ -1,0 +1,106 @@
+//! Runs a scenario on real relay processes, on one machine or on many.
+//!
+//! An agent on each machine derives its share from the scenario and writes a machine history.
+//! [`merge`] expands all of them for the checker. `run` is one agent followed by a merge.
+
+mod agent;
+mod clients;
+mod clock;
+mod disk;
+pub mod fault_plan;
+mod load;
+pub mod machines;
+pub mod merge;
+mod outcomes;
+mod progress;
+pub mod record;
+pub mod relay;
+mod supervisor;
+pub mod table;
+mod usage;
+
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::report::Report;
+use crate::scenario::Scenario;
+use clock::Clock;
+use machines::Placement;
+
+#[derive(Debug, clap::Args)]
+pub struct MachineArguments {
+    /// The file that lists every machine's address, site and role.
+    #[arg(long, value_name = "FILE")]
+    machines: PathBuf,
+    /// This machine's position in that file, from 0.
+    #[arg(long)]
+    index: usize,
+    /// When the load starts, in seconds since 1970. The key ceremony must finish before then.
+    #[arg(long, value_name = "UNIX")]
+    start_time: f64,
+    /// An empty or new directory for the relays' configuration, data and logs.
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The directory for this machine's history.
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// Restarts this machine's relays on their existing data, as after a power loss.
+    #[arg(long)]
+    resume: bool,
+}
+
+/// Runs all of `scenario` on this machine. The relays' files go to `data_directory`, which is kept,
+/// or to a temporary directory.
+pub fn run_scenario(
+    scenario: &Scenario,
+    data_directory: Option<&Path>,
+    history_path: Option<&Path>,
+) -> Result<Report> {
+    let temporary_directory = tempfile::Builder::new().prefix("qmix-lab-").tempdir()?;
+    let root = data_directory.unwrap_or(temporary_directory.path());
+    ensure_empty(root)?;
+    let (placement, output_directory) = (Placement::place_locally(scenario)?, root.join("output"));
+    agent::run_agent(scenario, placement, 0, Clock::default(), root, &output_directory)?;
+    merge::merge_histories(scenario, &[output_directory], history_path)
+}
+
+/// Runs one machine's share of `scenario`.
+pub fn run_machine(scenario: &Scenario, arguments: &MachineArguments) -> Result<()> {
+    let &MachineArguments { ref machines, index, start_time, ref data, ref output, resume } =
+        arguments;
+    let placement = Placement::load(scenario, machines)?;
+    let machine_count = placement.machine_count;
+    ensure!(
+        index < machine_count,
+        "--index {index} must be below the machine count {machine_count}"
+    );
+    let delay_seconds = start_time - SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
+    let clock = Clock::default();
+    clock.start_after(delay_seconds);
+    if resume {
+        let has_clients = placement.client_machines.contains(&index);
+        ensure!(!has_clients, "--resume needs role \"relays\", and machine {index} has clients");
+    } else {
+        ensure!(
+            delay_seconds > 0.0,
+            "--start-time {start_time} passed {:.0} s ago",
+            -delay_seconds
+        );
+        ensure_empty(data).context("--data needs an empty directory unless --resume is given")?;
+        ensure!(
+            !record::get_history_path(output, index, 0).exists(),
+            "--output {} already holds a history of machine {index}",
+            output.display()
+        );
+    }
+    agent::run_agent(scenario, placement, index, clock, data, output)
+}
+
+fn ensure_empty(directory: &Path) -> Result<()> {
+    let is_empty =
+        std::fs::read_dir(directory).map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty, "directory {} is not empty", directory.display());
+    Ok(())
+}

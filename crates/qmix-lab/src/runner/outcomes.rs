@@ -1,0 +1,123 @@
+//! Collects the outcome of each tip at one machine and records them in tables.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use qmix_client::newsroom::StoredTip;
+use qmix_client::source::{Saved, SendError};
+use qmix_protocol::api::Receipt;
+
+use super::agent::Agent;
+use super::merge::compute_sha256;
+use super::record::Record;
+use super::table::{Row, TICK_MS, Table};
+use crate::workload::{PlannedTip, Workload};
+
+const TABLE_ROW_COUNT: usize = 1 << 15;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum TableKind {
+    Receipts,
+    Refusals(String),
+    Deliveries,
+}
+
+pub struct Outcomes {
+    pub agent: Arc<Agent>,
+    pub workload: Workload,
+    /// Whether each tip arrived here, or ended here without a receipt.
+    is_settled: Vec<AtomicBool>,
+    tables: Mutex<BTreeMap<TableKind, Vec<Row>>>,
+}
+
+impl Outcomes {
+    pub fn new(agent: Arc<Agent>) -> Self {
+        let workload = Workload::new(&agent.scenario);
+        let is_settled = (0..workload.tip_count()).map(|_| AtomicBool::new(false)).collect();
+        Self { agent, workload, is_settled, tables: Mutex::default() }
+    }
+
+    pub fn is_settled(&self, tip: u64) -> bool {
+        self.is_settled[tip as usize].load(Relaxed)
+    }
+
+    fn get_time_ms(&self) -> u32 {
+        (self.agent.clock.get_seconds() * 1e3).ceil() as u32
+    }
+
+    /// Returns the row for an outcome of `tip` at `time_ms`.
+    fn build_row(tip: &PlannedTip, time_ms: u32) -> Row {
+        let latency_ticks = time_ms.saturating_sub(tip.time_ms).div_ceil(TICK_MS);
+        Row { tip: tip.index as u32, latency_ticks, ..Row::default() }
+    }
+
+    pub fn record_submission(&self, tip: &PlannedTip, result: &Result<Saved, SendError>) {
+        let progress = &self.agent.progress;
+        let mut row = Self::build_row(tip, self.get_time_ms());
+        match result {
+            Ok(Saved { packet, receipt, .. }) => {
+                row.signer_count = receipt.get_signers().len() as u32;
+                (row.cascade, row.epoch) = (packet.cascade.0, packet.epoch.0 as u32);
+                if let Receipt::Lane(receipt) = receipt {
+                    let statement = &receipt.certificate.statement;
+                    (row.lane, row.height) = (statement.lane.0.into(), statement.height as u32);
+                }
+                progress.saved.fetch_add(1, Relaxed);
+                progress.max_receipt_ms.fetch_max(row.latency_ticks * TICK_MS, Relaxed);
+                self.push_row(TableKind::Receipts, row);
+            }
+            Err(error) => {
+                progress.refused.fetch_add(1, Relaxed);
+                self.is_settled[tip.index as usize].store(true, Relaxed);
+                self.push_row(TableKind::Refusals(error.to_string()), row);
+            }
+        }
+    }
+
+    /// Compares each tip that the inbox of `mailbox` yielded with the one that was sent.
+    pub fn record_deliveries(&self, mailbox: u32, stored_tips: &[StoredTip]) {
+        let (progress, time_ms) = (&self.agent.progress, self.get_time_ms());
+        for StoredTip { tip_id, body, .. } in stored_tips {
+            let index = self.workload.find_index(*tip_id);
+            match index.map(|index| self.workload.get_tip(index)) {
+                Some(tip) if tip.mailbox == mailbox && tip.generate_body() == *body => {
+                    let row = Self::build_row(&tip, time_ms);
+                    progress.max_end_to_end_ms.fetch_max(row.latency_ticks * TICK_MS, Relaxed);
+                    self.push_row(TableKind::Deliveries, row);
+                    self.is_settled[tip.index as usize].store(true, Relaxed);
+                }
+                _ => {
+                    let sha256 = compute_sha256(body);
+                    let record =
+                        Record::UnexpectedDelivery { time_ms, tip: index, mailbox, sha256 };
+                    self.agent.recorder.record(record);
+                }
+            }
+        }
+        progress.delivered.fetch_add(stored_tips.len() as u64, Relaxed);
+    }
+
+    fn push_row(&self, kind: TableKind, row: Row) {
+        let mut tables = self.tables.lock().expect("the lock is never poisoned");
+        let rows = tables.entry(kind.clone()).or_default();
+        rows.push(row);
+        if rows.len() >= TABLE_ROW_COUNT {
+            self.record_table(kind, std::mem::take(rows));
+        }
+    }
+
+    fn record_table(&self, kind: TableKind, rows: Vec<Row>) {
+        let table = Table::encode(rows);
+        self.agent.recorder.record(match kind {
+            TableKind::Receipts => Record::Receipts(table),
+            TableKind::Refusals(reason) => Record::Refusals { reason, table },
+            TableKind::Deliveries => Record::Deliveries(table),
+        });
+    }
+
+    pub fn flush_tables(&self) {
+        let tables = std::mem::take(&mut *self.tables.lock().expect("the lock is never poisoned"));
+        tables.into_iter().for_each(|(kind, rows)| self.record_table(kind, rows));
+    }
+}

@@ -1,0 +1,173 @@
+//! The history of one machine: a zstd stream of postcard values, a [`Header`] and then [`Record`]s.
+//!
+//! It holds only what cannot be derived from the scenario, which is a few bytes per tip.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+
+use anyhow::{Context, Result, ensure};
+use qmix::devnet::RelayId;
+use qmix_crypto::Digest;
+use qmix_protocol::driver::Event;
+use serde::{Deserialize, Serialize};
+
+use super::table::Table;
+use crate::report::{DelayModel, ResourceRow};
+
+pub const FILE_EXTENSION: &str = "history";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    pub scenario_digest: Digest,
+    pub machine: usize,
+    pub machine_count: usize,
+    pub client_machines: Vec<usize>,
+    pub delay_model: DelayModel,
+}
+
+/// Counts are increments, so the records of a restarted machine add up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// An event of a member without an active Byzantine fault.
+    Event {
+        relay: RelayId,
+        time_ms: u32,
+        event: Event,
+    },
+    Usage {
+        relay: RelayId,
+        resources: ResourceRow,
+        cpu_ms: u64,
+        egress_bytes: u64,
+    },
+    FaultStarted {
+        fault: usize,
+        relay: RelayId,
+    },
+    FaultActions {
+        fault: usize,
+        count: u64,
+    },
+    Receipts(Table),
+    Refusals {
+        reason: String,
+        table: Table,
+    },
+    /// Tips that arrived in the expected mailbox with the expected body.
+    Deliveries(Table),
+    UnexpectedDelivery {
+        time_ms: u32,
+        tip: Option<u64>,
+        mailbox: u32,
+        sha256: String,
+    },
+    ClientTotals {
+        cpu_ms: u64,
+        invalid_packet_count: u64,
+        resubmission_count: u64,
+    },
+    Failure(String),
+    /// The agent stopped in order.
+    End,
+}
+
+/// `part` counts the restarts of the machine's agent.
+pub fn get_history_path(output_directory: &Path, machine: usize, part: u32) -> PathBuf {
+    output_directory.join(format!("machine-{machine}-{part}.{FILE_EXTENSION}"))
+}
+
+/// Sends records to the thread that writes the file.
+#[derive(Clone)]
+pub struct Recorder(mpsc::Sender<Record>);
+
+impl Recorder {
+    /// Creates a new file in `output_directory`. The thread ends after [`Record::End`].
+    pub fn start(
+        output_directory: &Path,
+        header: &Header,
+    ) -> Result<(Self, JoinHandle<Result<()>>)> {
+        let build_path = |part| get_history_path(output_directory, header.machine, part);
+        let path = (0..u32::MAX).map(build_path).find(|path| !path.exists()).unwrap_or_default();
+        let file = std::fs::create_dir_all(output_directory)
+            .and_then(|()| File::create_new(&path))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        let mut encoder = zstd::Encoder::new(file, 9)?;
+        encoder.write_all(&postcard::to_stdvec(&(FORMAT_VERSION, header))?)?;
+        encoder.flush()?;
+        let (sender, receiver) = mpsc::channel();
+        let thread = std::thread::spawn(move || {
+            for record in receiver {
+                encoder.write_all(&postcard::to_stdvec(&record)?)?;
+                match record {
+                    Record::End => break,
+                    // If a power loss dropped a report's time, earlier receipts would look late.
+                    Record::Event { event: Event::Reported { .. }, .. }
+                    | Record::FaultStarted { .. }
+                    | Record::Failure(_) => encoder.flush()?,
+                    _ => {}
+                }
+            }
+            Ok(encoder.finish()?.sync_all()?)
+        });
+        Ok((Self(sender), thread))
+    }
+
+    /// The writer's result reports any error.
+    pub fn record(&self, record: Record) {
+        let _ = self.0.send(record);
+    }
+
+    pub fn record_failure(&self, error: &anyhow::Error) {
+        tracing::error!("{error:#}");
+        self.record(Record::Failure(format!("{error:#}")));
+    }
+}
+
+pub struct MachineHistory {
+    pub path: PathBuf,
+    pub header: Header,
+    pub records: Vec<Record>,
+}
+
+impl MachineHistory {
+    /// Reads the complete records. The file of a killed agent ends without [`Record::End`].
+    pub fn load(path: &Path) -> Result<Self> {
+        let context = || format!("cannot read machine history {}", path.display());
+        let mut bytes = Vec::new();
+        let mut decoder = File::open(path).and_then(zstd::Decoder::new).with_context(context)?;
+        match decoder.read_to_end(&mut bytes) {
+            Err(error) if error.kind() != std::io::ErrorKind::UnexpectedEof => {
+                return Err(error).with_context(context);
+            }
+            _ => {}
+        }
+        let (version, remainder) =
+            postcard::take_from_bytes::<u32>(&bytes).with_context(context)?;
+        ensure!(
+            version == FORMAT_VERSION,
+            "{}: format version {version} is not {FORMAT_VERSION}",
+            context()
+        );
+        let (header, mut remainder) = postcard::take_from_bytes(remainder).with_context(context)?;
+        let mut records = Vec::new();
+        loop {
+            match postcard::take_from_bytes(remainder) {
+                Ok((record, next)) => {
+                    records.push(record);
+                    remainder = next;
+                }
+                Err(postcard::Error::DeserializeUnexpectedEnd) => break,
+                Err(error) => return Err(error).with_context(context),
+            }
+        }
+        Ok(Self { path: path.into(), header, records })
+    }
+
+    pub fn is_complete(&self) -> bool {
+        matches!(self.records.last(), Some(Record::End))
+    }
+}

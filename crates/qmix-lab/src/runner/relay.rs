@@ -1,0 +1,224 @@
+//! `qmix-lab relay`: the production relay with hooks for events and faults.
+//!
+//! Its parent writes [`Control`]s to standard input and reads [`Notice`]s from standard output, as
+//! JSON Lines.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::Router;
+use axum::extract::Request;
+use axum::middleware::{self, Next};
+use qmix::devnet::process::ChildArguments;
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::driver::{Event, StateMachine};
+use qmix_protocol::{CascadeId, MemberIndex, Peer};
+use qmix_relay::RelayHandle;
+use qmix_relay::hooks::{Direction, RelayHooks};
+use serde::{Deserialize, Serialize};
+
+use super::clock::get_monotonic_seconds;
+use crate::byzantine::{Controller, Plan};
+use crate::scenario::FaultKind;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Control {
+    StartFault { fault: usize, kind: FaultKind, plan: Plan },
+    StopFault { fault: usize },
+}
+
+/// Counts are increments since the previous notice.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Event { monotonic_seconds: f64, event: Event },
+    Leader { open_batch: u64, leader: MemberIndex },
+    Egress { byte_count: u64 },
+    FaultActions { fault: usize, count: u64 },
+}
+
+/// A fault that blocks operations while it is on.
+#[derive(Default)]
+struct Switch {
+    active_fault_count: AtomicU64,
+    blocked_count: AtomicU64,
+}
+
+impl Switch {
+    fn is_on(&self) -> bool {
+        self.active_fault_count.load(Ordering::Relaxed) > 0
+    }
+
+    /// Returns whether the switch is on, and counts the operation if so.
+    fn block_operation(&self) -> bool {
+        let is_on = self.is_on();
+        if is_on {
+            self.blocked_count.fetch_add(1, Ordering::Relaxed);
+        }
+        is_on
+    }
+}
+
+struct LabHooks {
+    byzantine: Arc<Controller>,
+    partition: Arc<Switch>,
+    partition_inbound: Switch,
+    partition_outbound: Switch,
+    disk_full: Switch,
+    /// The kind of each active fault, and that kind's action count in the last notice.
+    active_faults: Mutex<BTreeMap<usize, (FaultKind, u64)>>,
+    relay: OnceLock<RelayHandle>,
+}
+
+pub fn run_relay(arguments: &ChildArguments) -> Result<()> {
+    let config = arguments.attach_to_parent()?;
+    let hooks = Arc::new(LabHooks {
+        byzantine: Controller::new(),
+        partition: Arc::default(),
+        partition_inbound: Switch::default(),
+        partition_outbound: Switch::default(),
+        disk_full: Switch::default(),
+        active_faults: Mutex::default(),
+        relay: OnceLock::new(),
+    });
+    let (control_hooks, sample_hooks) = (hooks.clone(), hooks.clone());
+    std::thread::spawn(move || {
+        let controls = serde_json::Deserializer::from_reader(io::stdin()).into_iter();
+        controls.map_while(Result::ok).for_each(|control| control_hooks.handle_control(control));
+    });
+    std::thread::spawn(move || sample_hooks.send_samples());
+    qmix_relay::run_relay(config, hooks)
+}
+
+fn send_notice(notice: &Notice) {
+    let line = serde_json::to_string(notice).expect("a notice has only string keys");
+    // A write fails only after the parent has exited, which also ends this process.
+    let _ = writeln!(io::stdout(), "{line}");
+}
+
+impl LabHooks {
+    fn get_switch(&self, kind: FaultKind) -> Option<&Switch> {
+        match kind {
+            FaultKind::Partition => Some(&self.partition),
+            FaultKind::PartitionInbound => Some(&self.partition_inbound),
+            FaultKind::PartitionOutbound => Some(&self.partition_outbound),
+            FaultKind::DiskFull => Some(&self.disk_full),
+            _ => None,
+        }
+    }
+
+    fn get_action_count(&self, kind: FaultKind) -> u64 {
+        match self.get_switch(kind) {
+            Some(switch) => switch.blocked_count.load(Ordering::Relaxed),
+            None => self.byzantine.get_action_count(kind),
+        }
+    }
+
+    fn handle_control(&self, control: Control) {
+        self.send_action_counts();
+        let mut active_faults = self.active_faults.lock().expect("the lock is never poisoned");
+        match control {
+            Control::StartFault { fault, kind, plan } => {
+                active_faults.insert(fault, (kind, self.get_action_count(kind)));
+                match self.get_switch(kind) {
+                    Some(switch) => _ = switch.active_fault_count.fetch_add(1, Ordering::Relaxed),
+                    None => self.byzantine.start(kind, plan),
+                }
+            }
+            Control::StopFault { fault } => {
+                let Some((kind, _)) = active_faults.remove(&fault) else { return };
+                if let Some(switch) = self.get_switch(kind) {
+                    switch.active_fault_count.fetch_sub(1, Ordering::Relaxed);
+                } else if active_faults.values().all(|active| active.0 != kind) {
+                    self.byzantine.stop(kind);
+                }
+            }
+        }
+    }
+
+    fn send_action_counts(&self) {
+        let mut active_faults = self.active_faults.lock().expect("the lock is never poisoned");
+        for (&fault, (kind, previous_total)) in active_faults.iter_mut() {
+            let total = self.get_action_count(*kind);
+            let count = total - std::mem::replace(previous_total, total);
+            if count > 0 {
+                send_notice(&Notice::FaultActions { fault, count });
+            }
+        }
+    }
+
+    fn send_leader(&self) {
+        for member in self.relay.get().map(RelayHandle::list_members).unwrap_or_default() {
+            let status = member.get_status();
+            send_notice(&Notice::Leader { open_batch: status.open_batch.0, leader: status.leader });
+        }
+    }
+
+    fn send_samples(&self) {
+        let mut previous_total = 0;
+        loop {
+            std::thread::sleep(SAMPLE_INTERVAL);
+            let total = self.relay.get().map_or(0, RelayHandle::get_egress_byte_count);
+            let byte_count = total - std::mem::replace(&mut previous_total, total);
+            send_notice(&Notice::Egress { byte_count });
+            self.send_leader();
+            self.send_action_counts();
+        }
+    }
+}
+
+impl RelayHooks for LabHooks {
+    fn wrap_member(
+        &self,
+        member: Box<dyn StateMachine>,
+        config: &MemberConfig,
+    ) -> Box<dyn StateMachine> {
+        self.byzantine.wrap_member(member, config)
+    }
+
+    fn wrap_router(&self, router: Router, relay: &RelayHandle) -> Router {
+        self.relay.get_or_init(|| relay.clone());
+        let partition = self.partition.clone();
+        let hold_request = move |request: Request, next: Next| {
+            let partition = partition.clone();
+            async move {
+                wait_until_off(&partition).await;
+                let response = next.run(request).await;
+                wait_until_off(&partition).await;
+                response
+            }
+        };
+        self.byzantine.wrap_router(router, relay).layer(middleware::from_fn(hold_request))
+    }
+
+    fn observe_event(&self, _cascade: CascadeId, event: &Event) {
+        let monotonic_seconds = get_monotonic_seconds();
+        send_notice(&Notice::Event { monotonic_seconds, event: event.clone() });
+    }
+
+    fn is_link_open(&self, _cascade: CascadeId, _peer: Peer, direction: Direction) -> bool {
+        let one_way = match direction {
+            Direction::Inbound => &self.partition_inbound,
+            Direction::Outbound => &self.partition_outbound,
+        };
+        !(self.partition.block_operation() | one_way.block_operation())
+    }
+
+    fn check_disk_write(&self) -> io::Result<()> {
+        if self.disk_full.block_operation() { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
+    }
+}
+
+async fn wait_until_off(switch: &Switch) {
+    if switch.block_operation() {
+        while switch.is_on() {
+            tokio::time::sleep(PARTITION_POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! Runs one relay process, applies its faults on time, and records its events and resource use.
+
+use std::collections::BTreeMap;
+use std::io::{BufReader, Write};
+use std::path::PathBuf;
+use std::process::{ChildStdin, ChildStdout, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Result;
+use qmix::devnet::{RelayId, RelayProcess};
+use qmix_protocol::MemberIndex;
+use qmix_protocol::driver::Event;
+use rustix::process::Signal;
+
+use super::agent::Agent;
+use super::fault_plan::{get_latest_start_seconds, get_preparation_seconds};
+use super::record::Record;
+use super::relay::{Control, Notice};
+use super::{disk, usage};
+use crate::byzantine::Plan;
+use crate::report::ResourceRow;
+use crate::scenario::FaultKind;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const USAGE_INTERVAL_SECONDS: f64 = 10.0;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Unresolved,
+    Prepared { awaits_leadership: bool },
+    Active,
+}
+
+/// What the thread that reads a relay's notices shares with its supervisor.
+#[derive(Default)]
+struct Observations {
+    is_leader: AtomicBool,
+    is_byzantine: AtomicBool,
+    egress_bytes: AtomicU64,
+}
+
+struct RunningRelay {
+    process: RelayProcess,
+    input: ChildStdin,
+    reader: JoinHandle<()>,
+    /// The process's CPU time in the last usage record.
+    recorded_cpu_ms: u64,
+}
+
+pub struct Supervisor {
+    agent: Arc<Agent>,
+    relay: RelayId,
+    running: Option<RunningRelay>,
+    /// The faults that may still concern this relay, by index.
+    phases: BTreeMap<usize, Phase>,
+    observations: Arc<Observations>,
+    next_usage_seconds: f64,
+}
+
+impl Supervisor {
+    /// Runs `relay` until the agent stops. A fault that ended before the call is skipped.
+    pub fn run(agent: Arc<Agent>, relay: RelayId) -> Result<()> {
+        let now = agent.clock.get_seconds();
+        let phases = (agent.scenario.faults.iter().enumerate())
+            .filter(|(_, fault)| fault.applies_to(relay.cascade, relay.group))
+            .filter(|(_, fault)| fault.get_end_seconds() > now)
+            .map(|(index, _)| (index, Phase::Unresolved))
+            .collect();
+        let observations = Arc::default();
+        let mut supervisor =
+            Self { agent, relay, running: None, phases, observations, next_usage_seconds: 0.0 };
+        while !supervisor.agent.is_stopping.load(Relaxed) {
+            supervisor.advance()?;
+            thread::sleep(TICK_INTERVAL);
+        }
+        supervisor.kill_process();
+        Ok(())
+    }
+
+    fn advance(&mut self) -> Result<()> {
+        if let Some(running) = &mut self.running {
+            running.process.check_running()?;
+        }
+        for (index, phase) in self.phases.clone() {
+            self.advance_fault(index, phase)?;
+        }
+        if self.running.is_none() && !self.has_active_fault(FaultKind::kills_process) {
+            self.start_process()?;
+        }
+        if self.agent.clock.get_seconds() >= self.next_usage_seconds {
+            self.record_usage();
+        }
+        Ok(())
+    }
+
+    fn list_active_faults(&self) -> Vec<usize> {
+        let active = self.phases.iter().filter(|(_, phase)| **phase == Phase::Active);
+        active.map(|(&index, _)| index).collect()
+    }
+
+    fn has_active_fault(&self, is_matching: impl Fn(FaultKind) -> bool) -> bool {
+        let faults = &self.agent.scenario.faults;
+        self.list_active_faults().into_iter().any(|index| is_matching(faults[index].kind))
+    }
+
+    fn advance_fault(&mut self, index: usize, phase: Phase) -> Result<()> {
+        let agent = self.agent.clone();
+        let (fault, now) = (&agent.scenario.faults[index], agent.clock.get_seconds());
+        match phase {
+            Phase::Unresolved if now >= get_preparation_seconds(fault) => {
+                let targets = agent.fault_plan.resolve_targets(self.relay, index);
+                let member = MemberIndex(self.relay.member);
+                if !targets.members.contains(member) {
+                    self.phases.remove(&index);
+                    return Ok(());
+                }
+                if fault.kind == FaultKind::Rollback {
+                    self.take_snapshot(index)?;
+                }
+                let phase =
+                    Phase::Prepared { awaits_leadership: targets.awaited_leaders.contains(member) };
+                self.phases.insert(index, phase);
+                return self.advance_fault(index, phase);
+            }
+            Phase::Prepared { awaits_leadership } if now >= fault.at_seconds => {
+                let is_leader = self.observations.is_leader.load(Relaxed);
+                // A Byzantine member must be prepared before its turn as the leader begins.
+                let is_waiting = awaits_leadership && !is_leader && !fault.kind.is_byzantine();
+                if !is_waiting || now >= get_latest_start_seconds(fault) {
+                    self.phases.insert(index, Phase::Active);
+                    agent.recorder.record(Record::FaultStarted { fault: index, relay: self.relay });
+                    self.start_fault(index)?;
+                }
+            }
+            Phase::Active if now >= fault.get_end_seconds() => {
+                self.phases.remove(&index);
+                self.stop_fault(index)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn start_fault(&mut self, index: usize) -> Result<()> {
+        let agent = self.agent.clone();
+        let kind = agent.scenario.faults[index].kind;
+        if kind.kills_process() || kind == FaultKind::Pause {
+            let count = self.running.is_some().into();
+            agent.recorder.record(Record::FaultActions { fault: index, count });
+            if kind == FaultKind::Pause {
+                return self.send_signal(Signal::STOP);
+            }
+            self.kill_process();
+            return Ok(());
+        }
+        self.observations.is_byzantine.fetch_or(kind.is_byzantine(), Relaxed);
+        let plan = Plan {
+            colluders: agent.fault_plan.list_colluders(self.relay, agent.clock.get_seconds()),
+            target_address: agent.placement.busiest_source_address,
+        };
+        self.send_control(&Control::StartFault { fault: index, kind, plan })
+    }
+
+    fn stop_fault(&mut self, index: usize) -> Result<()> {
+        let data_directory = self.relay.get_data_directory(&self.agent.data_directory);
+        match self.agent.scenario.faults[index].kind {
+            FaultKind::Kill => Ok(()),
+            FaultKind::Wipe => disk::remove_directory(&data_directory),
+            FaultKind::Rollback => {
+                disk::replace_directory(&data_directory, &self.get_snapshot_path(index))
+            }
+            FaultKind::TornLog => disk::tear_record_log(&data_directory, self.relay.cascade),
+            FaultKind::Pause => self.resume_unless_paused(),
+            _ => {
+                let is_byzantine = self.has_active_fault(FaultKind::is_byzantine);
+                self.observations.is_byzantine.store(is_byzantine, Relaxed);
+                self.send_control(&Control::StopFault { fault: index })
+            }
+        }
+    }
+
+    fn get_snapshot_path(&self, index: usize) -> PathBuf {
+        let data_directory = self.relay.get_data_directory(&self.agent.data_directory);
+        data_directory.with_file_name(format!("snapshot-{index}"))
+    }
+
+    /// Pauses the relay during the copy, so that the snapshot is a state that a crash could leave.
+    fn take_snapshot(&mut self, index: usize) -> Result<()> {
+        let snapshot_path = self.get_snapshot_path(index);
+        if snapshot_path.exists() {
+            return Ok(());
+        }
+        self.send_signal(Signal::STOP)?;
+        thread::sleep(TICK_INTERVAL);
+        disk::copy_directory(
+            &self.relay.get_data_directory(&self.agent.data_directory),
+            &snapshot_path,
+        )?;
+        self.resume_unless_paused()
+    }
+
+    fn resume_unless_paused(&mut self) -> Result<()> {
+        if self.has_active_fault(|kind| kind == FaultKind::Pause) {
+            return Ok(());
+        }
+        self.send_signal(Signal::CONT)
+    }
+
+    fn send_signal(&mut self, signal: Signal) -> Result<()> {
+        self.running.as_mut().map_or(Ok(()), |running| running.process.send_signal(signal))
+    }
+
+    fn send_control(&mut self, control: &Control) -> Result<()> {
+        if let Some(running) = &mut self.running {
+            // The next tick reports a process that has exited.
+            let _ = writeln!(running.input, "{}", serde_json::to_string(control)?);
+        }
+        Ok(())
+    }
+
+    fn start_process(&mut self) -> Result<()> {
+        let mut process =
+            RelayProcess::spawn(&["relay"], &self.agent.data_directory, self.relay, |command| {
+                command.stdin(Stdio::piped()).stdout(Stdio::piped())
+            })?;
+        let (input, output) = process.take_pipes().expect("both pipes were configured");
+        let (agent, relay, observations) =
+            (self.agent.clone(), self.relay, self.observations.clone());
+        let reader = thread::spawn(move || read_notices(&agent, relay, &observations, output));
+        self.running = Some(RunningRelay { process, input, reader, recorded_cpu_ms: 0 });
+        self.list_active_faults().into_iter().try_for_each(|index| self.start_fault(index))
+    }
+
+    fn kill_process(&mut self) {
+        self.record_usage();
+        if let Some(RunningRelay { process, reader, .. }) = self.running.take() {
+            drop(process);
+            reader.join().expect("the notice reader does not panic");
+        }
+    }
+
+    /// The first record, at the start of the load, is the baseline for CPU time and egress.
+    fn record_usage(&mut self) {
+        let now = self.agent.clock.get_seconds().max(0.0);
+        let is_baseline = self.next_usage_seconds == 0.0;
+        let interval_start = (now / USAGE_INTERVAL_SECONDS).floor() * USAGE_INTERVAL_SECONDS;
+        self.next_usage_seconds = interval_start + USAGE_INTERVAL_SECONDS;
+        let Some(running) = &mut self.running else { return };
+        // The next tick reports a process that has exited.
+        let Ok(usage) = usage::measure_process(running.process.get_pid()) else { return };
+        let cpu_ms = usage.cpu_ms - std::mem::replace(&mut running.recorded_cpu_ms, usage.cpu_ms);
+        let egress_bytes = self.observations.egress_bytes.swap(0, Relaxed);
+        if !is_baseline {
+            let resources = ResourceRow {
+                second: interval_start as u32,
+                rss_bytes: usage.rss_bytes,
+                peak_rss_bytes: usage.peak_rss_bytes,
+                open_file_count: usage.open_file_count,
+                disk_bytes: disk::measure_directory(
+                    &self.relay.get_data_directory(&self.agent.data_directory),
+                ),
+            };
+            let relay = self.relay;
+            self.agent.recorder.record(Record::Usage { relay, resources, cpu_ms, egress_bytes });
+        }
+    }
+}
+
+/// Returns when the relay's process has exited.
+fn read_notices(agent: &Agent, relay: RelayId, observations: &Observations, output: ChildStdout) {
+    let notices = serde_json::Deserializer::from_reader(BufReader::new(output)).into_iter();
+    for notice in notices.map_while(Result::ok) {
+        match notice {
+            Notice::Event { .. } if observations.is_byzantine.load(Relaxed) => {}
+            Notice::Event { monotonic_seconds, mut event } => {
+                let time_ms = (agent.clock.convert_monotonic(monotonic_seconds) * 1e3) as u32;
+                match &mut event {
+                    Event::Suspected { .. } => continue,
+                    // Nanoseconds would not compress.
+                    Event::StageFinished { duration, .. } => {
+                        *duration = Duration::from_millis(duration.as_millis() as u64);
+                    }
+                    Event::Certified { batch, .. } => {
+                        agent.progress.observe_batch(relay, batch.0, time_ms)
+                    }
+                    _ => {}
+                }
+                agent.recorder.record(Record::Event { relay, time_ms, event });
+            }
+            Notice::Leader { open_batch, leader } => {
+                agent.fault_plan.observe_leader(relay, open_batch, leader);
+                observations.is_leader.store(leader.0 == relay.member, Relaxed);
+            }
+            Notice::Egress { byte_count } => {
+                _ = observations.egress_bytes.fetch_add(byte_count, Relaxed)
+            }
+            Notice::FaultActions { fault, count } => {
+                agent.recorder.record(Record::FaultActions { fault, count });
+            }
+        }
+    }
+}
