@@ -1,7 +1,9 @@
 //! The `client.toml` file.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use qmix_protocol::directory::{Authorities, validate_address};
 use reqwest::Url;
@@ -62,13 +64,24 @@ pub struct ClientConfig {
     /// The file that holds the newest directory seen. [`Self::load`] defaults it to the path of
     /// the configuration with the extension `cache`; `None` disables the cache.
     pub cache: Option<PathBuf>,
+    /// Time between two checks of a relay or newsroom for a new version.
+    pub poll_seconds: Option<NonZeroU32>,
     pub authorities: Authorities,
 }
 
 impl ClientConfig {
     /// Returns a configuration without a proxy or a cache path.
     pub fn new(directory: DirectoryLocation, authorities: Authorities) -> Self {
-        Self { directory, proxy: None, cache: None, authorities }
+        Self { directory, proxy: None, cache: None, poll_seconds: None, authorities }
+    }
+
+    /// Returns `poll_seconds`, which defaults to 2 for a path and 30 for a URL.
+    pub fn get_poll_interval(&self) -> Duration {
+        let default_seconds = match self.directory {
+            DirectoryLocation::Path(_) => 2,
+            DirectoryLocation::Url(_) => 30,
+        };
+        Duration::from_secs(self.poll_seconds.map_or(default_seconds, NonZeroU32::get).into())
     }
 
     /// Reads and checks the file at `path`, and resolves relative paths against its directory.

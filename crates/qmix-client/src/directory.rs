@@ -54,20 +54,22 @@ impl DirectoryLoader {
     /// invalid file, returns the newest known copy with a warning; fails only if there is none.
     /// The `Arc` stays the same while the version does.
     pub async fn load(&mut self) -> Result<LoadedDirectory, LoadError> {
+        let cached_bytes = self.read_cache();
         let fetched = match &self.config.directory {
             DirectoryLocation::Path(path) => {
-                read_bytes(path, MAX_DIRECTORY_BYTES).map_err(LoadError::from)
+                read_bytes(path, MAX_DIRECTORY_BYTES).map(Some).map_err(LoadError::from)
             }
-            DirectoryLocation::Url(url) => download(url, self.config.proxy.as_deref())
-                .await
-                .map_err(|cause| LoadError::Download { url: url.to_string(), cause }),
+            DirectoryLocation::Url(url) => {
+                let download = download(url, self.config.proxy.as_deref(), self.newest.as_deref());
+                download.await.map_err(|cause| LoadError::Download { url: url.to_string(), cause })
+            }
         };
-        // Another process may have cached a newer version during the download.
-        let cached_bytes = self.read_cache();
         let outcome = fetched.and_then(|bytes| {
-            if cached_bytes.as_ref() == Some(&bytes) {
+            let Some(bytes) = bytes.filter(|bytes| cached_bytes.as_ref() != Some(bytes)) else {
                 return Ok(());
-            }
+            };
+            // Another process may have cached a newer version during the download.
+            self.read_cache();
             let location = self.config.directory.to_string();
             self.accept(&bytes).map_err(|cause| LoadError::Refused { location, cause })?;
             self.config.cache.as_ref().map_or(Ok(()), |path| Ok(write_public_file(path, &bytes)?))
@@ -104,8 +106,13 @@ impl DirectoryLoader {
 }
 
 /// Downloads `url` on a new connection, without cookies or validators that could identify the
-/// client. Proxy settings in the environment are ignored.
-async fn download(url: &Url, proxy: Option<&str>) -> Result<Vec<u8>, String> {
+/// client. Proxy settings in the environment are ignored. Stops and returns `None` as soon as
+/// the file shows the version of `known`, which spares the mirror most of each poll.
+async fn download(
+    url: &Url,
+    proxy: Option<&str>,
+    known: Option<&Directory>,
+) -> Result<Option<Vec<u8>>, String> {
     let stall_timeout = if proxy.is_some() { PROXY_STALL_TIMEOUT } else { DIRECT_STALL_TIMEOUT };
     let mut builder = reqwest::Client::builder()
         .no_proxy()
@@ -133,8 +140,12 @@ async fn download(url: &Url, proxy: Option<&str>) -> Result<Vec<u8>, String> {
             return Err(DirectoryError::TooLarge.to_string());
         }
         bytes.extend_from_slice(&chunk);
+        let version = SignedDirectory::peek_version(&bytes);
+        if known.is_some_and(|known| version == Some((known.network, known.version))) {
+            return Ok(None);
+        }
     }
-    Ok(bytes)
+    Ok(Some(bytes))
 }
 
 /// Returns the messages of `error` and of all its sources.

@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use qmix_client::config::DirectoryLocation;
 use qmix_client::directory::DirectoryLoader;
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::committee::Signer;
@@ -25,9 +23,6 @@ use crate::services::Services;
 use crate::storage::MemberStorage;
 use crate::transport::{Transport, list_members};
 
-const FILE_POLL_INTERVAL: Duration = Duration::from_secs(2);
-const URL_POLL_INTERVAL: Duration = Duration::from_secs(30);
-
 pub struct Supervisor {
     pub scope: Scope,
     pub services: Arc<Services>,
@@ -40,10 +35,7 @@ pub struct Supervisor {
 
 impl Supervisor {
     pub async fn follow_directory(&mut self) -> Infallible {
-        let interval = match self.config.network.directory {
-            DirectoryLocation::Path(_) => FILE_POLL_INTERVAL,
-            DirectoryLocation::Url(_) => URL_POLL_INTERVAL,
-        };
+        let interval = self.config.network.get_poll_interval();
         if self.members.borrow().is_empty() {
             tracing::warn!("no cascade lists this relay; waiting for a new directory version");
         }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, Directory};
@@ -13,8 +12,6 @@ use super::NewsroomError;
 use crate::buckets::ExitGroup;
 use crate::config::ClientConfig;
 use crate::directory::DirectoryLoader;
-
-const DIRECTORY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) type ExitGroups = BTreeMap<CascadeId, Arc<ExitGroup>>;
 
@@ -36,10 +33,10 @@ impl ExitNetwork {
             tracing::warn!("using directory version {}: {warning}", loaded.directory.version);
         }
         let (sender, receiver) = watch::channel(loaded.directory);
-        let mut tasks = JoinSet::new();
+        let (mut tasks, poll_interval) = (JoinSet::new(), config.get_poll_interval());
         tasks.spawn(async move {
             loop {
-                tokio::time::sleep(DIRECTORY_POLL_INTERVAL).await;
+                tokio::time::sleep(poll_interval).await;
                 let Ok(loaded) = loader.load().await else { continue };
                 if loaded.directory.version > sender.borrow().version {
                     sender.send_replace(loaded.directory);

@@ -100,6 +100,12 @@ impl SignedDirectory {
         }
     }
 
+    /// Returns the unverified network and version from the first 48 or more bytes of a file.
+    pub fn peek_version(prefix: &[u8]) -> Option<(Digest, u64)> {
+        let mut body = prefix.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
+        BorshDeserialize::deserialize(&mut body).ok()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         [MAGIC, &[FORMAT_VERSION], &encode(self)].concat()
     }

@@ -91,8 +91,9 @@ impl Arguments {
     }
 
     fn build_config(&self) -> Result<RelayConfig> {
-        let ClientConfig { mut directory, authorities, .. } = ClientConfig::load(&self.network)?;
-        if let DirectoryLocation::Path(path) = &mut directory {
+        let mut network =
+            ClientConfig { proxy: None, cache: None, ..ClientConfig::load(&self.network)? };
+        if let DirectoryLocation::Path(path) = &mut network.directory {
             *path = path::absolute(&path)?;
         }
         // A public address may be translated, so only a loopback address is bound directly.
@@ -111,7 +112,7 @@ impl Arguments {
             peer_listen_address: SocketAddr::new(listen_ip, self.peer_port),
             public_listen_address: SocketAddr::new(listen_ip, self.public_port),
             thread_count: None,
-            network: ClientConfig::new(directory, authorities),
+            network,
             archive: None,
             link_delay: None,
         })

@@ -1,0 +1,168 @@
+//! `client.toml` and the directory loader, against a mirror on loopback.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use axum::http::StatusCode;
+use qmix_client::config::{ClientConfig, DirectoryLocation};
+use qmix_client::directory::{DirectoryLoader, load_directory};
+use qmix_crypto::{Digest, IdentitySecret};
+use qmix_protocol::CascadeId;
+use qmix_protocol::directory::{
+    Authorities, Cascade, CascadeState, Directory, MAX_DIRECTORY_BYTES, RelayDescriptor,
+    SignedDirectory,
+};
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpSocket};
+
+const AUTHORITY_SEED: u8 = 100;
+
+fn encode_directory(version: u64, signer_seed: u8) -> Vec<u8> {
+    let build_relay = |index: u8| RelayDescriptor {
+        name: format!("relay-{index}"),
+        identity: IdentitySecret::from_seed([index; 32]).get_public(),
+        peer_address: format!("relay-{index}.invalid:1"),
+        public_address: format!("relay-{index}.invalid:2"),
+    };
+    let groups = vec![(0..4).map(build_relay).collect()];
+    let cascade = Cascade {
+        id: CascadeId(0),
+        state: CascadeState::Active,
+        parameters: Default::default(),
+        groups,
+    };
+    let (network, cascades, mailboxes) = (Digest([1; 32]), vec![cascade], Vec::new());
+    let mut signed =
+        SignedDirectory::new(Directory { network, version, cascades, bucket_count: 1, mailboxes });
+    signed.sign(&IdentitySecret::from_seed([signer_seed; 32])).unwrap();
+    signed.encode()
+}
+
+fn build_config(location: &str) -> ClientConfig {
+    let keys = vec![(&IdentitySecret::from_seed([AUTHORITY_SEED; 32])).into()];
+    ClientConfig::new(
+        location.parse().unwrap(),
+        Authorities { network: Digest([1; 32]), keys, threshold: 1 },
+    )
+}
+
+struct Mirror {
+    /// `None` makes the mirror answer with status 503.
+    file: Arc<Mutex<Option<Vec<u8>>>>,
+    config: ClientConfig,
+    _root: TempDir,
+}
+
+impl Mirror {
+    async fn start() -> Self {
+        let file = Arc::new(Mutex::new(None));
+        let served = file.clone();
+        let serve =
+            async move || served.lock().unwrap().clone().ok_or(StatusCode::SERVICE_UNAVAILABLE);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = build_config(&format!("http://{}/", listener.local_addr().unwrap()));
+        tokio::spawn(
+            axum::serve(listener, axum::Router::new().route("/", axum::routing::get(serve)))
+                .into_future(),
+        );
+        let root = TempDir::new().unwrap();
+        Self {
+            file,
+            config: config.resolve(&root.path().join("client.toml")).unwrap(),
+            _root: root,
+        }
+    }
+
+    fn set_file(&self, file: Option<Vec<u8>>) {
+        *self.file.lock().unwrap() = file;
+    }
+}
+
+#[tokio::test]
+async fn cached_directory_outlasts_a_rollback_a_forgery_and_an_outage() {
+    let mirror = Mirror::start().await;
+    assert!(load_directory(&mirror.config).await.unwrap_err().to_string().contains("503"));
+    for version in [4, 5, 5] {
+        mirror.set_file(Some(encode_directory(version, AUTHORITY_SEED)));
+        let loaded = load_directory(&mirror.config).await.unwrap();
+        assert_eq!((loaded.directory.version, loaded.warning.is_none()), (version, true));
+    }
+    let cases = [
+        (Some(encode_directory(4, AUTHORITY_SEED)), "rollback from version 5"),
+        (Some(encode_directory(6, 101)), "0 valid authority signatures"),
+        (Some(encode_directory(6, AUTHORITY_SEED)[..200].to_vec()), "truncated"),
+        (Some(b"<html>".to_vec()), "not a qmix directory"),
+        (Some(vec![0; MAX_DIRECTORY_BYTES + 1]), "exceeds the limit"),
+        (None, "503"),
+    ];
+    for (file, expected) in cases {
+        mirror.set_file(file);
+        let loaded = load_directory(&mirror.config).await.unwrap();
+        let warning = loaded.warning.unwrap().to_string();
+        assert_eq!(loaded.directory.version, 5);
+        assert!(warning.contains(expected), "{warning}");
+    }
+}
+
+#[tokio::test]
+async fn damaged_cache_is_replaced_and_an_unwritable_one_is_a_warning() {
+    let mirror = Mirror::start().await;
+    let (cache, file) = (mirror.config.cache.clone().unwrap(), encode_directory(2, AUTHORITY_SEED));
+    mirror.set_file(Some(file.clone()));
+    std::fs::write(&cache, b"damaged").unwrap();
+    assert!(load_directory(&mirror.config).await.unwrap().warning.is_none());
+    assert_eq!(std::fs::read(&cache).unwrap(), file);
+
+    let mut loader = DirectoryLoader::new(ClientConfig {
+        cache: Some(cache.join("child")),
+        ..mirror.config.clone()
+    });
+    assert!(loader.load().await.unwrap().warning.unwrap().to_string().contains("cannot write"));
+    mirror.set_file(Some(encode_directory(1, AUTHORITY_SEED)));
+    assert_eq!(loader.load().await.unwrap().directory.version, 2);
+}
+
+#[tokio::test]
+async fn mirror_is_not_contacted_directly_when_the_proxy_is_down() {
+    let mirror = Mirror::start().await;
+    mirror.set_file(Some(encode_directory(1, AUTHORITY_SEED)));
+    // A socket that is bound and does not listen refuses connections.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let config = ClientConfig {
+        proxy: Some(socket.local_addr().unwrap().to_string()),
+        ..mirror.config.clone()
+    };
+    assert!(load_directory(&config).await.is_err());
+    assert!(load_directory(&mirror.config).await.is_ok());
+}
+
+#[test]
+fn configuration_reads_the_same_in_every_encoding_and_errors_name_the_cause() {
+    let root = TempDir::new().unwrap();
+    let path = root.path().join("client.toml");
+    let load = |bytes: &[u8]| {
+        std::fs::write(&path, bytes).unwrap();
+        ClientConfig::load(&path)
+    };
+    let text = build_config("mirror/directory.bin").to_toml().unwrap();
+    let config = load(text.as_bytes()).unwrap();
+    assert_eq!(config.directory, DirectoryLocation::Path(root.path().join("mirror/directory.bin")));
+    assert_eq!(config.cache, Some(PathBuf::from_iter([root.path(), "client.cache".as_ref()])));
+    let windows_text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    assert_eq!(load(windows_text.as_bytes()).unwrap(), config);
+    let utf16: Vec<u8> = windows_text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(load(&utf16).unwrap(), config);
+
+    let cases = [
+        (format!("\nproxi = \"127.0.0.1:9050\"\n{text}"), "line 2: unknown field `proxi`"),
+        (format!("{text}proxy = \"127.0.0.1:9050\"\n"), "unknown field `proxy`"),
+        (format!("proxy = \"localhost\"\n{text}"), "HOST:PORT"),
+        (text.replace("mirror/", "ftp://host.invalid/"), "HTTP(S) URL"),
+        (text.replace("threshold = 1", "threshold = 2"), "threshold is 2"),
+    ];
+    for (text, expected) in cases {
+        let error = load(text.as_bytes()).unwrap_err().to_string();
+        assert!(error.contains(expected) && error.contains("client.toml"), "{error}");
+    }
+}

@@ -1,0 +1,142 @@
+//! The offline commands, without running relays.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use qmix_protocol::CascadeId;
+use qmix_protocol::directory::CascadeState;
+
+use crate::fixture::Operators;
+use crate::support::assert_exit_code;
+
+fn draft_directory() -> Operators {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 3, "");
+    operators
+}
+
+#[test]
+fn publication_needs_the_threshold_of_signatures_on_the_final_draft() {
+    let operators = draft_directory();
+    operators.run("authority keygen --key stranger.key");
+    operators.assert_authority_fails("sign --key stranger.key", "does not list key");
+    operators.run_authority("sign --key signer-1/secret.key");
+    operators.run_authority("sign --key signer-1/secret.key");
+    operators.assert_authority_fails(
+        "publish --output www/directory.bin",
+        "1 valid authority signatures",
+    );
+    assert!(
+        operators.run_authority("mailbox retire newsroom-1").contains("0 of 2 required signatures")
+    );
+    assert!(!operators.get_path("www").exists());
+
+    operators.sign_and_publish();
+    assert!(operators.run_authority("show www/directory.bin").contains("\"newsroom-1\" (retired)"));
+    operators.run_authority("publish --output copy.bin");
+    let read = |path| fs::read(operators.get_path(path)).unwrap();
+    assert_eq!(read("copy.bin"), read("www/directory.bin"));
+    operators.assert_authority_fails(
+        "build --newsrooms newsrooms.csv relay-0/descriptor.toml",
+        "already published",
+    );
+}
+
+#[test]
+fn keys_and_configurations_are_private_and_never_overwritten() {
+    let operators = draft_directory();
+    for path in ["signer-0/secret.key", "relay-0/identity.key"] {
+        assert_eq!(
+            fs::metadata(operators.get_path(path)).unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+    }
+    let initialize = "relay init --name relay-0 --network authority/client.toml --host";
+    let cases = [
+        ("authority keygen --key signer-0/secret.key".to_owned(), "already exists"),
+        (
+            format!("authority init --dir authority --url x --authority {}", "ab".repeat(32)),
+            "already exists",
+        ),
+        (format!("{initialize} a.invalid --dir relay-0"), "already exists"),
+        (format!("{initialize} a.invalid:7400 --dir new"), "HOST:PORT"),
+        (format!("{initialize} a.invalid --dir new/keys --data-directory new"), "must be outside"),
+    ];
+    for (line, expected_text) in cases {
+        assert_exit_code(&operators.get_output(&line), 2, expected_text);
+    }
+    assert!(!operators.get_path("new").exists());
+}
+
+#[test]
+fn relay_moves_to_another_address_with_its_identity() {
+    let operators = draft_directory();
+    operators.sign_and_publish();
+    fs::remove_file(operators.get_path("relay-2/relay.toml")).unwrap();
+    operators.run("relay init --dir relay-2 --name relay-2 --network authority/client.toml --host 2001:db8::1");
+    operators.run_authority("member update relay-2/descriptor.toml");
+    operators.sign_and_publish();
+    assert_eq!(
+        operators.read_published().cascades[0].groups[0][2].peer_address,
+        "[2001:db8::1]:7400"
+    );
+    operators.assert_authority_fails(
+        &format!("member update {}", operators.initialize_relay(4)),
+        "member replace",
+    );
+}
+
+#[test]
+fn replacement_is_a_new_cascade_and_identifiers_are_never_reused() {
+    let operators = draft_directory();
+    operators.sign_and_publish();
+    operators
+        .assert_authority_fails("member replace relay-1 relay-2/descriptor.toml", "listed twice");
+    let replace = format!("member replace relay-1 {}", operators.initialize_relay(4));
+    operators.run_authority(&replace);
+    operators.sign_and_publish();
+    let cascade = &operators.read_published().cascades[1];
+    let names: Vec<_> = cascade.iter_members().map(|relay| relay.name.as_str()).collect();
+    assert_eq!(
+        (cascade.state, names),
+        (CascadeState::Standby, vec!["relay-0", "relay-4", "relay-2", "relay-3"])
+    );
+
+    operators.assert_authority_fails("cascade remove 1 --force", "cascade drain 1");
+    for line in ["cascade drain 1", "cascade remove 1 --force", &replace] {
+        operators.run_authority(line);
+        operators.sign_and_publish();
+    }
+    let ids: Vec<_> =
+        operators.read_published().cascades.iter().map(|cascade| cascade.id).collect();
+    assert_eq!(ids, [CascadeId(0), CascadeId(2)]);
+    assert!(operators.run_authority("cascade standby 0").contains("no cascade is active"));
+}
+
+#[test]
+fn invalid_input_names_the_file_and_leaves_the_draft_unchanged() {
+    let operators = draft_directory();
+    let draft = fs::read(operators.get_path("authority/draft.bin")).unwrap();
+    let descriptor = fs::read_to_string(operators.get_path("relay-0/descriptor.toml")).unwrap();
+    let proof_start = descriptor.find("identity = \"").unwrap() + 12 + 2 * (32 + 96);
+    let mut forged = descriptor.clone();
+    forged.replace_range(proof_start..proof_start + 8, "a0a0a0a0");
+    fs::write(operators.get_path("forged.toml"), forged).unwrap();
+    let key = operators.create_newsroom(9);
+    let cases = [
+        ("cascade add forged.toml".to_owned(), "forged.toml: possession_proof"),
+        (
+            "cascade add relay-0/descriptor.toml".to_owned(),
+            "1 descriptors; expected a multiple of 21",
+        ),
+        ("cascade add relay-0/identity.key".to_owned(), "identity.key: line 1"),
+        ("cascade activate 7".to_owned(), "no cascade 7"),
+        (format!("mailbox add newsroom-0 {key}"), "already listed"),
+        (format!("mailbox add other {key} --like nobody"), "not an open mailbox"),
+        (format!("mailbox add other {}", &key[..40]), "hexadecimal digits"),
+    ];
+    for (line, expected_text) in cases {
+        operators.assert_authority_fails(&line, expected_text);
+    }
+    assert_eq!(fs::read(operators.get_path("authority/draft.bin")).unwrap(), draft);
+}

@@ -1,0 +1,8 @@
+//! The commands of relay operators and of the directory authority.
+
+mod authority;
+mod buckets;
+mod fixture;
+mod newsroom_list;
+#[path = "../support/mod.rs"]
+mod support;
