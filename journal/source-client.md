@@ -38,6 +38,17 @@ delay would have to be under 2.5 s to reach the third member within 5 s, and an 
 3 s. So the second post waits 3.3 s, and the third follows at the latest 4.8 s after the health check began.
 A member that already stalled in the health check counts as one of the two.
 
+Measured once with 500 tips per row against the mock members of `crates/qmix-client/tests/source`, with
+temporary delays: three round trips of 100 to 600 ms per connection, and 1.5 to 3 s per receipt.
+
+| Two faulty members | p50 | p99 | Maximum | Posts per tip |
+|---|---|---|---|---|
+| None | 3.3 s | 4.7 s | 4.8 s | 1.00 |
+| Dead | 3.4 s | 4.7 s | 4.9 s | 1.00 |
+| Stalling | 3.6 s | 6.3 s | 6.5 s | 1.04 |
+| One stalling, one censoring | 3.8 s | 8.7 s | 9.0 s | 1.35 |
+| Censoring | 3.6 s | 8.8 s | 9.1 s | 1.57 |
+
 ## Text in the outbox
 
 A sealed tip is bound to its epoch, so a new packet needs the text. Storing it always would put every tip
@@ -46,5 +57,5 @@ when a run ends without a receipt. A crash therefore leaves a packet that can be
 
 ## Building packets
 
-Wrapping costs far less per packet in batches of 64 than alone. Batching only when the thread pool is busy
+Wrapping costs about 140 µs per packet in batches of 64, and 1.5 ms alone. Batching only when the thread pool is busy
 would keep all cores at the expensive rate first, so requests wait 30 ms for others instead.
