@@ -9,6 +9,7 @@ pub mod hooks;
 pub mod identity_file;
 mod listener;
 mod metrics;
+pub mod monitoring;
 mod relay;
 mod scope;
 mod server;
@@ -21,3 +22,6 @@ mod transport;
 pub use config::RelayConfig;
 pub use handle::{MemberHandle, RelayHandle};
 pub use relay::{Relay, build_runtime, run_relay};
+
+#[cfg(test)]
+mod tests;

@@ -22,7 +22,7 @@ use crate::storage::Disk;
 use crate::supervisor::Supervisor;
 use crate::tls::TlsIdentity;
 use crate::transport::{Shaper, serve_peers};
-use crate::{RelayHandle, buckets, gateway};
+use crate::{RelayHandle, buckets, gateway, monitoring};
 
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Every acknowledged write is durable, so a process need not wait longer for its threads.
@@ -77,7 +77,7 @@ impl Relay {
         relay.supervisor.update_members().await?;
 
         let (scope, handle) = (&relay.scope, relay.handle.clone());
-        let router = gateway::build_router().merge(buckets::build_router());
+        let router = gateway::build_router().merge(buckets::build_router()).merge(monitoring::build_router());
         let router = services.hooks.wrap_router(router.with_state(handle.clone()), &handle);
         let acceptor = services.tls.build_public_acceptor();
         let server = Server { acceptor, router, limits, metrics: services.metrics.clone() };

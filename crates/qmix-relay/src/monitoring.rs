@@ -1,0 +1,116 @@
+//! The routes for operators: `/v1/status`, `/health` and `/metrics`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use parking_lot::Mutex;
+use qmix_protocol::BatchNumber;
+use qmix_protocol::api::MemberStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::RelayHandle;
+use crate::buckets::BucketStatus;
+use crate::storage::DiskStatus;
+pub use crate::transport::LinkFailure;
+
+/// Anyone can read `/metrics`, and fresh byte counters would reveal when a packet arrives.
+const METRICS_LIFETIME: Duration = Duration::from_secs(10);
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The body of `GET /v1/status`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RelayStatus {
+    pub software_version: String,
+    pub directory_version: u64,
+    pub disk: DiskStatus,
+    /// One for each cascade that the relay serves.
+    pub members: Vec<MemberDetails>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MemberDetails {
+    #[serde(flatten)]
+    pub status: MemberStatus,
+    pub link_failures: Vec<LinkFailure>,
+    /// Present in an exit group.
+    pub buckets: Option<BucketStatus>,
+}
+
+impl MemberDetails {
+    /// Returns the alarms of the member and of its bucket store.
+    pub fn iter_alarms(&self) -> impl Iterator<Item = &String> {
+        self.status.alarms.iter().chain(self.buckets.iter().flat_map(|buckets| &buckets.alarms))
+    }
+}
+
+impl RelayHandle {
+    pub fn get_status(&self) -> RelayStatus {
+        let members = self.list_members().into_iter().map(|member| MemberDetails {
+            status: MemberStatus::clone(&member.get_status()),
+            link_failures: member.transport.list_failures(),
+            buckets: member.buckets.as_ref().map(|buckets| buckets.get_status()),
+        });
+        RelayStatus {
+            software_version: env!("CARGO_PKG_VERSION").into(),
+            directory_version: self.get_directory().version,
+            disk: self.services.disk.get_status(),
+            members: members.collect(),
+        }
+    }
+}
+
+type MetricsCache = Arc<Mutex<Option<(Instant, String)>>>;
+
+pub(crate) fn build_router() -> Router<RelayHandle> {
+    Router::new()
+        .route("/v1/status", get(async |State(relay): State<RelayHandle>| Json(relay.get_status())))
+        .route("/health", get(get_health))
+        .route("/metrics", get(get_metrics).layer(Extension(MetricsCache::default())))
+}
+
+/// Answers 503 with one line for each reason for which this relay does not do its whole job.
+async fn get_health(State(relay): State<RelayHandle>) -> (StatusCode, String) {
+    let RelayStatus { disk, members, .. } = relay.get_status();
+    let mut reasons = Vec::new();
+    if members.is_empty() {
+        reasons.push("the relay runs no member of any cascade".into());
+    }
+    if disk.is_low {
+        let reason = disk.write_error.unwrap_or(format!("{} bytes are free", disk.free_bytes));
+        reasons.push(format!("disk space is low: {reason}"));
+    }
+    for member in &members {
+        let status = &member.status;
+        let phase = if status.is_recovering {
+            Some("waiting for its group to confirm the age of its disk")
+        } else if status.open_batch == BatchNumber::CEREMONY {
+            Some("the key ceremony has not finished")
+        } else {
+            status.is_abstaining.then_some("catching up after an old or empty disk")
+        };
+        let problems = phase.into_iter().chain(member.iter_alarms().map(String::as_str));
+        reasons.extend(problems.map(|reason| format!("cascade {}: {reason}", status.cascade)));
+    }
+    if reasons.is_empty() {
+        (StatusCode::OK, "ok\n".into())
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, reasons.join("\n") + "\n")
+    }
+}
+
+async fn get_metrics(
+    State(relay): State<RelayHandle>,
+    Extension(cache): Extension<MetricsCache>,
+) -> impl IntoResponse {
+    let mut cache = cache.lock();
+    cache.take_if(|(time, _)| time.elapsed() >= METRICS_LIFETIME);
+    let (_, text) = cache.get_or_insert_with(|| {
+        (Instant::now(), relay.services.metrics.encode_text(&relay.get_status()))
+    });
+    ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text.clone())
+}

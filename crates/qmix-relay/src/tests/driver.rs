@@ -1,0 +1,159 @@
+//! The ordering contract of `Action`, with a full disk and restarts.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use qmix_crypto::Digest;
+use qmix_protocol::api::{InclusionQuery, InclusionResponse, Request, Response};
+use qmix_protocol::blob::{Blob, BlobId};
+use qmix_protocol::driver::{
+    BlobReader, DiskState, Event, Job, JobOutput, RecordKey, Secrets, Table,
+};
+use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch, Input, mixing};
+
+use super::fixture::{Network, build_message, get_peer, stop_relay, wait_until};
+use crate::storage::MemberStorage;
+
+const BLOB_ID: BlobId = BlobId::Input { batch: BatchNumber(1) };
+
+fn put_record(number: u8) -> Action {
+    let key = RecordKey { table: Table::Entry, key: vec![number] };
+    Action::PutRecord { key, value: Bytes::from(vec![number]) }
+}
+
+fn emit_event(number: u64) -> Action {
+    Action::Emit(Event::Reported { batch: BatchNumber(number) })
+}
+
+fn store_blob(byte: u8) -> Action {
+    Action::StoreBlob { id: BLOB_ID, blob: Blob::split(vec![byte; 100].into(), 30) }
+}
+
+fn load_state(network: &Network) -> DiskState {
+    MemberStorage::open(&network.build_config(0).data_directory.join("cascade-0")).unwrap().1
+}
+
+fn build_job(priority: u64, function: impl FnOnce() + Send + 'static) -> Action {
+    let function = Box::new(move |_: &dyn BlobReader| -> JobOutput {
+        function();
+        let (batch, bucket_root) = (BatchNumber(priority), Digest::default());
+        mixing::JobOutput::Indexed { batch, bucket_root }.into()
+    });
+    Action::RunJob(Job { priority, function })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_disk_delays_effects_and_loses_nothing() {
+    let network = Network::new();
+    let [(relay, probe), (_peer, peer_probe)] = network.start_pair().await;
+    let send = |number| Action::Send { to: get_peer(1), message: build_message(number, None) };
+    probe.is_disk_full.store(true, Ordering::SeqCst);
+    let secrets = Action::WriteSecrets(Secrets(vec![9; 32].into()));
+    probe.queue_poll([put_record(1), send(1), emit_event(1), secrets, store_blob(1)]);
+    probe.queue_poll([send(2), emit_event(2), build_job(0, || {})]);
+    probe.queue_poll([put_record(3), send(3), emit_event(3)]);
+
+    let count_disk_inputs = |expected| {
+        probe.count_inputs(|input| matches!(input, Input::DiskLow(value) if *value == expected))
+    };
+    wait_until("a job, which needs no disk", || {
+        probe.count_inputs(|input| matches!(input, Input::JobFinished(_))) == 1
+    })
+    .await;
+    wait_until("retries", || probe.failed_write_count.load(Ordering::SeqCst) >= 6).await;
+    wait_until("DiskLow", || count_disk_inputs(true) == 1).await;
+    assert_eq!(peer_probe.list_received(0, false), [0; 0]);
+    assert_eq!(*probe.events.lock(), []);
+    assert_eq!(probe.count_inputs(|input| matches!(input, Input::BlobStored(_))), 0);
+
+    probe.is_disk_full.store(false, Ordering::SeqCst);
+    wait_until("the messages", || peer_probe.list_received(0, false) == [1, 2, 3]).await;
+    wait_until("the blob", || {
+        probe.count_inputs(|input| matches!(input, Input::BlobStored(_))) == 1
+    })
+    .await;
+    let disk = &relay.get_handle().services.disk;
+    wait_until("the write error to expire", || disk.get_status().write_error.is_none()).await;
+    stop_relay(relay).await;
+    assert_eq!(*probe.events.lock(), [1, 2, 3].map(|n| Event::Reported { batch: BatchNumber(n) }));
+    let state = load_state(&network);
+    assert_eq!((state.records.len(), state.blobs.len()), (2, 1));
+    assert_eq!(*state.secrets.0, [9; 32]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_does_not_overtake_a_deferred_delete() {
+    let network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    for byte in 0..20 {
+        probe.queue_poll([put_record(byte), Action::DeleteBlob(BLOB_ID), store_blob(byte)]);
+    }
+    probe.queue_poll([emit_event(0)]);
+    let count_stores = || probe.count_inputs(|input| matches!(input, Input::BlobStored(_)));
+    wait_until("the writes", || count_stores() == 20 && probe.events.lock().len() == 1).await;
+    stop_relay(relay).await;
+    assert_eq!(load_state(&network).blobs[&BLOB_ID].to_slices().concat(), [19; 100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jobs_start_by_priority_and_the_oldest_does_not_starve() {
+    let network = Network::new();
+    let (_relay, probe) = network.start_relay(0).await;
+    let started = Arc::new(Mutex::new(Vec::new()));
+    let barrier = Arc::new((Mutex::new(false), Condvar::new()));
+    let build_blocked_job = |priority| {
+        let (started, barrier) = (started.clone(), barrier.clone());
+        build_job(priority, move || {
+            started.lock().push(priority);
+            barrier.1.wait_while(&mut barrier.0.lock(), |is_released| !*is_released);
+        })
+    };
+    probe.queue_poll([99, 7, 6, 5, 4].map(build_blocked_job));
+    probe.queue_poll([build_blocked_job(0)]);
+    wait_until("four jobs", || started.lock().len() == 4).await;
+    let mut first_jobs = started.lock().clone();
+    *barrier.0.lock() = true;
+    barrier.1.notify_all();
+    first_jobs.sort_unstable();
+    assert_eq!(first_jobs, [0, 4, 5, 99]);
+    let count_outputs = || probe.count_inputs(|input| matches!(input, Input::JobFinished(_)));
+    wait_until("all jobs", || count_outputs() == 6).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn job_panic_stops_the_relay() {
+    let network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    probe.queue_poll([build_job(0, || panic!("expected by the test"))]);
+    let error = relay.run_until(std::future::pending()).await.unwrap_err();
+    assert!(error.to_string().contains("internal error"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_gets_its_response_or_a_default_at_shutdown() {
+    let network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    let start_query = || {
+        let query = InclusionQuery { epoch: Epoch(0), packet_hash: Digest::default() };
+        let member = member.clone();
+        tokio::spawn(async move { member.send_request(Request::QueryInclusion(query)).await })
+    };
+    let count_requests = || probe.count_inputs(|input| matches!(input, Input::Request { .. }));
+    let answered = start_query();
+    wait_until("the first request", || count_requests() == 1).await;
+    let Some(Input::Request { id, .. }) = probe.inputs.lock().pop() else { panic!("no request") };
+    let unanswered = start_query();
+    wait_until("the second request", || count_requests() == 1).await;
+    probe.queue_poll([Action::Respond {
+        id,
+        response: Response::Inclusion(InclusionResponse::Unknown),
+    }]);
+    assert!(matches!(answered.await.unwrap(), Response::Inclusion(InclusionResponse::Unknown)));
+    stop_relay(relay).await;
+    for query in [unanswered, start_query()] {
+        assert!(matches!(query.await.unwrap(), Response::Inclusion(InclusionResponse::Pending)));
+    }
+}

@@ -1,0 +1,254 @@
+//! A signed directory, relays in this process, and a state machine that the test controls.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qmix_client::config::{ClientConfig, DirectoryLocation};
+use qmix_client::files::write_public_file;
+use qmix_crypto::{Chunk, Digest, IdentitySecret};
+use qmix_protocol::api::MemberStatus;
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::{
+    Authorities, Cascade, CascadeState, Directory, RelayDescriptor, SignedDirectory,
+};
+use qmix_protocol::driver::{Event, StateMachine};
+use qmix_protocol::transfer::{self, ObjectId, ObjectKind};
+use qmix_protocol::{
+    Action, BatchNumber, CascadeId, GroupIndex, Input, MemberIndex, Message, Peer, Time,
+};
+use tempfile::TempDir;
+
+use crate::hooks::{Direction, RelayHooks};
+use crate::identity_file::write_identity_file;
+use crate::{Relay, RelayConfig};
+
+pub const GROUP_SIZE: usize = 4;
+const GROUP_COUNT: usize = 3;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < WAIT_TIMEOUT, "timed out waiting for {description}");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+pub fn get_peer(index: usize) -> Peer {
+    let (group, member) = (index / GROUP_SIZE, index % GROUP_SIZE);
+    Peer { group: GroupIndex(group as u8), member: MemberIndex(member as u8) }
+}
+
+/// Returns a control message, or a bulk message of `bulk_bytes`, that carries `sequence_number`.
+pub fn build_message(sequence_number: u64, bulk_bytes: Option<usize>) -> Message {
+    let object = ObjectId { batch: BatchNumber(sequence_number), kind: ObjectKind::Hashes };
+    Message::Transfer(match bulk_bytes {
+        None => transfer::Message::Cancel { object },
+        Some(length) => {
+            let chunk = Chunk::new(Bytes::from(vec![sequence_number as u8; length]));
+            transfer::Message::Chunk { object, index: 0, chunk }
+        }
+    })
+}
+
+/// Records inputs and events, and emits the actions that the test queues.
+#[derive(Default)]
+pub struct Probe {
+    pub inputs: Mutex<Vec<Input>>,
+    pub events: Mutex<Vec<Event>>,
+    /// The result of each coming poll.
+    polls: Mutex<Vec<Vec<Action>>>,
+    pub is_disk_full: AtomicBool,
+    pub failed_write_count: AtomicUsize,
+    pub is_partitioned: AtomicBool,
+}
+
+impl Probe {
+    pub fn queue_poll(&self, actions: impl IntoIterator<Item = Action>) {
+        self.polls.lock().push(actions.into_iter().collect());
+    }
+
+    pub fn count_inputs(&self, predicate: impl Fn(&Input) -> bool) -> usize {
+        self.inputs.lock().iter().filter(|input| predicate(input)).count()
+    }
+
+    pub fn count_connections(&self, index: usize) -> usize {
+        self.count_inputs(
+            |input| matches!(input, Input::Connected(peer) if *peer == get_peer(index)),
+        )
+    }
+
+    /// Returns the sequence numbers of the intact messages of one class from relay `index`.
+    pub fn list_received(&self, index: usize, is_bulk: bool) -> Vec<u64> {
+        let extract = |input: &Input| match input {
+            Input::Message { from, message: Message::Transfer(message) }
+                if *from == get_peer(index) =>
+            {
+                match message {
+                    transfer::Message::Cancel { object } if !is_bulk => Some(object.batch.0),
+                    transfer::Message::Chunk { object, chunk, .. } if is_bulk => {
+                        let number = object.batch.0;
+                        chunk.bytes().iter().all(|&byte| byte == number as u8).then_some(number)
+                    }
+                    _ => None,
+                }
+            }
+            _ => None,
+        };
+        self.inputs.lock().iter().filter_map(extract).collect()
+    }
+}
+
+struct ProbeMember(Arc<Probe>, Box<dyn StateMachine>);
+
+impl StateMachine for ProbeMember {
+    fn handle_input(&mut self, _now: Time, input: Input) {
+        self.0.inputs.lock().push(input);
+    }
+
+    fn poll_actions(&mut self, now: Time) -> (Vec<Action>, Time) {
+        let mut polls = self.0.polls.lock();
+        let actions = if polls.is_empty() { Vec::new() } else { polls.remove(0) };
+        (actions, now + Duration::from_millis(2))
+    }
+
+    fn get_status(&self, now: Time) -> MemberStatus {
+        self.1.get_status(now)
+    }
+}
+
+impl RelayHooks for Arc<Probe> {
+    fn wrap_member(
+        &self,
+        member: Box<dyn StateMachine>,
+        _: &MemberConfig,
+    ) -> Box<dyn StateMachine> {
+        Box::new(ProbeMember(self.clone(), member))
+    }
+
+    fn observe_event(&self, _: CascadeId, event: &Event) {
+        self.events.lock().push(event.clone());
+    }
+
+    fn is_link_open(&self, _: CascadeId, _: Peer, _: Direction) -> bool {
+        !self.is_partitioned.load(Ordering::SeqCst)
+    }
+
+    fn check_disk_write(&self) -> io::Result<()> {
+        if self.is_disk_full.load(Ordering::SeqCst) {
+            self.failed_write_count.fetch_add(1, Ordering::SeqCst);
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        Ok(())
+    }
+}
+
+/// One cascade, with its relays indexed from the first member of the entry group.
+pub struct Network {
+    pub root: TempDir,
+    pub identities: Vec<IdentitySecret>,
+    pub directory: Directory,
+    authority: IdentitySecret,
+    /// Keeps other processes off the ports of relays that are not running.
+    _reservations: Vec<socket2::Socket>,
+}
+
+/// Binds a free loopback port without listening, so that a relay can still bind it.
+fn reserve_port() -> (socket2::Socket, String) {
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.set_reuse_address(true).unwrap();
+    socket.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let address = TcpListener::from(socket.try_clone().unwrap()).local_addr().unwrap();
+    (socket, address.to_string())
+}
+
+impl Network {
+    pub fn new() -> Self {
+        let generate = || IdentitySecret::generate(&mut rand::rng());
+        let identities: Vec<_> = (0..GROUP_COUNT * GROUP_SIZE).map(|_| generate()).collect();
+        let mut reservations = Vec::new();
+        let mut reserve_address = || {
+            let (socket, address) = reserve_port();
+            reservations.push(socket);
+            address
+        };
+        let relays = identities.iter().enumerate().map(|(index, identity)| RelayDescriptor {
+            name: format!("relay-{index}"),
+            identity: identity.get_public(),
+            peer_address: reserve_address(),
+            public_address: reserve_address(),
+        });
+        let groups = relays.collect::<Vec<_>>().chunks(GROUP_SIZE).map(<[_]>::to_vec).collect();
+        let (id, state) = (CascadeId(0), CascadeState::Active);
+        let directory = Directory {
+            network: Digest([7; 32]),
+            version: 0,
+            cascades: vec![Cascade { id, state, parameters: Default::default(), groups }],
+            bucket_count: 1,
+            mailboxes: Vec::new(),
+        };
+        let (root, authority) = (TempDir::new().unwrap(), generate());
+        let mut network =
+            Self { root, identities, directory, authority, _reservations: reservations };
+        network.publish_directory();
+        network
+    }
+
+    /// Signs and writes `self.directory` with the next version.
+    pub fn publish_directory(&mut self) {
+        self.directory.version += 1;
+        let mut signed = SignedDirectory::new(self.directory.clone());
+        signed.sign(&self.authority).unwrap();
+        write_public_file(&self.root.path().join("directory"), &signed.encode()).unwrap();
+    }
+
+    pub fn get_descriptor(&self, index: usize) -> &RelayDescriptor {
+        &self.directory.cascades[0].groups[index / GROUP_SIZE][index % GROUP_SIZE]
+    }
+
+    pub fn build_config(&self, index: usize) -> RelayConfig {
+        let identity_key_file = self.root.path().join(format!("identity-{index}.key"));
+        if !identity_key_file.exists() {
+            write_identity_file(&identity_key_file, &self.identities[index]).unwrap();
+        }
+        let keys = vec![(&self.authority).into()];
+        let authorities = Authorities { network: self.directory.network, keys, threshold: 1 };
+        let location = DirectoryLocation::Path(self.root.path().join("directory"));
+        RelayConfig {
+            identity_key_file,
+            data_directory: self.root.path().join(format!("data-{index}")),
+            peer_listen_address: self.get_descriptor(index).peer_address.parse().unwrap(),
+            public_listen_address: self.get_descriptor(index).public_address.parse().unwrap(),
+            thread_count: None,
+            network: ClientConfig::new(location, authorities),
+            archive: None,
+            link_delay: None,
+        }
+    }
+
+    pub async fn start_relay(&self, index: usize) -> (Relay, Arc<Probe>) {
+        start_probed_relay(self.build_config(index)).await
+    }
+
+    /// Starts relays 0 and 1, and waits until each can send to the other.
+    pub async fn start_pair(&self) -> [(Relay, Arc<Probe>); 2] {
+        let pair = [self.start_relay(0).await, self.start_relay(1).await];
+        let is_linked = |index: usize| pair[index].1.count_connections(1 - index) > 0;
+        wait_until("the links", || is_linked(0) && is_linked(1)).await;
+        pair
+    }
+}
+
+pub async fn start_probed_relay(config: RelayConfig) -> (Relay, Arc<Probe>) {
+    let probe = Arc::<Probe>::default();
+    (Relay::start(config, Arc::new(probe.clone())).await.unwrap(), probe)
+}
+
+pub async fn stop_relay(relay: Relay) {
+    relay.run_until(async {}).await.unwrap();
+}

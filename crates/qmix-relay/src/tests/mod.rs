@@ -1,0 +1,8 @@
+//! Tests of real relays on loopback whose members are replaced by probes.
+
+mod driver;
+mod fixture;
+mod monitoring;
+mod server;
+mod supervisor;
+mod transport;

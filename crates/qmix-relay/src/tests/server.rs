@@ -1,0 +1,158 @@
+//! The HTTPS server's limits, and the client connection against it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::routing::post;
+use bytes::Bytes;
+use qmix_client::connection::{Connection, ConnectionError};
+use qmix_client::tls::{build_client_config, get_server_name};
+use qmix_crypto::IdentitySecret;
+use qmix_protocol::directory::RelayDescriptor;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use crate::listener::bind_listener;
+use crate::server::{Server, ServerLimits};
+use crate::tls::TlsIdentity;
+
+/// Starts a server that echoes `POST /`.
+fn start_server(limits: ServerLimits) -> RelayDescriptor {
+    let identity = IdentitySecret::generate(&mut rand::rng());
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let router = Router::new().route("/", post(async |body: Bytes| body));
+    let acceptor = TlsIdentity::new(&identity).unwrap().build_public_acceptor();
+    tokio::spawn(
+        Server { acceptor, router, limits, metrics: Arc::default() }.serve_clients(listener),
+    );
+    RelayDescriptor {
+        name: "relay".into(),
+        identity: identity.get_public(),
+        peer_address: address.clone(),
+        public_address: address,
+    }
+}
+
+async fn connect_tls(relay: &RelayDescriptor) -> TlsStream<TcpStream> {
+    let connector = TlsConnector::from(Arc::new(build_client_config(relay.identity.signing_key)));
+    let stream = TcpStream::connect(&relay.public_address).await.unwrap();
+    connector.connect(get_server_name(), stream).await.unwrap()
+}
+
+/// Returns what the server sends before it closes the connection.
+async fn read_until_closed(mut stream: impl AsyncRead + Unpin) -> String {
+    let mut bytes = Vec::new();
+    let result =
+        tokio::time::timeout(Duration::from_secs(15), stream.read_to_end(&mut bytes)).await;
+    assert!(result.is_ok(), "the server kept the connection open");
+    String::from_utf8_lossy(&bytes).into()
+}
+
+#[tokio::test]
+async fn both_ends_enforce_their_body_limits() {
+    let relay = start_server(ServerLimits { max_body_bytes: 100, ..ServerLimits::new(1024) });
+    let mut connection = Connection::open(&relay, None).await.unwrap();
+    assert_eq!(connection.post("/", vec![1; 100].into(), 100).await.unwrap(), vec![1; 100]);
+    let error = connection.get("/missing", 100).await.unwrap_err();
+    assert!(matches!(error, ConnectionError::Status { status: 404, .. }), "{error}");
+    let error = connection.post("/", vec![1; 100].into(), 99).await.unwrap_err();
+    assert!(matches!(error, ConnectionError::TooLarge { max_bytes: 99 }), "{error}");
+    let mut connection = Connection::open(&relay, None).await.unwrap();
+    let error = connection.post("/", vec![1; 101].into(), 200).await.unwrap_err();
+    assert!(
+        error.to_string().contains("413") && error.to_string().contains("100 bytes"),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn client_refuses_a_server_with_the_wrong_identity() {
+    let mut relay = start_server(ServerLimits::new(1024));
+    relay.identity = IdentitySecret::generate(&mut rand::rng()).get_public();
+    let error = Connection::open(&relay, None).await.unwrap_err();
+    assert!(matches!(error, ConnectionError::WrongIdentity { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn slow_and_idle_clients_are_disconnected() {
+    let read_timeout = Duration::from_secs(2);
+    let relay = start_server(ServerLimits { read_timeout, ..ServerLimits::new(1024) });
+    let send_and_stall = async |request: &str| {
+        let mut stream = connect_tls(&relay).await;
+        stream.write_all(request.as_bytes()).await.unwrap();
+        read_until_closed(stream).await
+    };
+    let oversized_header = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(9000));
+    let (_, no_request, partial_header, partial_body, idle, oversized_header) = tokio::join!(
+        read_until_closed(TcpStream::connect(&relay.public_address).await.unwrap()),
+        send_and_stall(""),
+        send_and_stall("POST / HTTP/1.1\r\nhost"),
+        send_and_stall("POST / HTTP/1.1\r\ncontent-length: 9\r\n\r\nabc"),
+        send_and_stall("POST / HTTP/1.1\r\ncontent-length: 3\r\n\r\nabc"),
+        send_and_stall(&oversized_header),
+    );
+    assert_eq!((&*no_request, &*partial_header), ("", ""));
+    assert!(partial_body.starts_with("HTTP/1.1 408"), "{partial_body}");
+    assert!(idle.starts_with("HTTP/1.1 200"), "{idle}");
+    assert!(oversized_header.starts_with("HTTP/1.1 431"), "{oversized_header}");
+}
+
+#[tokio::test]
+async fn idle_clients_at_the_connection_cap_do_not_lock_out_a_new_one() {
+    let relay = start_server(ServerLimits { max_connection_count: 4, ..ServerLimits::new(1024) });
+    let mut idle_streams = Vec::new();
+    for _ in 0..4 {
+        idle_streams.push(connect_tls(&relay).await);
+    }
+    let mut connection = Connection::open(&relay, None).await.unwrap();
+    assert_eq!(connection.post("/", "tip".into(), 10).await.unwrap(), "tip");
+    assert_eq!(read_until_closed(idle_streams.remove(0)).await, "");
+}
+
+/// Serves one SOCKS5 connection to `target`, and returns its username and requested host.
+async fn serve_socks_connection(listener: &TcpListener, target: &str) -> (Vec<u8>, Vec<u8>) {
+    async fn read_field(stream: &mut TcpStream, skipped_bytes: usize) -> Vec<u8> {
+        stream.read_exact(&mut vec![0; skipped_bytes]).await.unwrap();
+        let mut field = vec![0; stream.read_u8().await.unwrap().into()];
+        stream.read_exact(&mut field).await.unwrap();
+        field
+    }
+    let mut stream = listener.accept().await.unwrap().0;
+    read_field(&mut stream, 1).await;
+    stream.write_all(&[5, 2]).await.unwrap();
+    let username = read_field(&mut stream, 1).await;
+    read_field(&mut stream, 0).await;
+    stream.write_all(&[1, 0]).await.unwrap();
+    let host = read_field(&mut stream, 4).await;
+    stream.read_u16().await.unwrap();
+    stream.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await.unwrap();
+    let mut upstream = TcpStream::connect(target).await.unwrap();
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut upstream).await });
+    (username, host)
+}
+
+#[tokio::test]
+async fn proxy_resolves_names_gets_new_credentials_and_is_never_bypassed() {
+    let relay = start_server(ServerLimits::new(1024));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = listener.local_addr().unwrap().to_string();
+    let named = RelayDescriptor { public_address: "relay.invalid:443".into(), ..relay.clone() };
+    let mut usernames = Vec::new();
+    for _ in 0..2 {
+        let (connection, (username, host)) = tokio::join!(
+            Connection::open(&named, Some(&proxy)),
+            serve_socks_connection(&listener, &relay.public_address)
+        );
+        assert_eq!(connection.unwrap().post("/", "tip".into(), 10).await.unwrap(), "tip");
+        assert_eq!(host, b"relay.invalid");
+        usernames.push(username);
+    }
+    assert_ne!(usernames[0], usernames[1]);
+    let close_connection = async { drop(listener.accept().await) };
+    let (result, ()) = tokio::join!(Connection::open(&relay, Some(&proxy)), close_connection);
+    assert!(matches!(result, Err(ConnectionError::Proxy { .. })), "{result:?}");
+}

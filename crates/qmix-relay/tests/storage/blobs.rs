@@ -1,0 +1,79 @@
+use std::fs;
+use std::io::ErrorKind;
+
+use qmix_protocol::blob::{Blob, BlobId};
+use qmix_protocol::driver::BlobReader;
+use qmix_protocol::{BatchNumber, Epoch};
+use qmix_relay::storage::MemberStorage;
+use tempfile::TempDir;
+
+use crate::{list_files, load_state};
+
+const INPUT_ID: BlobId = BlobId::Input { batch: BatchNumber(3) };
+const ARCHIVE_ID: BlobId = BlobId::EpochHashes { epoch: Epoch(1) };
+
+fn build_blob(length: u8, chunk_length: usize) -> Blob {
+    Blob::split(Vec::from_iter(0..length).into(), chunk_length)
+}
+
+#[test]
+fn blobs_survive_a_restart_until_they_are_deleted() {
+    let directory = TempDir::new().unwrap();
+    let (storage, _) = MemberStorage::open(directory.path()).unwrap();
+    // More chunks than one vectored write takes.
+    let large = Blob::split(vec![5; 5000].into(), 2);
+    let empty_id = BlobId::Hashes { batch: BatchNumber(3) };
+    storage.blobs.store_blob(INPUT_ID, &large).unwrap();
+    storage.blobs.store_blob(empty_id, &Blob::default()).unwrap();
+    storage.blobs.store_blob(ARCHIVE_ID, &build_blob(9, 4)).unwrap();
+    let state = load_state(directory.path());
+    assert_eq!(state.blobs, [(INPUT_ID, large), (empty_id, Blob::default())].into());
+    assert_eq!(state.unloaded_blobs, [ARCHIVE_ID].into());
+    for id in [INPUT_ID, empty_id, ARCHIVE_ID, ARCHIVE_ID] {
+        storage.blobs.delete_blob(id).unwrap();
+    }
+    assert!(list_files(&directory.path().join("blobs")).is_empty());
+}
+
+#[test]
+fn corrupt_truncated_and_partial_blobs_are_deleted_at_load() {
+    let directory = TempDir::new().unwrap();
+    let (storage, _) = MemberStorage::open(directory.path()).unwrap();
+    storage.blobs.store_blob(INPUT_ID, &build_blob(9, 4)).unwrap();
+    let blob_directory = directory.path().join("blobs");
+    let path = list_files(&blob_directory).remove(0);
+    let bytes = fs::read(&path).unwrap();
+    fs::write(path.with_extension("tmp"), &bytes).unwrap();
+    // Offsets 8 to 11 hold the format version.
+    for offset in (0..8).chain(12..bytes.len()) {
+        let mut corrupt = bytes.clone();
+        corrupt[offset] ^= 0x80;
+        for content in [&corrupt[..], &bytes[..offset]] {
+            fs::write(&path, content).unwrap();
+            assert!(load_state(directory.path()).blobs.is_empty(), "offset {offset}");
+            assert!(list_files(&blob_directory).is_empty(), "offset {offset}");
+        }
+    }
+}
+
+#[test]
+fn reader_spans_chunks_and_detects_corruption() {
+    let directory = TempDir::new().unwrap();
+    let (storage, _) = MemberStorage::open(directory.path()).unwrap();
+    storage.blobs.store_blob(ARCHIVE_ID, &build_blob(30, 7)).unwrap();
+    let read = |id, offset, length| {
+        let mut buffer = vec![0; length];
+        let result = storage.blobs.create_reader().read_blob(id, offset, &mut buffer);
+        result.map(|()| buffer).map_err(|error| error.kind())
+    };
+    assert_eq!(storage.blobs.create_reader().get_blob_length(ARCHIVE_ID).unwrap(), 30);
+    assert_eq!(read(ARCHIVE_ID, 5, 25), Ok(Vec::from_iter(5..30)));
+    assert_eq!(read(ARCHIVE_ID, 5, 26), Err(ErrorKind::UnexpectedEof));
+    assert_eq!(read(INPUT_ID, 0, 1), Err(ErrorKind::NotFound));
+    let path = list_files(&directory.path().join("blobs")).remove(0);
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(read(ARCHIVE_ID, 0, 28), Ok(Vec::from_iter(0..28)));
+    assert_eq!(read(ARCHIVE_ID, 28, 1), Err(ErrorKind::InvalidData));
+}

@@ -1,0 +1,251 @@
+//! Turns the relays' answers into findings.
+//!
+//! Up to f members of a group may lie. So a finding about another member, a mailbox or the group
+//! needs f+1 of them, and a relay's own text is always printed with escapes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qmix_protocol::api::{MemberStatus, RefusalReason};
+use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
+use qmix_protocol::{BatchNumber, GroupIndex, MemberIndex, MemberSet};
+use qmix_relay::buckets;
+use qmix_relay::monitoring::{MemberDetails, RelayStatus};
+
+use super::report::ProblemKind::{self, *};
+use super::report::{
+    CascadeReport, GroupReport, Health, MemberReport, NetworkReport, Problem, format_bytes,
+    format_duration,
+};
+
+/// A member that has retired this many batches fewer than its group is behind.
+const MAX_LAG_BATCH_COUNT: u64 = 20;
+/// A disk that lasts less than this is a problem.
+const MIN_REMAINING_SECONDS: u64 = 3 * 24 * 3600;
+const MAX_LISTED_ALARM_COUNT: usize = 5;
+const MAX_LISTED_MAILBOX_COUNT: usize = 5;
+
+/// Each relay's status or the reason that there is none, by its signing key.
+pub type Answers = BTreeMap<[u8; 32], Result<RelayStatus, String>>;
+
+pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkReport {
+    let diagnose_cascade = |cascade: &Cascade| {
+        let groups = (0..).zip(&cascade.groups).map(|(index, relays)| {
+            let relays = relays.iter().map(|relay| Relay::new(cascade, relay, answers)).collect();
+            Group { directory, index: GroupIndex(index), relays }.diagnose_group()
+        });
+        let groups: Vec<_> = groups.collect();
+        let health = groups.iter().map(|group| group.health).max().unwrap_or(Health::Down);
+        CascadeReport { cascade: cascade.id, state: cascade.state, health, groups }
+    };
+    let cascades: Vec<_> = directory.cascades.iter().map(diagnose_cascade).collect();
+    let health = Health::classify(
+        cascades.iter().all(|cascade| cascade.health == Health::Down),
+        cascades.iter().any(|cascade| cascade.health != Health::Healthy),
+    );
+    NetworkReport { health, directory_version: directory.version, cascades }
+}
+
+struct Relay<'a> {
+    name: &'a str,
+    answer: Result<&'a RelayStatus, &'a String>,
+    details: Option<&'a MemberDetails>,
+}
+
+impl<'a> Relay<'a> {
+    fn new(cascade: &Cascade, descriptor: &'a RelayDescriptor, answers: &'a Answers) -> Self {
+        let answer = answers[&descriptor.identity.signing_key].as_ref();
+        let mut members = answer.into_iter().flat_map(|status| &status.members);
+        let details = members.find(|member| member.status.cascade == cascade.id);
+        Self { name: &descriptor.name, answer, details }
+    }
+}
+
+struct Group<'a> {
+    directory: &'a Directory,
+    index: GroupIndex,
+    relays: Vec<Relay<'a>>,
+}
+
+impl Group<'_> {
+    fn fault_count(&self) -> usize {
+        (self.relays.len() - 1) / 3
+    }
+
+    fn iter_details(&self) -> impl Iterator<Item = &MemberDetails> {
+        self.relays.iter().filter_map(|relay| relay.details)
+    }
+
+    /// Returns the (f+1)-th highest value, which an honest member has reached.
+    fn select_vouched<T: Ord>(&self, values: impl Iterator<Item = T>) -> Option<T> {
+        let mut values: Vec<T> = values.collect();
+        values.sort_unstable();
+        values.into_iter().nth_back(self.fault_count())
+    }
+
+    fn get_vouched<T: Ord + Default>(&self, get_value: fn(&MemberStatus) -> T) -> T {
+        let values = self.iter_details().map(|details| get_value(&details.status));
+        self.select_vouched(values).unwrap_or_default()
+    }
+
+    fn diagnose_group(&self) -> GroupReport {
+        let members = (0..).zip(&self.relays);
+        let members: Vec<_> =
+            members.map(|(index, relay)| self.diagnose_member(MemberIndex(index), relay)).collect();
+        let open_batch = self.get_vouched(|status| status.open_batch);
+        let up_count = members.iter().filter(|member| member.health != Health::Down).count();
+        let quorum_size = 2 * self.fault_count() + 1;
+        let mut problems = Vec::new();
+        if up_count < quorum_size {
+            let reason = format!("{up_count} members are up, and a batch needs {quorum_size}");
+            problems.push(Problem::new(NoQuorum, reason));
+        }
+        if open_batch == BatchNumber::CEREMONY && self.iter_details().count() > self.fault_count() {
+            problems.push(Problem::new(Ceremony, "the key ceremony has not finished"));
+        }
+        let is_down = !problems.is_empty();
+        problems.extend(self.find_refusal());
+        problems.extend(self.find_lagging_mailboxes());
+        let has_problem =
+            !problems.is_empty() || members.iter().any(|member| member.health != Health::Healthy);
+        GroupReport {
+            group: self.index,
+            health: Health::classify(is_down, has_problem),
+            epoch: self.get_vouched(|status| status.epoch),
+            open_batch,
+            retired_batch: self.get_vouched(|status| status.retired_batch),
+            problems,
+            members,
+        }
+    }
+
+    fn find_refusal(&self) -> Option<Problem> {
+        let refusals = self.iter_details().filter_map(|details| details.status.refusal.as_ref());
+        // A draining cascade refuses packets by design.
+        let reasons = refusals.map(|refusal| &refusal.reason);
+        let reasons: Vec<_> =
+            reasons.filter(|&reason| *reason != RefusalReason::Inactive).collect();
+        let count_equal = |reason| reasons.iter().filter(|&other| other == reason).count();
+        let reason = reasons.iter().max_by_key(|&reason| count_equal(reason))?;
+        let text = format!("{} gateways refuse new tips: {reason}", reasons.len());
+        (reasons.len() > self.fault_count()).then(|| Problem::new(Refusing, text))
+    }
+
+    fn find_lagging_mailboxes(&self) -> Vec<Problem> {
+        let mut claims = BTreeMap::<&str, Vec<&buckets::LaggingMailbox>>::new();
+        for buckets in self.iter_details().filter_map(|details| details.buckets.as_ref()) {
+            let mut names = BTreeSet::new();
+            for mailbox in buckets.lagging_mailboxes.iter().filter(|item| names.insert(&item.name))
+            {
+                claims.entry(&mailbox.name).or_default().push(mailbox);
+            }
+        }
+        let vouched = claims.iter().filter_map(|(name, claims)| {
+            let backlog_bytes =
+                self.select_vouched(claims.iter().map(|item| item.backlog_bytes))?;
+            let batch = self.select_vouched(claims.iter().map(|item| item.acknowledged_batch))?;
+            Some((std::cmp::Reverse(backlog_bytes), name, batch))
+        });
+        let describe = |(backlog_bytes, name, batch): (std::cmp::Reverse<u64>, &&str, _)| {
+            let size = format_bytes(backlog_bytes.0);
+            let reason = format!(
+                "mailbox {name:?} holds back the deletion of {size}; it has acknowledged nothing \
+                 after batch {batch}"
+            );
+            Problem::new(LaggingMailbox, reason)
+        };
+        let largest = BTreeSet::from_iter(vouched).into_iter().take(MAX_LISTED_MAILBOX_COUNT);
+        largest.map(describe).collect()
+    }
+
+    fn diagnose_member(&self, member: MemberIndex, relay: &Relay) -> MemberReport {
+        let mut problems = self.find_accusations(member);
+        let has_kind = |problems: &[Problem], kinds: &[ProblemKind]| {
+            problems.iter().any(|problem| kinds.contains(&problem.kind))
+        };
+        let mut is_down = has_kind(&problems, &[Unreachable, Lying]);
+        match (relay.answer, relay.details) {
+            (Err(error), _) => {
+                let reason = format!("no status: {}", error.escape_debug());
+                problems.push(Problem::new(NoAnswer, reason));
+                // The member still counts if only its public port is affected.
+                let observers = self.iter_details().map(|details| &details.status);
+                let observers = observers.filter(|status| {
+                    !status.is_recovering && !status.unreachable_members.contains(member)
+                });
+                is_down |= observers.count() <= self.fault_count();
+            }
+            (Ok(_), None) => {
+                problems.push(Problem::new(NotRunning, "the relay does not run this cascade"));
+                is_down = true;
+            }
+            (Ok(_), Some(details)) => problems.extend(self.find_member_problems(details)),
+        }
+        problems.extend(relay.answer.into_iter().flat_map(|item| self.find_relay_problems(item)));
+        let disk = relay.answer.ok().map(|status| &status.disk);
+        is_down |= has_kind(&problems, &[Recovering])
+            || disk.is_some_and(|disk| disk.write_error.is_some());
+        MemberReport {
+            member,
+            name: relay.name.into(),
+            health: Health::classify(is_down, !problems.is_empty()),
+            disk_free_bytes: disk.map(|disk| disk.free_bytes),
+            disk_remaining_seconds: disk.and_then(|disk| disk.remaining_seconds),
+            problems,
+        }
+    }
+
+    fn find_accusations(&self, member: MemberIndex) -> Vec<Problem> {
+        type GetSet = fn(&MemberStatus) -> MemberSet;
+        let accusations: [(_, _, GetSet); 4] = [
+            (Unreachable, "cannot reach it", |status| status.unreachable_members),
+            (Lying, "saw it attest a wrong digest", |status| status.lying_members),
+            (Slow, "saw it delay a batch", |status| status.slow_members),
+            (MissingDealing, "lack its seed dealing", |status| status.missing_dealers),
+        ];
+        let evaluate = |(kind, text, get_set): (_, _, GetSet)| {
+            let accusers =
+                self.iter_details().filter(|item| get_set(&item.status).contains(member));
+            let count = accusers.count();
+            (count > self.fault_count())
+                .then(|| Problem::new(kind, format!("{count} members {text}")))
+        };
+        accusations.into_iter().filter_map(evaluate).collect()
+    }
+
+    fn find_member_problems(&self, details: &MemberDetails) -> Vec<Problem> {
+        let status = &details.status;
+        let group_batch = self.get_vouched(|status| status.retired_batch);
+        let lag = group_batch.0.saturating_sub(status.retired_batch.0);
+        let mut problems = Vec::new();
+        if status.is_recovering {
+            let reason = "it waits for its group to confirm the age of its disk";
+            problems.push(Problem::new(Recovering, reason));
+        } else if status.is_abstaining {
+            problems.push(Problem::new(Recovering, "it is catching up after an old or empty disk"));
+        } else if lag > MAX_LAG_BATCH_COUNT {
+            problems.push(Problem::new(Behind, format!("it is {lag} batches behind its group")));
+        }
+        let alarms = details.iter_alarms().take(MAX_LISTED_ALARM_COUNT);
+        problems.extend(alarms.map(|alarm| Problem::new(Alarm, format!("it reports {alarm:?}"))));
+        problems
+    }
+
+    fn find_relay_problems(&self, status: &RelayStatus) -> Vec<Problem> {
+        let (disk, free) = (&status.disk, format_bytes(status.disk.free_bytes));
+        let remaining = disk.remaining_seconds.filter(|&seconds| seconds < MIN_REMAINING_SECONDS);
+        let disk_reason = match (&disk.write_error, remaining) {
+            (Some(error), _) => Some(format!("its writes fail: {error:?}")),
+            _ if disk.is_low => Some(format!("disk space is low: {free} free")),
+            (None, remaining) => remaining.map(|seconds| {
+                format!("its disk lasts {} at the current rate", format_duration(seconds))
+            }),
+        };
+        let mut problems = Vec::from_iter(disk_reason.map(|reason| Problem::new(Disk, reason)));
+        let (version, expected) = (status.directory_version, self.directory.version);
+        if version < expected {
+            let reason = format!("it uses directory version {version}, not {expected}");
+            problems.push(Problem::new(OldDirectory, reason));
+        }
+        problems
+    }
+}

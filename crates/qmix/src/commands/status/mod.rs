@@ -1,0 +1,90 @@
+//! `qmix status`.
+
+mod diagnosis;
+mod report;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use qmix_client::config::ClientConfig;
+use qmix_client::connection::Connection;
+use qmix_client::directory::load_directory;
+use qmix_protocol::directory::{Directory, RelayDescriptor};
+use qmix_relay::monitoring::RelayStatus;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::exit::{ExitStatus, WithExitStatus};
+use diagnosis::{Answers, diagnose_network};
+use report::Health;
+
+const DIRECT_TIMEOUT: Duration = Duration::from_secs(4);
+const PROXY_TIMEOUT: Duration = Duration::from_secs(45);
+const MAX_STATUS_BYTES: usize = 256 << 10;
+/// Stays under the usual limit of 1,024 open files.
+const MAX_CONNECTION_COUNT: usize = 900;
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The network's client.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// List healthy members too
+    #[arg(long, conflicts_with = "json")]
+    all: bool,
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<()> {
+        let config = ClientConfig::load(&self.config).with_exit_status(ExitStatus::BadInput)?;
+        let loaded = load_directory(&config).await?;
+        if let Some(warning) = loaded.warning {
+            eprintln!("warning: using the cached directory: {warning}");
+        }
+        let answers = query_relays(&loaded.directory, config.proxy).await;
+        let report = diagnose_network(&loaded.directory, &answers);
+        let text = match self.json {
+            true => serde_json::to_string(&report)? + "\n",
+            false => report.format_text(self.all),
+        };
+        std::io::stdout().write_all(text.as_bytes())?;
+        let down_count = report.cascades.iter().filter(|item| item.health == Health::Down).count();
+        ensure!(down_count == 0, "{down_count} of {} cascades are down", report.cascades.len());
+        Ok(())
+    }
+}
+
+/// Asks each relay once, concurrently.
+async fn query_relays(directory: &Directory, proxy: Option<String>) -> Answers {
+    let relays = directory.cascades.iter().flat_map(|cascade| cascade.iter_members());
+    let relays: BTreeMap<_, _> = relays.map(|relay| (relay.identity.signing_key, relay)).collect();
+    let timeout = if proxy.is_some() { PROXY_TIMEOUT } else { DIRECT_TIMEOUT };
+    let slots = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let queries = relays.into_iter().map(|(key, relay)| {
+        let (relay, proxy, slots) = (relay.clone(), proxy.clone(), slots.clone());
+        async move {
+            let _slot = slots.acquire().await;
+            let answer = tokio::time::timeout(timeout, fetch_status(&relay, proxy.as_deref()));
+            let answer = match answer.await {
+                Ok(result) => result.map_err(|error| error.to_string()),
+                Err(_) => Err(format!("{} timed out after {timeout:?}", relay.public_address)),
+            };
+            (key, answer)
+        }
+    });
+    queries.collect::<JoinSet<_>>().join_all().await.into_iter().collect()
+}
+
+async fn fetch_status(relay: &RelayDescriptor, proxy: Option<&str>) -> Result<RelayStatus> {
+    let body = Connection::open(relay, proxy).await?.get("/v1/status", MAX_STATUS_BYTES).await?;
+    Ok(serde_json::from_slice(&body)?)
+}

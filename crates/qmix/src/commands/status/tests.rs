@@ -1,0 +1,133 @@
+use qmix_crypto::{Digest, PublicIdentity};
+use qmix_protocol::api::{MemberStatus, Refusal, RefusalReason};
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor};
+use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::{BatchNumber, CascadeId, MemberIndex};
+use qmix_relay::buckets::{BucketStatus, LaggingMailbox};
+use qmix_relay::monitoring::{MemberDetails, RelayStatus};
+
+use super::diagnosis::{Answers, diagnose_network};
+use super::report::ProblemKind::{self, *};
+use super::report::{Health, NetworkReport, Problem};
+
+/// Diagnoses one healthy group of 7 after `modify` has changed each member's answer.
+fn diagnose_group(modify: impl Fn(u8, &mut RelayStatus) -> bool) -> NetworkReport {
+    let relays = (0..7).map(|index| RelayDescriptor {
+        name: format!("relay-{index}"),
+        identity: PublicIdentity {
+            signing_key: [index; 32],
+            bls_key: [0; 96],
+            possession_proof: [0; 48],
+        },
+        peer_address: String::new(),
+        public_address: String::new(),
+    });
+    let (id, state, groups) = (CascadeId(0), CascadeState::Active, vec![relays.collect()]);
+    let directory = Directory {
+        network: Digest::default(),
+        version: 2,
+        cascades: vec![Cascade { id, state, parameters: Default::default(), groups }],
+        bucket_count: 1,
+        mailboxes: Vec::new(),
+    };
+    let answers = (0..7).map(|index| {
+        let (open_batch, retired_batch) = (BatchNumber(100), BatchNumber(98));
+        let status = MemberStatus { open_batch, retired_batch, ..Default::default() };
+        let members = vec![MemberDetails { status, ..Default::default() }];
+        let mut status = RelayStatus { directory_version: 2, members, ..Default::default() };
+        let has_answered = modify(index, &mut status);
+        ([index; 32], if has_answered { Ok(status) } else { Err("connection refused".into()) })
+    });
+    diagnose_network(&directory, &Answers::from_iter(answers))
+}
+
+fn list_kinds(problems: &[Problem]) -> Vec<ProblemKind> {
+    problems.iter().map(|problem| problem.kind).collect()
+}
+
+fn list_member_kinds(report: &NetworkReport, member: usize) -> Vec<ProblemKind> {
+    list_kinds(&report.cascades[0].groups[0].members[member].problems)
+}
+
+#[test]
+fn findings_about_others_need_three_of_seven_members() {
+    let diagnose_with_accusers = |accuser_count| {
+        diagnose_group(|index, relay| {
+            if index < accuser_count {
+                let mailbox = LaggingMailbox {
+                    name: "absent".into(),
+                    bucket: BucketIndex(0),
+                    acknowledged_batch: BatchNumber(4),
+                    backlog_bytes: 5_000_000_000,
+                };
+                let MemberDetails { status, buckets, .. } = &mut relay.members[0];
+                let lagging_mailboxes = vec![mailbox; 3];
+                *buckets = Some(BucketStatus { lagging_mailboxes, ..Default::default() });
+                status.lying_members.insert(MemberIndex(6));
+                status.slow_members.insert(MemberIndex(5));
+                status.retired_batch = BatchNumber(1000);
+                status.refusal =
+                    Some(Refusal { reason: RefusalReason::Overloaded, retry_after_ms: 1 });
+            }
+            true
+        })
+    };
+    assert_eq!(diagnose_with_accusers(2).health, Health::Healthy);
+    let report = diagnose_with_accusers(3);
+    assert_eq!(report.health, Health::Degraded);
+    assert_eq!(list_member_kinds(&report, 6), [Lying, Behind]);
+    assert_eq!(list_member_kinds(&report, 5), [Slow, Behind]);
+    assert_eq!(
+        list_kinds(&report.cascades[0].groups[0].problems),
+        [Refusing, ProblemKind::LaggingMailbox]
+    );
+    assert!(report.format_text(false).contains(r#""absent" holds back the deletion of 5.0 GB"#));
+}
+
+#[test]
+fn group_is_degraded_with_two_dead_members_and_down_with_three() {
+    for (dead_count, expected) in [(2, Health::Degraded), (3, Health::Down), (7, Health::Down)] {
+        let report = diagnose_group(|index, relay| {
+            relay.members[0].status.unreachable_members =
+                (0..dead_count).map(MemberIndex).collect();
+            index >= dead_count
+        });
+        assert_eq!(report.health, expected);
+        assert!(report.format_text(false).contains("member 1 (relay-1): DOWN"));
+    }
+}
+
+#[test]
+fn closed_public_ports_do_not_cost_the_quorum() {
+    let report = diagnose_group(|index, _| index >= 3);
+    assert_eq!((report.health, list_member_kinds(&report, 0)), (Health::Degraded, vec![NoAnswer]));
+}
+
+#[test]
+fn unfinished_ceremony_names_the_missing_dealer() {
+    let report = diagnose_group(|_, relay| {
+        relay.members[0].status.open_batch = BatchNumber::CEREMONY;
+        relay.members[0].status.missing_dealers.insert(MemberIndex(4));
+        true
+    });
+    assert_eq!(report.health, Health::Down);
+    assert_eq!(list_kinds(&report.cascades[0].groups[0].problems), [Ceremony]);
+    assert_eq!(list_member_kinds(&report, 4), [MissingDealing]);
+}
+
+#[test]
+fn relay_reports_its_disk_directory_and_alarms_without_control_characters() {
+    let report = diagnose_group(|index, relay| {
+        if index == 0 {
+            relay.disk.remaining_seconds = Some(5 * 3600);
+            relay.directory_version = 1;
+            relay.members[0].status.alarms.push("\x1b[2J\nnetwork: healthy".into());
+        }
+        true
+    });
+    assert_eq!(list_member_kinds(&report, 0), [Alarm, Disk, OldDirectory]);
+    let text = report.format_text(false);
+    assert!(text.contains("its disk lasts 5 hours"), "{text}");
+    assert!(!text.contains('\x1b') && !text.contains("\nnetwork: healthy"), "{text}");
+    assert!(!text.contains("relay-1") && report.format_text(true).contains("relay-1"));
+}
