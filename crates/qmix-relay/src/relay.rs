@@ -77,7 +77,9 @@ impl Relay {
         relay.supervisor.update_members().await?;
 
         let (scope, handle) = (&relay.scope, relay.handle.clone());
-        let router = gateway::build_router().merge(buckets::build_router()).merge(monitoring::build_router());
+        let router = gateway::build_router()
+            .merge(buckets::build_router())
+            .merge(monitoring::build_router());
         let router = services.hooks.wrap_router(router.with_state(handle.clone()), &handle);
         let acceptor = services.tls.build_public_acceptor();
         let server = Server { acceptor, router, limits, metrics: services.metrics.clone() };
