@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod byzantine;
 pub mod checker;
+pub mod fuzz;
 pub mod history;
 pub mod report;
 pub mod runner;

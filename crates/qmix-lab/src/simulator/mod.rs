@@ -16,13 +16,16 @@ mod sources;
 mod world;
 
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{UnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use qmix_crypto::Digest;
+use rand::SeedableRng;
 
+use byzantine::Behavior;
+use plan::{Plan, Role};
 use world::World;
 
 type Random = rand_chacha::ChaCha8Rng;
@@ -70,8 +73,23 @@ fn parse_seeds(text: &str) -> Result<Range<u64>> {
 
 /// Runs one seed on one thread. The error describes the first failed check or panic.
 pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Summary> {
+    run_world(|| World::new(seed, is_tracing))
+}
+
+/// Runs a cascade whose only faults are members that send mutated and generated messages.
+pub fn fuzz_seed(seed: u64) -> Result<Summary> {
+    run_world(|| {
+        let mut rng = Random::seed_from_u64(seed);
+        let mut plan = Plan::generate(0, &mut rng);
+        let fuzzers = plan.iter_peers().filter(|peer| u64::from(peer.member.0) == seed % 4);
+        plan.roles.extend(fuzzers.map(|peer| (peer, Role::Byzantine(vec![Behavior::Fuzz]))));
+        World::from_plan(plan, rng, false)
+    })
+}
+
+fn run_world(build_world: impl FnOnce() -> World + Send + UnwindSafe) -> Result<Summary> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-    let result = pool.install(|| catch_unwind(|| World::new(seed, is_tracing).run()));
+    let result = pool.install(|| catch_unwind(|| build_world().run()));
     result.unwrap_or_else(|_| Err(anyhow!("a panic ended the run")))
 }
 

@@ -72,7 +72,10 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, is_tracing: bool) -> Self {
         let mut rng = Random::seed_from_u64(seed);
-        let plan = Plan::generate(seed, &mut rng);
+        Self::from_plan(Plan::generate(seed, &mut rng), rng, is_tracing)
+    }
+
+    pub fn from_plan(plan: Plan, mut rng: Random, is_tracing: bool) -> Self {
         let twins = plan.iter_peers().filter(|peer| plan.roles.get(peer) == Some(&Role::Twin));
         let nodes: Vec<_> = (plan.iter_peers().chain(twins))
             .map(|peer| Node::new(peer, plan.roles.get(&peer).cloned()))

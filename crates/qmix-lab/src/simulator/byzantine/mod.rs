@@ -17,6 +17,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use super::Random;
 use super::class::Class;
 use super::plan::draw_duration;
+use crate::fuzz::{generate_value, mutate_value};
 use agreement::AgreementAttack;
 
 const FLOOD_BLOCK_COUNT: usize = 8;
@@ -45,6 +46,8 @@ pub enum Behavior {
     Corrupt,
     /// Fills its lane with invalid packets, regardless of the cap.
     Flood,
+    /// Sends mutated and generated messages around each real one. Only `fuzz_seed` uses it.
+    Fuzz,
 }
 
 impl Behavior {
@@ -134,6 +137,13 @@ impl ByzantineMember {
             && self.omitted_classes.contains(&Class::from_message(&message))
         {
             return Vec::new();
+        }
+        if self.has_behavior(Behavior::Fuzz) {
+            let rng = &mut self.rng;
+            let mut messages: Vec<_> = (0..4).filter_map(|_| mutate_value(rng, &message)).collect();
+            messages.extend(generate_value(rng).filter(|_| rng.random_ratio(1, 4)));
+            messages.insert(if rng.random_ratio(1, 8) { messages.len() } else { 0 }, message);
+            return messages;
         }
         if self.has_behavior(Behavior::Corrupt) && self.rng.random_ratio(1, 8) {
             let mut bytes = encode(&message);
