@@ -9,6 +9,7 @@ use anyhow::{Result, bail};
 use qmix::devnet::process::raise_open_file_limit;
 use qmix::shutdown::wait_for_shutdown;
 use qmix_client::config::ClientConfig;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use super::clients::run_clients;
@@ -23,6 +24,8 @@ use crate::scenario::Scenario;
 const PROGRESS_INTERVAL_SECONDS: f64 = 5.0;
 /// Relays outlive the clients' timeout by this time.
 const RELAY_GRACE_SECONDS: f64 = 5.0;
+/// The inboxes of one process share locks in SQLite, so more threads would only contend.
+const MAX_INBOX_THREAD_COUNT: usize = 4;
 
 pub struct Agent {
     pub scenario: Scenario,
@@ -82,7 +85,15 @@ pub fn run_agent(
     let supervisors: Vec<_> = relays.into_iter().map(spawn_supervisor).collect();
 
     let runtime = tokio::runtime::Runtime::new()?;
-    if let Err(error) = runtime.block_on(agent.run_workload(config)) {
+    // Thousands of newsrooms wake for each batch, and sources must not queue behind them.
+    let newsroom_runtime = tokio::runtime::Builder::new_multi_thread()
+        .max_blocking_threads(
+            std::thread::available_parallelism()?.get().min(MAX_INBOX_THREAD_COUNT),
+        )
+        .thread_name("newsrooms")
+        .enable_all()
+        .build()?;
+    if let Err(error) = runtime.block_on(agent.run_workload(config, newsroom_runtime.handle())) {
         agent.recorder.record_failure(&error);
     }
     agent.is_stopping.store(true, Relaxed);
@@ -90,6 +101,7 @@ pub fn run_agent(
         supervisor.join().expect("a supervisor does not panic");
     }
     runtime.shutdown_background();
+    newsroom_runtime.shutdown_background();
     agent.recorder.record(Record::End);
     writer.join().expect("the history writer does not panic")
 }
@@ -100,10 +112,14 @@ impl Agent {
         self.scenario.get_end_seconds() + self.scenario.drain_timeout_seconds
     }
 
-    async fn run_workload(self: &Arc<Self>, config: ClientConfig) -> Result<()> {
+    async fn run_workload(
+        self: &Arc<Self>,
+        config: ClientConfig,
+        newsroom_runtime: &Handle,
+    ) -> Result<()> {
         let run_role = async {
             if self.placement.client_machines.contains(&self.machine) {
-                run_clients(self, config).await
+                run_clients(self, config, newsroom_runtime).await
             } else {
                 self.wait_until_idle().await;
                 Ok(())

@@ -9,6 +9,7 @@ use qmix_client::config::ClientConfig;
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::Source;
 use rayon::prelude::*;
+use tokio::runtime::Handle;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
@@ -45,7 +46,11 @@ fn get_cpu_ms() -> u64 {
 }
 
 /// Offers the load, and returns when this machine's newsrooms have their tips or at the timeout.
-pub async fn run_clients(agent: &Arc<Agent>, config: ClientConfig) -> Result<()> {
+pub async fn run_clients(
+    agent: &Arc<Agent>,
+    config: ClientConfig,
+    newsroom_runtime: &Handle,
+) -> Result<()> {
     let outcomes = Arc::new(Outcomes::new(agent.clone()));
     let expected_tips = list_expected_tips(&outcomes);
     let source = Source::open(&config).await?;
@@ -56,7 +61,8 @@ pub async fn run_clients(agent: &Arc<Agent>, config: ClientConfig) -> Result<()>
             tracing::warn!("the start time has come before every cascade was seen to accept tips");
         }
     }
-    let _newsrooms = start_newsrooms(&outcomes, &ExitNetwork::open(&config).await?)?;
+    let exit_network = newsroom_runtime.spawn(async move { ExitNetwork::open(&config).await });
+    let _newsrooms = start_newsrooms(&outcomes, &exit_network.await??, newsroom_runtime)?;
     agent.clock.start_after(0.5);
     agent.clock.sleep_until(0.0).await;
 
@@ -88,7 +94,12 @@ fn list_expected_tips(outcomes: &Outcomes) -> Vec<u64> {
 }
 
 /// The newsrooms stop when the result is dropped.
-fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<JoinSet<()>> {
+fn start_newsrooms(
+    outcomes: &Arc<Outcomes>,
+    network: &ExitNetwork,
+    runtime: &Handle,
+) -> Result<JoinSet<()>> {
+    let _runtime_guard = runtime.enter();
     let Agent { scenario, placement, machine, .. } = &*outcomes.agent;
     let local_mailboxes: Vec<u32> = (0..scenario.traffic.mailboxes)
         .filter(|&mailbox| placement.get_newsroom_machine(mailbox) == *machine)

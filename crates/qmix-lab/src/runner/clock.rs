@@ -1,8 +1,10 @@
 //! The time of a run, on a monotonic clock that all processes of a machine share.
 
+use std::process::Command;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 
 const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -10,6 +12,23 @@ const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub fn get_monotonic_seconds() -> f64 {
     let time = clock_gettime(ClockId::Monotonic);
     time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
+}
+
+/// Returns the environment in which a process's wall clock is `skew_seconds` ahead.
+pub fn build_skew_environment(skew_seconds: i64) -> Result<Vec<(&'static str, String)>> {
+    if skew_seconds == 0 {
+        return Ok(Vec::new());
+    }
+    // Signals would not reach a child of `faketime`, so it is only asked for its library.
+    let output =
+        (Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output())
+            .context("clock_skew_seconds needs the program faketime")?;
+    ensure!(output.status.success(), "faketime failed with {}", output.status);
+    Ok(vec![
+        ("LD_PRELOAD", String::from_utf8(output.stdout)?.trim().into()),
+        ("FAKETIME", format!("{skew_seconds:+}")),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+    ])
 }
 
 /// Counts seconds from the start of the load. Until that is set, the time is minus infinity.

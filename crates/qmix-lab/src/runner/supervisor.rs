@@ -16,6 +16,7 @@ use qmix_protocol::driver::Event;
 use rustix::process::Signal;
 
 use super::agent::Agent;
+use super::clock::build_skew_environment;
 use super::fault_plan::{get_latest_start_seconds, get_preparation_seconds};
 use super::record::Record;
 use super::relay::{Control, Notice};
@@ -222,9 +223,12 @@ impl Supervisor {
     }
 
     fn start_process(&mut self) -> Result<()> {
+        let skew_seconds = i64::from(self.agent.scenario.network.clock_skew_seconds)
+            * (i64::from(self.relay.member % 3) - 1);
+        let environment = build_skew_environment(skew_seconds)?;
         let mut process =
             RelayProcess::spawn(&["relay"], &self.agent.data_directory, self.relay, |command| {
-                command.stdin(Stdio::piped()).stdout(Stdio::piped())
+                command.envs(environment).stdin(Stdio::piped()).stdout(Stdio::piped())
             })?;
         let (input, output) = process.take_pipes().expect("both pipes were configured");
         let (agent, relay, observations) =

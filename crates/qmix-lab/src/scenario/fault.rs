@@ -17,12 +17,12 @@ pub struct Fault {
     pub kind: FaultKind,
 }
 
-/// One cascade or group, or all of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+/// The cascades or groups that a fault affects.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "toml::Value")]
 pub enum Scope {
     All,
-    Index(u32),
+    Indexes(Vec<u32>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -76,8 +76,11 @@ impl FaultKind {
 }
 
 impl Scope {
-    pub fn contains(self, index: u32) -> bool {
-        self == Self::All || self == Self::Index(index)
+    pub fn contains(&self, index: u32) -> bool {
+        match self {
+            Self::All => true,
+            Self::Indexes(indexes) => indexes.contains(&index),
+        }
     }
 }
 
@@ -85,11 +88,14 @@ impl TryFrom<toml::Value> for Scope {
     type Error = String;
 
     fn try_from(value: toml::Value) -> Result<Self, String> {
-        match (value.as_str(), value.as_integer().map(u32::try_from)) {
-            (Some("all"), _) => Ok(Self::All),
-            (_, Some(Ok(index))) => Ok(Self::Index(index)),
-            _ => Err(format!("{value} is neither an index nor \"all\"")),
+        if value.as_str() == Some("all") {
+            return Ok(Self::All);
         }
+        let items = value.as_array().map_or(std::slice::from_ref(&value), Vec::as_slice);
+        let indexes: Option<_> =
+            items.iter().map(|item| item.as_integer()?.try_into().ok()).collect();
+        (indexes.map(Self::Indexes))
+            .ok_or_else(|| format!("{value} is not an index, a list of indexes or \"all\""))
     }
 }
 
@@ -132,10 +138,12 @@ impl Fault {
             ensure!(duration > 0.0, "duration_seconds {duration} must be above 0");
         }
         for (name, scope, count) in [
-            ("cascade", self.cascade, topology.cascades),
-            ("group", self.group, topology.groups_per_cascade.into()),
+            ("cascade", &self.cascade, topology.cascades),
+            ("group", &self.group, topology.groups_per_cascade.into()),
         ] {
-            if let Scope::Index(index) = scope {
+            if let Scope::Indexes(indexes) = scope
+                && let Some(&index) = indexes.iter().max()
+            {
                 ensure!(index < count, "{name} {index} must be below {count}");
             }
         }

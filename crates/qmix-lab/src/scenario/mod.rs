@@ -78,6 +78,9 @@ pub struct Network {
     pub jitter_ms: u32,
     /// Cap per member, each way.
     pub bandwidth_mbit: Option<u32>,
+    /// The wall clocks of each group's members are this far behind, exact, and this far ahead, in
+    /// turn. Needs the `faketime` program.
+    pub clock_skew_seconds: u32,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -1,0 +1,158 @@
+//! What every machine derives from a scenario, and the encoding of what it cannot derive.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qmix::devnet::RelayId;
+use qmix_lab::report::DelayModel;
+use qmix_lab::runner::fault_plan::FaultPlan;
+use qmix_lab::runner::machines::{Machine, MachinesFile, Placement, Role};
+use qmix_lab::runner::table::{Row, Table};
+use qmix_lab::scenario::Scenario;
+use qmix_lab::workload::{Workload, derive_rng};
+use qmix_protocol::{MemberIndex, MemberSet};
+use rand::Rng;
+
+const HEADER: &str = "name = 'test'\nseed = 1\nduration_seconds = 100\n";
+const RELAY: RelayId = RelayId { cascade: 0, group: 1, member: 0 };
+
+fn parse_scenario(text: &str) -> Scenario {
+    Scenario::parse(&format!("{HEADER}{text}")).unwrap()
+}
+
+fn format_fault(at_seconds: u32, members: &str, kind: &str) -> String {
+    format!(
+        "[[faults]]\nat_seconds = {at_seconds}\nduration_seconds = 30\ncascade = 'all'\n\
+         group = [0, 1]\nmembers = {members}\nkind = '{kind}'\n"
+    )
+}
+
+#[test]
+fn invalid_scenario_names_the_value() {
+    let rate = "traffic.rate = [[0, 1]]\n";
+    for (text, expected_text) in [
+        ("traffic.rate = []".to_owned(), "rate []"),
+        ("traffic.rate = [[5, 1], [2, 1]]".to_owned(), "ascending"),
+        (format!("{rate}traffic.tip_bytes = [1, 2049]"), "[1, 2049]"),
+        (format!("{rate}traffic.mailbox = 3"), "unknown field `mailbox`"),
+        (format!("{rate}topology.group_size = 10"), "group_size 10"),
+        (format!("{rate}{}", format_fault(1, "[7]", "kill")), "member 7"),
+        (format!("{rate}{}", format_fault(100, "[0]", "kill")), "at_seconds 100"),
+        (format!("{rate}{}", format_fault(1, "['first']", "kill")), "first"),
+    ] {
+        let error = format!("{:#}", Scenario::parse(&format!("{HEADER}{text}")).unwrap_err());
+        assert!(error.contains(expected_text), "expected {expected_text:?} in {error}");
+    }
+    let windows_text = format!("\u{feff}{HEADER}{rate}").replace('\n', "\r\n");
+    assert_eq!(Scenario::parse(&windows_text).unwrap().name, "test");
+}
+
+#[test]
+fn workload_follows_the_rate_and_the_skew() {
+    let scenario = parse_scenario(
+        "[traffic]\nrate = [[10, 0], [50, 2000], [60, 2000], [60, 100]]\nmailboxes = 4\n\
+         mailbox_zipf = 1\ntip_bytes = [1, 3]",
+    );
+    let workload = Workload::new(&scenario);
+    let tips: Vec<_> = (0..workload.tip_count()).map(|index| workload.get_tip(index)).collect();
+    assert!(tips.is_sorted_by_key(|tip| tip.time_ms));
+    let assert_near = |count: usize, expected: f64| {
+        assert!((count as f64 - expected).abs() <= 4.0 * expected.sqrt(), "{count} vs {expected}");
+    };
+    for (seconds, expected) in
+        [(0..10, 0.0), (10..30, 1e4), (30..50, 3e4), (50..60, 2e4), (60..200, 4e3)]
+    {
+        assert_near(
+            tips.iter().filter(|tip| seconds.contains(&(tip.time_ms / 1000))).count(),
+            expected,
+        );
+    }
+    for mailbox in 0..4 {
+        let expected = tips.len() as f64 * 0.48 / f64::from(mailbox + 1);
+        assert_near(tips.iter().filter(|tip| tip.mailbox == mailbox).count(), expected);
+    }
+    let lengths: BTreeSet<_> = tips.iter().map(|tip| tip.generate_body().len()).collect();
+    assert_eq!(lengths, [1, 2, 3].into());
+    assert_eq!(Workload::new(&scenario).get_tip(7).generate_body(), tips[7].generate_body());
+    assert_eq!(workload.find_index(workload.get_tip_id(7)), Some(7));
+    assert_eq!(workload.find_index(qmix_crypto::TipId(7u128.to_be_bytes())), None);
+}
+
+#[test]
+fn placement_separates_each_group_and_balances_machines() {
+    let scenario = parse_scenario(
+        "traffic.rate = [[0, 1]]\ntopology.cascades = 48\nnetwork.delay_ms = [50, 300]",
+    );
+    let build_file = |site_count: usize| MachinesFile {
+        delay_model: DelayModel::Packet,
+        first_port: None,
+        machines: (0..60)
+            .map(|index| Machine {
+                address: format!("127.0.1.{index}"),
+                site: format!("site-{}", index % site_count),
+                role: if index < 56 { Role::Relays } else { Role::Clients },
+            })
+            .collect(),
+    };
+    let placement = Placement::place_on_machines(&scenario, &build_file(7)).unwrap();
+    let mut sites = BTreeMap::<_, BTreeSet<_>>::new();
+    for (relay, machine) in &placement.relay_machines {
+        sites.entry((relay.cascade, relay.group)).or_default().insert(machine % 7);
+    }
+    assert!(sites.len() == 144 && sites.values().all(|group_sites| group_sites.len() == 7));
+    assert!((0..56).all(|machine| placement.list_relays(machine).len() == 18));
+    assert_eq!(placement.relay_addresses.values().collect::<BTreeSet<_>>().len(), 1008);
+    assert_eq!(placement.spec.links, None);
+    let error = Placement::place_on_machines(&scenario, &build_file(6)).err().unwrap();
+    assert!(error.to_string().contains("at 6 sites"), "{error}");
+}
+
+#[test]
+fn machines_choose_the_same_distinct_members() {
+    let faults = [
+        (30, "['random']", "kill"),
+        (35, "['leader']", "rollback"),
+        (40, "[3, 'leader']", "pause"),
+    ];
+    let faults = faults.map(|(at_seconds, members, kind)| format_fault(at_seconds, members, kind));
+    let mut scenario = parse_scenario(&format!("traffic.rate = [[0, 1]]\n{}", faults.concat()));
+    for seed in 0..50 {
+        scenario.seed = seed;
+        let (first, second) = (FaultPlan::new(&scenario, false), FaultPlan::new(&scenario, false));
+        second.observe_leader(RELAY, 9, MemberIndex(4));
+        second.resolve_targets(RELAY, 2);
+        let targets = [0, 1, 2].map(|index| first.resolve_targets(RELAY, index));
+        assert_eq!(targets, [0, 1, 2].map(|index| second.resolve_targets(RELAY, index)));
+        let members =
+            targets.iter().map(|item| item.members).fold(MemberSet::EMPTY, MemberSet::union);
+        assert_eq!(members.len(), 4);
+    }
+}
+
+#[test]
+fn one_machine_chooses_the_current_leader() {
+    let fault = format_fault(30, "['leader']", "kill");
+    let plan = FaultPlan::new(&parse_scenario(&format!("traffic.rate = [[0, 1]]\n{fault}")), true);
+    plan.observe_leader(RELAY, 9, MemberIndex(6));
+    plan.observe_leader(RELAY, 8, MemberIndex(1));
+    assert_eq!(plan.resolve_targets(RELAY, 0).members, MemberSet::of(MemberIndex(6)));
+}
+
+#[test]
+fn table_keeps_receipts_in_under_three_bytes_each() {
+    let mut rng = derive_rng(1, "table");
+    let rows: Vec<Row> = (0..30_000)
+        .map(|index| Row {
+            tip: 55 * index,
+            latency_ticks: rng.random_range(100..350),
+            signer_count: 5,
+            cascade: rng.random_range(0..45),
+            epoch: 1,
+            lane: rng.random_range(0..7),
+            height: 500 + index / 400 + rng.random_range(0..2),
+        })
+        .collect();
+    let table = Table::encode(rows.iter().rev().copied().collect());
+    assert_eq!(table.decode().unwrap(), rows);
+    let byte_count = postcard::to_stdvec(&table).unwrap().len();
+    assert!(byte_count < 3 * rows.len(), "{byte_count} bytes");
+}
