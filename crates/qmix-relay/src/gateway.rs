@@ -16,11 +16,16 @@ use qmix_protocol::committee::Certificate;
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
 
+use crate::handle::RETRY_AFTER_MS;
 use crate::{MemberHandle, RelayHandle};
 
 /// Exceeds the packet length of the longest supported cascade.
 const MAX_REQUEST_BYTES: usize = 8192;
-const NOT_READY: Refusal = Refusal { reason: RefusalReason::NotReady, retry_after_ms: 1000 };
+const ENTRY_GROUP: GroupIndex = GroupIndex(0);
+const NOT_READY: Refusal =
+    Refusal { reason: RefusalReason::NotReady, retry_after_ms: RETRY_AFTER_MS };
+const NO_QUORUM: Refusal =
+    Refusal { reason: RefusalReason::NoQuorum { group: ENTRY_GROUP }, ..NOT_READY };
 
 /// A Borsh-encoded body, or a status with a message.
 type RouteResult = Result<Vec<u8>, (StatusCode, String)>;
@@ -58,17 +63,27 @@ async fn get_health(
     Extension(proofs): Extension<Arc<OpeningProofs>>,
     Path(cascade): Path<CascadeId>,
 ) -> RouteResult {
-    let status = find_entry_member(&relay, cascade)?.get_status();
+    let member = find_entry_member(&relay, cascade)?;
+    let status = member.get_status();
     let offer = status.submission_epoch.and_then(|epoch| status.epoch_keys.get_key_value(&epoch));
     Ok(encode(&match (&status.refusal, offer) {
         (Some(refusal), _) => Health::Refusing(refusal.clone()),
         (None, None) => Health::Refusing(NOT_READY),
+        _ if has_too_few_links(&member) => Health::Refusing(NO_QUORUM),
         (None, Some((&epoch, keys))) => Health::Accepting {
             epoch,
             keys: keys.clone(),
             opening_proof: proofs.get_proof(cascade).filter(|proof| proof.statement.epoch == epoch),
         },
     }))
+}
+
+/// A crash closes a connection seconds before the member misses its heartbeats. A packet posted in
+/// between would stay pending until the group returns.
+fn has_too_few_links(member: &MemberHandle) -> bool {
+    let failures = member.transport.list_failures();
+    let failure_count = failures.iter().filter(|failure| failure.peer.group == ENTRY_GROUP).count();
+    failure_count > member.config.signer.committee.fault_count()
 }
 
 async fn get_epoch_keys(
@@ -120,7 +135,7 @@ fn find_entry_member(
     cascade: CascadeId,
 ) -> Result<Arc<MemberHandle>, (StatusCode, String)> {
     let member = relay.get_member(cascade);
-    member.filter(|member| member.config.signer.committee.group == GroupIndex(0)).ok_or_else(|| {
+    member.filter(|member| member.config.signer.committee.group == ENTRY_GROUP).ok_or_else(|| {
         (StatusCode::NOT_FOUND, format!("this relay is not an entry member of cascade {cascade}"))
     })
 }

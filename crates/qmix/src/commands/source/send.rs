@@ -21,6 +21,7 @@ use crate::shutdown::wait_for_shutdown;
 
 /// Time that earlier tips get after the new one is saved.
 const RESUME_GRACE_PERIOD: Duration = Duration::from_secs(10);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// Input beyond this length is not counted, so that an endless stream gets its error too.
 const MAX_COUNTED_BYTES: u64 = 1 << 30;
 
@@ -56,11 +57,8 @@ impl SendArguments {
         let (source, outbox) = self.common.client.open_client().await?;
         let stop = create_stop_token(self.common.timeout);
         let mut earlier_tips = resume_entries(&source, &outbox, &stop)?;
-        if io::stderr().is_terminal() {
-            eprintln!("Sending. A receipt normally takes a few seconds.");
-        }
         let id = tip.id();
-        let result = source.send_with_outbox(tip, &outbox, stop.cancelled()).await;
+        let result = show_progress(source.send_with_outbox(tip, &outbox, stop.cancelled())).await;
         self.common.print_outcome(id, &result);
         cancel_after(&stop, if result.is_ok() { RESUME_GRACE_PERIOD } else { Duration::ZERO });
         while let Some(task) = earlier_tips.join_next().await {
@@ -78,7 +76,7 @@ impl ResumeArguments {
         let mut tasks = resume_entries(&source, &outbox, &create_stop_token(self.timeout))?;
         eprintln!("tips to resume from {}: {}", outbox.path().display(), tasks.len());
         let (mut pending_count, mut failed_count) = (0, 0);
-        while let Some(task) = tasks.join_next().await {
+        while let Some(task) = show_progress(tasks.join_next()).await {
             let (id, result) = task?;
             self.print_outcome(id, &result);
             let Err(error) = result else { continue };
@@ -174,6 +172,20 @@ fn read_tip(mailbox: &str, path: Option<&Path>) -> anyhow::Result<Tip> {
         return Err(InputError::TipLength { length: body.len() + excess_length as usize }.into());
     }
     Ok(Tip::new(mailbox, body)?)
+}
+
+/// Awaits `future`, and reports on standard error while it takes longer than usual.
+async fn show_progress<T>(future: impl Future<Output = T>) -> T {
+    let (mut future, start_time) = (std::pin::pin!(future), std::time::Instant::now());
+    loop {
+        if let Ok(output) = tokio::time::timeout(PROGRESS_INTERVAL, &mut future).await {
+            return output;
+        }
+        let seconds = start_time.elapsed().as_secs();
+        eprintln!(
+            "no receipt after {seconds} s; still trying (Ctrl-C keeps a posted tip in the outbox)"
+        );
+    }
 }
 
 /// Returns a token that is cancelled after `timeout`, or by SIGINT or SIGTERM.
