@@ -88,24 +88,56 @@ pub fn write_public_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     write_atomically(path, content, 0o644, |file| file.persist(path))
 }
 
+/// Returns a temporary file with mode 0600, for content that is too large for memory. Pass it to
+/// [`persist_new_file`] when it is complete. Fails if `path` exists.
+pub fn create_secret_file(path: &Path) -> Result<NamedTempFile, FileError> {
+    if path.exists() {
+        return Err(FileError::Exists { path: path.into() });
+    }
+    create_temporary_file(path, 0o600).map_err(|cause| build_write_error(path, cause))
+}
+
+/// Gives `file` the name `path` atomically and durably. It never replaces an existing file.
+pub fn persist_new_file(file: NamedTempFile, path: &Path) -> Result<(), FileError> {
+    persist_durably(file, path, |file| file.persist_noclobber(path))
+}
+
+fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
+    let parent = get_parent_directory(path);
+    fs::create_dir_all(parent)?;
+    let file = NamedTempFile::new_in(parent)?;
+    file.as_file().set_permissions(Permissions::from_mode(mode))?;
+    Ok(file)
+}
+
 fn write_atomically(
     path: &Path,
     content: &[u8],
     mode: u32,
     persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
 ) -> Result<(), FileError> {
-    let parent = get_parent_directory(path);
+    let file = create_temporary_file(path, mode)
+        .and_then(|mut file| file.write_all(content).map(|()| file))
+        .map_err(|cause| build_write_error(path, cause))?;
+    persist_durably(file, path, persist)
+}
+
+fn persist_durably(
+    file: NamedTempFile,
+    path: &Path,
+    persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
+) -> Result<(), FileError> {
     let write = || {
-        fs::create_dir_all(parent)?;
-        let mut file = NamedTempFile::new_in(parent)?;
-        file.as_file().set_permissions(Permissions::from_mode(mode))?;
-        file.write_all(content)?;
         file.as_file().sync_all()?;
         persist(file)?;
-        File::open(parent)?.sync_all()
+        File::open(get_parent_directory(path))?.sync_all()
     };
-    write().map_err(|cause| match cause.kind() {
+    write().map_err(|cause| build_write_error(path, cause))
+}
+
+fn build_write_error(path: &Path, cause: io::Error) -> FileError {
+    match cause.kind() {
         io::ErrorKind::AlreadyExists if path.exists() => FileError::Exists { path: path.into() },
         _ => FileError::Write { path: path.to_owned(), cause },
-    })
+    }
 }

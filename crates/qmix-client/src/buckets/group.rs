@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::run_computation;
 use crate::connection::{Connection, ConnectionError};
 
-/// An unused connection is closed after this time.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// An unused connection is closed after this time, which is shorter than the relays' limit.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Time that a certificate request may take in addition to its `wait_ms`.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(20);
 const CERTIFICATE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +32,8 @@ struct Endpoint {
     relay: RelayDescriptor,
     /// The most recently used connection is at the back.
     idle_connections: VecDeque<(Connection, Instant)>,
+    /// The last certificate request got no answer.
+    has_failed: bool,
 }
 
 /// One cascade's exit group, shared by all readers in a process.
@@ -51,7 +53,11 @@ impl ExitGroup {
         proxy: Option<String>,
     ) -> Self {
         let build_endpoint = |relay: &RelayDescriptor| {
-            Mutex::new(Endpoint { relay: relay.clone(), idle_connections: VecDeque::new() })
+            Mutex::new(Endpoint {
+                relay: relay.clone(),
+                idle_connections: VecDeque::new(),
+                has_failed: false,
+            })
         };
         let endpoints = relays.iter().map(build_endpoint).collect();
         Self { committee, endpoints, proxy, latest_batch: watch::Sender::default() }
@@ -67,6 +73,13 @@ impl ExitGroup {
     /// Returns the highest batch for which this process has verified a certificate, or 0.
     pub fn get_latest_batch(&self) -> BatchNumber {
         *self.latest_batch.borrow()
+    }
+
+    /// Returns false if more than f members did not answer their last certificate request.
+    pub fn is_reachable(&self) -> bool {
+        let members = self.committee.members().iter();
+        members.filter(|&member| self.lock_endpoint(member).has_failed).count()
+            <= self.committee.fault_count()
     }
 
     /// Records that `batch` has a verified certificate.
@@ -167,7 +180,9 @@ impl ExitGroup {
         let query = CertificateQuery { after, wait_ms };
         let request = self.post::<Option<BatchCertificate>>(member, "certificate", &query);
         let duration = CERTIFICATE_TIMEOUT + Duration::from_millis(wait_ms.into());
-        let Some(certificate) = timeout(duration, request).await.ok()?.ok()? else {
+        let answer = timeout(duration, request).await.ok().and_then(Result::ok);
+        self.lock_endpoint(member).has_failed = answer.is_none();
+        let Some(certificate) = answer? else {
             return Some(BatchNumber(0));
         };
         let batch = certificate.statement.position.number;

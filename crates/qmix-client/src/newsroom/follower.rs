@@ -162,6 +162,7 @@ pub struct CascadeProgress {
     /// The relays had deleted the batches up to this one. They predate the mailbox, or another
     /// inbox with the same key has acknowledged them.
     pub skipped_batch: Option<BatchNumber>,
+    pub is_reachable: bool,
 }
 
 /// Observes a [`Follower`] while another task takes its tips.
@@ -183,6 +184,7 @@ impl FollowerMonitor {
                 stored_batch: cursor.stored_batch,
                 latest_batch: subscription.group.get_latest_batch().max(cursor.stored_batch),
                 skipped_batch: cursor.skipped_batch,
+                is_reachable: subscription.group.is_reachable(),
             }
         };
         self.subscriptions.borrow().iter().map(describe).collect()

@@ -13,9 +13,9 @@ use rusqlite::{Connection, OptionalExtension, Row, TransactionBehavior, params};
 use super::NewsroomError;
 
 /// The database header's `application_id`: "qmxi".
-const APPLICATION_ID: i32 = 0x716d_7869;
+pub(super) const APPLICATION_ID: i32 = 0x716d_7869;
 /// The database header's `user_version`.
-const FORMAT_VERSION: i32 = 1;
+pub(super) const FORMAT_VERSION: i32 = 1;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const SCHEMA: &str = "
     CREATE TABLE owner (network BLOB NOT NULL, sealing_key BLOB NOT NULL);
@@ -49,8 +49,6 @@ pub struct TipFilter {
     /// The tip must contain each word of this text, in any letter case.
     pub text: String,
     pub is_unread_only: bool,
-    /// The tip's sequence must be lower.
-    pub before: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,8 +92,7 @@ impl Inbox {
         connection: rusqlite::Result<Connection>,
         path: PathBuf,
     ) -> Result<Self, NewsroomError> {
-        let connection =
-            connection.map_err(|cause| NewsroomError::Database { path: path.clone(), cause })?;
+        let connection = connection.map_err(NewsroomError::for_database(&path))?;
         let inbox = Self { connection: Arc::new(Mutex::new(connection)), path: path.into() };
         let format = inbox.run(|connection| {
             connection.busy_timeout(BUSY_TIMEOUT)?;
@@ -106,15 +103,14 @@ impl Inbox {
                 transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
                 transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
             }
-            let read_pragma = |name| transaction.pragma_query_value(None, name, |row| row.get(0));
-            let format: (i32, i32) = (read_pragma("application_id")?, read_pragma("user_version")?);
+            let format = read_format(&transaction)?;
             transaction.commit().map(|()| format)
         })?;
         let path = inbox.path.to_path_buf();
         match format {
             (APPLICATION_ID, FORMAT_VERSION) => {}
             (APPLICATION_ID, version) => {
-                return Err(NewsroomError::InboxVersion {
+                return Err(NewsroomError::FormatVersion {
                     path,
                     version,
                     expected: FORMAT_VERSION,
@@ -131,13 +127,16 @@ impl Inbox {
         Ok(inbox)
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub(super) fn run<T>(
         &self,
         operation: impl FnOnce(&mut Connection) -> rusqlite::Result<T>,
     ) -> Result<T, NewsroomError> {
         let mut connection = self.connection.lock().expect("no holder panics");
-        operation(&mut connection)
-            .map_err(|cause| NewsroomError::Database { path: self.path.to_path_buf(), cause })
+        operation(&mut connection).map_err(NewsroomError::for_database(&self.path))
     }
 
     /// Runs `operation` in a transaction, which is fsynced if `is_durable`.
@@ -255,7 +254,7 @@ impl Inbox {
             "SELECT {TIP_COLUMNS} FROM tips WHERE sequence < ?1 {condition}
              ORDER BY sequence DESC LIMIT 1024"
         );
-        let mut before = filter.before.unwrap_or(u64::MAX).min(i64::MAX as u64);
+        let mut before = i64::MAX as u64;
         let mut matches = Vec::new();
         // The connection is released between the queries, so a long scan does not delay new tips.
         while matches.len() < limit {
@@ -302,6 +301,12 @@ impl Inbox {
         }
         Ok(())
     }
+}
+
+/// Returns the application id and the format version.
+pub(super) fn read_format(connection: &Connection) -> rusqlite::Result<(i32, i32)> {
+    let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get(0));
+    Ok((read_pragma("application_id")?, read_pragma("user_version")?))
 }
 
 fn read_tip(row: &Row) -> rusqlite::Result<StoredTip> {

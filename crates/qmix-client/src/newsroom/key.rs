@@ -63,6 +63,10 @@ impl NewsroomKey {
         }
     }
 
+    pub(super) fn expose_seed(&self) -> &[u8; 32] {
+        &self.0.seed
+    }
+
     pub fn sealing_secret(&self) -> &MailboxSecret {
         &self.0.sealing
     }

@@ -1,5 +1,47 @@
 //! The newsroom client: keys, the inbox, and a follower that fills it.
+//!
+//! A program that prints each new tip:
+//!
+//! ```no_run
+//! use qmix_client::config::ClientConfig;
+//! use qmix_client::newsroom::{ExitNetwork, Follower, Inbox, NewsroomError, NewsroomKey};
+//!
+//! # async fn print_tips() -> Result<(), NewsroomError> {
+//! let network = ExitNetwork::open(&ClientConfig::load("client.toml".as_ref())?).await?;
+//! let key = NewsroomKey::load("newsroom.key".as_ref())?;
+//! let mut follower = Follower::start(&network, key, Inbox::open("newsroom.inbox".as_ref())?)?;
+//! loop {
+//!     let (_, tips) = follower.next_tips().await?;
+//!     tips.iter().for_each(|tip| println!("{:?}", String::from_utf8_lossy(&tip.body)));
+//! }
+//! # }
+//! ```
+//!
+//! The key and the inbox need no network:
+//!
+//! ```
+//! use qmix_client::newsroom::{Inbox, NewsroomKey, TipFilter};
+//! use qmix_crypto::TipId;
+//! use qmix_protocol::{BatchNumber, CascadeId};
+//!
+//! let directory = tempfile::tempdir()?;
+//! let key = NewsroomKey::generate();
+//! key.save(&directory.path().join("newsroom.key"))?;
+//! println!("send this to the directory authority: {}", key.get_public());
+//!
+//! // A follower makes this call for each part of the bucket that it downloads.
+//! let inbox = Inbox::open(&directory.path().join("newsroom.inbox"))?;
+//! let tips = [(TipId([7; 16]), b"The audit was edited.".to_vec())];
+//! assert_eq!(inbox.store_tips(CascadeId(0), BatchNumber(1), &tips)?, 1);
+//!
+//! let found = inbox.search_tips(&TipFilter { text: "AUDIT".into(), ..Default::default() }, 10)?;
+//! inbox.delete_tips(&[found[0].sequence])?;
+//! // A deleted tip does not come back when it is delivered again.
+//! assert_eq!(inbox.store_tips(CascadeId(0), BatchNumber(2), &tips)?, 0);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
+mod backup;
 mod follower;
 mod inbox;
 mod key;
@@ -11,6 +53,7 @@ use std::path::{Path, PathBuf};
 
 use qmix_protocol::ids::BucketIndex;
 
+pub use backup::{restore_backup, write_backup};
 pub use follower::{CascadeProgress, Follower, FollowerMonitor, find_mailbox};
 pub use inbox::{Inbox, StoredTip, TipCounts, TipFilter};
 pub use key::{KeyFormatError, NewsroomKey, NewsroomPublicKey};
@@ -33,12 +76,12 @@ pub enum NewsroomError {
     UnknownMailbox { directory_version: u64 },
     #[error("the mailboxes of one follower must share one bucket, but theirs are {buckets:?}")]
     NotOneBucket { buckets: Vec<BucketIndex> },
-    #[error("cannot use the inbox {path}: {cause}")]
+    #[error("cannot use the database {path}: {cause}")]
     Database { path: PathBuf, cause: rusqlite::Error },
     #[error("{path} is a database, but not an inbox")]
     NotAnInbox { path: PathBuf },
-    #[error("the inbox {path} has format version {version}; this program reads version {expected}")]
-    InboxVersion { path: PathBuf, version: i32, expected: i32 },
+    #[error("{path} has format version {version}; this program reads version {expected}")]
+    FormatVersion { path: PathBuf, version: i32, expected: i32 },
     #[error("the inbox {path} belongs to another key or network")]
     WrongOwner { path: PathBuf },
     #[error("the tip is deleted, but another process that reads {path} delays its erasure")]
@@ -48,6 +91,10 @@ pub enum NewsroomError {
 impl NewsroomError {
     fn for_path(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| Self::Access { path: path.into(), cause }
+    }
+
+    fn for_database(path: &Path) -> impl Fn(rusqlite::Error) -> Self {
+        move |cause| Self::Database { path: path.into(), cause }
     }
 }
 

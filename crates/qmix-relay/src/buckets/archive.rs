@@ -64,13 +64,19 @@ pub(super) struct Archive {
 }
 
 impl Archive {
-    pub fn open(config: &ArchiveConfig, signer: &Signer) -> Result<Self> {
+    /// `s3_builder` has the endpoint and the credentials for an S3 location.
+    pub fn open(
+        config: &ArchiveConfig,
+        signer: &Signer,
+        s3_builder: impl FnOnce() -> AmazonS3Builder,
+    ) -> Result<Self> {
         let location = &config.location;
         let describe = || format!("cannot use the archive location {location:?}");
         let (objects, prefix): (Box<dyn ObjectStore>, _) = match location.strip_prefix(S3_SCHEME) {
             Some(address) => {
                 let (name, prefix) = address.split_once('/').unwrap_or((address, ""));
-                let builder = AmazonS3Builder::from_env().with_bucket_name(name);
+                // Not every S3-compatible server has the request that deletes several objects.
+                let builder = s3_builder().with_bucket_name(name).with_disable_bulk_delete(true);
                 (Box::new(builder.build().with_context(describe)?), prefix)
             }
             None if location.is_empty() || location.contains("://") => {

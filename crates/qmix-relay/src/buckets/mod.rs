@@ -21,12 +21,15 @@ mod routes;
 mod state;
 mod status;
 mod sync;
+#[cfg(test)]
+mod tests;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use object_store::aws::AmazonS3Builder;
 use qmix_client::buckets::ExitGroup;
 use qmix_protocol::blob::Blob;
 use qmix_protocol::certificate::BatchCertificate;
@@ -92,13 +95,16 @@ impl BucketStore {
         directory: watch::Receiver<Arc<Directory>>,
         hooks: Arc<dyn RelayHooks>,
     ) -> Result<Arc<Self>> {
+        let open_archive =
+            |archive| Archive::open(archive, &config.signer, AmazonS3Builder::from_env);
+        let archive = archive.map(open_archive).transpose()?;
         Self::open_with_limits(path, archive, config, directory, hooks, LIMITS)
             .with_context(|| format!("cannot open the bucket store {}", path.display()))
     }
 
     fn open_with_limits(
         path: &Path,
-        archive: Option<&ArchiveConfig>,
+        archive: Option<Archive>,
         config: &MemberConfig,
         directory: watch::Receiver<Arc<Directory>>,
         hooks: Arc<dyn RelayHooks>,
@@ -121,7 +127,7 @@ impl BucketStore {
             limits,
             outputs,
             backlog,
-            archive: archive.map(|archive| Archive::open(archive, &config.signer)).transpose()?,
+            archive,
             state: Mutex::new(State::new(snapshot.floors)),
             acknowledgements: Mutex::new(acknowledgements),
             latest_certificate: watch::Sender::default(),

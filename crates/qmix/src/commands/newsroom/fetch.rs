@@ -9,7 +9,7 @@ use qmix_protocol::CascadeId;
 use tokio::time::{Instant, interval_at, timeout};
 
 use super::MailboxArguments;
-use super::format::{TipFormat, TipWriter};
+use super::format::{TipFormat, TipWriter, describe_tip_count};
 use crate::arguments::parse_seconds;
 use crate::exit::{ExitStatus, WithExitStatus};
 
@@ -31,12 +31,12 @@ pub struct Arguments {
 
 struct Printer {
     writer: TipWriter<Stdout>,
-    tip_count: usize,
+    tip_count: u64,
 }
 
 impl Printer {
     fn print_tips(&mut self, tips: &[StoredTip]) -> Result<()> {
-        self.tip_count += tips.len();
+        self.tip_count += tips.len() as u64;
         let result = tips.iter().try_for_each(|tip| self.writer.write_tip(tip));
         (result.and_then(|()| self.writer.flush()))
             .context("the tips are stored but cannot be printed; use `qmix newsroom list`")
@@ -47,8 +47,7 @@ impl Arguments {
     pub async fn run(self) -> Result<()> {
         let start_time = Instant::now();
         let mailbox = self.mailbox.open_mailbox().await?;
-        let mut follower = Follower::start(&mailbox.network, mailbox.key, mailbox.inbox)
-            .with_exit_status(ExitStatus::BadInput)?;
+        let mut follower = mailbox.start_follower().with_exit_status(ExitStatus::BadInput)?;
         let monitor = follower.get_monitor();
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
         let mut printer = Printer { writer: TipWriter::new(format, io::stdout())?, tip_count: 0 };
@@ -71,8 +70,7 @@ impl Arguments {
             }
         }
         if !self.json {
-            let plural = if printer.tip_count == 1 { "" } else { "s" };
-            eprintln!("{} new tip{plural} for {}", printer.tip_count, mailbox.name);
+            eprintln!("Fetched {} for {}.", describe_tip_count(printer.tip_count), mailbox.name);
         }
         if !stalled_cascades.is_empty() {
             let names: Vec<_> = stalled_cascades.iter().map(CascadeId::to_string).collect();

@@ -66,6 +66,10 @@ impl<W: Write> TipWriter<W> {
     }
 }
 
+pub fn describe_tip_count(tip_count: u64) -> String {
+    format!("{tip_count} tip{}", if tip_count == 1 { "" } else { "s" })
+}
+
 fn format_time(unix_seconds: u64) -> String {
     let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(unix_seconds);
     humantime::format_rfc3339_seconds(time).to_string()

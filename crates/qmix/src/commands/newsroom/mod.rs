@@ -1,14 +1,18 @@
 //! `qmix newsroom`.
 
 mod fetch;
+mod files;
 mod format;
+mod serve;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
 use qmix_client::config::ClientConfig;
-use qmix_client::newsroom::{ExitNetwork, Inbox, NewsroomKey, find_mailbox};
+use qmix_client::newsroom::{
+    ExitNetwork, Follower, Inbox, NewsroomError, NewsroomKey, find_mailbox,
+};
 
 use crate::exit::{ExitStatus, WithExitStatus};
 use format::{TipFormat, TipWriter};
@@ -44,6 +48,14 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Receive tips continuously and show them in a page on this computer
+    Serve(serve::Arguments),
+    /// Write every stored tip to a file
+    Export(files::ExportArguments),
+    /// Write the secret key and the inbox to one file
+    Backup(files::BackupArguments),
+    /// Recreate the secret key and the inbox from a backup
+    Restore(files::RestoreArguments),
 }
 
 impl Arguments {
@@ -66,6 +78,10 @@ impl Arguments {
                 Ok(())
             }
             Command::Fetch(arguments) => arguments.run().await,
+            Command::Serve(arguments) => arguments.run().await,
+            Command::Export(arguments) => arguments.run(),
+            Command::Backup(arguments) => arguments.run(),
+            Command::Restore(arguments) => arguments.run(),
             Command::List { store, json } => {
                 let inbox = Inbox::open_existing(&store).with_exit_status(ExitStatus::BadInput)?;
                 let format = if json { TipFormat::Json } else { TipFormat::Text };
@@ -107,6 +123,12 @@ struct OpenMailbox {
     network: ExitNetwork,
     key: NewsroomKey,
     inbox: Inbox,
+}
+
+impl OpenMailbox {
+    fn start_follower(&self) -> Result<Follower, NewsroomError> {
+        Follower::start(&self.network, self.key.clone(), self.inbox.clone())
+    }
 }
 
 impl MailboxArguments {

@@ -1,0 +1,112 @@
+//! A backup is a copy of an inbox's database with another application id and a table for the key.
+
+use std::path::{Path, PathBuf};
+
+use rusqlite::backup::{Backup, StepResult};
+use rusqlite::{Connection, OpenFlags};
+use tempfile::NamedTempFile;
+use zeroize::Zeroizing;
+
+use super::inbox::{APPLICATION_ID, FORMAT_VERSION, read_format};
+use super::{Inbox, NewsroomError, NewsroomKey};
+use crate::files::{FileError, create_secret_file, persist_new_file};
+
+/// "qmxb".
+const BACKUP_APPLICATION_ID: i32 = 0x716d_7862;
+const STEP_PAGE_COUNT: i32 = 4096;
+
+/// Writes `key` and a consistent copy of `inbox` to the new file `path`, unencrypted and readable by
+/// its owner only. Other processes may keep using the inbox. `report_progress` gets the fraction
+/// that is done.
+pub fn write_backup(
+    key: &NewsroomKey,
+    inbox: &Inbox,
+    path: &Path,
+    report_progress: impl FnMut(f64),
+) -> Result<(), NewsroomError> {
+    if inbox.get_owner()?.is_some_and(|(_, owner)| owner != key.get_public().sealing_key) {
+        return Err(NewsroomError::WrongOwner { path: inbox.path().into() });
+    }
+    let file = create_secret_file(path)?;
+    let write_copy = |source: &mut Connection| {
+        let copy = copy_database(source, &file, report_progress)?;
+        copy.pragma_update(None, "application_id", BACKUP_APPLICATION_ID)?;
+        copy.execute("CREATE TABLE secret_key (seed BLOB NOT NULL)", [])?;
+        copy.execute("INSERT INTO secret_key VALUES (?1)", [key.expose_seed()]).map(drop)
+    };
+    inbox.run(|source| Ok(write_copy(source)))?.map_err(NewsroomError::for_database(path))?;
+    Ok(persist_new_file(file, path)?)
+}
+
+/// Checks the backup at `path`, and creates the key file and the inbox from it. It replaces no
+/// file, but accepts an existing key file with the same key.
+pub fn restore_backup(
+    path: &Path,
+    key_path: &Path,
+    inbox_path: &Path,
+    report_progress: impl FnMut(f64),
+) -> Result<Inbox, NewsroomError> {
+    // SQLite would apply the log of an earlier inbox to the restored one.
+    let log_path = PathBuf::from(format!("{}-wal", inbox_path.display()));
+    if log_path.exists() && !inbox_path.exists() {
+        return Err(FileError::Exists { path: log_path }.into());
+    }
+    let to_error = NewsroomError::for_database(path);
+    let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
+    let mut backup = Connection::open_with_flags(absolute_path, OpenFlags::SQLITE_OPEN_READ_ONLY)
+        .map_err(&to_error)?;
+    let key = read_key(&backup, path)?;
+    let has_key_file = key_path.exists();
+    if has_key_file && NewsroomKey::load(key_path)?.get_public() != key.get_public() {
+        return Err(FileError::Exists { path: key_path.into() }.into());
+    }
+    let file = create_secret_file(inbox_path)?;
+    let copy = copy_database(&mut backup, &file, report_progress).map_err(&to_error)?;
+    let verdict: String =
+        copy.pragma_query_value(None, "integrity_check", |row| row.get(0)).map_err(&to_error)?;
+    if verdict != "ok" {
+        return Err(FileError::invalid(path, format!("the backup is damaged: {verdict}")).into());
+    }
+    copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE secret_key").map_err(&to_error)?;
+    copy.pragma_update(None, "application_id", APPLICATION_ID).map_err(&to_error)?;
+    drop(copy);
+    if !has_key_file {
+        key.save(key_path)?;
+    }
+    persist_new_file(file, inbox_path)?;
+    Inbox::open_existing(inbox_path)
+}
+
+fn read_key(backup: &Connection, path: &Path) -> Result<NewsroomKey, NewsroomError> {
+    let to_error = NewsroomError::for_database(path);
+    match read_format(backup).map_err(&to_error)? {
+        (BACKUP_APPLICATION_ID, FORMAT_VERSION) => {}
+        (BACKUP_APPLICATION_ID, version) => {
+            let (path, expected) = (path.into(), FORMAT_VERSION);
+            return Err(NewsroomError::FormatVersion { path, version, expected });
+        }
+        _ => return Err(FileError::invalid(path, "the file is not a newsroom backup").into()),
+    }
+    let seed = backup.query_row("SELECT seed FROM secret_key", [], |row| row.get(0));
+    Ok(NewsroomKey::from_seed(*Zeroizing::new(seed.map_err(to_error)?)))
+}
+
+/// Copies one snapshot of `source` into `file`, and returns a connection to the copy.
+fn copy_database(
+    source: &mut Connection,
+    file: &NamedTempFile,
+    mut report_progress: impl FnMut(f64),
+) -> rusqlite::Result<Connection> {
+    let mut copy = Connection::open(file.path())?;
+    // Without an open read transaction, each write by another process would restart the copy.
+    let snapshot = source.transaction()?;
+    snapshot.prepare("SELECT 1 FROM sqlite_schema")?.exists([])?;
+    let backup = Backup::new(&snapshot, &mut copy)?;
+    while backup.step(STEP_PAGE_COUNT)? != StepResult::Done {
+        let progress = backup.progress();
+        report_progress(1.0 - f64::from(progress.remaining) / f64::from(progress.pagecount.max(1)));
+    }
+    drop(backup);
+    copy.pragma_update(None, "journal_mode", "DELETE")?;
+    Ok(copy)
+}

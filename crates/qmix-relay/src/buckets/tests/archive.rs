@@ -1,0 +1,141 @@
+//! Quotas and the archive.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::{Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use futures_util::future::join_all;
+use object_store::aws::AmazonS3Builder;
+
+use super::harness::{ALL_MEMBERS, Group, flip_last_bytes, list_files, wait_until};
+use crate::buckets::{ArchiveConfig, BucketStore};
+
+const QUOTA_BYTES: u64 = 20_000;
+
+fn start_with_archive(mailbox_count: usize) -> Group {
+    let mut group = Group::prepare(mailbox_count);
+    let location = group.root.path().join("archive").display().to_string();
+    group.archive = Some(ArchiveConfig { location, bucket_quota_bytes: QUOTA_BYTES });
+    ALL_MEMBERS.for_each(|member| group.start_store(member));
+    group
+}
+
+fn is_within_quota(store: &BucketStore) -> bool {
+    store.backlog.get_usage().unwrap().values().all(|usage| usage.local_bytes <= QUOTA_BYTES)
+}
+
+/// Mailboxes 5, 15 and 25 are offline. Mailbox 0 is flooded and never acknowledges.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn absent_newsrooms_neither_fill_the_disk_nor_lose_tips() {
+    let mut group = start_with_archive(30);
+    let online_mailboxes = (1..30).filter(|mailbox| mailbox % 10 != 5);
+    let mut newsrooms: Vec<_> = online_mailboxes.map(|index| group.start_newsroom(index)).collect();
+    let tip_counts: Vec<_> = (1..30).map(|mailbox| (mailbox, 1)).chain([(0, 600)]).collect();
+    for _ in 0..12 {
+        group.add_batch(&tip_counts);
+    }
+    join_all(newsrooms.iter_mut().map(|newsroom| group.expect_tips(newsroom))).await;
+    let holds_only_absent_buckets = |store: &BucketStore| {
+        let status = store.get_status();
+        status.lagging_mailbox_count == 4
+            && status.stored_bytes <= 4 * QUOTA_BYTES
+            && status.archived_bytes > 12 * 600 * 2048
+            && status.lagging_mailboxes[0].name == "newsroom-0"
+    };
+    group.wait_for_stores("the quotas hold", ALL_MEMBERS, holds_only_absent_buckets).await;
+    group.stop_store(0).await;
+    group.start_store(0);
+    join_all([5, 15, 25].map(|mailbox| group.fetch_and_acknowledge(mailbox))).await;
+    let archive = group.root.path().join("archive");
+    let is_flooded_bucket =
+        |path: &std::path::PathBuf| path.parent().unwrap().ends_with("bucket-0");
+    wait_until("their objects are deleted", || list_files(&archive).iter().all(is_flooded_bucket))
+        .await;
+    // The flooded bucket is still served in full.
+    group.expect_tips(&mut group.start_newsroom(0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_object_is_replaced_from_peers() {
+    let mut group = start_with_archive(1);
+    for _ in 0..6 {
+        group.add_batch(&[(0, 4)]);
+    }
+    group.wait_until_settled(ALL_MEMBERS).await;
+    group.wait_for_stores("the quota holds", ALL_MEMBERS, is_within_quota).await;
+    let mut objects = list_files(&group.root.path().join("archive"));
+    objects.retain(|path| path.to_str().unwrap().contains("member-0"));
+    assert!(!objects.is_empty());
+    let store = group.get_store(0);
+    objects.iter().for_each(|path| flip_last_bytes(path, 1));
+    for batch in 1..=6 {
+        let query = qmix_protocol::mailbox::ReadQuery {
+            bucket: Default::default(),
+            batch: qmix_protocol::BatchNumber(batch),
+            page_index: 0,
+            batch_count: 1,
+            wait_ms: 0,
+        };
+        store.read_pages(query).await.unwrap();
+    }
+    wait_until("the damage is repaired", || store.lock_state().damaged_ranges.is_empty()).await;
+    for member in 1..ALL_MEMBERS.end {
+        group.stop_store(member).await;
+    }
+    group.fetch_and_acknowledge(0).await;
+    group.wait_until_empty([0]).await;
+}
+
+type Objects = Arc<Mutex<BTreeMap<String, Bytes>>>;
+
+/// The part of the S3 protocol that the archive uses.
+async fn serve_s3(
+    State(objects): State<Objects>,
+    method: Method,
+    uri: Uri,
+    body: Bytes,
+) -> Response {
+    let mut objects = objects.lock().unwrap();
+    let headers = [("etag", "\"0\""), ("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT")];
+    match (method, objects.get(uri.path()).cloned()) {
+        (Method::PUT, _) => {
+            objects.insert(uri.path().into(), body);
+            headers.into_response()
+        }
+        (Method::GET, Some(bytes)) => (headers, bytes).into_response(),
+        (Method::DELETE, _) => {
+            objects.remove(uri.path());
+            StatusCode::NO_CONTENT.into_response()
+        }
+        _ => StatusCode::NOT_FOUND.into_response(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn s3_archive_stores_serves_and_deletes() {
+    let objects = Objects::default();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_allow_http(true)
+        .with_access_key_id("test")
+        .with_secret_access_key("test");
+    let router = axum::Router::new().fallback(serve_s3).with_state(objects.clone());
+    tokio::spawn(async { axum::serve(listener, router).await });
+    let mut group = Group::prepare(1);
+    let location = "s3://tips/qmix".into();
+    group.archive = Some(ArchiveConfig { location, bucket_quota_bytes: QUOTA_BYTES });
+    group.s3_builder = builder;
+    ALL_MEMBERS.for_each(|member| group.start_store(member));
+    group.add_batch(&[(0, 300)]);
+    group.wait_until_settled(ALL_MEMBERS).await;
+    group.wait_for_stores("the quota holds", ALL_MEMBERS, is_within_quota).await;
+    let first_key = objects.lock().unwrap().keys().next().cloned().unwrap();
+    assert_eq!(first_key, "/tips/qmix/0909090909090909/cascade-3/member-0/bucket-0/1-1-0.pages");
+    group.fetch_and_acknowledge(0).await;
+    group.wait_until_empty(ALL_MEMBERS).await;
+    assert!(objects.lock().unwrap().is_empty());
+}

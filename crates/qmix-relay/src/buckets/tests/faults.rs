@@ -1,0 +1,90 @@
+//! Newsrooms against members that lie or stall.
+
+use std::sync::atomic::Ordering;
+
+use qmix_crypto::TipId;
+use qmix_protocol::mailbox::PAGE_ENTRY_COUNT;
+
+use super::harness::{ALL_MEMBERS, Behavior, Group};
+
+/// Eight newsrooms start with random members, so some start with one of the two faulty ones.
+async fn check_delivery(behavior: Behavior) {
+    let mut group = Group::start(8);
+    group.set_behavior(1, behavior);
+    group.set_behavior(4, behavior);
+    let mut newsrooms: Vec<_> = (0..8).map(|mailbox| group.start_newsroom(mailbox)).collect();
+    // Bucket 1 has eight pages, which are requested from all members, and bucket 2 is empty.
+    for _ in 0..2 {
+        group.add_batch(&[(0, 3), (1, 1), (2, 7 * PAGE_ENTRY_COUNT), (3, 5), (7, 2)]);
+        group.add_batch(&[(4, 1), (5, 1)]);
+        for newsroom in &mut newsrooms {
+            group.expect_tips(newsroom).await;
+        }
+    }
+    for newsroom in &newsrooms {
+        assert_eq!(newsroom.follower.get_monitor().get_progress()[0].skipped_batch, None);
+    }
+    assert!(group.members[1].read_count.load(Ordering::Relaxed) > 0);
+}
+
+macro_rules! test_behaviors {
+    ($($name:ident: $behavior:ident,)*) => {$(
+        #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+        async fn $name() {
+            check_delivery(Behavior::$behavior).await;
+        }
+    )*};
+}
+
+test_behaviors! {
+    tips_arrive_despite_stalled_members: Stall,
+    tips_arrive_despite_stale_members: Stale,
+    tips_arrive_despite_altered_entries: AlterEntry,
+    tips_arrive_despite_omitted_entries: OmitEntry,
+    tips_arrive_despite_omitted_batches: OmitBatch,
+    tips_arrive_despite_swapped_buckets: SwapBucket,
+    tips_arrive_despite_false_claims_of_deletion: ClaimDeleted,
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_member_is_not_asked_again() {
+    let mut group = Group::start(2);
+    group.set_behavior(2, Behavior::Stall);
+    let mut newsroom = group.start_newsroom(0);
+    group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
+    group.expect_tips(&mut newsroom).await;
+    let read_count = group.members[2].read_count.load(Ordering::Relaxed);
+    assert!(read_count > 0);
+    for _ in 0..3 {
+        group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
+        group.expect_tips(&mut newsroom).await;
+    }
+    assert_eq!(group.members[2].read_count.load(Ordering::Relaxed), read_count);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_tip_is_discarded_but_reused_identifier_is_not() {
+    let mut group = Group::start(2);
+    let mut newsroom = group.start_newsroom(0);
+    let build_tip = |body: &[u8]| (0, TipId([1; 16]), body.to_vec());
+    for tips in [vec![build_tip(b"a"), build_tip(b"a")], vec![build_tip(b"a"), build_tip(b"b")]] {
+        let batch = group.build_batch_of_tips(tips);
+        group.deliver_batch(&batch, ALL_MEMBERS);
+        group.expect_tips(&mut newsroom).await;
+    }
+    assert_eq!(newsroom.inbox.count_tips().unwrap().total, 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn newsroom_follows_a_cascade_that_a_later_directory_adds() {
+    let mut group = Group::start(2);
+    let cascades = group.client_directory.borrow().cascades.clone();
+    group.change_client_directory(|directory| directory.cascades.clear());
+    let mut newsroom = group.start_newsroom(0);
+    let monitor = newsroom.follower.get_monitor();
+    super::harness::wait_until("the cascade is dropped", || monitor.get_progress().is_empty())
+        .await;
+    group.add_batch(&[(0, 2)]);
+    group.change_client_directory(|directory| directory.cascades = cascades);
+    group.expect_tips(&mut newsroom).await;
+}

@@ -1,0 +1,448 @@
+//! An exit group whose outputs the test makes and certifies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::post;
+use object_store::aws::AmazonS3Builder;
+use qmix_client::newsroom::{ExitNetwork, Follower, Inbox, NewsroomKey};
+use qmix_crypto::{
+    BUCKET_ENTRY_BYTES, Digest, IdentitySecret, SealContext, TipId, aggregate_bls, seal_tip,
+};
+use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
+use qmix_protocol::certificate::{BatchCertificate, BatchPosition, BatchStatement};
+use qmix_protocol::committee::{Certificate, MultiSignature, Signer};
+use qmix_protocol::context::{MemberConfig, encode};
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, Mailbox, RelayDescriptor};
+use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::mailbox::{ReadQuery, ReadReply, compute_bucket_root};
+use qmix_protocol::{BatchNumber, CascadeId, Epoch, MemberIndex, MemberSet};
+use rayon::prelude::*;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::buckets::archive::Archive;
+use crate::buckets::{ArchiveConfig, BucketStore, Limits};
+use crate::hooks::RelayHooks;
+use crate::listener::bind_listener;
+use crate::server::{Server, ServerLimits};
+use crate::tls::TlsIdentity;
+
+pub const CASCADE: CascadeId = CascadeId(3);
+pub const NETWORK: Digest = Digest([9; 32]);
+pub const MEMBER_COUNT: usize = 7;
+pub const ALL_MEMBERS: std::ops::Range<usize> = 0..MEMBER_COUNT;
+pub const MAILBOXES_PER_BUCKET: usize = 2;
+/// Only a test that fails waits this long.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+pub const TEST_LIMITS: Limits = Limits {
+    maintenance_interval: Duration::from_millis(100),
+    refill_interval: Duration::from_millis(200),
+    max_output_age: Duration::from_millis(500),
+    max_output_bytes: 1 << 30,
+};
+
+/// What a member does to its answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Behavior {
+    #[default]
+    Honest,
+    Stall,
+    /// Claims to have no batch and no certificate.
+    Stale,
+    AlterEntry,
+    OmitEntry,
+    /// Serves the following batch instead of the requested one.
+    OmitBatch,
+    /// Serves the next bucket instead of the requested one.
+    SwapBucket,
+    ClaimDeleted,
+    DropAcknowledgements,
+    Delay(Duration),
+}
+
+#[derive(Default)]
+pub struct Member {
+    store: Mutex<Option<Arc<BucketStore>>>,
+    pub behavior: Mutex<Behavior>,
+    pub is_disk_full: AtomicBool,
+    pub read_count: AtomicUsize,
+}
+
+impl RelayHooks for Member {
+    fn check_disk_write(&self) -> std::io::Result<()> {
+        let is_full = self.is_disk_full.load(Ordering::Relaxed);
+        if is_full { Err(std::io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+}
+
+async fn serve_request(
+    State(member): State<Arc<Member>>,
+    Path(operation): Path<String>,
+    mut body: Bytes,
+) -> Result<Vec<u8>, (StatusCode, String)> {
+    let behavior = *member.behavior.lock().unwrap();
+    let store = member.store.lock().unwrap().clone();
+    let store = store.ok_or((StatusCode::SERVICE_UNAVAILABLE, String::new()))?;
+    if operation == "read" {
+        member.read_count.fetch_add(1, Ordering::Relaxed);
+        let mut query: ReadQuery = borsh::from_slice(&body).unwrap();
+        query.batch.0 += u64::from(behavior == Behavior::OmitBatch);
+        query.bucket.0 += u32::from(behavior == Behavior::SwapBucket);
+        body = encode(&query).into();
+    }
+    match (behavior, operation.as_str()) {
+        (Behavior::Stall, _) => std::future::pending().await,
+        (Behavior::Delay(delay), _) => sleep(delay).await,
+        (Behavior::Stale, "read") => return Ok(encode(&ReadReply::Pages(Vec::new()))),
+        (Behavior::Stale, "certificate") => return Ok(encode(&None::<BatchCertificate>)),
+        (Behavior::ClaimDeleted, "read") => {
+            return Ok(encode(&ReadReply::DeletedThrough(BatchNumber(u64::MAX))));
+        }
+        (Behavior::DropAcknowledgements, "acknowledge") => return Ok(Vec::new()),
+        _ => {}
+    }
+    let reply = store.handle_request(&operation, &body).await?;
+    if operation != "read" || !matches!(behavior, Behavior::AlterEntry | Behavior::OmitEntry) {
+        return Ok(reply);
+    }
+    let ReadReply::Pages(mut pages) = borsh::from_slice(&reply).unwrap() else { return Ok(reply) };
+    for page in pages.iter_mut().filter(|page| !page.entries.is_empty()) {
+        let mut entries = page.entries.to_vec();
+        entries[100] ^= 1;
+        let start = if behavior == Behavior::OmitEntry { BUCKET_ENTRY_BYTES } else { 0 };
+        page.entries = entries.split_off(start).into();
+    }
+    Ok(encode(&ReadReply::Pages(pages)))
+}
+
+pub struct Group {
+    pub root: tempfile::TempDir,
+    pub members: Vec<Arc<Member>>,
+    pub configs: Vec<MemberConfig>,
+    /// The directory of the stores.
+    pub directory: watch::Sender<Arc<Directory>>,
+    /// The directory of the newsrooms and of the certificates.
+    pub client_directory: watch::Sender<Arc<Directory>>,
+    pub network: ExitNetwork,
+    pub archive: Option<ArchiveConfig>,
+    pub s3_builder: AmazonS3Builder,
+    pub limits: Limits,
+    last_batch: BatchNumber,
+    /// The tips that each mailbox must receive.
+    expected_tips: BTreeMap<usize, BTreeSet<(TipId, Vec<u8>)>>,
+    store_tasks: Vec<JoinSet<()>>,
+    _servers: JoinSet<()>,
+}
+
+pub fn get_key(mailbox: usize) -> NewsroomKey {
+    NewsroomKey::from_seed(qmix_crypto::hash_value("test mailbox", &(mailbox as u64)).0)
+}
+
+pub fn get_bucket(mailbox: usize) -> BucketIndex {
+    BucketIndex((mailbox / MAILBOXES_PER_BUCKET) as u32)
+}
+
+pub fn build_mailbox(mailbox: usize, added_version: u64) -> Mailbox {
+    let key = get_key(mailbox).get_public();
+    Mailbox {
+        name: format!("newsroom-{mailbox}"),
+        bucket: get_bucket(mailbox),
+        sealing_key: key.sealing_key,
+        acknowledgement_key: key.acknowledgement_key,
+        added_version,
+        is_retired: false,
+    }
+}
+
+impl Group {
+    pub fn start(mailbox_count: usize) -> Self {
+        let mut group = Self::prepare(mailbox_count);
+        ALL_MEMBERS.for_each(|member| group.start_store(member));
+        group
+    }
+
+    /// Starts the servers, but no store.
+    pub fn prepare(mailbox_count: usize) -> Self {
+        let (mut servers, mut members, mut relays) = (JoinSet::new(), vec![], vec![]);
+        let secrets: Vec<_> =
+            ALL_MEMBERS.map(|member| IdentitySecret::from_seed([member as u8; 32])).collect();
+        for (index, secret) in secrets.iter().enumerate() {
+            let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let member = Arc::new(Member::default());
+            let path = format!("/v1/cascades/{CASCADE}/buckets/{{operation}}");
+            let server = Server {
+                acceptor: TlsIdentity::new(secret).unwrap().build_public_acceptor(),
+                router: Router::new().route(&path, post(serve_request)).with_state(member.clone()),
+                limits: ServerLimits::new(20_000),
+                metrics: Arc::default(),
+            };
+            servers.spawn(server.serve_clients(listener));
+            members.push(member);
+            relays.push(RelayDescriptor {
+                name: format!("relay-{index}"),
+                identity: secret.get_public(),
+                peer_address: address.clone(),
+                public_address: address,
+            });
+        }
+        let cascade = Cascade {
+            id: CASCADE,
+            state: CascadeState::Active,
+            parameters: Default::default(),
+            groups: vec![relays],
+        };
+        let committees = cascade.build_committees(NETWORK).unwrap();
+        let directory = Arc::new(Directory {
+            network: NETWORK,
+            version: 1,
+            cascades: vec![cascade],
+            bucket_count: mailbox_count.div_ceil(MAILBOXES_PER_BUCKET) as u32,
+            mailboxes: (0..mailbox_count).map(|mailbox| build_mailbox(mailbox, 1)).collect(),
+        });
+        let build_config = |(index, secret)| MemberConfig {
+            signer: Signer {
+                committee: committees[0].clone(),
+                index: MemberIndex(index),
+                secret: Arc::new(secret),
+            },
+            committees: committees.clone(),
+            parameters: Default::default(),
+            directory: directory.clone(),
+        };
+        let client_directory = watch::Sender::new(directory.clone());
+        Self {
+            root: tempfile::tempdir().unwrap(),
+            members,
+            configs: (0..).zip(secrets).map(build_config).collect(),
+            network: ExitNetwork::new(client_directory.subscribe(), None),
+            client_directory,
+            directory: watch::Sender::new(directory),
+            archive: None,
+            s3_builder: AmazonS3Builder::new(),
+            limits: TEST_LIMITS,
+            last_batch: BatchNumber(0),
+            expected_tips: BTreeMap::new(),
+            store_tasks: ALL_MEMBERS.map(|_| JoinSet::new()).collect(),
+            _servers: servers,
+        }
+    }
+
+    pub fn get_path(&self, member: usize) -> PathBuf {
+        self.root.path().join(format!("member-{member}"))
+    }
+
+    pub fn start_store(&mut self, member: usize) {
+        let open_archive = |config| {
+            Archive::open(config, &self.configs[member].signer, || self.s3_builder.clone())
+        };
+        let store = BucketStore::open_with_limits(
+            &self.get_path(member),
+            self.archive.as_ref().map(open_archive).transpose().unwrap(),
+            &self.configs[member],
+            self.directory.subscribe(),
+            self.members[member].clone(),
+            self.limits,
+        );
+        let store = store.unwrap();
+        self.store_tasks[member].spawn(store.clone().run());
+        *self.members[member].store.lock().unwrap() = Some(store);
+    }
+
+    pub async fn stop_store(&mut self, member: usize) {
+        let store = self.members[member].store.lock().unwrap().take().unwrap();
+        self.store_tasks[member].shutdown().await;
+        // Long polls and blocking calls may still hold the store.
+        store.raise_served_batch(BatchNumber(u64::MAX));
+        sleep(Duration::from_millis(300)).await;
+    }
+
+    /// Makes the server of `member` answer from the store of `owner`.
+    pub fn share_store(&self, owner: usize, member: usize) {
+        let store = self.get_store(owner);
+        *self.members[member].store.lock().unwrap() = Some(store);
+    }
+
+    pub fn get_store(&self, member: usize) -> Arc<BucketStore> {
+        self.members[member].store.lock().unwrap().clone().unwrap()
+    }
+
+    pub fn set_behavior(&self, member: usize, behavior: Behavior) {
+        *self.members[member].behavior.lock().unwrap() = behavior;
+    }
+
+    /// Publishes a new directory version to the newsrooms only.
+    pub fn change_client_directory(&self, change: impl FnOnce(&mut Directory)) {
+        self.client_directory.send_modify(|directory| {
+            let directory = Arc::make_mut(directory);
+            directory.version += 1;
+            change(directory);
+        });
+    }
+
+    pub fn update_store_directory(&self) {
+        self.directory.send_replace(self.client_directory.borrow().clone());
+    }
+
+    /// Makes the next batch, with the given number of new tips for each listed mailbox.
+    pub fn build_batch(&mut self, tip_counts: &[(usize, usize)]) -> (Blob, BatchCertificate) {
+        let mut tips = Vec::new();
+        for &(mailbox, count) in tip_counts {
+            let build_tip = |_| (mailbox, TipId(rand::random()), rand::random::<[u8; 24]>().into());
+            tips.extend((0..count).map(build_tip));
+        }
+        self.build_batch_of_tips(tips)
+    }
+
+    pub fn build_batch_of_tips(
+        &mut self,
+        tips: Vec<(usize, TipId, Vec<u8>)>,
+    ) -> (Blob, BatchCertificate) {
+        self.last_batch = self.last_batch.next();
+        let epoch = Epoch(self.last_batch.0 / 3);
+        let context = SealContext { network: NETWORK, cascade: CASCADE.0, epoch: epoch.0 };
+        let mailboxes: BTreeSet<_> = tips.iter().map(|tip| tip.0).collect();
+        let keys: BTreeMap<_, _> =
+            mailboxes.into_iter().map(|index| (index, get_key(index).get_public())).collect();
+        let seal = |(mailbox, id, body): &(usize, TipId, Vec<u8>)| {
+            let (bucket, key) = (get_bucket(*mailbox).0, &keys[mailbox].sealing_key);
+            seal_tip(&mut rand::rng(), &context, bucket, key, *id, body).unwrap()
+        };
+        let mut entries: Vec<_> = tips.par_iter().map(seal).collect();
+        // A sender may name a bucket that does not exist.
+        entries.push(vec![0xff; BUCKET_ENTRY_BYTES]);
+        entries.sort();
+        for (mailbox, id, body) in tips {
+            self.expected_tips.entry(mailbox).or_default().insert((id, body));
+        }
+        let output = Blob::split(entries.concat().into(), CHUNK_PACKET_COUNT * BUCKET_ENTRY_BYTES);
+        let statement = BatchStatement {
+            position: BatchPosition { number: self.last_batch, epoch, is_last_of_epoch: false },
+            packet_count: entries.len() as u32,
+            output_digest: output.compute_digest(),
+            hashes_digest: Digest::default(),
+            ledger_digest: Digest::default(),
+            directory_version: self.client_directory.borrow().version,
+            bucket_root: Some(compute_bucket_root(&output)),
+        };
+        let sign = |config: &MemberConfig| config.signer.sign_bls(&statement);
+        let signatures: Vec<_> = self.configs[..5].par_iter().map(sign).collect();
+        let signature = aggregate_bls(&signatures).unwrap();
+        let signature = MultiSignature { signers: MemberSet::all(5), signature };
+        (output, Certificate { statement, signature })
+    }
+
+    /// Stores and publishes `batch` at `members`.
+    pub fn deliver_batch(
+        &self,
+        (output, certificate): &(Blob, BatchCertificate),
+        members: impl IntoIterator<Item = usize>,
+    ) {
+        for store in members.into_iter().map(|member| self.get_store(member)) {
+            store.store_output(certificate.statement.position.number, output).unwrap();
+            store.publish_output(certificate).unwrap();
+        }
+    }
+
+    pub fn add_batch(&mut self, tip_counts: &[(usize, usize)]) {
+        let batch = self.build_batch(tip_counts);
+        self.deliver_batch(&batch, ALL_MEMBERS);
+    }
+
+    pub fn start_newsroom(&self, mailbox: usize) -> Newsroom {
+        let inbox = Inbox::open_in_memory().unwrap();
+        let follower = Follower::start(&self.network, get_key(mailbox), inbox.clone()).unwrap();
+        Newsroom { mailbox, follower, inbox, received_tips: BTreeSet::new() }
+    }
+
+    /// Requires `newsroom` to yield each of its tips exactly once, and nothing else.
+    pub async fn expect_tips(&self, newsroom: &mut Newsroom) {
+        let expected = self.expected_tips.get(&newsroom.mailbox).cloned().unwrap_or_default();
+        while newsroom.received_tips.len() < expected.len() {
+            let tips = timeout(TIMEOUT, newsroom.follower.next_tips()).await;
+            for tip in tips.expect("a tip is missing").unwrap().1 {
+                assert!(newsroom.received_tips.insert((tip.tip_id, tip.body)), "a tip is repeated");
+            }
+        }
+        assert!(newsroom.received_tips == expected, "a tip was not sent");
+        let has_all_batches = || newsroom.inbox.get_cursor(CASCADE).unwrap() == self.last_batch;
+        wait_until("the cursor reaches the last batch", has_all_batches).await;
+    }
+
+    /// Runs a new inbox of `mailbox` until it has all its tips, and acknowledges them.
+    pub async fn fetch_and_acknowledge(&self, mailbox: usize) {
+        let mut newsroom = self.start_newsroom(mailbox);
+        self.expect_tips(&mut newsroom).await;
+        assert_eq!(newsroom.follower.finish().await.unwrap(), []);
+    }
+
+    /// Waits until `condition` holds for the store of each of `members`.
+    pub async fn wait_for_stores(
+        &self,
+        description: &str,
+        members: impl IntoIterator<Item = usize>,
+        condition: impl Fn(&BucketStore) -> bool,
+    ) {
+        for store in members.into_iter().map(|member| self.get_store(member)) {
+            wait_until(description, || condition(&store)).await;
+        }
+    }
+
+    /// Waits until `members` lack no page and have no output file.
+    pub async fn wait_until_settled(&self, members: impl IntoIterator<Item = usize>) {
+        self.wait_for_stores("the store settles", members, |store| {
+            let state = store.lock_state();
+            state.status.complete_batch == self.last_batch
+                && state.recent.values().all(|recent| recent.output.is_none())
+        })
+        .await;
+        // The status is then at least one maintenance round newer than the last change.
+        sleep(self.limits.maintenance_interval * 3).await;
+    }
+
+    pub async fn wait_until_empty(&self, members: impl IntoIterator<Item = usize>) {
+        self.wait_for_stores("the store is empty", members, |store| {
+            let status = store.get_status();
+            (status.latest_batch, status.stored_bytes, status.archived_bytes)
+                == (self.last_batch, 0, 0)
+        })
+        .await;
+    }
+}
+
+pub struct Newsroom {
+    mailbox: usize,
+    pub follower: Follower,
+    pub inbox: Inbox,
+    received_tips: BTreeSet<(TipId, Vec<u8>)>,
+}
+
+pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let poll = async {
+        while !condition() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, poll).await.unwrap_or_else(|_| panic!("timeout before {description}"));
+}
+
+/// Returns all files under `directory`.
+pub fn list_files(directory: &std::path::Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+pub fn flip_last_bytes(path: &std::path::Path, byte_count: usize) {
+    let mut bytes = std::fs::read(path).unwrap();
+    bytes.iter_mut().rev().take(byte_count).for_each(|byte| *byte ^= 1);
+    std::fs::write(path, bytes).unwrap();
+}

@@ -1,0 +1,57 @@
+//! Prints the catch-up times in `docs/newsrooms.md`:
+//! `cargo test --release -p qmix-relay measure_ -- --ignored --nocapture --test-threads 1`
+
+use std::time::{Duration, Instant};
+
+use qmix_client::newsroom::{Follower, Inbox};
+use qmix_crypto::{MAX_TIP_BYTES, TipId};
+
+use super::harness::{ALL_MEMBERS, Behavior, Group, TIMEOUT, get_key};
+use crate::buckets::LIMITS;
+
+/// Fills one bucket, of which every eighth entry is for mailbox 0, and times a new inbox. All seven
+/// servers answer from one store, which has the entries in its backlog.
+async fn measure_catch_up(batch_count: usize, entries_per_batch: usize) {
+    let mut group = Group::prepare(2);
+    group.limits = crate::buckets::Limits { max_output_age: Duration::ZERO, ..LIMITS };
+    group.start_store(0);
+    ALL_MEMBERS.for_each(|member| group.share_store(0, member));
+    let mut tip_count = 0;
+    for batch in 0..batch_count {
+        let build_tip = |index| {
+            let is_own = (batch * entries_per_batch + index) % 8 == 0;
+            tip_count += u64::from(is_own);
+            let body = if is_own { vec![b'x'; MAX_TIP_BYTES] } else { Vec::new() };
+            (usize::from(!is_own), TipId(rand::random()), body)
+        };
+        let batch = group.build_batch_of_tips((0..entries_per_batch).map(build_tip).collect());
+        group.deliver_batch(&batch, [0]);
+    }
+    group.wait_until_settled([0]).await;
+    for round_trip in [0, 600].map(Duration::from_millis) {
+        ALL_MEMBERS.for_each(|member| group.set_behavior(member, Behavior::Delay(round_trip)));
+        let network = qmix_client::newsroom::ExitNetwork::new(group.directory.subscribe(), None);
+        // Mailbox 1 never acknowledges, so nothing is deleted between the runs.
+        let inbox = Inbox::open(&group.root.path().join(format!("{round_trip:?}.inbox"))).unwrap();
+        let start_time = Instant::now();
+        let follower = Follower::start(&network, get_key(0), inbox.clone()).unwrap();
+        assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
+        let elapsed = start_time.elapsed();
+        assert_eq!(inbox.count_tips().unwrap().total, tip_count);
+        println!(
+            "{batch_count} batches of {entries_per_batch}, {round_trip:?} delay: {elapsed:.1?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement that writes 5 GB"]
+async fn measure_catch_up_on_large_batches() {
+    measure_catch_up(100, 10_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement that writes 5 GB"]
+async fn measure_catch_up_on_small_batches() {
+    measure_catch_up(20_000, 50).await;
+}

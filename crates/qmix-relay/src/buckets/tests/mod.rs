@@ -1,0 +1,9 @@
+//! Seven real stores behind real HTTPS servers, read by real newsroom clients.
+
+mod archive;
+mod deletion;
+mod faults;
+mod formats;
+mod harness;
+mod measurements;
+mod refill;
