@@ -126,13 +126,15 @@ impl Plan {
             max_lane_backlog: draw_item(rng, &[3, 30_000]),
             ..Parameters::default()
         };
+        // Long outages span epochs, and outlast the timers that retain data for slow members.
+        let time_scale = if rng.random_ratio(1, 32) { 8 } else { 1 };
         let mut plan = Self {
             member_count: if rng.random_ratio(1, 16) { 7 } else { 4 },
             group_count: draw_item(rng, &[1, 1, 2, 2, 2, 3]),
             parameters,
             poll_interval: Duration::from_millis(draw_item(rng, &[5, 20, 20, 40])),
             max_link_delay: Duration::from_millis(draw_item(rng, &[20, 100, 250])),
-            heal_time: Time(draw_duration(rng, 5000..14_000)),
+            heal_time: Time(draw_duration(rng, 4000..12_000) * time_scale),
             roles: BTreeMap::new(),
             faults: Vec::new(),
             source_times: Vec::new(),
@@ -206,7 +208,7 @@ impl Plan {
 
     fn add_transient_fault(&mut self, rng: &mut Random) {
         let start = self.draw_time(rng);
-        let end = self.heal_time.min(start + draw_duration(rng, 200..6000));
+        let end = self.heal_time.min(start + self.heal_time.0.mul_f64(rng.random_range(0.02..0.7)));
         let group = GroupIndex(rng.random_range(0..self.group_count as u8));
         let members = self.list_members(group);
         let peer = draw_item(rng, &members);

@@ -22,7 +22,6 @@ use super::plan::{Plan, draw_duration, draw_item};
 
 /// Number of posts after which a source also queries inclusion.
 const POSTS_BEFORE_QUERY: usize = 3;
-const REPLAY_COUNT: usize = 2;
 
 struct Packet {
     bytes: Bytes,
@@ -61,7 +60,7 @@ impl Sources {
             next_attempt,
             packet: None,
             is_saved: false,
-            remaining_replay_count: REPLAY_COUNT,
+            remaining_replay_count: usize::from(number % 3),
         });
         Self { sources: sources.collect(), requests: BTreeMap::new(), request_count: 0 }
     }
@@ -84,7 +83,7 @@ impl Sources {
             (0..nodes.len()).filter(|&index| nodes[index].peer.group == GroupIndex(0)).collect();
         let mut inputs = Vec::new();
         for (source_index, source) in self.sources.iter_mut().enumerate() {
-            if source.next_attempt > now || source.remaining_replay_count == 0 {
+            if source.next_attempt > now || source.is_saved && source.remaining_replay_count == 0 {
                 continue;
             }
             let gateway = draw_item(rng, &gateways);
@@ -97,18 +96,17 @@ impl Sources {
             let build_post = |epoch, packet: Bytes| {
                 (gateway, Request::Submit { epoch, packet_hash: hash_packet(&packet), packet })
             };
-            let mut requests = vec![build_post(query.epoch, bytes.clone())];
+            let mut requests = Vec::new();
             packet.post_count += 1;
             source.next_attempt = now + draw_duration(rng, 300..1500);
-            if source.is_saved {
-                // An eavesdropper's copies: as they are, in the next epoch, and with one bit changed.
-                source.remaining_replay_count -= 1;
-                let mut modified = bytes.to_vec();
-                modified[rng.random_range(0..bytes.len())] ^= 1;
-                let variants = [(query.epoch.next(), bytes), (query.epoch, modified.into())];
-                let variants = variants.into_iter().filter(|_| rng.random_bool(0.3));
-                requests.extend(variants.map(|(epoch, bytes)| build_post(epoch, bytes)));
+            source.remaining_replay_count -= usize::from(source.is_saved);
+            // An eavesdropper posts a modified copy ahead of the packet, or a copy in the next epoch.
+            match rng.random_range(0..8) {
+                0 => requests.push(build_post(query.epoch, flip_bit(rng, &bytes))),
+                1 => requests.push(build_post(query.epoch.next(), bytes.clone())),
+                _ => {}
             }
+            requests.push(build_post(query.epoch, bytes));
             if source.is_saved || packet.is_epoch_closed || packet.post_count > POSTS_BEFORE_QUERY {
                 requests
                     .extend(gateways.iter().map(|&node| (node, Request::QueryInclusion(query))));
@@ -187,6 +185,14 @@ impl Sources {
         }
         Ok(())
     }
+}
+
+/// Flips the bit of the element that X25519 ignores, one of the outer tag, or any other.
+fn flip_bit(rng: &mut Random, packet: &[u8]) -> Bytes {
+    let mut modified = packet.to_vec();
+    let indexes = [31, packet.len() - 1, rng.random_range(0..packet.len())];
+    modified[draw_item(rng, &indexes)] ^= 0x80;
+    modified.into()
 }
 
 /// Builds a packet for the epoch that `gateway` names, if it names one.

@@ -48,10 +48,12 @@ pub enum Behavior {
     Flood,
     /// Sends mutated and generated messages around each real one. Only `fuzz_seed` uses it.
     Fuzz,
+    /// Saves packets in the current epoch, whichever they were built for.
+    ChangeEpoch,
 }
 
 impl Behavior {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Omit,
         Self::Equivocate,
         Self::VoteForEverything,
@@ -62,6 +64,7 @@ impl Behavior {
         Self::MisreportState,
         Self::Corrupt,
         Self::Flood,
+        Self::ChangeEpoch,
     ];
 }
 
@@ -179,7 +182,7 @@ impl ByzantineMember {
 }
 
 impl StateMachine for ByzantineMember {
-    fn handle_input(&mut self, now: Time, input: Input) {
+    fn handle_input(&mut self, now: Time, mut input: Input) {
         match input {
             Input::Message { from, message: Message::Agreement(ref message) } => {
                 self.observe_agreement_message(from.member, message);
@@ -189,6 +192,11 @@ impl StateMachine for ByzantineMember {
                 message: Message::Recovery(recovery::Message::Watermark(signed)),
             } => {
                 self.first_watermarks.entry(from).or_insert(signed);
+            }
+            Input::Request { request: Request::Submit { ref mut epoch, .. }, .. }
+                if self.has_behavior(Behavior::ChangeEpoch) =>
+            {
+                *epoch = self.member.get_status(now).submission_epoch.unwrap_or(*epoch);
             }
             Input::Request { id, request: Request::QueryInclusion(query) }
                 if self.has_behavior(Behavior::MisreportState) =>

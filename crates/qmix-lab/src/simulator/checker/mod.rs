@@ -12,8 +12,9 @@ use qmix_crypto::{Digest, hash_value};
 use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::driver::Event;
+use qmix_protocol::report::ReportBody;
 use qmix_protocol::{
-    Action, BatchNumber, Epoch, GroupIndex, MemberIndex, Message, Peer, Time, entry,
+    Action, BatchNumber, Epoch, GroupIndex, MemberIndex, Message, Peer, Time, agreement, entry,
 };
 
 use super::Summary;
@@ -46,6 +47,17 @@ pub struct Checker {
     receipt_signers: BTreeMap<(BlockPosition, MemberIndex), BatchNumber>,
 }
 
+/// Returns the batch and the epoch of the entry report that `action` sends.
+fn get_entry_report_slot(action: &Action) -> Option<entry::CoverSlot> {
+    if let Action::Send { message: Message::Agreement(message), .. } = action
+        && let agreement::Message::Report(signed) = message
+        && let ReportBody::Entry(body) = &signed.report.body
+    {
+        return Some(body.cover.statement.slot);
+    }
+    None
+}
+
 impl Checker {
     pub fn new(plan: &Plan, deployment: &Deployment) -> Self {
         Self {
@@ -63,19 +75,26 @@ impl Checker {
         }
     }
 
-    /// Sees each action when the member queues it. A power loss may still discard it.
-    pub fn observe_queued_action(&mut self, node: &Node, action: &Action) -> Result<()> {
-        let Peer { group, member } = node.peer;
-        self.rollbacks.observe_queued_action(node.peer, action);
-        match action {
-            Action::Emit(event) => self.observe_event(node, event)?,
-            Action::Send { to, message: Message::Entry(message) } if group == GroupIndex(0) => {
-                if let entry::Message::ReceiptShare { epoch, height, .. } = *message {
-                    let batch = self.reported_batches.get(&member).copied().unwrap_or_default();
-                    self.receipt_signers.insert(((epoch, to.member, height), member), batch);
+    /// Sees the actions of one poll when the member queues them. A power loss may discard them.
+    pub fn observe_queued_actions(&mut self, node: &Node, actions: &[Action]) -> Result<()> {
+        let member = node.peer.member;
+        for action in actions {
+            self.rollbacks.observe_queued_action(node.peer, action);
+            match *action {
+                Action::Emit(ref event) => self.observe_event(node, event)?,
+                Action::Send {
+                    to,
+                    message: Message::Entry(entry::Message::ReceiptShare { epoch, height, .. }),
+                } => {
+                    // A poll is atomic, so its report for an earlier epoch precedes the signature.
+                    let reports = actions.iter().filter_map(get_entry_report_slot);
+                    let batches = reports.filter(|slot| slot.epoch < epoch).map(|slot| slot.batch);
+                    let batch = batches.chain(self.reported_batches.get(&member).copied()).max();
+                    let block = (epoch, to.member, height);
+                    self.receipt_signers.insert((block, member), batch.unwrap_or_default());
                 }
+                _ => {}
             }
-            _ => {}
         }
         Ok(())
     }
