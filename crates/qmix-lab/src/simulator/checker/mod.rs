@@ -4,7 +4,7 @@ mod delivery;
 mod messages;
 mod rollback;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
@@ -36,6 +36,7 @@ pub struct Checker {
     committees: Vec<Arc<Committee>>,
     /// What each honest member signed in each slot.
     member_slots: BTreeMap<(Peer, Slot), Digest>,
+    queued_votes: BTreeSet<(Peer, Slot)>,
     /// Results on which all honest members of a group must agree.
     group_slots: BTreeMap<(GroupIndex, Slot), Digest>,
     decision_views: BTreeMap<(GroupIndex, BatchNumber), u64>,
@@ -66,6 +67,7 @@ impl Checker {
             parameters: plan.parameters.clone(),
             committees: deployment.committees.clone(),
             member_slots: BTreeMap::new(),
+            queued_votes: BTreeSet::new(),
             group_slots: BTreeMap::new(),
             decision_views: BTreeMap::new(),
             certified_outputs: BTreeMap::new(),
@@ -81,6 +83,9 @@ impl Checker {
         for action in actions {
             self.rollbacks.observe_queued_action(node.peer, action);
             match *action {
+                Action::Send { message: Message::Agreement(ref message), .. } => {
+                    self.check_queued_vote(node, message)?;
+                }
                 Action::Emit(ref event) => self.observe_event(node, event)?,
                 Action::Send {
                     to,
