@@ -20,7 +20,7 @@ pub enum Message {
     Transfer(transfer::Message),
     Handoff(Box<handoff::Message>),
     Heartbeat(health::Heartbeat),
-    /// The sender has dropped earlier messages, because it was starting.
+    /// Asks the receiver to resend: the sender may have dropped its messages, as it does at start.
     Resynchronize,
 }
 

@@ -21,7 +21,11 @@ impl RunningMember {
     pub fn handle_input(&mut self, context: &mut Context, input: Input) {
         match (input, &mut self.entry) {
             (Input::Message { from, message }, _) => self.handle_message(context, from, message),
-            (Input::Connected(peer), _) => self.handle_connected(context, peer),
+            (Input::Connected(peer), _) => {
+                self.handle_connected(context, peer);
+                // The lost messages may include this member's own request to resend.
+                context.send(peer, Message::Resynchronize);
+            }
             (Input::Request { id, request }, Some(entry)) => {
                 let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
                 entry.handle_request(context, id, request, &view);
