@@ -1,6 +1,7 @@
 //! `qmix-lab simulate` without the rest of `qmix-lab`.
 
-mod simulator;
+pub mod fuzz;
+pub mod simulator;
 
 use std::process::ExitCode;
 
