@@ -3,6 +3,7 @@
 mod buckets;
 mod cascades;
 mod descriptor;
+mod drain;
 mod mailboxes;
 mod newsroom_list;
 mod summary;
@@ -14,6 +15,7 @@ pub use cascades::{
     update_relay,
 };
 pub use descriptor::{read_descriptor, write_descriptor};
+pub use drain::check_cascade_is_empty;
 pub use mailboxes::{add_mailboxes, retire_mailbox};
 pub use newsroom_list::{Newsroom, parse_newsroom_list, read_newsroom_list};
 pub use summary::{describe_directory, list_changes};

@@ -3,6 +3,7 @@
 mod authority;
 mod buckets;
 mod fixture;
+mod live_network;
 mod newsroom_list;
 #[path = "../support/mod.rs"]
 mod support;

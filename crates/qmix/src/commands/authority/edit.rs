@@ -12,6 +12,7 @@ use qmix_protocol::directory::{CascadeState, Parameters};
 use crate::authority::{
     self, DEFAULT_BUCKET_SIZE, Draft, Newsroom, Workspace, read_descriptor, read_newsroom_list,
 };
+use crate::commands::status::query_relays;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -204,10 +205,15 @@ impl CascadeCommand {
             Self::Remove { id, force } => {
                 let (id, published) = (CascadeId(id), workspace.published.as_ref());
                 authority::remove_cascade(&mut draft.directory, published, id)?;
-                ensure!(
-                    force || published.and_then(|published| published.get_cascade(id)).is_none(),
-                    "pass --force to remove a published cascade"
-                );
+                if let Some(cascade) = published.and_then(|published| published.get_cascade(id))
+                    && !force
+                {
+                    let answers =
+                        query_relays(cascade.iter_members(), workspace.config.proxy.clone()).await;
+                    authority::check_cascade_is_empty(cascade, &answers).with_context(|| {
+                        format!("cascade {id} may still hold tips; try again later, or pass --force to lose them")
+                    })?;
+                }
                 return Ok(());
             }
         };

@@ -1,0 +1,55 @@
+//! The check that a cascade holds no tip before it is removed.
+
+use anyhow::{Result, ensure};
+use qmix_protocol::BatchNumber;
+use qmix_protocol::directory::{Cascade, RelayDescriptor};
+use qmix_relay::buckets::BucketStatus;
+use qmix_relay::monitoring::MemberDetails;
+
+use crate::commands::status::Answers;
+
+const MAX_LISTED_MAILBOX_COUNT: usize = 5;
+
+/// Requires that 2f+1 entry members have no unbatched packet, and that 2f+1 exit members have
+/// received every batch and deleted it, which they do once all of its mailboxes acknowledge it.
+pub fn check_cascade_is_empty(cascade: &Cascade, answers: &Answers) -> Result<()> {
+    let find_details = |relay: &RelayDescriptor| {
+        let status = answers.get(&relay.identity.signing_key)?.as_ref().ok()?;
+        status.members.iter().find(|member| member.status.cascade == cascade.id)
+    };
+    let collect_details = |group: Option<&Vec<_>>| -> Vec<&MemberDetails> {
+        group.into_iter().flatten().filter_map(find_details).collect()
+    };
+    let quorum_size = cascade.groups.first().map_or(0, Vec::len) / 3 * 2 + 1;
+
+    let mut entry_members = collect_details(cascade.groups.first());
+    entry_members.retain(|member| member.status.is_drained);
+    let drained_count = entry_members.len();
+    ensure!(
+        drained_count >= quorum_size,
+        "{drained_count} entry members have drained; expected at least {quorum_size}"
+    );
+    let open_batch = entry_members.iter().map(|member| member.status.open_batch).max();
+    let last_batch = open_batch.and_then(BatchNumber::previous).unwrap_or_default();
+
+    let exit_members = collect_details(cascade.groups.last());
+    let stores = exit_members.iter().filter_map(|member| member.buckets.as_ref());
+    let stores: Vec<&BucketStatus> =
+        stores.filter(|store| store.complete_batch >= last_batch).collect();
+    ensure!(
+        stores.len() >= quorum_size,
+        "{} exit members have every batch up to {last_batch}; expected at least {quorum_size}",
+        stores.len()
+    );
+    let empty_count =
+        stores.iter().filter(|store| store.stored_bytes == 0 && store.archived_bytes == 0).count();
+    let lagging = stores.iter().max_by_key(|store| store.lagging_mailbox_count).into_iter();
+    let names = lagging.flat_map(|store| &store.lagging_mailboxes).map(|mailbox| &mailbox.name);
+    let names: Vec<_> = names.take(MAX_LISTED_MAILBOX_COUNT).collect();
+    let examples = if names.is_empty() { String::new() } else { format!(", among them {names:?}") };
+    ensure!(
+        empty_count >= quorum_size,
+        "some newsrooms have not fetched batch {last_batch}{examples}"
+    );
+    Ok(())
+}
