@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qmix_client::directory::DirectoryLoader;
+use qmix_client::directory::{DirectoryLoader, LoadError};
+use qmix_protocol::directory::Directory;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -56,7 +57,8 @@ impl Relay {
         let limits = ServerLimits::new(raise_file_limit()?);
 
         let mut loader = DirectoryLoader::new(config.network.clone());
-        let (directory, directory_receiver) = watch::channel(loader.load().await?.directory);
+        let directory = wait_for_directory(&mut loader, config.network.get_poll_interval()).await?;
+        let (directory, directory_receiver) = watch::channel(directory);
         let (members, member_receiver) = watch::channel(BTreeMap::new());
         let handle = RelayHandle {
             members: member_receiver,
@@ -126,6 +128,22 @@ impl Relay {
 impl Drop for Relay {
     fn drop(&mut self) {
         self.scope.cancel();
+    }
+}
+
+/// Retries a failed download, since a relay may start before the first version is published.
+async fn wait_for_directory(
+    loader: &mut DirectoryLoader,
+    interval: Duration,
+) -> Result<Arc<Directory>> {
+    loop {
+        match loader.load().await {
+            Err(error @ LoadError::Download { .. }) => {
+                tracing::warn!("{error}; trying again in {interval:?}");
+                tokio::time::sleep(interval).await;
+            }
+            result => return Ok(result?.directory),
+        }
     }
 }
 

@@ -15,13 +15,14 @@ use anyhow::{Result, ensure};
 use qmix_client::config::ClientConfig;
 use qmix_client::connection::Connection;
 use qmix_client::directory::load_directory;
-use qmix_protocol::directory::{Directory, RelayDescriptor};
+use qmix_protocol::directory::{Cascade, RelayDescriptor};
 use qmix_relay::monitoring::RelayStatus;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::exit::{ExitStatus, WithExitStatus};
-use diagnosis::{Answers, diagnose_network};
+pub use diagnosis::Answers;
+use diagnosis::diagnose_network;
 use report::Health;
 
 const DIRECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -50,7 +51,8 @@ impl Arguments {
         if let Some(warning) = loaded.warning {
             eprintln!("warning: using the cached directory: {warning}");
         }
-        let answers = query_relays(&loaded.directory, config.proxy).await;
+        let relays = loaded.directory.cascades.iter().flat_map(Cascade::iter_members);
+        let answers = query_relays(relays, config.proxy).await;
         let report = diagnose_network(&loaded.directory, &answers);
         let text = match self.json {
             true => serde_json::to_string(&report)? + "\n",
@@ -64,8 +66,10 @@ impl Arguments {
 }
 
 /// Asks each relay once, concurrently.
-async fn query_relays(directory: &Directory, proxy: Option<String>) -> Answers {
-    let relays = directory.cascades.iter().flat_map(|cascade| cascade.iter_members());
+pub async fn query_relays(
+    relays: impl Iterator<Item = &RelayDescriptor>,
+    proxy: Option<String>,
+) -> Answers {
     let relays: BTreeMap<_, _> = relays.map(|relay| (relay.identity.signing_key, relay)).collect();
     let timeout = if proxy.is_some() { PROXY_TIMEOUT } else { DIRECT_TIMEOUT };
     let slots = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
