@@ -79,15 +79,14 @@ impl Source {
                 Ok(admission) => return Ok((view, admission)),
                 Err(error) => error,
             };
-            let min_interval = match error {
+            match error {
                 RefusalError::DirectoryOutdated { .. }
                 | RefusalError::NoActiveCascade
                 | RefusalError::Refusing { reason: RefusalReason::Inactive, .. } => {
-                    OUTDATED_REFRESH_INTERVAL
+                    self.network.wait_for_refresh(OUTDATED_REFRESH_INTERVAL).await;
                 }
-                _ => REFUSED_REFRESH_INTERVAL,
-            };
-            self.network.refresh(min_interval).await;
+                _ => self.network.refresh(REFUSED_REFRESH_INTERVAL).await,
+            }
             if Arc::ptr_eq(&view, &self.network.get_view()) {
                 return Err(error);
             }

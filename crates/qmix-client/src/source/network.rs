@@ -36,16 +36,31 @@ impl Network {
     /// Fetches the directory unless the last fetch ended less than `min_interval` ago.
     pub async fn refresh(&self, min_interval: Duration) {
         let (loader, fetch_time) = &mut *self.loader.lock().await;
-        if fetch_time.elapsed() < min_interval {
-            return;
+        if fetch_time.elapsed() >= min_interval {
+            self.update_view(loader).await;
+            *fetch_time = Instant::now();
         }
+    }
+
+    /// Like [`Self::refresh`], but waits for `min_interval` to pass instead of skipping the fetch.
+    /// Concurrent callers share one fetch.
+    pub async fn wait_for_refresh(&self, min_interval: Duration) {
+        let call_time = Instant::now();
+        let (loader, fetch_time) = &mut *self.loader.lock().await;
+        if *fetch_time <= call_time {
+            tokio::time::sleep_until(*fetch_time + min_interval).await;
+            self.update_view(loader).await;
+            *fetch_time = Instant::now();
+        }
+    }
+
+    async fn update_view(&self, loader: &mut DirectoryLoader) {
         // The loader has a copy, so it reports a failed fetch as a warning.
         if let Ok(directory) = fetch_directory(loader).await
             && directory.version > self.get_view().directory.version
         {
             self.view.send_replace(DirectoryView::new(directory));
         }
-        *fetch_time = Instant::now();
     }
 }
 
