@@ -155,7 +155,11 @@ pub fn decode_body<T: BorshDeserialize>(body: &[u8]) -> Result<T, ConnectionErro
     borsh::from_slice(body).map_err(ConnectionError::Decode)
 }
 
-async fn connect_socket(address: &str, proxy: Option<&str>, local_address: Option<IpAddr>) -> Result<TcpStream, ConnectionError> {
+async fn connect_socket(
+    address: &str,
+    proxy: Option<&str>,
+    local_address: Option<IpAddr>,
+) -> Result<TcpStream, ConnectionError> {
     let build_error = |cause| ConnectionError::Connect { address: address.into(), cause };
     let stream = match (proxy, local_address) {
         (Some(proxy), _) => connect_through_proxy(address, proxy).await?,

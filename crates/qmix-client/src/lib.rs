@@ -5,6 +5,6 @@ pub mod config;
 pub mod connection;
 pub mod directory;
 pub mod files;
+pub mod newsroom;
 pub mod source;
 pub mod tls;
-pub mod newsroom;

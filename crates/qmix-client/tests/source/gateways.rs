@@ -60,9 +60,12 @@ async fn two_silent_members_are_hedged() {
 
 #[tokio::test]
 async fn three_refusals_rule_the_cascade_out_before_a_post() {
-    let network = MockNetwork::start(&[Behavior::Refuse, Behavior::Disconnect, Behavior::Refuse]).await;
+    let network =
+        MockNetwork::start(&[Behavior::Refuse, Behavior::Disconnect, Behavior::Refuse]).await;
     let error = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap_err();
-    let SendError::Refused(RefusalError::Refusing { reason, .. }) = error else { panic!("{error}") };
+    let SendError::Refused(RefusalError::Refusing { reason, .. }) = error else {
+        panic!("{error}")
+    };
     assert_eq!(reason, RefusalReason::Overloaded);
     assert!(network.lock_state().posts.is_empty());
 }

@@ -105,7 +105,8 @@ async fn sample_of_format_1_is_resumed() {
 async fn unreadable_entries_are_skipped_and_kept() {
     let network = MockNetwork::start(&[]).await;
     let outbox = network.open_outbox();
-    for text in [&SAMPLE[..100], &SAMPLE.replace("\"format_version\": 1", "\"format_version\": 2")] {
+    for text in [&SAMPLE[..100], &SAMPLE.replace("\"format_version\": 1", "\"format_version\": 2")]
+    {
         std::fs::write(outbox.path().join(SAMPLE_NAME), text).unwrap();
         assert!(outbox.claim_entries(network.directory.network).unwrap().is_empty());
         assert_eq!(network.read_outbox_files(), [text]);

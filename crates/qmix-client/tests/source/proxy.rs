@@ -35,7 +35,8 @@ async fn forward_connection(stream: TcpStream, log: ProxyLog) -> Option<TcpStrea
         log.lock().unwrap().push(user);
         true
     };
-    let (protocol, _) = Socks5ServerProtocol::accept_password_auth(stream, record_user).await.ok()?;
+    let (protocol, _) =
+        Socks5ServerProtocol::accept_password_auth(stream, record_user).await.ok()?;
     let (protocol, _, TargetAddr::Domain(host, port)) = protocol.read_command().await.ok()? else {
         return None;
     };

@@ -9,8 +9,8 @@ use std::time::Duration;
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::source::{Outbox, Packet, Source, Timing, Tip};
 use qmix_crypto::{
-    Digest, IdentitySecret, LayerContext, LayerSecret, LayerSeed, MailboxSecret, SealContext, TipId,
-    aggregate_bls, open_entries, peel_packet,
+    Digest, IdentitySecret, LayerContext, LayerSecret, LayerSeed, MailboxSecret, SealContext,
+    TipId, aggregate_bls, open_entries, peel_packet,
 };
 use qmix_protocol::api::EpochKeys;
 use qmix_protocol::certificate::EpochKeysStatement;
@@ -110,9 +110,11 @@ impl MockNetwork {
             name: format!("relay-{index}"),
             identity: secrets[index].get_public(),
             peer_address: format!("peer-{index}.invalid:1"),
-            public_address: listeners.get(index).map_or(format!("public-{index}.invalid:1"), |item| {
-                item.local_addr().unwrap().to_string()
-            }),
+            public_address: listeners
+                .get(index)
+                .map_or(format!("public-{index}.invalid:1"), |item| {
+                    item.local_addr().unwrap().to_string()
+                }),
         };
         let relays: Vec<_> = (0..secrets.len()).map(describe_relay).collect();
         let cascade = Cascade {
@@ -127,7 +129,8 @@ impl MockNetwork {
             members.map(build).collect()
         };
         let committees = cascade.build_committees(NETWORK).unwrap().into_iter();
-        let (authority, mailbox_secret) = (IdentitySecret::generate(rng), MailboxSecret::generate(rng));
+        let (authority, mailbox_secret) =
+            (IdentitySecret::generate(rng), MailboxSecret::generate(rng));
         let mailbox = Mailbox {
             name: MAILBOX.into(),
             bucket: BucketIndex(2),
@@ -137,7 +140,8 @@ impl MockNetwork {
             added_version: 1,
         };
         let root = TempDir::new().unwrap();
-        let authorities = Authorities { network: NETWORK, keys: vec![(&authority).into()], threshold: 1 };
+        let authorities =
+            Authorities { network: NETWORK, keys: vec![(&authority).into()], threshold: 1 };
         let location = DirectoryLocation::Path(root.path().join("directory.bin"));
         let network = Arc::new(Self {
             signers: committees.zip(secrets.chunks(MEMBER_COUNT)).map(build_signers).collect(),
@@ -209,7 +213,8 @@ impl MockNetwork {
     /// Peels the included packets, and returns the tips among them for [`MAILBOX`].
     pub fn deliver_tips(&self) -> Vec<(TipId, Vec<u8>)> {
         let deliver = |packet: Packet| {
-            let secrets = (0..GROUP_COUNT).flat_map(|group| self.derive_secrets(group, packet.epoch));
+            let secrets =
+                (0..GROUP_COUNT).flat_map(|group| self.derive_secrets(group, packet.epoch));
             let entry = secrets.fold(packet.bytes.to_vec(), |bytes, secret| {
                 peel_packet(&secret, &bytes).expect("every layer authenticates")
             });
@@ -226,12 +231,18 @@ impl MockNetwork {
 
     fn derive_secrets(&self, group: usize, epoch: Epoch) -> Vec<LayerSecret> {
         let layout = self.entry_committee().layout;
-        let context = LayerContext { network: NETWORK, cascade: 0, group: group as u8, epoch: epoch.0 };
+        let context =
+            LayerContext { network: NETWORK, cascade: 0, group: group as u8, epoch: epoch.0 };
         let derive = |layer| LayerSeed::from_bytes([3; 32]).derive_secret(&context, layout, layer);
         (0..layout.layer_count()).map(derive).collect()
     }
 
-    fn certify<S: Statement>(&self, group: usize, signer_count: usize, statement: S) -> Certificate<S> {
+    fn certify<S: Statement>(
+        &self,
+        group: usize,
+        signer_count: usize,
+        statement: S,
+    ) -> Certificate<S> {
         let signers = self.signers[group][..signer_count].iter();
         let signatures: Vec<_> = signers.map(|signer| signer.sign_bls(&statement)).collect();
         let signature = aggregate_bls(&signatures).unwrap();
@@ -241,7 +252,8 @@ impl MockNetwork {
 
     fn certify_keys(&self, epoch: Epoch, directory_version: u64) -> EpochKeys {
         let certify_group = |group| {
-            let layer_keys = self.derive_secrets(group, epoch).iter().map(LayerSecret::get_public).collect();
+            let layer_keys =
+                self.derive_secrets(group, epoch).iter().map(LayerSecret::get_public).collect();
             self.certify(group, 5, EpochKeysStatement { epoch, directory_version, layer_keys })
         };
         EpochKeys { certificates: (0..GROUP_COUNT).map(certify_group).collect() }
