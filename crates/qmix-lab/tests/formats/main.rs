@@ -1,0 +1,9 @@
+//! Stored samples of every relay format, and seeded mutation fuzzing of every decoder.
+//!
+//! `QMIX_FUZZ_SCALE=100` multiplies the number of mutants, and `QMIX_FUZZ_SEED` changes them.
+
+mod fuzz_files;
+mod fuzz_members;
+mod fuzz_routes;
+mod mutation;
+mod samples;
