@@ -88,7 +88,8 @@ impl Timing {
     pub fn is_epoch_end_due(&mut self, context: &mut Context, demand: &Demand) -> bool {
         let Parameters { epoch_seconds, epoch_packet_count, .. } = context.config.parameters;
         let epoch_duration = Duration::from_secs(epoch_seconds.into());
-        if demand.is_draining {
+        // A recovering member keeps requesting batches until it gets its epoch end.
+        if demand.is_draining && (demand.was_epoch_admitting || !demand.is_batch_requested) {
             return demand.was_epoch_admitting;
         }
         if demand.is_batch_requested

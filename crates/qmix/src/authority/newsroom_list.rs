@@ -8,6 +8,7 @@ use csv::StringRecord;
 use qmix_client::files::read_text;
 use qmix_client::newsroom::NewsroomPublicKey;
 use qmix_protocol::directory::validate_name;
+use unicode_normalization::UnicodeNormalization;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -121,7 +122,7 @@ fn parse_row(record: &StringRecord, columns: &Columns) -> Result<Newsroom> {
             .filter(|cell| !cell.is_empty())
             .with_context(|| format!("`{title}` is empty"))
     };
-    let name = get_cell(columns.name, "name")?.to_owned();
+    let name = normalize_name(get_cell(columns.name, "name")?);
     validate_name(&name).map_err(|reason| anyhow!(reason))?;
     let key = get_cell(columns.key, "public_key")?.parse().context("`public_key` is invalid")?;
     let popularity =
@@ -129,12 +130,26 @@ fn parse_row(record: &StringRecord, columns: &Columns) -> Result<Newsroom> {
     Ok(Newsroom { name, key, popularity: popularity.transpose()? })
 }
 
+/// Returns `name` as a source would type it: in Unicode NFC, and with ordinary spaces.
+pub fn normalize_name(name: &str) -> String {
+    let replace_space = |character: char| {
+        if character.is_whitespace() && !character.is_control() { ' ' } else { character }
+    };
+    name.trim().nfc().map(replace_space).collect()
+}
+
 fn contains_key(cell: &str) -> bool {
     cell.contains("qmix-newsroom-")
 }
 
-/// Parses a whole number, with or without thousands separators or a fraction of one or two zeros.
+/// Parses a whole number, with or without thousands separators or a fraction of one or two zeros,
+/// or in the scientific notation in which spreadsheets save large numbers.
 fn parse_popularity(cell: &str) -> Result<u64> {
+    if cell.to_uppercase().contains("E+")
+        && let Ok(value @ 0.0..1e18) = cell.replace(',', ".").parse::<f64>()
+    {
+        return Ok(value.round() as u64);
+    }
     let whole = [".0", ",0", ".00", ",00"]
         .iter()
         .find_map(|suffix| cell.strip_suffix(suffix))

@@ -21,6 +21,7 @@ fn insert_keys(text: &str) -> String {
 fn spreadsheet_variants_load_like_a_clean_list() {
     let expected = [build_newsroom("Süd, \"Nord\"", 1, 1_200_000), build_newsroom("007", 2, 35)];
     let variants = [
+        "name;public_key;popularity\nSu\u{308}d,\u{a0}\"Nord\";K1;1,2E+06\n007;K2;35\n",
         "name,public_key,popularity\n\"Süd, \"\"Nord\"\"\",K1,1200000\n007,K2,35",
         "Name;Public Key;Popularity\r\n\"Süd, \"\"Nord\"\"\";K1;1.200.000\r\n;;\r\n007;K2;35,00\r\n\r\n",
         "Newsrooms 2027\t\t\n\npopularity\tnotes\tPUBLIC-KEY\tname\n1 200 000\t\"two\nlines\"\tK1\tSüd, \"Nord\"\n35\t\t K2 \t007\u{a0}\n",

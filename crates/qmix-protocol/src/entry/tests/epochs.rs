@@ -112,6 +112,13 @@ fn draining_cascade_closes_its_epoch_and_stays_idle() {
     group.run_for_ms(60_000);
     assert_eq!(group.get_status(0).refusal.unwrap().reason, RefusalReason::Inactive);
     assert_eq!((group.get_open_position().epoch, group.decisions.len()), (Epoch(1), 2));
+    assert!(group.get_status(0).is_drained);
+
+    group.wipe_member(3);
+    group.restart_member(3);
+    group.is_batch_requested = true;
+    group.run_until(|group| !group.get_status(3).is_abstaining);
+    group.is_batch_requested = false;
     group.verify_promises();
     assert!(group.is_saved(saved));
 }

@@ -160,6 +160,7 @@ impl MailboxCommand {
         let directory = &mut draft.directory;
         match self {
             Self::Add { name, public_key, like } => {
+                let name = authority::normalize_name(&name);
                 ensure!(
                     directory.get_mailbox(&name).is_none(),
                     "mailbox {name:?} is already listed"
