@@ -73,7 +73,8 @@ impl Class {
                 handoff::Message::BatchSignature { .. } => Self::BatchSignature,
                 handoff::Message::BatchCertificate { .. } => Self::BatchCertificate,
                 handoff::Message::AcceptanceSignature { .. } => Self::AcceptanceSignature,
-                handoff::Message::AcceptanceCertificate(_) => Self::AcceptanceCertificate,
+                handoff::Message::AcceptanceCertificate(_)
+                | handoff::Message::ReturnedAcceptance(_) => Self::AcceptanceCertificate,
                 _ => Self::Checkpoint,
             },
         }

@@ -11,7 +11,7 @@ use crate::committee::CertificateCollector;
 use crate::context::Context;
 use crate::driver::{Action, DiskState, Event, RecordError, Table};
 use crate::health::Health;
-use crate::ids::{BatchNumber, MemberIndex, Time};
+use crate::ids::{BatchNumber, MemberIndex, Peer, Time};
 use crate::ledger::Ledger;
 use crate::mixing::{BATCH_WINDOW, Mixer};
 
@@ -243,12 +243,25 @@ impl Certifier {
         let certificate = checkpoint.certificate.clone();
         Record::Checkpoint(Box::new(checkpoint.clone())).store(context);
         self.checkpoint = Some(checkpoint);
+        for peer in context.list_linked_peers() {
+            self.return_acceptance(context, peer);
+        }
         if !self.certificates.contains_key(&batch) {
             self.insert_certificate(context, certificate);
         }
         self.open = self.open.split_off(&batch.next());
         self.next_checkpoint_request = context.now + CHECKPOINT_DELAY;
         self.alarm = None;
+    }
+
+    /// Sends the checkpoint's acceptance certificate to `peer`, if that is in the next group. Its
+    /// signers held the certificates of all earlier batches.
+    pub fn return_acceptance(&self, context: &mut Context, peer: Peer) {
+        if peer.group > context.own_group()
+            && let Some(certificate) = self.checkpoint().and_then(|item| item.acceptance.clone())
+        {
+            context.send(peer, Message::ReturnedAcceptance(certificate));
+        }
     }
 
     /// Returns the newest checkpoint that this member can prove, if it is not set yet.

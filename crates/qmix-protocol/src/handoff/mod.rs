@@ -23,7 +23,7 @@ use crate::ids::BatchNumber;
 /// Interval at which unanswered signatures, certificates and requests are sent again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(1500);
 
-/// A certificate in a message belongs to the sender's group.
+/// Unless stated otherwise, a certificate in a message belongs to the sender's group.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     BatchSignature {
@@ -40,6 +40,9 @@ pub enum Message {
         signature: BlsSignature,
     },
     AcceptanceCertificate(AcceptanceCertificate),
+    /// The receiver's own group's certificate, for which the sender has dropped its data. A cheating
+    /// member may have assembled it and shown it only upstream.
+    ReturnedAcceptance(AcceptanceCertificate),
     /// Asks for the certificates of past batches.
     CertificateRequest(Vec<BatchNumber>),
     CheckpointRequest,

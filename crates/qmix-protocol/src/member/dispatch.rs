@@ -62,6 +62,7 @@ impl RunningMember {
         }
         self.keys.handle_connected(context, peer);
         self.transfers.handle_connected(context, peer);
+        self.certifier.return_acceptance(context, peer);
     }
 
     fn handle_message(&mut self, context: &mut Context, from: Peer, message: Message) {
@@ -131,7 +132,8 @@ impl RunningMember {
                     first_retained_batch,
                 );
             }
-            (Equal, AcceptanceCertificate(certificate)) => {
+            (Equal, AcceptanceCertificate(certificate))
+            | (Less, ReturnedAcceptance(certificate)) => {
                 return self.acceptor.handle_certificate(context, certificate);
             }
             (Equal, Checkpoint(checkpoint))

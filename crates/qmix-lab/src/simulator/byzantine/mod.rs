@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qmix_crypto::hash_packet;
 use qmix_protocol::api::{ExcludedStatement, InclusionResponse, MemberStatus, Request, Response};
-use qmix_protocol::context::{MemberConfig, encode};
+use qmix_protocol::context::MemberConfig;
 use qmix_protocol::driver::{DiskState, RecordError, RequestId, StateMachine};
 use qmix_protocol::member::Member;
 use qmix_protocol::{Action, Input, MemberSet, Message, Peer, Time, recovery};
@@ -16,7 +16,7 @@ use rand::{Rng, RngCore, SeedableRng};
 
 use super::Random;
 use super::class::Class;
-use super::plan::draw_duration;
+use super::plan::{draw_duration, draw_item};
 use crate::fuzz::{generate_value, mutate_value};
 use agreement::AgreementAttack;
 
@@ -42,7 +42,7 @@ pub enum Behavior {
     ForgeCertificates,
     /// Lies in heartbeats, recovery replies and inclusion answers.
     MisreportState,
-    /// Changes one byte of some messages.
+    /// Mutates the encoding of some messages.
     Corrupt,
     /// Fills its lane with invalid packets, regardless of the cap.
     Flood,
@@ -76,6 +76,8 @@ pub struct ByzantineMember {
     /// The members of any group that get different messages than the others.
     targets: MemberSet,
     omitted_classes: Vec<Class>,
+    /// Indexed by group.
+    omitted_members: Vec<MemberSet>,
     agreement: AgreementAttack,
     extra_actions: Vec<Action>,
     /// The earliest watermark of each peer, with which it answers recovery checks.
@@ -96,7 +98,12 @@ impl ByzantineMember {
         if behaviors.contains(&Behavior::Flood) {
             member_config.parameters.max_lane_backlog = 30_000;
         }
+        let draw_members = |_| {
+            let masks = [0, rng.random(), u8::MAX];
+            MemberSet(draw_item(&mut rng, &masks))
+        };
         Ok(Self {
+            omitted_members: config.committees.iter().map(draw_members).collect(),
             member: Member::new(member_config, disk, seed, Time::default())?,
             config,
             behaviors,
@@ -136,7 +143,7 @@ impl ByzantineMember {
     /// Returns what `to` gets instead of `message`.
     fn rewrite_message(&mut self, to: Peer, mut message: Message) -> Vec<Message> {
         if self.has_behavior(Behavior::Omit)
-            && self.targets.contains(to.member)
+            && self.omitted_members[to.group.index()].contains(to.member)
             && self.omitted_classes.contains(&Class::from_message(&message))
         {
             return Vec::new();
@@ -149,11 +156,7 @@ impl ByzantineMember {
             return messages;
         }
         if self.has_behavior(Behavior::Corrupt) && self.rng.random_ratio(1, 8) {
-            let mut bytes = encode(&message);
-            // The headers, at the start, select the most code paths.
-            let index = (self.rng.random::<f64>().powi(3) * bytes.len() as f64) as usize;
-            bytes[index] ^= 1 << self.rng.random_range(0..8);
-            return borsh::from_slice(&bytes).into_iter().collect();
+            return mutate_value(&mut self.rng, &message).into_iter().collect();
         }
         match &mut message {
             Message::Agreement(message) => return self.rewrite_agreement_message(to, message),
