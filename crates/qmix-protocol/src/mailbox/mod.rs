@@ -5,6 +5,8 @@
 mod acknowledgement;
 mod index;
 mod page;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 pub use acknowledgement::{Acknowledgement, AcknowledgementSecret};

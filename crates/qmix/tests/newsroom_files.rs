@@ -1,0 +1,193 @@
+//! The newsroom commands that need no network. `samples/newsroom` holds format version 1.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Output;
+
+use qmix_client::newsroom::{Inbox, KeyFormatError, NewsroomKey, NewsroomPublicKey};
+use qmix_crypto::TipId;
+use qmix_protocol::{BatchNumber, CascadeId};
+use tempfile::TempDir;
+
+use support::{assert_exit_code, create_command, parse_json_lines};
+
+mod support;
+
+/// A temporary working directory with the files `key` and `inbox`.
+struct Workspace(TempDir);
+
+impl Workspace {
+    fn new(bodies: &[&[u8]]) -> Self {
+        let workspace = Self(tempfile::tempdir().unwrap());
+        workspace.run_successfully("keygen --key key");
+        let inbox = Inbox::open(&workspace.get_path("inbox")).unwrap();
+        inbox.store_tips(CascadeId(2), BatchNumber(7), &build_tips(bodies)).unwrap();
+        workspace
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn run_command(&self, arguments: &str) -> Output {
+        let mut command = create_command();
+        command.current_dir(self.0.path()).arg("newsroom").args(arguments.split(' '));
+        command.output().unwrap()
+    }
+
+    fn run_successfully(&self, arguments: &str) -> String {
+        let output = self.run_command(arguments);
+        assert_exit_code(&output, 0, "");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn does_any_file_contain(&self, text: &str) -> bool {
+        fs::read_dir(self.0.path()).unwrap().any(|entry| {
+            let bytes = fs::read(entry.unwrap().path()).unwrap();
+            bytes.windows(text.len()).any(|window| window == text.as_bytes())
+        })
+    }
+}
+
+fn build_tips(bodies: &[&[u8]]) -> Vec<(TipId, Vec<u8>)> {
+    (1..).zip(bodies).map(|(index, body)| (TipId([index; 16]), body.to_vec())).collect()
+}
+
+fn get_mode(path: &Path) -> u32 {
+    fs::metadata(path).unwrap().permissions().mode() & 0o777
+}
+
+#[test]
+fn keygen_protects_the_key_and_prints_a_checked_token() {
+    let workspace = Workspace::new(&[]);
+    let token = workspace.run_successfully("keygen --key second");
+    let path = workspace.get_path("second");
+    assert_eq!(token.parse(), Ok(NewsroomKey::load(&path).unwrap().get_public()));
+    assert_eq!(get_mode(&path), 0o600);
+    assert_exit_code(&workspace.run_command("keygen --key second"), 2, "exists");
+
+    let secret = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("\u{feff}{}\r\n", secret.trim())).unwrap();
+    assert_eq!(workspace.run_successfully("public-key --key second"), token);
+
+    let mut mistyped = token.clone();
+    mistyped.replace_range(30..31, if &token[30..31] == "0" { "1" } else { "0" });
+    assert_eq!(mistyped.parse::<NewsroomPublicKey>(), Err(KeyFormatError::WrongChecksum));
+    assert!(secret.parse::<NewsroomPublicKey>().is_err());
+    fs::write(&path, token).unwrap();
+    assert_exit_code(&workspace.run_command("public-key --key second"), 2, "secret key");
+}
+
+#[test]
+fn wrong_store_paths_are_refused_and_left_unchanged() {
+    let workspace = Workspace::new(&[b"tip"]);
+    workspace.run_successfully("backup --key key --store inbox --output backup");
+    for (name, message) in [("key", "not a database"), ("backup", "not an inbox")] {
+        let content = fs::read(workspace.get_path(name)).unwrap();
+        assert_exit_code(&workspace.run_command(&format!("list --store {name}")), 2, message);
+        assert_eq!(fs::read(workspace.get_path(name)).unwrap(), content);
+    }
+    assert_exit_code(&workspace.run_command("list --store missing"), 2, "missing");
+    assert!(!workspace.get_path("missing").exists());
+}
+
+#[test]
+fn deleted_tip_is_erased_and_does_not_come_back() {
+    let secret_tip = "confidential ".repeat(150);
+    let mut bodies = vec![&[b'x'; 900][..]; 200];
+    bodies[77] = secret_tip.as_bytes();
+    let workspace = Workspace::new(&bodies);
+    let inbox = Inbox::open(&workspace.get_path("inbox")).unwrap();
+    // The update leaves a second copy of the tip in the write-ahead log.
+    assert!(inbox.set_read_state(78, true).unwrap());
+    assert!(workspace.does_any_file_contain("confidential"));
+    inbox.delete_tips(&[78]).unwrap();
+    assert!(!workspace.does_any_file_contain("confidential"));
+    assert_eq!(inbox.store_tips(CascadeId(3), BatchNumber(1), &build_tips(&bodies)).unwrap(), 0);
+    assert_eq!(inbox.count_tips().unwrap().total, 199);
+}
+
+#[test]
+fn backup_restores_key_tips_read_state_deletions_and_cursors() {
+    let bodies: [&[u8]; 3] = [b"first", b"second", b"\xff\0"];
+    let workspace = Workspace::new(&bodies);
+    // The inbox stays open, as it does while `serve` runs.
+    let inbox = Inbox::open(&workspace.get_path("inbox")).unwrap();
+    inbox.delete_tips(&[2]).unwrap();
+    inbox.set_read_state(1, true).unwrap();
+    workspace.run_successfully("backup --key key --store inbox --output backup");
+    workspace.run_successfully("restore --input backup --key new/key --store new/inbox");
+
+    for name in ["backup", "new/key", "new/inbox"] {
+        assert_eq!(get_mode(&workspace.get_path(name)), 0o600);
+    }
+    let read_file = |name| fs::read(workspace.get_path(name)).unwrap();
+    assert_eq!(read_file("new/key"), read_file("key"));
+    let seed = hex::decode(&read_file("key")[24..88]).unwrap();
+    let has_seed = |name| read_file(name).windows(32).any(|window| window == seed);
+    assert!(has_seed("backup") && !has_seed("new/inbox"));
+    let restored = Inbox::open(&workspace.get_path("new/inbox")).unwrap();
+    assert_eq!(restored.list_tips(0, 9).unwrap(), inbox.list_tips(0, 9).unwrap());
+    assert_eq!(restored.get_cursor(CascadeId(2)).unwrap(), BatchNumber(7));
+    assert_eq!(restored.store_tips(CascadeId(2), BatchNumber(8), &build_tips(&bodies)).unwrap(), 0);
+}
+
+#[test]
+fn backup_and_restore_replace_nothing_and_refuse_bad_input() {
+    let workspace = Workspace::new(&[&[b'x'; 2048][..]; 50]);
+    workspace.run_successfully("backup --key key --store inbox --output backup");
+    workspace.run_successfully("keygen --key other");
+    let backup = fs::read(workspace.get_path("backup")).unwrap();
+    fs::write(workspace.get_path("truncated"), &backup[..backup.len() / 2]).unwrap();
+    for (arguments, message) in [
+        ("backup --key key --store inbox --output key", "exists"),
+        ("export --store inbox --output inbox", "exists"),
+        ("restore --input backup --key new-key --store inbox", "exists"),
+        ("restore --input backup --key other --store new-inbox", "exists"),
+        ("restore --input inbox --key new-key --store new-inbox", "not a newsroom backup"),
+        ("restore --input truncated --key new-key --store new-inbox", "malformed"),
+    ] {
+        assert_exit_code(&workspace.run_command(arguments), 2, message);
+        assert!(
+            !workspace.get_path("new-key").exists() && !workspace.get_path("new-inbox").exists()
+        );
+    }
+    workspace.run_successfully("restore --input backup --key key --store new-inbox");
+}
+
+#[test]
+fn tips_stay_text_in_a_terminal_and_a_spreadsheet() {
+    let bodies: [&[u8]; 4] =
+        [b"=1+1", b"say \"a\";@SUM(1)\r\n-2", b"\x1b]0;x\x07\r\xc2\x9b\xff\nTip 9", b""];
+    let workspace = Workspace::new(&bodies);
+    let listing = workspace.run_successfully("list --store inbox");
+    assert!(listing.contains("  | \\x1b]0;x\\x07\\x0d\\u{9b}\\xff\n  | Tip 9\n"), "{listing}");
+
+    workspace.run_successfully("export --store inbox --output tips.csv");
+    let table = fs::read_to_string(workspace.get_path("tips.csv")).unwrap();
+    let rows = table.split_terminator("\r\n").skip(1);
+    let cells: Vec<_> = rows.map(|row| row.splitn(5, ',').last().unwrap()).collect();
+    assert_eq!(cells[..2], ["\"'=1+1\"", "\"say \"\"a\"\";'@SUM(1)\n'-2\""]);
+    assert_eq!(cells.len(), 4);
+
+    let objects = parse_json_lines(&workspace.run_command("list --store inbox --json"));
+    assert_eq!(objects[0]["tip_id"], "01".repeat(16));
+    assert_eq!(objects[2]["body_base64"], "G10wO3gHDcKb/wpUaXAgOQ==");
+}
+
+#[test]
+fn samples_of_format_version_1_open() {
+    let workspace = Workspace(tempfile::tempdir().unwrap());
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/newsroom");
+    for name in ["sample.key", "sample.inbox", "sample.backup"] {
+        fs::copy(samples.join(name), workspace.get_path(name)).unwrap();
+    }
+    let public_key = fs::read_to_string(samples.join("sample.public")).unwrap();
+    assert_eq!(workspace.run_successfully("public-key --key sample.key"), public_key);
+    workspace.run_successfully("restore --input sample.backup --key sample.key --store restored");
+    for name in ["sample.inbox", "restored"] {
+        let listing = workspace.run_successfully(&format!("list --store {name}"));
+        assert!(listing.contains("  | A sample tip.\n"), "{listing}");
+    }
+}
