@@ -70,6 +70,10 @@ impl Server {
         {
             tracing::warn!("cannot set the write timeout of client connections: {error}");
         }
+        // Bucket pages leave in bursts, between which CUBIC would restart from a small window. The
+        // peer transport reports a missing BBR.
+        #[cfg(target_os = "linux")]
+        drop(socket2::SockRef::from(&listener).set_tcp_congestion(b"bbr"));
         let server = Arc::new(self);
         let max_connection_count = server.limits.max_connection_count;
         let serve = |stream, address| server.clone().serve_connection(stream, address);

@@ -19,6 +19,8 @@ use super::{ExitGroup, run_computation};
 
 /// It only frees the connection: other members are asked much earlier.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A slower reply lowers the number of parallel requests, and a faster one raises it.
+pub(super) const TARGET_LATENCY: Duration = Duration::from_secs(8);
 /// Minimum time between two requests to one member for the same pages.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A member that answers the long poll this long after the batch is known loses its turn.
@@ -50,7 +52,8 @@ pub(super) struct Fetcher {
 
 impl Fetcher {
     pub fn new(group: Arc<ExitGroup>, bucket: BucketIndex, members: MemberSet) -> Self {
-        Self { group, bucket, ranking: Mutex::new(Ranking::new(members)) }
+        let ranking = Mutex::new(Ranking::new(members, group.committee.fault_count()));
+        Self { group, bucket, ranking }
     }
 
     fn lock_ranking(&self) -> MutexGuard<'_, Ranking> {
@@ -58,23 +61,27 @@ impl Fetcher {
     }
 
     /// Returns page `page_index` of `batch` and of up to `batch_count - 1` later batches. Waits for
-    /// the batch to exist, and retries without limit.
+    /// the batch to exist, and retries without limit. Requests that run in parallel are
+    /// `is_striped`, and go to different members.
     pub async fn fetch(
         &self,
         batch: BatchNumber,
         page_index: u32,
         batch_count: u32,
+        is_striped: bool,
     ) -> BucketEvent {
         let query =
             ReadQuery { bucket: self.bucket, batch, page_index, batch_count, wait_ms: MAX_WAIT_MS };
         let fault_count = self.group.committee.fault_count();
-        let (start_time, latest_at_start) = (Instant::now(), self.group.get_latest_batch());
-        let members = self.lock_ranking().list_members(page_index > 0);
+        let start_time = Instant::now();
+        // An honest member may not have the latest batch yet.
+        let last_due_batch = BatchNumber(batch.0 + u64::from(batch_count) - 1)
+            .min(self.group.get_latest_batch().previous().unwrap_or_default());
+        let members = self.lock_ranking().list_members(is_striped);
         let mut hedge_delay = self.lock_ranking().get_hedge_delay();
         // Each member is either here, with the earliest time of its next request, or in `attempts`.
         let mut waiting: VecDeque<_> = members.iter().map(|&member| (member, start_time)).collect();
         let mut attempts = FuturesUnordered::new();
-        let mut failed_members = MemberSet::EMPTY;
         let mut deletions = BTreeMap::new();
         // Both are `None` until the batch is known to exist, as a long poll is silent before that.
         let (mut certified_time, mut hedge_deadline) = (None, None);
@@ -89,29 +96,22 @@ impl Fetcher {
                     let retry = (member, request_time + RETRY_INTERVAL);
                     match answer {
                         Answer::Pages(pages) => {
+                            let latency = certified_time.map_or(Duration::ZERO, |time| {
+                                request_time.max(time).elapsed()
+                            });
                             let mut ranking = self.lock_ranking();
-                            for &earlier in members.iter().take_while(|&&other| other != member) {
-                                // Without the page, an honest member may only be behind.
-                                let has_answered = waiting.iter().any(|item| item.0 == earlier);
-                                if has_answered && !failed_members.contains(earlier) {
-                                    ranking.rotate(earlier);
-                                } else {
-                                    ranking.demote(earlier);
-                                }
-                            }
-                            if page_index > 0 {
-                                ranking.record_page_latency(request_time.elapsed());
-                            } else if is_lagging(&pages, latest_at_start, certified_time) {
+                            let earlier = members.iter().take_while(|&&other| other != member);
+                            earlier.for_each(|&other| ranking.demote(other));
+                            ranking.record_latency(latency);
+                            if is_short(&pages, last_due_batch) {
+                                ranking.demote(member);
+                            } else if !is_striped && latency > MAX_LONG_POLL_LAG {
                                 ranking.rotate(member);
                             }
                             return BucketEvent::Pages(pages);
                         }
                         Answer::Missing if certified_time.is_none() => waiting.push_front(retry),
-                        Answer::Missing => waiting.push_back(retry),
-                        Answer::Failed => {
-                            failed_members.insert(member);
-                            waiting.push_back(retry);
-                        }
+                        Answer::Missing | Answer::Failed => waiting.push_back(retry),
                         Answer::DeletedThrough(last_batch) => {
                             deletions.insert(member, last_batch);
                             start_count = if deletions.len() == 1 { waiting.len() } else { 0 };
@@ -188,15 +188,13 @@ impl Fetcher {
     }
 }
 
-/// Returns whether a valid reply to a long poll came late, or left out batches that were certified
-/// before the request. Either would let a member delay the reader without ever failing.
-fn is_lagging(
-    pages: &[VerifiedPage],
-    latest_at_start: BatchNumber,
-    certified_time: Option<Instant>,
-) -> bool {
-    let byte_count: usize = pages.iter().map(|page| page.page().entries.len()).sum();
-    let is_short = byte_count < TARGET_REPLY_BYTES / 2
-        && pages.last().is_some_and(|page| page.page().get_batch() < latest_at_start);
-    is_short || certified_time.is_some_and(|time| time.elapsed() > MAX_LONG_POLL_LAG)
+pub(super) fn count_entry_bytes(pages: &[VerifiedPage]) -> usize {
+    pages.iter().map(|page| page.page().entries.len()).sum()
+}
+
+/// Returns whether a valid reply had room for more, and still ends before `last_due_batch`. Such
+/// replies would let a member make the reader fall behind without ever failing.
+fn is_short(pages: &[VerifiedPage], last_due_batch: BatchNumber) -> bool {
+    count_entry_bytes(pages) < TARGET_REPLY_BYTES
+        && pages.last().is_some_and(|page| page.page().get_batch() < last_due_batch)
 }

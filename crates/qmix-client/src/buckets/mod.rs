@@ -1,6 +1,7 @@
 //! Verified downloads from an exit group, for newsrooms and for bucket stores that refill.
 
 mod fetcher;
+mod first_pages;
 mod group;
 mod ranking;
 mod reader;

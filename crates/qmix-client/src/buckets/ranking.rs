@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 /// The first demotion of a member lasts this long, and each later one twice as long as the last.
 const FIRST_DEMOTION: Duration = Duration::from_secs(60);
-const MAX_DEMOTION_DOUBLINGS: u32 = 10;
+const MAX_DEMOTION_DOUBLINGS: u32 = 6;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 const LATENCY_SAMPLE_COUNT: usize = 15;
 
@@ -24,32 +24,38 @@ struct Rank {
 pub(super) struct Ranking {
     /// The first member that is not demoted serves the long poll.
     ranks: VecDeque<Rank>,
+    fault_count: usize,
     stripe_index: usize,
-    /// Recent latencies of requests for the later pages of a batch.
-    page_latencies: VecDeque<Duration>,
+    /// The latencies of recent replies, without the wait for their batch.
+    latencies: VecDeque<Duration>,
 }
 
 impl Ranking {
     /// Starts with a random order, which spreads the readers over the members.
-    pub fn new(members: MemberSet) -> Self {
+    pub fn new(members: MemberSet, fault_count: usize) -> Self {
         let build_rank = |member| Rank { member, demoted_until: None, demotion_count: 0 };
         let mut ranks: Vec<_> = members.iter().map(build_rank).collect();
         ranks.shuffle(&mut rand::rng());
-        Self { ranks: ranks.into(), stripe_index: 0, page_latencies: VecDeque::new() }
+        Self { ranks: ranks.into(), fault_count, stripe_index: 0, latencies: VecDeque::new() }
     }
 
     /// Returns every member, demoted ones last. With `is_striped`, each call starts with the next
     /// member that is not demoted.
     pub fn list_members(&mut self, is_striped: bool) -> Vec<MemberIndex> {
-        let now = Instant::now();
-        let (mut preferred, mut demoted): (Vec<_>, Vec<_>) =
-            self.ranks.iter().partition(|rank| rank.demoted_until.is_none_or(|end| end <= now));
+        let now = Some(Instant::now());
+        let mut demoted: Vec<_> =
+            self.ranks.iter().filter(|rank| rank.demoted_until > now).collect();
+        demoted.sort_by_key(|rank| rank.demoted_until);
+        // If more than f look bad, the cause is the network, and the load must stay spread.
+        let demoted = &demoted[demoted.len().saturating_sub(self.fault_count)..];
+        let demoted: Vec<_> = demoted.iter().map(|rank| rank.member).collect();
+        let members = self.ranks.iter().map(|rank| rank.member);
+        let mut preferred: Vec<_> = members.filter(|member| !demoted.contains(member)).collect();
         if is_striped && !preferred.is_empty() {
             self.stripe_index = (self.stripe_index + 1) % preferred.len();
             preferred.rotate_left(self.stripe_index);
         }
-        demoted.sort_by_key(|rank| rank.demoted_until);
-        preferred.iter().chain(&demoted).map(|rank| rank.member).collect()
+        [preferred, demoted].concat()
     }
 
     /// Moves `member` to the end of the order.
@@ -64,22 +70,20 @@ impl Ranking {
         self.rotate(member);
         let now = Instant::now();
         let rank = self.ranks.back_mut().expect("a group has members");
-        if rank.demoted_until.is_none_or(|end| end <= now) {
-            let factor = 1 << rank.demotion_count.min(MAX_DEMOTION_DOUBLINGS);
-            rank.demoted_until = Some(now + FIRST_DEMOTION * factor);
-            rank.demotion_count += 1;
-        }
+        let factor = 1 << rank.demotion_count.min(MAX_DEMOTION_DOUBLINGS);
+        rank.demoted_until = Some(now + FIRST_DEMOTION * factor);
+        rank.demotion_count += 1;
     }
 
-    pub fn record_page_latency(&mut self, latency: Duration) {
-        self.page_latencies.truncate(LATENCY_SAMPLE_COUNT - 1);
-        self.page_latencies.push_front(latency);
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.latencies.truncate(LATENCY_SAMPLE_COUNT - 1);
+        self.latencies.push_front(latency);
     }
 
-    /// Returns the time after which another member is asked too. It follows the median latency of
-    /// striped requests, which f members cannot raise.
+    /// Returns the time after which another member is asked too. It follows the median latency,
+    /// which f members cannot raise, because requests are striped or move on after a slow reply.
     pub fn get_hedge_delay(&self) -> Duration {
-        let mut latencies: Vec<_> = self.page_latencies.iter().copied().collect();
+        let mut latencies: Vec<_> = self.latencies.iter().copied().collect();
         latencies.resize(LATENCY_SAMPLE_COUNT, Duration::ZERO);
         latencies.sort();
         MIN_HEDGE_DELAY + latencies[LATENCY_SAMPLE_COUNT / 2] * 3 / 2

@@ -1,7 +1,7 @@
 //! Reads a bucket in order, with many requests in flight.
 //!
-//! One long poll follows the first page of each batch. That page tells how many more there are, and
-//! those are fetched in parallel from all members while the long poll continues.
+//! The first page of a batch tells how many more there are. Those are fetched in parallel from all
+//! members, while the request for the next first page is under way.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,14 +12,15 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
 use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_protocol::ids::BucketIndex;
-use qmix_protocol::mailbox::{MAX_READ_BATCH_COUNT, PAGE_ENTRY_COUNT, VerifiedPage};
+use qmix_protocol::mailbox::{PAGE_ENTRY_COUNT, VerifiedPage};
 use qmix_protocol::{BatchNumber, MemberSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
 use tokio::time::Instant;
 
 use super::ExitGroup;
-use super::fetcher::{BucketEvent, Fetcher};
+use super::fetcher::{BucketEvent, Fetcher, TARGET_LATENCY};
+use super::first_pages::FirstPages;
 
 /// Limit on the bytes that are requested or downloaded, and not consumed yet.
 const BUFFER_BYTES: usize = 64 << 20;
@@ -29,8 +30,6 @@ const PAGE_OVERHEAD_BYTES: usize = 2048;
 const CHUNK_BYTES: usize = 8 << 20;
 const INITIAL_CONCURRENCY: usize = 16;
 const CONCURRENCY_RANGE: RangeInclusive<usize> = 2..=64;
-/// Each page that takes longer lowers the concurrency, and each other page raises it.
-const TARGET_PAGE_LATENCY: Duration = Duration::from_secs(8);
 
 /// The next part of a bucket.
 #[derive(Debug, Default)]
@@ -101,7 +100,7 @@ impl BucketReader {
                 }
             }
             if byte_count < CHUNK_BYTES {
-                next_event = self.events.next().now_or_never().flatten();
+                next_event = unconstrained(self.events.next()).now_or_never().flatten();
             }
         }
         self.completed_batch = chunk.completed_batch;
@@ -120,24 +119,18 @@ struct Scheduler {
 
 impl Scheduler {
     async fn run(mut self, batches: RangeInclusive<BatchNumber>) {
-        let (mut batch, last_batch) = batches.into_inner();
-        while batch <= last_batch {
-            let batch_count = (last_batch.0 - batch.0).min(MAX_READ_BATCH_COUNT as u64 - 1) + 1;
-            match self.fetcher.fetch(batch, 0, batch_count as u32).await {
-                BucketEvent::Skipped(skipped_batch) => {
-                    drop(self.reserve_slot(0).await.send(BucketEvent::Skipped(skipped_batch)));
-                    batch = skipped_batch.next();
-                }
-                BucketEvent::Pages(pages) => {
-                    for page in pages {
-                        let page_count = page.page_count();
-                        let slot = self.reserve_slot(page.page().entries.len()).await;
-                        drop(slot.send(BucketEvent::Pages(vec![page])));
-                        for page_index in 1..page_count {
-                            self.start_page_task(batch, page_index).await;
-                        }
-                        batch = batch.next();
-                    }
+        let mut first_pages = FirstPages::new(self.fetcher.clone(), batches);
+        while let Some(event) = first_pages.read_event().await {
+            let BucketEvent::Pages(pages) = event else {
+                drop(self.reserve_slot(0).await.send(event));
+                continue;
+            };
+            for page in pages {
+                let (batch, page_count) = (page.page().get_batch(), page.page_count());
+                let slot = self.reserve_slot(page.page().entries.len()).await;
+                drop(slot.send(BucketEvent::Pages(vec![page])));
+                for page_index in 1..page_count {
+                    self.start_page_task(batch, page_index).await;
                 }
             }
         }
@@ -159,7 +152,7 @@ impl Scheduler {
         let (fetcher, concurrency) = (self.fetcher.clone(), self.concurrency.clone());
         self.page_tasks.spawn(async move {
             let start_time = Instant::now();
-            let event = fetcher.fetch(batch, page_index, 1).await;
+            let event = fetcher.fetch(batch, page_index, 1, true).await;
             concurrency.release(start_time.elapsed());
             drop(slot.send(event));
         });
@@ -182,7 +175,7 @@ impl ConcurrencyLimit {
     }
 
     fn release(&self, latency: Duration) {
-        let permit_count = if latency < TARGET_PAGE_LATENCY { 2 } else { 0 };
+        let permit_count = if latency < TARGET_LATENCY { 2 } else { 0 };
         let update = self.limit.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |limit| {
             Some(limit + permit_count - 1).filter(|limit| CONCURRENCY_RANGE.contains(limit))
         });

@@ -6,7 +6,7 @@ use super::{Acknowledgement, Page};
 use crate::certificate::BatchCertificate;
 use crate::ids::{BatchNumber, BucketIndex};
 
-/// A store adds no further page to a reply of this size.
+/// A store adds no further page to a reply whose entries have this size.
 pub const TARGET_REPLY_BYTES: usize = 2 << 20;
 /// Clients refuse a longer reply.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;

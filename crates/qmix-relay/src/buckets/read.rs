@@ -19,6 +19,27 @@ pub(super) enum Lookup {
     Missing,
 }
 
+struct Reply {
+    query: ReadQuery,
+    pages: Vec<Page>,
+    byte_count: usize,
+}
+
+impl Reply {
+    /// Returns `None` if the reply is full.
+    fn get_next_batch(&self) -> Option<BatchNumber> {
+        let page_count = self.pages.len() as u32;
+        let has_room = page_count < self.query.batch_count.min(MAX_READ_BATCH_COUNT)
+            && self.byte_count < TARGET_REPLY_BYTES;
+        self.query.batch.0.checked_add(page_count.into()).filter(|_| has_room).map(BatchNumber)
+    }
+
+    fn push_page(&mut self, page: Page) {
+        self.byte_count += page.entries.len();
+        self.pages.push(page);
+    }
+}
+
 impl BucketStore {
     /// Returns only pages that match their certificate. It never claims that a batch is empty or
     /// absent without a proof, so a store that is still refilling cannot give a wrong answer.
@@ -32,35 +53,38 @@ impl BucketStore {
                 return Ok(ReadReply::Pages(Vec::new()));
             }
         }
-        let (mut pages, object) = self.run_blocking(move |store| store.read_local(query)).await?;
-        if let Some(object) = object.filter(|_| pages.is_empty()) {
-            pages = self.read_object(&object).await;
-            pages.retain(|page| page.get_batch() >= query.batch);
-            pages.truncate(query.batch_count as usize);
+        let mut reply = Reply { query, pages: Vec::new(), byte_count: 0 };
+        loop {
+            let object;
+            (reply, object) = self.run_blocking(|store| store.read_local(reply)).await?;
+            let Some(object) = object else { break };
+            let page_count = reply.pages.len();
+            for page in self.read_object(&object).await {
+                if reply.get_next_batch() == Some(page.get_batch()) {
+                    reply.push_page(page);
+                }
+            }
+            if reply.pages.len() == page_count {
+                break;
+            }
         }
+        let pages = reply.pages;
         let floor = get_floor();
         let is_deleted = pages.is_empty() && query.batch <= floor;
         Ok(if is_deleted { ReadReply::DeletedThrough(floor) } else { ReadReply::Pages(pages) })
     }
 
-    /// Returns the consecutive pages on this disk, and the archived object that follows them.
-    fn read_local(&self, query: ReadQuery) -> Result<(Vec<Page>, Option<Record>)> {
-        let (mut pages, mut byte_count) = (Vec::new(), 0);
-        let batches = query.batch.0..=self.served_batch.borrow().0;
-        for batch in batches.take(query.batch_count.min(MAX_READ_BATCH_COUNT) as usize) {
-            match self.find_page(query.bucket, BatchNumber(batch), query.page_index)? {
-                Lookup::Found(page) => {
-                    byte_count += page.entries.len();
-                    pages.push(*page);
-                }
-                Lookup::Archived(object) => return Ok((pages, Some(object))),
+    /// Adds the next pages that are on this disk, and returns the archived object that follows them.
+    fn read_local(&self, mut reply: Reply) -> Result<(Reply, Option<Record>)> {
+        let served_batch = *self.served_batch.borrow();
+        while let Some(batch) = reply.get_next_batch().filter(|&batch| batch <= served_batch) {
+            match self.find_page(reply.query.bucket, batch, reply.query.page_index)? {
+                Lookup::Found(page) => reply.push_page(*page),
+                Lookup::Archived(object) => return Ok((reply, Some(object))),
                 Lookup::Missing => break,
             }
-            if byte_count >= TARGET_REPLY_BYTES {
-                break;
-            }
         }
-        Ok((pages, None))
+        Ok((reply, None))
     }
 
     /// Looks in the tiers in the order in which data moves, so a concurrent move hides nothing.

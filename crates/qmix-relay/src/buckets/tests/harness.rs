@@ -65,6 +65,8 @@ pub enum Behavior {
     /// Serves the next bucket instead of the requested one.
     SwapBucket,
     ClaimDeleted,
+    /// Serves one batch of each request.
+    Truncate,
     DropAcknowledgements,
     Delay(Duration),
 }
@@ -97,6 +99,7 @@ async fn serve_request(
         let mut query: ReadQuery = borsh::from_slice(&body).unwrap();
         query.batch.0 += u64::from(behavior == Behavior::OmitBatch);
         query.bucket.0 += u32::from(behavior == Behavior::SwapBucket);
+        query.batch_count = if behavior == Behavior::Truncate { 1 } else { query.batch_count };
         body = encode(&query).into();
     }
     match (behavior, operation.as_str()) {

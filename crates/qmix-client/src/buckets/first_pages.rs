@@ -1,0 +1,127 @@
+//! Reads the first page of each batch: with a long poll when the reader is current, and with
+//! parallel requests for consecutive ranges when it is behind.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qmix_protocol::BatchNumber;
+use qmix_protocol::mailbox::{MAX_READ_BATCH_COUNT, TARGET_REPLY_BYTES};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::fetcher::{BucketEvent, Fetcher, TARGET_LATENCY, count_entry_bytes};
+
+const MAX_WINDOW_SIZE: usize = 24;
+
+struct RangeRequest {
+    first_batch: u64,
+    /// Dropping it cancels the request.
+    task: JoinSet<(BucketEvent, Duration)>,
+}
+
+pub(super) struct FirstPages {
+    fetcher: Arc<Fetcher>,
+    next_batch: u64,
+    last_batch: u64,
+    /// Requests for ascending ranges that end before `requested_end`.
+    requests: VecDeque<RangeRequest>,
+    requested_end: u64,
+    /// The limit on `requests`.
+    window_size: usize,
+    /// The number of batches that is likely to fit in one reply.
+    range_length: u64,
+}
+
+impl FirstPages {
+    pub fn new(fetcher: Arc<Fetcher>, batches: RangeInclusive<BatchNumber>) -> Self {
+        Self {
+            fetcher,
+            next_batch: batches.start().0,
+            last_batch: batches.end().0,
+            requests: VecDeque::new(),
+            requested_end: 0,
+            window_size: 1,
+            range_length: MAX_READ_BATCH_COUNT.into(),
+        }
+    }
+
+    /// Returns the pages of the next batches, or `None` after the last batch.
+    pub async fn read_event(&mut self) -> Option<BucketEvent> {
+        if self.next_batch > self.last_batch {
+            return None;
+        }
+        self.fill_window();
+        let (event, latency) = match self.requests.pop_front() {
+            Some(mut request) => request.task.join_next().await?.ok()?,
+            None => {
+                let batch_count = limit_batch_count(self.next_batch, self.last_batch);
+                let batch = BatchNumber(self.next_batch);
+                (self.fetcher.fetch(batch, 0, batch_count, false).await, Duration::ZERO)
+            }
+        };
+        match &event {
+            BucketEvent::Skipped(batch) => {
+                self.next_batch = batch.next().0;
+                self.requests.clear();
+                self.window_size = 1;
+            }
+            BucketEvent::Pages(pages) => {
+                self.next_batch += pages.len() as u64;
+                // Ranges of three quarters of a reply leave room for larger batches.
+                let length =
+                    pages.len() * TARGET_REPLY_BYTES * 3 / 4 / count_entry_bytes(pages).max(1);
+                self.range_length = (length as u64).clamp(1, MAX_READ_BATCH_COUNT.into());
+                self.window_size = match latency < TARGET_LATENCY && self.is_behind() {
+                    true => MAX_WINDOW_SIZE.min(self.window_size + 1),
+                    false => self.window_size.div_ceil(2),
+                };
+            }
+        }
+        Some(event)
+    }
+
+    fn get_last_certified_batch(&self) -> u64 {
+        self.fetcher.group.get_latest_batch().0.min(self.last_batch)
+    }
+
+    fn is_behind(&self) -> bool {
+        self.get_last_certified_batch().saturating_sub(self.next_batch) >= self.range_length
+    }
+
+    fn fill_window(&mut self) {
+        match self.requests.front() {
+            None if !self.is_behind() => return,
+            None => self.requested_end = self.next_batch,
+            // The previous reply did not reach the end of its range.
+            Some(next) if next.first_batch > self.next_batch => {
+                let request = self.start_request(self.next_batch, next.first_batch - 1);
+                self.requests.push_front(request);
+            }
+            Some(_) => {}
+        }
+        let last_batch = self.get_last_certified_batch();
+        while self.requests.len() < self.window_size && self.requested_end <= last_batch {
+            let range_end = (self.requested_end + self.range_length).min(last_batch + 1);
+            self.requests.push_back(self.start_request(self.requested_end, range_end - 1));
+            self.requested_end = range_end;
+        }
+    }
+
+    fn start_request(&self, first_batch: u64, last_batch: u64) -> RangeRequest {
+        let (fetcher, batch_count) =
+            (self.fetcher.clone(), limit_batch_count(first_batch, last_batch));
+        let mut task = JoinSet::new();
+        task.spawn(async move {
+            let start_time = Instant::now();
+            let event = fetcher.fetch(BatchNumber(first_batch), 0, batch_count, true).await;
+            (event, start_time.elapsed())
+        });
+        RangeRequest { first_batch, task }
+    }
+}
+
+fn limit_batch_count(first_batch: u64, last_batch: u64) -> u32 {
+    (last_batch - first_batch).min(u64::from(MAX_READ_BATCH_COUNT) - 1) as u32 + 1
+}
