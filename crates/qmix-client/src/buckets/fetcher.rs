@@ -102,10 +102,12 @@ impl Fetcher {
                             let mut ranking = self.lock_ranking();
                             let earlier = members.iter().take_while(|&&other| other != member);
                             earlier.for_each(|&other| ranking.demote(other));
-                            ranking.record_latency(latency);
                             if is_short(&pages, last_due_batch) {
                                 ranking.demote(member);
-                            } else if !is_striped && latency > MAX_LONG_POLL_LAG {
+                            } else {
+                                ranking.record_reply(member, latency);
+                            }
+                            if !is_striped && latency > MAX_LONG_POLL_LAG {
                                 ranking.rotate(member);
                             }
                             return BucketEvent::Pages(pages);

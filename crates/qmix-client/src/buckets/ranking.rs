@@ -18,6 +18,7 @@ struct Rank {
     member: MemberIndex,
     demoted_until: Option<Instant>,
     demotion_count: u32,
+    last_served: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -33,7 +34,8 @@ pub(super) struct Ranking {
 impl Ranking {
     /// Starts with a random order, which spreads the readers over the members.
     pub fn new(members: MemberSet, fault_count: usize) -> Self {
-        let build_rank = |member| Rank { member, demoted_until: None, demotion_count: 0 };
+        let build_rank =
+            |member| Rank { member, demoted_until: None, demotion_count: 0, last_served: None };
         let mut ranks: Vec<_> = members.iter().map(build_rank).collect();
         ranks.shuffle(&mut rand::rng());
         Self { ranks: ranks.into(), fault_count, stripe_index: 0, latencies: VecDeque::new() }
@@ -45,9 +47,9 @@ impl Ranking {
         let now = Some(Instant::now());
         let mut demoted: Vec<_> =
             self.ranks.iter().filter(|rank| rank.demoted_until > now).collect();
-        demoted.sort_by_key(|rank| rank.demoted_until);
-        // If more than f look bad, the cause is the network, and the load must stay spread.
-        let demoted = &demoted[demoted.len().saturating_sub(self.fault_count)..];
+        // Congestion demotes honest members too. The f+1 that served last share the load then.
+        demoted.sort_by_key(|rank| rank.last_served);
+        demoted.truncate(self.ranks.len().saturating_sub(self.fault_count + 1));
         let demoted: Vec<_> = demoted.iter().map(|rank| rank.member).collect();
         let members = self.ranks.iter().map(|rank| rank.member);
         let mut preferred: Vec<_> = members.filter(|member| !demoted.contains(member)).collect();
@@ -75,7 +77,11 @@ impl Ranking {
         rank.demotion_count += 1;
     }
 
-    pub fn record_latency(&mut self, latency: Duration) {
+    /// Records a valid and complete reply.
+    pub fn record_reply(&mut self, member: MemberIndex, latency: Duration) {
+        if let Some(rank) = self.ranks.iter_mut().find(|rank| rank.member == member) {
+            rank.last_served = Some(Instant::now());
+        }
         self.latencies.truncate(LATENCY_SAMPLE_COUNT - 1);
         self.latencies.push_front(latency);
     }

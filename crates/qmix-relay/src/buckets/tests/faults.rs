@@ -48,7 +48,8 @@ test_behaviors! {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stalled_member_is_not_asked_again() {
-    let mut group = Group::start(2);
+    // A store that refills would send reads too, so all members answer from one store.
+    let mut group = Group::start_shared(2);
     group.set_behavior(2, Behavior::Stall);
     let mut newsroom = group.start_newsroom(0);
     group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
@@ -92,15 +93,12 @@ async fn newsroom_follows_a_cascade_that_a_later_directory_adds() {
 /// The sizes vary, so that replies end before and at the ends of the requested ranges.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn newsroom_far_behind_reads_every_batch_despite_short_replies() {
-    let mut group = Group::prepare(2);
-    group.start_store(0);
-    ALL_MEMBERS.for_each(|member| group.share_store(0, member));
+    let mut group = Group::start_shared(2);
     group.set_behavior(1, Behavior::Truncate);
     group.set_behavior(2, Behavior::Stale);
     for index in 0..150 {
         let other_count = [0, 300, 20, 130, 300][index / 30];
-        let batch = group.build_batch(&[(0, 1), (1, other_count)]);
-        group.deliver_batch(&batch, [0]);
+        group.add_batch(&[(0, 1), (1, other_count)]);
     }
     group.expect_tips(&mut group.start_newsroom(0)).await;
 }

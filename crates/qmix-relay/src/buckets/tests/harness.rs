@@ -173,6 +173,13 @@ impl Group {
         group
     }
 
+    /// Starts one store, from which every server answers.
+    pub fn start_shared(mailbox_count: usize) -> Self {
+        let mut group = Self::prepare(mailbox_count);
+        group.start_shared_store();
+        group
+    }
+
     /// Starts the servers, but no store.
     pub fn prepare(mailbox_count: usize) -> Self {
         let (mut servers, mut members, mut relays) = (JoinSet::new(), vec![], vec![]);
@@ -269,10 +276,10 @@ impl Group {
         sleep(Duration::from_millis(300)).await;
     }
 
-    /// Makes the server of `member` answer from the store of `owner`.
-    pub fn share_store(&self, owner: usize, member: usize) {
-        let store = self.get_store(owner);
-        *self.members[member].store.lock().unwrap() = Some(store);
+    pub fn start_shared_store(&mut self) {
+        self.start_store(0);
+        let store = self.get_store(0);
+        self.members.iter().for_each(|member| *member.store.lock().unwrap() = Some(store.clone()));
     }
 
     pub fn get_store(&self, member: usize) -> Arc<BucketStore> {
@@ -358,7 +365,8 @@ impl Group {
 
     pub fn add_batch(&mut self, tip_counts: &[(usize, usize)]) {
         let batch = self.build_batch(tip_counts);
-        self.deliver_batch(&batch, ALL_MEMBERS);
+        let is_running = |&member: &usize| !self.store_tasks[member].is_empty();
+        self.deliver_batch(&batch, ALL_MEMBERS.filter(is_running));
     }
 
     pub fn start_newsroom(&self, mailbox: usize) -> Newsroom {

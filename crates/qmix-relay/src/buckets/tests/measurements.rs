@@ -14,8 +14,7 @@ use crate::buckets::LIMITS;
 async fn measure_catch_up(batch_count: usize, entries_per_batch: usize) {
     let mut group = Group::prepare(2);
     group.limits = crate::buckets::Limits { max_output_age: Duration::ZERO, ..LIMITS };
-    group.start_store(0);
-    ALL_MEMBERS.for_each(|member| group.share_store(0, member));
+    group.start_shared_store();
     let mut tip_count = 0;
     for batch in 0..batch_count {
         let build_tip = |index| {
