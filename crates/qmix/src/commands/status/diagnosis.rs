@@ -103,7 +103,7 @@ impl Group<'_> {
             problems.push(Problem::new(Ceremony, "the key ceremony has not finished"));
         }
         let is_down = !problems.is_empty();
-        problems.extend(self.find_refusal());
+        problems.extend(self.find_refusal().filter(|_| self.index == GroupIndex(0)));
         problems.extend(self.find_lagging_mailboxes());
         let has_problem =
             !problems.is_empty() || members.iter().any(|member| member.health != Health::Healthy);
