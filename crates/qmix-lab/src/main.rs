@@ -11,9 +11,10 @@ use qmix_lab::bench::{BenchArguments, run_bench};
 use qmix_lab::checker::Checker;
 use qmix_lab::history::read_history;
 use qmix_lab::report::{Measurements, Report, write_json};
+use qmix_lab::runner::local::{ClientsArguments, run_client_process, run_scenario};
 use qmix_lab::runner::merge::merge_histories;
 use qmix_lab::runner::relay::run_relay;
-use qmix_lab::runner::{MachineArguments, run_machine, run_scenario};
+use qmix_lab::runner::{MachineArguments, run_machine};
 use qmix_lab::scenario::Scenario;
 use qmix_lab::simulator;
 
@@ -48,6 +49,9 @@ enum Command {
     /// Runs one relay with hooks for events and faults.
     #[command(hide = true)]
     Relay(ChildArguments),
+    /// Runs a share of the sources and newsrooms for `run`.
+    #[command(hide = true)]
+    Clients(ClientsArguments),
     /// Runs a microbenchmark.
     Bench(BenchArguments),
     /// Runs whole cascades under seeded faults in virtual time.
@@ -99,6 +103,7 @@ fn run_command(command: Command) -> Result<bool> {
                 merge_histories(&Scenario::load(&scenario)?, &inputs, outputs.history.as_deref())?;
             publish_report(&report, outputs.report)
         }
+        Command::Clients(arguments) => run_client_process(&arguments).map(|()| true),
         Command::Relay(arguments) => run_relay(&arguments).map(|()| true),
         Command::Bench(arguments) => run_bench(arguments).map(|()| true),
         Command::Simulate(arguments) => simulator::run_command(arguments),

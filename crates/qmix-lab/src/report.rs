@@ -58,7 +58,6 @@ pub struct Measurements {
     pub faults: Vec<FaultSummary>,
     pub max_member_rss_bytes: u64,
     pub delay_model: DelayModel,
-    pub machine_count: usize,
     /// Machines whose history is missing or ends abruptly.
     pub incomplete_machines: Vec<usize>,
     /// Whether the newsrooms of a bucket shared one download, which understates the exit's egress.

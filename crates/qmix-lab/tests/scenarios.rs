@@ -96,7 +96,8 @@ fn machine_histories_merge() {
         traffic = { rate = [[0, 10]], timeout_seconds = 60 }\n\
         parameters = { min_batch_size = 20, max_batch_wait_ms = 1000 }\n\
         expectations = { max_delivery_seconds = 20, min_saved_percent = 100 }\n";
-    const STARTUP_SECONDS: u64 = 10;
+    // The start time is fixed in advance, so it must allow for a slow key ceremony.
+    const STARTUP_SECONDS: u64 = 25;
     let (_cores, directory) = (reserve_cores(), TempDir::new().unwrap());
     let scenario = directory.path().join("scenario.toml");
     fs::write(&scenario, SCENARIO).unwrap();

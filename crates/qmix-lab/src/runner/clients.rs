@@ -4,12 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use qmix::devnet::wait_until_accepting;
-use qmix_client::config::ClientConfig;
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::Source;
 use rayon::prelude::*;
-use tokio::runtime::Handle;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
@@ -46,24 +43,19 @@ fn get_cpu_ms() -> u64 {
 }
 
 /// Offers the load, and returns when this machine's newsrooms have their tips or at the timeout.
+/// `wait_for_start` is awaited once the clients are ready, and must leave the clock started.
 pub async fn run_clients(
     agent: &Arc<Agent>,
-    config: ClientConfig,
-    newsroom_runtime: &Handle,
+    wait_for_start: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     let outcomes = Arc::new(Outcomes::new(agent.clone()));
     let expected_tips = list_expected_tips(&outcomes);
+    let config = agent.client_config.clone();
     let source = Source::open(&config).await?;
-    let directory = source.get_directory();
-    tokio::select! {
-        result = wait_until_accepting(&directory) => result?,
-        () = agent.clock.sleep_until(0.0) => {
-            tracing::warn!("the start time has come before every cascade was seen to accept tips");
-        }
-    }
-    let exit_network = newsroom_runtime.spawn(async move { ExitNetwork::open(&config).await });
-    let _newsrooms = start_newsrooms(&outcomes, &exit_network.await??, newsroom_runtime)?;
-    agent.clock.start_after(0.5);
+    let exit_network =
+        agent.newsroom_runtime.spawn(async move { ExitNetwork::open(&config).await });
+    let _newsrooms = start_newsrooms(&outcomes, &exit_network.await??)?;
+    wait_for_start.await?;
     agent.clock.sleep_until(0.0).await;
 
     let load = Arc::new(Load::new(outcomes.clone(), source));
@@ -94,12 +86,8 @@ fn list_expected_tips(outcomes: &Outcomes) -> Vec<u64> {
 }
 
 /// The newsrooms stop when the result is dropped.
-fn start_newsrooms(
-    outcomes: &Arc<Outcomes>,
-    network: &ExitNetwork,
-    runtime: &Handle,
-) -> Result<JoinSet<()>> {
-    let _runtime_guard = runtime.enter();
+fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<JoinSet<()>> {
+    let _runtime_guard = outcomes.agent.newsroom_runtime.enter();
     let Agent { scenario, placement, machine, .. } = &*outcomes.agent;
     let local_mailboxes: Vec<u32> = (0..scenario.traffic.mailboxes)
         .filter(|&mailbox| placement.get_newsroom_machine(mailbox) == *machine)

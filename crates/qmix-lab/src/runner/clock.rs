@@ -36,9 +36,9 @@ pub fn build_skew_environment(skew_seconds: i64) -> Result<Vec<(&'static str, St
 pub struct Clock(OnceLock<f64>);
 
 impl Clock {
-    /// Has no effect if the start is set already. `delay_seconds` may be negative.
-    pub fn start_after(&self, delay_seconds: f64) {
-        self.0.get_or_init(|| get_monotonic_seconds() + delay_seconds);
+    /// Has no effect if the start is set already.
+    pub fn start_at(&self, monotonic_seconds: f64) {
+        self.0.get_or_init(|| monotonic_seconds);
     }
 
     pub fn convert_monotonic(&self, monotonic_seconds: f64) -> f64 {

@@ -15,6 +15,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use super::outcomes::Outcomes;
+use super::progress::Counts;
 use crate::scenario::FaultKind;
 use crate::workload::PlannedTip;
 
@@ -76,7 +77,7 @@ impl Load {
                     self.clone().post_invalid_packets(std::mem::take(&mut due_invalid_count)),
                 );
             }
-            agent.progress.offered.fetch_add(1, Relaxed);
+            agent.progress.add_counts(Counts { offered: 1, ..Counts::default() });
             tasks.spawn(self.clone().send_tip(tip));
             while let Some(result) = tasks.try_join_next() {
                 self.check_task(result);

@@ -49,6 +49,8 @@ pub enum Role {
 pub struct Placement {
     pub spec: NetworkSpec,
     pub delay_model: DelayModel,
+    /// Whether all machines are processes on this one.
+    pub is_local: bool,
     pub machine_count: usize,
     pub relay_addresses: BTreeMap<RelayId, SocketAddr>,
     pub relay_machines: BTreeMap<RelayId, usize>,
@@ -60,11 +62,20 @@ pub struct Placement {
 }
 
 impl Placement {
-    /// Puts everything on machine 0, on free loopback ports.
-    pub fn place_locally(scenario: &Scenario) -> Result<Self> {
-        let mut placement = Self::new(scenario, DelayModel::Stream, 1, vec![0]);
+    /// Puts the relays on machine 0, on loopback ports from `first_port` or on free ones. Each
+    /// client process counts as a further machine.
+    pub fn place_locally(
+        scenario: &Scenario,
+        first_port: Option<u16>,
+        process_count: usize,
+    ) -> Result<Self> {
+        let client_machines = (1..=process_count).collect();
+        let mut placement =
+            Self::new(scenario, DelayModel::Stream, 1 + process_count, client_machines);
+        placement.is_local = true;
         let spec = &placement.spec;
-        placement.relay_addresses = spec.assign_loopback_addresses(spec.find_free_ports()?);
+        let first_port = first_port.map_or_else(|| spec.find_free_ports(), Ok)?;
+        placement.relay_addresses = spec.assign_loopback_addresses(first_port);
         placement.relay_machines = spec.list_relays().into_iter().map(|relay| (relay, 0)).collect();
         Ok(placement)
     }
@@ -148,6 +159,7 @@ impl Placement {
         Self {
             spec,
             delay_model,
+            is_local: false,
             machine_count,
             relay_addresses: BTreeMap::new(),
             relay_machines: BTreeMap::new(),
@@ -166,8 +178,12 @@ impl Placement {
         relays.map(|(&relay, _)| relay).collect()
     }
 
-    /// Source 0 is on the first client machine, and other tips are spread evenly.
+    /// Source 0 is on the first client machine, and other tips are spread evenly. Locally, a tip
+    /// starts in its newsroom's process, which then knows whether to wait for it.
     pub fn get_source_machine(&self, tip: &PlannedTip) -> usize {
+        if self.is_local {
+            return self.get_newsroom_machine(tip.mailbox);
+        }
         self.get_client_machine(if tip.source == 0 { 0 } else { tip.index as usize })
     }
 

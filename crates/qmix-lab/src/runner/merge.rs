@@ -71,7 +71,7 @@ fn load_histories(scenario: &Scenario, inputs: &[PathBuf]) -> Result<Vec<Machine
     let load = |(_, (_, path)): (_, (u64, PathBuf))| {
         let history = MachineHistory::load(&path)?;
         ensure!(
-            history.header.scenario_digest == scenario.digest,
+            history.header.scenario_digest == scenario.compute_digest(),
             "{} was recorded with a different scenario file",
             path.display()
         );
@@ -88,7 +88,6 @@ fn check_machines(histories: &[MachineHistory], measurements: &mut Measurements)
         .map(|history| history.header.machine)
         .collect();
     measurements.delay_model = header.delay_model;
-    measurements.machine_count = header.machine_count;
     for machine in (0..header.machine_count).filter(|index| !complete_machines.contains(index)) {
         measurements.incomplete_machines.push(machine);
         if header.client_machines.contains(&machine) {

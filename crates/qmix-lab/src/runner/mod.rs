@@ -1,7 +1,7 @@
 //! Runs a scenario on real relay processes, on one machine or on many.
 //!
 //! An agent on each machine derives its share from the scenario and writes a machine history.
-//! [`merge`] expands all of them for the checker. `run` is one agent followed by a merge.
+//! [`merge`] expands all of them for the checker. [`local`] does both on one machine.
 
 mod agent;
 mod clients;
@@ -9,6 +9,7 @@ mod clock;
 mod disk;
 pub mod fault_plan;
 mod load;
+pub mod local;
 pub mod machines;
 pub mod merge;
 mod outcomes;
@@ -23,10 +24,12 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use qmix::devnet::wait_until_accepting;
+use qmix_client::directory::load_directory;
 
-use crate::report::Report;
 use crate::scenario::Scenario;
-use clock::Clock;
+use agent::Agent;
+use clock::{Clock, get_monotonic_seconds};
 use machines::Placement;
 
 #[derive(Debug, clap::Args)]
@@ -51,21 +54,6 @@ pub struct MachineArguments {
     resume: bool,
 }
 
-/// Runs all of `scenario` on this machine. The relays' files go to `data_directory`, which is kept,
-/// or to a temporary directory.
-pub fn run_scenario(
-    scenario: &Scenario,
-    data_directory: Option<&Path>,
-    history_path: Option<&Path>,
-) -> Result<Report> {
-    let temporary_directory = tempfile::Builder::new().prefix("qmix-lab-").tempdir()?;
-    let root = data_directory.unwrap_or(temporary_directory.path());
-    ensure_empty(root)?;
-    let (placement, output_directory) = (Placement::place_locally(scenario)?, root.join("output"));
-    agent::run_agent(scenario, placement, 0, Clock::default(), root, &output_directory)?;
-    merge::merge_histories(scenario, &[output_directory], history_path)
-}
-
 /// Runs one machine's share of `scenario`.
 pub fn run_machine(scenario: &Scenario, arguments: &MachineArguments) -> Result<()> {
     let &MachineArguments { ref machines, index, start_time, ref data, ref output, resume } =
@@ -78,9 +66,9 @@ pub fn run_machine(scenario: &Scenario, arguments: &MachineArguments) -> Result<
     );
     let delay_seconds = start_time - SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
     let clock = Clock::default();
-    clock.start_after(delay_seconds);
+    clock.start_at(get_monotonic_seconds() + delay_seconds);
+    let has_clients = placement.client_machines.contains(&index);
     if resume {
-        let has_clients = placement.client_machines.contains(&index);
         ensure!(!has_clients, "--resume needs role \"relays\", and machine {index} has clients");
     } else {
         ensure!(
@@ -95,7 +83,28 @@ pub fn run_machine(scenario: &Scenario, arguments: &MachineArguments) -> Result<
             output.display()
         );
     }
-    agent::run_agent(scenario, placement, index, clock, data, output)
+    Agent::run(scenario, placement, index, clock, data, output, async |agent| {
+        if has_clients {
+            agent.print_progress_during(clients::run_clients(agent, check_readiness(agent))).await
+        } else {
+            agent.print_progress_during(agent.wait_until_idle()).await;
+            Ok(())
+        }
+    })
+}
+
+/// Logs whether the network accepts tips before the start time, which cannot be moved.
+async fn check_readiness(agent: &Agent) -> Result<()> {
+    let directory = load_directory(&agent.client_config).await?.directory;
+    tokio::select! {
+        Ok(()) = wait_until_accepting(&directory) => {
+            tracing::info!("the network is ready {:.0} s before the start", -agent.clock.get_seconds());
+        }
+        () = agent.clock.sleep_until(0.0) => {
+            tracing::warn!("the start time has come before every cascade was seen to accept tips");
+        }
+    }
+    Ok(())
 }
 
 fn ensure_empty(directory: &Path) -> Result<()> {

@@ -10,6 +10,7 @@ use qmix_protocol::api::Receipt;
 
 use super::agent::Agent;
 use super::merge::compute_sha256;
+use super::progress::Counts;
 use super::record::Record;
 use super::table::{Row, TICK_MS, Table};
 use crate::workload::{PlannedTip, Workload};
@@ -63,12 +64,12 @@ impl Outcomes {
                     let statement = &receipt.certificate.statement;
                     (row.lane, row.height) = (statement.lane.0.into(), statement.height as u32);
                 }
-                progress.saved.fetch_add(1, Relaxed);
-                progress.max_receipt_ms.fetch_max(row.latency_ticks * TICK_MS, Relaxed);
+                let max_receipt_ms = row.latency_ticks * TICK_MS;
+                progress.add_counts(Counts { saved: 1, max_receipt_ms, ..Counts::default() });
                 self.push_row(TableKind::Receipts, row);
             }
             Err(error) => {
-                progress.refused.fetch_add(1, Relaxed);
+                progress.add_counts(Counts { refused: 1, ..Counts::default() });
                 self.is_settled[tip.index as usize].store(true, Relaxed);
                 self.push_row(TableKind::Refusals(error.to_string()), row);
             }
@@ -77,13 +78,15 @@ impl Outcomes {
 
     /// Compares each tip that the inbox of `mailbox` yielded with the one that was sent.
     pub fn record_deliveries(&self, mailbox: u32, stored_tips: &[StoredTip]) {
-        let (progress, time_ms) = (&self.agent.progress, self.get_time_ms());
+        let time_ms = self.get_time_ms();
+        let mut counts = Counts { delivered: stored_tips.len() as u64, ..Counts::default() };
         for StoredTip { tip_id, body, .. } in stored_tips {
             let index = self.workload.find_index(*tip_id);
             match index.map(|index| self.workload.get_tip(index)) {
                 Some(tip) if tip.mailbox == mailbox && tip.generate_body() == *body => {
                     let row = Self::build_row(&tip, time_ms);
-                    progress.max_end_to_end_ms.fetch_max(row.latency_ticks * TICK_MS, Relaxed);
+                    counts.max_end_to_end_ms =
+                        counts.max_end_to_end_ms.max(row.latency_ticks * TICK_MS);
                     self.push_row(TableKind::Deliveries, row);
                     self.is_settled[tip.index as usize].store(true, Relaxed);
                 }
@@ -95,7 +98,7 @@ impl Outcomes {
                 }
             }
         }
-        progress.delivered.fetch_add(stored_tips.len() as u64, Relaxed);
+        self.agent.progress.add_counts(counts);
     }
 
     fn push_row(&self, kind: TableKind, row: Row) {

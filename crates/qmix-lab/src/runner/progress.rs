@@ -1,56 +1,81 @@
 //! Counters of one machine, for the progress line and for deciding when to stop.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
 
 use qmix::devnet::RelayId;
+use serde::{Deserialize, Serialize};
 
-#[derive(Default)]
-pub struct Progress {
-    pub offered: AtomicU64,
-    pub saved: AtomicU64,
-    pub refused: AtomicU64,
-    pub delivered: AtomicU64,
-    /// The longest time from submission to receipt since the last line.
-    pub max_receipt_ms: AtomicU32,
-    /// The longest time from submission to inbox since the last line.
-    pub max_end_to_end_ms: AtomicU32,
-    /// The time at which a local relay last accepted a batch certificate.
-    pub last_batch_ms: AtomicU32,
-    /// The highest certified batch of each group index, over the local relays.
-    certified_batches: Mutex<BTreeMap<u8, u64>>,
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub offered: u64,
+    pub saved: u64,
+    pub refused: u64,
+    pub delivered: u64,
+    /// The longest time from submission to receipt.
+    pub max_receipt_ms: u32,
+    /// The longest time from submission to inbox.
+    pub max_end_to_end_ms: u32,
 }
 
+#[derive(Default)]
+struct State {
+    counts: Counts,
+    last_batch_ms: u32,
+    /// The highest certified batch of each group index, over the local relays.
+    certified_batches: BTreeMap<u8, u64>,
+}
+
+#[derive(Default)]
+pub struct Progress(Mutex<State>);
+
 impl Progress {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("the lock is never poisoned")
+    }
+
+    pub fn add_counts(&self, increment: Counts) {
+        let counts = &mut self.lock_state().counts;
+        counts.offered += increment.offered;
+        counts.saved += increment.saved;
+        counts.refused += increment.refused;
+        counts.delivered += increment.delivered;
+        counts.max_receipt_ms = counts.max_receipt_ms.max(increment.max_receipt_ms);
+        counts.max_end_to_end_ms = counts.max_end_to_end_ms.max(increment.max_end_to_end_ms);
+    }
+
+    pub fn take_counts(&self) -> Counts {
+        std::mem::take(&mut self.lock_state().counts)
+    }
+
     pub fn observe_batch(&self, relay: RelayId, batch: u64, time_ms: u32) {
-        self.last_batch_ms.fetch_max(time_ms, Relaxed);
-        let mut batches = self.certified_batches.lock().expect("the lock is never poisoned");
-        let highest_batch = batches.entry(relay.group).or_default();
+        let mut state = self.lock_state();
+        state.last_batch_ms = time_ms.max(state.last_batch_ms);
+        let highest_batch = state.certified_batches.entry(relay.group).or_default();
         *highest_batch = batch.max(*highest_batch);
     }
 
-    /// Formats the counters and resets the latency maximums.
+    /// Returns the time at which a local relay last accepted a batch certificate.
+    pub fn get_last_batch_seconds(&self) -> f64 {
+        f64::from(self.lock_state().last_batch_ms) / 1e3
+    }
+
+    /// Formats the counts and resets the latency maximums.
     pub fn take_line(&self, seconds: f64) -> String {
+        let State { counts, certified_batches, .. } = &mut *self.lock_state();
+        let Counts { offered, saved, refused, delivered, .. } = *counts;
         let mut line = format!("{seconds:5.0} s");
-        if self.offered.load(Relaxed) > 0 {
-            let take_seconds = |maximum: &AtomicU32| f64::from(maximum.swap(0, Relaxed)) / 1e3;
-            let _ = write!(
-                line,
-                "  offered {:?}  saved {:?}  refused {:?}  delivered {:?}  slowest receipt {:.1} s  \
-                 slowest tip {:.1} s",
-                self.offered,
-                self.saved,
-                self.refused,
-                self.delivered,
-                take_seconds(&self.max_receipt_ms),
-                take_seconds(&self.max_end_to_end_ms),
+        if offered > 0 {
+            let take_seconds = |maximum: &mut u32| f64::from(std::mem::take(maximum)) / 1e3;
+            line += &format!(
+                "  offered {offered}  saved {saved}  refused {refused}  delivered {delivered}  \
+                 slowest receipt {:.1} s, tip {:.1} s",
+                take_seconds(&mut counts.max_receipt_ms),
+                take_seconds(&mut counts.max_end_to_end_ms),
             );
         }
-        let batches = self.certified_batches.lock().expect("the lock is never poisoned");
-        if !batches.is_empty() {
-            let _ = write!(line, "  certified batch by group {batches:?}");
+        if !certified_batches.is_empty() {
+            line += &format!("  batch by group {certified_batches:?}");
         }
         line
     }

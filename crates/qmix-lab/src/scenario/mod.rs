@@ -35,9 +35,9 @@ pub struct Scenario {
     pub parameters: Parameters,
     #[serde(default)]
     pub expectations: Expectations,
-    /// Identifies the file's content, which every machine must share.
+    /// The file's content.
     #[serde(skip)]
-    pub digest: Digest,
+    pub text: String,
 }
 
 fn get_default_drain_timeout() -> f64 {
@@ -183,10 +183,14 @@ impl Scenario {
     }
 
     pub fn parse(text: &str) -> Result<Self> {
-        let digest = hash_bytes("qmix/lab/scenario", text.as_bytes());
-        let scenario = Self { digest, ..toml::from_str(text)? };
+        let scenario = Self { text: text.into(), ..toml::from_str(text)? };
         scenario.validate()?;
         Ok(scenario)
+    }
+
+    /// Identifies the file, which every machine must share.
+    pub fn compute_digest(&self) -> Digest {
+        hash_bytes("qmix/lab/scenario", self.text.as_bytes())
     }
 
     fn validate(&self) -> Result<()> {

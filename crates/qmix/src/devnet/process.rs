@@ -23,17 +23,19 @@ pub struct ChildArguments {
 }
 
 impl ChildArguments {
-    /// Ties this process's lifetime to its parent's, on Linux, and loads its configuration.
+    /// Calls [`attach_to_parent`] and loads the relay's configuration.
     pub fn attach_to_parent(&self) -> Result<RelayConfig> {
-        #[cfg(target_os = "linux")]
-        process::set_parent_process_death_signal(Some(Signal::KILL))?;
-        let parent_pid = self.parent_pid;
-        ensure!(
-            std::os::unix::process::parent_id() == parent_pid,
-            "parent {parent_pid} has exited"
-        );
+        attach_to_parent(self.parent_pid)?;
         RelayConfig::load(&self.config)
     }
+}
+
+/// Makes this process die with its parent, on Linux. Fails if `parent_pid` has exited already.
+pub fn attach_to_parent(parent_pid: u32) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(std::os::unix::process::parent_id() == parent_pid, "parent {parent_pid} has exited");
+    Ok(())
 }
 
 /// Dropping it kills the process. The process also dies with the thread that spawned it.
