@@ -194,10 +194,13 @@ impl Batch {
         self.update_trust(own_index);
         let frontier = self.find_highest_step(committee.fault_count() + 1);
         self.find_offenders(environment, frontier, is_oldest);
+        // Once 2f+1 members attest a step, every honest member will trust it. Before that, a cheater
+        // may have shown its attestation to this member alone, and the others need earlier steps.
+        let settled = self.find_highest_step(committee.quorum_size());
 
         let plan = environment.plan;
         let is_planned =
-            |&step: &usize| step > frontier && plan.get_workers(step - 1).contains(own_index);
+            |&step: &usize| step > settled && plan.get_workers(step - 1).contains(own_index);
         let mut targets: BTreeSet<usize> = plan.iter_stops().filter(is_planned).collect();
         if self.is_on_demand {
             let requested = environment.transfers.uploads.iter_requested();
@@ -212,16 +215,14 @@ impl Batch {
                     }
                 });
             let is_output_needed =
-                frontier < self.last_step() || environment.context.downstream().is_none();
+                settled < self.last_step() || environment.context.downstream().is_none();
             let steps = steps.chain(is_output_needed.then(|| self.last_step()));
             targets
                 .extend(steps.filter(|step| committee.get_holders(step - 1).contains(own_index)));
         }
         targets.retain(|&step| self.steps[step].data.is_none());
 
-        // Once 2f+1 members attest a step, every honest member will trust it.
         if !self.is_on_demand {
-            let settled = self.find_highest_step(committee.quorum_size());
             let first_needed =
                 targets.first().and_then(|&step| self.find_local_origin(environment, step));
             let end = first_needed.map_or(settled, |origin| origin.min(settled));
@@ -232,7 +233,8 @@ impl Batch {
         for &target in &targets {
             let run_start = self.get_held_run_start(environment, target);
             if previous_target.replace(target).is_none_or(|previous| previous < run_start) {
-                self.advance_to(environment, target, frontier);
+                let lowest_step = if frontier < target { frontier } else { settled };
+                self.advance_to(environment, target, lowest_step);
             }
         }
         self.fetch_output(environment);
@@ -298,7 +300,7 @@ impl Batch {
         (self.get_held_run_start(environment, target)..target).rev().find(has_data)
     }
 
-    fn advance_to(&mut self, environment: &mut Environment, target: usize, frontier: usize) {
+    fn advance_to(&mut self, environment: &mut Environment, target: usize, lowest_step: usize) {
         if self.find_local_origin(environment, target).is_none() {
             let run_start = self.get_held_run_start(environment, target);
             let step = if self.is_on_demand {
@@ -308,7 +310,7 @@ impl Batch {
                 environment
                     .plan
                     .get_run_start(environment.context.own_index(), target)
-                    .max(frontier)
+                    .max(lowest_step)
             };
             if step > 0 {
                 self.fetch_step(environment, step);
