@@ -6,8 +6,9 @@ use qmix_crypto::{Digest, IdentitySecret, MailboxSecret, SealContext};
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor};
-use qmix_protocol::{CascadeId, Epoch, Peer};
+use qmix_protocol::{CascadeId, Epoch};
 
+use super::node::Node;
 use super::plan::{MAX_MEMBER_COUNT, Plan};
 
 const NETWORK: Digest = Digest([7; 32]);
@@ -20,7 +21,7 @@ static IDENTITIES: LazyLock<Vec<Arc<IdentitySecret>>> = LazyLock::new(|| {
 });
 
 pub struct Deployment {
-    directory: Arc<Directory>,
+    directory: Directory,
     /// Members share them, and with them the cache of successful verifications.
     pub committees: Vec<Arc<Committee>>,
     pub mailbox: MailboxSecret,
@@ -50,10 +51,11 @@ impl Deployment {
             mailboxes: Vec::new(),
         };
         let mailbox = MailboxSecret::from_bytes([9; 32]);
-        Self { directory: Arc::new(directory), committees, mailbox }
+        Self { directory, committees, mailbox }
     }
 
-    pub fn build_config(&self, peer: Peer) -> MemberConfig {
+    pub fn build_config(&self, node: &Node) -> MemberConfig {
+        let (peer, version) = (node.peer, node.directory_version);
         let committee = self.committees[peer.group.index()].clone();
         let identity_index = peer.group.index() * committee.member_count() + peer.member.index();
         MemberConfig {
@@ -64,7 +66,7 @@ impl Deployment {
             },
             committees: self.committees.clone(),
             parameters: self.directory.cascades[0].parameters.clone(),
-            directory: self.directory.clone(),
+            directory: Arc::new(Directory { version, ..self.directory.clone() }),
         }
     }
 }

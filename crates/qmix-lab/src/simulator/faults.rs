@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use qmix_protocol::Time;
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::member::Member;
+use qmix_protocol::{Input, Time};
 use rand::Rng;
 
 use super::byzantine::ByzantineMember;
@@ -19,7 +19,7 @@ impl World {
         if node.process.is_some() || node.is_stopped {
             return Ok(());
         }
-        let config = self.deployment.build_config(node.peer);
+        let config = self.deployment.build_config(node);
         let (disk, seed) = (node.disk.load_state(), self.rng.random());
         let machine: Box<dyn StateMachine> = match &node.role {
             Some(Role::Byzantine(behaviors)) => {
@@ -58,6 +58,15 @@ impl World {
             Fault::SlowDisk { peer, end } => {
                 let index = self.find_nodes(peer)[0];
                 self.nodes[index].slow_disk_end = end;
+            }
+            Fault::DiskLow { peer, is_low } => {
+                self.push_input(self.find_nodes(peer)[0], Input::DiskLow(is_low));
+            }
+            Fault::UpdateDirectory(peer) => {
+                let index = self.find_nodes(peer)[0];
+                self.nodes[index].directory_version += 1;
+                let config = self.deployment.build_config(&self.nodes[index]);
+                self.push_input(index, Input::Directory(config.directory));
             }
             Fault::Filter(filter) => self.network.filters.push(filter),
             Fault::Snapshot(peer) => {

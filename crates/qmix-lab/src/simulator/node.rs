@@ -29,6 +29,7 @@ pub struct Node {
     pub peer: Peer,
     pub role: Option<Role>,
     pub disk: Disk,
+    pub directory_version: u64,
     pub snapshot: Option<Disk>,
     pub process: Option<Process>,
     /// Increases with each power loss, which invalidates the node's pending events.
@@ -46,6 +47,7 @@ impl Node {
             peer,
             role,
             disk: Disk::default(),
+            directory_version: 1,
             snapshot: None,
             process: None,
             incarnation: 0,

@@ -64,6 +64,12 @@ pub enum Fault {
         peer: Peer,
         end: Time,
     },
+    DiskLow {
+        peer: Peer,
+        is_low: bool,
+    },
+    /// Gives one member the next directory version.
+    UpdateDirectory(Peer),
     Filter(Filter),
     /// Copies the disk for a later `Rollback`.
     Snapshot(Peer),
@@ -90,6 +96,8 @@ pub struct Plan {
     pub max_link_delay: Duration,
     /// From this time on, links work and only members with a role fail.
     pub heal_time: Time,
+    /// The run also requires this many epochs to start after healing, which takes new keys.
+    pub required_epoch_count: u64,
     pub roles: BTreeMap<Peer, Role>,
     pub faults: Vec<(Time, Fault)>,
     /// When each source starts.
@@ -131,6 +139,11 @@ impl Plan {
         let mut plan = Self {
             member_count: if rng.random_ratio(1, 16) { 7 } else { 4 },
             group_count: draw_item(rng, &[1, 1, 2, 2, 2, 3]),
+            required_epoch_count: if parameters.epoch_seconds == 4 && rng.random_ratio(1, 6) {
+                3
+            } else {
+                0
+            },
             parameters,
             poll_interval: Duration::from_millis(draw_item(rng, &[5, 20, 20, 40])),
             max_link_delay: Duration::from_millis(draw_item(rng, &[20, 100, 250])),
@@ -168,11 +181,16 @@ impl Plan {
     fn assign_roles(&mut self, rng: &mut Random) {
         for group in (0..self.group_count as u8).map(GroupIndex) {
             let members = self.list_members(group).into_iter();
+            let shared_behaviors: Option<Vec<_>> =
+                rng.random_ratio(1, 5).then(|| draw_subset(rng, Behavior::ALL, 0.4));
             for peer in members.choose_multiple(rng, self.member_count / 3) {
                 let role = match rng.random_range(0..10) {
-                    0..4 => Role::Byzantine(draw_subset(rng, Behavior::ALL, 0.4)),
-                    4..6 => Role::Twin,
-                    6..8 => Role::Stale,
+                    _ if let Some(behaviors) = &shared_behaviors => {
+                        Role::Byzantine(behaviors.clone())
+                    }
+                    0..3 => Role::Byzantine(draw_subset(rng, Behavior::ALL, 0.4)),
+                    3..5 => Role::Twin,
+                    5..8 => Role::Stale,
                     8 => Role::Stopped,
                     _ => continue,
                 };
@@ -218,7 +236,7 @@ impl Plan {
         let build_filter = |senders, receivers, classes: &[Class], effect| {
             Fault::Filter(Filter { senders, receivers, classes: classes.to_vec(), effect, end })
         };
-        let faults = match rng.random_range(0..14) {
+        let faults = match rng.random_range(0..16) {
             0..2 => vec![Fault::PowerLoss { peers: vec![peer], trigger, downtime }],
             2..4 => vec![Fault::PowerLoss { peers: members, trigger, downtime }],
             4 => vec![Fault::PowerLoss { peers: self.iter_peers().collect(), trigger, downtime }],
@@ -240,6 +258,12 @@ impl Plan {
                 let delay = Effect::Delay(draw_duration(rng, 100..3000));
                 let effect = draw_item(rng, &[Effect::Loss(0.1), Effect::Loss(1.0), delay]);
                 vec![build_filter(senders, receivers, &classes, effect)]
+            }
+            12 => {
+                self.faults.push((end, Fault::DiskLow { peer, is_low: false }));
+                let peers: Vec<_> = draw_subset(rng, all_peers, 0.6);
+                let updates = peers.into_iter().map(Fault::UpdateDirectory);
+                updates.chain([Fault::DiskLow { peer, is_low: true }]).collect()
             }
             // Only `peer` can decide, and the others change views without learning of it.
             _ => {

@@ -165,6 +165,7 @@ impl ByzantineMember {
             _ if !self.has_behavior(Behavior::MisreportState) => {}
             Message::Heartbeat(heartbeat) => {
                 heartbeat.state.retired_batch.0 += 3;
+                heartbeat.state.is_abstaining = self.targets.len() > 5;
                 heartbeat.state.output_sources = self.targets;
                 heartbeat.cascade.delivered_batch.0 += 3;
                 heartbeat.penalties = self.rng.random();

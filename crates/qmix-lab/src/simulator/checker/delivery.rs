@@ -54,6 +54,9 @@ pub struct Deliveries {
     mailbox: MailboxSecret,
     heal_time: Time,
     has_deadline: bool,
+    required_epoch_count: u64,
+    /// The epoch of the last batch that arrived before healing.
+    heal_epoch: Epoch,
     tips: BTreeMap<TipId, Tip>,
     statements: BTreeMap<BatchNumber, BatchStatement>,
     /// The stored outputs that are not opened yet.
@@ -69,6 +72,8 @@ impl Deliveries {
             mailbox: deployment.mailbox.clone(),
             heal_time: plan.heal_time,
             has_deadline: u128::from(plan.parameters.delta_ms) > plan.max_link_delay.as_millis(),
+            required_epoch_count: plan.required_epoch_count,
+            heal_epoch: Epoch(0),
             tips: BTreeMap::new(),
             statements: BTreeMap::new(),
             outputs: BTreeMap::new(),
@@ -124,6 +129,9 @@ impl Deliveries {
         {
             self.opened_batch = batch;
             let epoch = statement.position.epoch;
+            if now <= self.heal_time {
+                self.heal_epoch = epoch;
+            }
             let entries = output.to_slices().concat();
             for (tip_id, body) in open_entries(&self.mailbox, &build_seal_context(epoch), &entries)
             {
@@ -145,6 +153,11 @@ impl Deliveries {
             let delivery =
                 tip.delivery.ok_or_else(|| format!("tip {} has not arrived", tip_id.0[0]))?;
             last_batch = last_batch.max(delivery.batch);
+        }
+        let epoch = self.statements.get(&self.opened_batch).map(|item| item.position.epoch);
+        let required_epoch = Epoch(self.heal_epoch.0 + self.required_epoch_count);
+        if epoch < Some(required_epoch) {
+            return Err(format!("no batch of epoch {required_epoch} has arrived"));
         }
         let disks = nodes.iter().filter(|node| node.role.is_none()).map(|node| &node.disk);
         for (batch, statement) in self.statements.range(..=last_batch) {
