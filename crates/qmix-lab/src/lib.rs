@@ -9,4 +9,5 @@ pub mod report;
 pub mod runner;
 pub mod scenario;
 pub mod simulator;
+pub mod trace;
 pub mod workload;

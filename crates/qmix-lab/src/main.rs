@@ -16,7 +16,7 @@ use qmix_lab::runner::merge::merge_histories;
 use qmix_lab::runner::relay::run_relay;
 use qmix_lab::runner::{MachineArguments, run_machine};
 use qmix_lab::scenario::Scenario;
-use qmix_lab::simulator;
+use qmix_lab::{simulator, trace};
 
 /// Tests and measurements of qmix. Exits 0 if all checks pass, 1 if one fails, and 2 on an error.
 #[derive(Parser)]
@@ -56,6 +56,13 @@ enum Command {
     Bench(BenchArguments),
     /// Runs whole cascades under seeded faults in virtual time.
     Simulate(simulator::Arguments),
+    /// Runs a real cascade and tries to link its tips to their sources.
+    Trace(trace::Arguments),
+    /// Runs one relay that records its traffic.
+    #[command(hide = true)]
+    RecordedRelay(trace::recorder::Arguments),
+    /// Models the chance of naming the recipient of a source that writes repeatedly.
+    RepeatedSender(trace::repeated_sender::Arguments),
     /// Checks a recorded history against the promises.
     Check {
         scenario: PathBuf,
@@ -107,6 +114,9 @@ fn run_command(command: Command) -> Result<bool> {
         Command::Relay(arguments) => run_relay(&arguments).map(|()| true),
         Command::Bench(arguments) => run_bench(arguments).map(|()| true),
         Command::Simulate(arguments) => simulator::run_command(arguments),
+        Command::Trace(arguments) => trace::run_command(arguments),
+        Command::RecordedRelay(arguments) => trace::recorder::run_relay(arguments).map(|()| true),
+        Command::RepeatedSender(arguments) => trace::repeated_sender::run_command(arguments),
         Command::Check { scenario, history, report } => {
             let scenario = Scenario::load(&scenario)?;
             let mut checker = Checker::new(&scenario);
