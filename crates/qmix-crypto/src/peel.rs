@@ -65,6 +65,11 @@ pub fn peel_layers(
         }
         Chunk::new(Bytes::from_owner(buffer))
     });
+    // The addresses of the sorted packets give the permutation.
+    erase_items(&mut outputs, (0, &[]));
+    if is_parallel {
+        blocks.into_par_iter().for_each(drop);
+    }
     Peeled { chunks, packet_length }
 }
 
@@ -149,6 +154,20 @@ impl PeeledBlock {
     fn get_outputs(&self) -> impl Iterator<Item = &[u8]> {
         self.output_offsets.iter().map(|&offset| &self.buffer.0[offset..][..self.output_length])
     }
+}
+
+impl Drop for PeeledBlock {
+    /// The outputs are still in input order, so a pooled buffer would outlive the epoch's keys as a
+    /// record of the permutation.
+    fn drop(&mut self) {
+        erase_items(&mut self.buffer.0, 0);
+    }
+}
+
+/// Overwrites `items` at the speed of `memset`; `zeroize` writes one byte at a time.
+fn erase_items<Item: Copy>(items: &mut [Item], blank: Item) {
+    items.fill(blank);
+    std::hint::black_box(items);
 }
 
 /// Returns by how many bytes peeling `secrets` shortens a packet.
