@@ -172,8 +172,13 @@ impl Context {
         self.deadline = self.now;
     }
 
-    /// Returns the queued actions and the time of the next poll, and clears both.
+    /// Returns the queued actions and the time of the next poll, and clears both. Replaces the
+    /// key of `rng` if it was used.
     pub fn take_actions(&mut self) -> (Vec<Action>, Time) {
+        // A used key would let a later memory image recompute erased seeds and the paths of cover.
+        if self.rng.get_word_pos() != 0 {
+            self.rng = ChaCha20Rng::from_rng(&mut self.rng);
+        }
         let deadline = std::mem::replace(&mut self.deadline, self.now + MAX_POLL_INTERVAL);
         (std::mem::take(&mut self.actions), deadline)
     }
