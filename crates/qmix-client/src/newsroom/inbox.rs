@@ -17,6 +17,9 @@ pub(super) const APPLICATION_ID: i32 = 0x716d_7869;
 /// The database header's `user_version`.
 pub(super) const FORMAT_VERSION: i32 = 1;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+/// An exact arrival time would tell whoever seizes the inbox which batch held the tip, and with
+/// that which few connections can have sent it.
+const ARRIVAL_RESOLUTION_SECONDS: u64 = 3600;
 const SCHEMA: &str = "
     CREATE TABLE owner (network BLOB NOT NULL, sealing_key BLOB NOT NULL);
     CREATE TABLE cursors (cascade INTEGER PRIMARY KEY, batch INTEGER NOT NULL);
@@ -37,7 +40,7 @@ pub struct StoredTip {
     pub sequence: u64,
     /// The source chose it, so it may not be unique.
     pub tip_id: TipId,
-    /// Unix time in seconds at which the inbox stored the tip.
+    /// Unix time in seconds of the start of the hour in which the inbox stored the tip.
     pub received_at: u64,
     pub is_read: bool,
     pub body: Vec<u8>,
@@ -194,7 +197,8 @@ impl Inbox {
         batch: BatchNumber,
         tips: &[(TipId, Vec<u8>)],
     ) -> Result<usize, NewsroomError> {
-        let received_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let received_at = now - now % ARRIVAL_RESOLUTION_SECONDS;
         // A cursor alone needs no fsync: if it is lost, only batches without new tips are read again.
         self.run_transaction(!tips.is_empty(), |connection| {
             let mut insert_digest =

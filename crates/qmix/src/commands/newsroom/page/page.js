@@ -159,7 +159,7 @@ function showTip(tip) {
   updateTabStop();
   if (!tip) return;
   getElement("reader-title").textContent = `Tip ${tip.sequence}`;
-  getElement("reader-time").textContent = `Received ${formatTime(tip.received_at, "long")}`;
+  getElement("reader-time").textContent = `Received in the hour from ${formatTime(tip.received_at, "long")}`;
   getElement("reader-details").textContent = `ID ${tip.tip_id} · ${formatCount(tip.byte_count, "byte")}`;
   getElement("delete-title").textContent = `Delete tip ${tip.sequence}?`;
   getElement("reader-text").scrollTop = 0;
