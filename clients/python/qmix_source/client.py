@@ -44,18 +44,20 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
     if not 1 <= len(tip) <= MAX_TIP_BYTES:
         raise ValueError(f"the tip has {len(tip)} bytes; expected 1 to {MAX_TIP_BYTES}")
     mailbox = directory.mailboxes.get(name)
-    if mailbox is None or mailbox.is_retired:
-        raise ValueError(f"mailbox {name!r} is unknown or retired")
     tip_id, deadline = os.urandom(16), time.monotonic() + timeout_seconds
     accepts_proof = True
     while True:
         offer = choose_offer(directory, accepts_proof)
-        if mailbox.added_version > offer.directory_versions[-1]:
+        known_version = min(offer.directory_versions)
+        if not mailbox or mailbox.is_retired or mailbox.added_version > known_version:
+            # The traffic must not show which directory versions list the recipient.
             cover = build_cover(directory, offer)
             with contextlib.suppress(PendingError):
                 if settle_packet(offer.cascade, offer.epoch, cover, deadline) is None:
                     accepts_proof = False
                     continue
+            if not mailbox or mailbox.is_retired:
+                raise ValueError(f"mailbox {name!r} is unknown or retired")
             raise RefusedError(f"mailbox {name!r} is new and opens with a later epoch")
         packet = build_packet(offer, mailbox, tip_id, tip)
         if result := settle_packet(offer.cascade, offer.epoch, packet, deadline):

@@ -38,8 +38,9 @@ impl VerifiedEpoch {
         let (bucket, payload) = match content {
             Content::Tip(tip) => {
                 let mailbox = view.find_mailbox(&tip.mailbox)?;
-                // An exit group that does not know the mailbox would delete its tips unread.
-                if mailbox.added_version > self.exit_directory_version {
+                // An exit group that does not know the mailbox would delete its tips unread, and
+                // an entry group that does not know its bucket would send no cover there.
+                if mailbox.added_version > self.min_directory_version {
                     return Err(RefusalError::MailboxNotOpen { name: tip.mailbox.clone() }.into());
                 }
                 (mailbox.bucket.0, Payload::Tip(tip.clone(), mailbox.sealing_key))

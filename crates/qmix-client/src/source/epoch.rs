@@ -25,7 +25,8 @@ pub struct VerifiedEpoch {
     pub seal_context: SealContext,
     /// Entry group first.
     pub envelopes: Vec<EnvelopeKeys>,
-    pub(super) exit_directory_version: u64,
+    /// The lowest directory version that a certificate names.
+    pub(super) min_directory_version: u64,
     pub(super) build_queue: BuildQueue,
 }
 
@@ -98,10 +99,10 @@ fn verify_certificates(
     Some(Arc::new(VerifiedEpoch {
         cascade,
         epoch,
-        directory_version: versions.max()?,
+        directory_version: versions.clone().max()?,
         seal_context: SealContext { network, cascade: cascade.0, epoch: epoch.0 },
         envelopes,
-        exit_directory_version: keys.certificates.last()?.statement.directory_version,
+        min_directory_version: versions.min()?,
         build_queue: BuildQueue::default(),
     }))
 }

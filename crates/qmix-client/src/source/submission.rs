@@ -9,7 +9,7 @@ use qmix_protocol::api::{InclusionQuery, Receipt};
 use qmix_protocol::{CascadeId, Epoch};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::health::{EpochEvidence, Route};
 use super::inclusion::BuildTime;
@@ -112,6 +112,7 @@ impl Source {
             Some(packet) => Err(SendError::Pending { packet, reason: progress.into_reason() }),
             None => Err(RefusalError::Stopped.into()),
         });
+        let result = result.map_err(|error| self.prefer_input_error(&submission, error));
         let cleanup = match (entry, &result) {
             (None, _) | (_, Err(SendError::Refused(_) | SendError::Outbox(_))) => Ok(()),
             (Some(entry), Err(SendError::Pending { .. })) => entry.suspend(submission).await,
@@ -122,6 +123,17 @@ impl Source {
             tracing::warn!("outbox: {error}");
         }
         result
+    }
+
+    /// Replaces a refusal if the recipient is not in a directory that may be current.
+    fn prefer_input_error(&self, submission: &Submission, error: SendError) -> SendError {
+        match (&error, &submission.content) {
+            (SendError::Refused(RefusalError::DirectoryOutdated { .. }), _) => error,
+            (SendError::Refused(_), Some(Content::Tip(tip))) => {
+                self.network.get_view().find_mailbox(&tip.mailbox).err().map_or(error, Into::into)
+            }
+            _ => error,
+        }
     }
 
     async fn settle_submission(
@@ -184,24 +196,31 @@ impl Source {
         content: &Content,
         mut evidence: EpochEvidence,
     ) -> Result<(Packet, Route), SendError> {
-        if let Content::Tip(tip) = content {
-            self.network.get_view().find_mailbox(&tip.mailbox)?;
-        }
+        let (mut has_posted_cover, mut retry_count) = (false, 0);
         loop {
-            let (view, admission) = self.choose_cascade(evidence).await?;
+            let (view, admission) = match self.choose_cascade(evidence).await {
+                // The replacement of an excluded tip is retried in the same way.
+                Err(_) if has_posted_cover => {
+                    sleep(self.timing.draw_retry_delay(retry_count)).await;
+                    retry_count += 1;
+                    continue;
+                }
+                result => result?,
+            };
             let error = match admission.epoch.build_packet(&view, content).await {
                 Ok(packet) => return Ok((packet, admission.route)),
                 Err(error) => error,
             };
-            // A health check without a post would show that the recipient is new or just retired.
+            // A mirror chooses the directory version. If the traffic showed that the recipient is
+            // missing, new or retired in it, the mirror would learn when the recipient was listed.
             let cover = admission.epoch.build_packet(&view, &Content::Cover).await?;
             let (build_time, progress) = (Some(BuildTime::now()), Progress::default());
             let exchange = self.settle_packet(&cover, admission.route, build_time, &progress);
             // If the cover is excluded, the epoch was stale, and the mailbox may be open by now.
-            if timeout(self.timing.request_timeout, exchange).await != Ok(None) {
+            if exchange.await.is_some() {
                 return Err(error);
             }
-            evidence = EpochEvidence::Votes;
+            (evidence, has_posted_cover) = (EpochEvidence::Votes, true);
         }
     }
 

@@ -90,7 +90,7 @@ async fn only_active_cascades_are_chosen() {
 }
 
 #[tokio::test]
-async fn unknown_or_retired_mailbox_causes_no_traffic() {
+async fn unknown_or_retired_mailbox_is_an_input_error_and_sends_only_cover() {
     let network = MockNetwork::start(&[]).await;
     let mut directory = Directory { version: 2, ..network.directory.clone() };
     directory.mailboxes[0].is_retired = true;
@@ -100,7 +100,12 @@ async fn unknown_or_retired_mailbox_causes_no_traffic() {
     assert!(matches!(error, SendError::Input(InputError::UnknownMailbox { .. })), "{error}");
     let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
     assert!(matches!(error, SendError::Input(InputError::RetiredMailbox { .. })), "{error}");
-    assert_eq!(network.lock_state().connection_count, 0);
+    assert_eq!((network.count_distinct_packets(), network.deliver_tips()), (2, vec![]));
+
+    let network = MockNetwork::start(&[Behavior::Disconnect; 7]).await;
+    let tip = Tip::new("nobody", TEXT).unwrap();
+    let error = network.open_source().await.send(tip, TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, SendError::Input(InputError::UnknownMailbox { .. })), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

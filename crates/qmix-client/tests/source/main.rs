@@ -1,5 +1,6 @@
 //! Tests of the source library against entry members that misbehave on request.
 
+mod attacks;
 mod epochs;
 mod gateways;
 mod mock;

@@ -107,7 +107,14 @@ async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
     };
     let state = member.network.lock_state();
     let directory_version = if epoch < open_epoch { 1 } else { state.directory_version };
-    let mut keys = member.network.certify_keys(epoch, directory_version);
+    let entry_version = directory_version.min(state.max_entry_directory_version);
+    let mut keys = member.network.certify_keys(epoch, directory_version, entry_version);
+    if behavior == Behavior::ForgeAllKeys {
+        let layers = keys.certificates.iter_mut().flat_map(|item| &mut item.statement.layer_keys);
+        for (key, secret) in layers.zip(member.network.derive_forged_secrets(epoch)) {
+            *key = secret.get_public();
+        }
+    }
     if behavior == Behavior::ForgeKeys {
         keys.certificates[1].statement.layer_keys[20].0 = [9; 32];
     }

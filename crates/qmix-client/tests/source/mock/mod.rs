@@ -30,6 +30,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 const NETWORK: Digest = Digest([7; 32]);
 const MEMBER_COUNT: usize = 7;
 const GROUP_COUNT: usize = 2;
+const GENUINE_SEED: [u8; 32] = [3; 32];
+const FORGED_SEED: [u8; 32] = [4; 32];
 
 /// No hedge fires, so request counts do not depend on the machine's speed.
 pub const UNHEDGED: Timing = Timing {
@@ -64,6 +66,8 @@ pub enum Behavior {
     FalselyExclude,
     /// Offers its own layer keys under a genuine signature.
     ForgeKeys,
+    /// Like `ForgeKeys`, for every layer of the cascade instead of one.
+    ForgeAllKeys,
     /// Offers this epoch's valid keys, with a proof if the epoch has opened, and drops the packet.
     OfferEpoch(u64),
 }
@@ -72,6 +76,8 @@ pub struct State {
     pub epoch: Epoch,
     /// The version that key certificates name.
     pub directory_version: u64,
+    /// The entry group's certificates name no higher version.
+    pub max_entry_directory_version: u64,
     pub has_opening_proof: bool,
     /// Members take these behaviors in the order in which a source first connects to them.
     pub faults: VecDeque<Behavior>,
@@ -159,6 +165,7 @@ impl MockNetwork {
             state: Mutex::new(State {
                 epoch: Epoch(5000),
                 directory_version: 1,
+                max_entry_directory_version: u64::MAX,
                 has_opening_proof: true,
                 faults: faults.iter().copied().collect(),
                 default_behavior: Behavior::Honest,
@@ -213,8 +220,8 @@ impl MockNetwork {
     /// Peels the included packets, and returns the tips among them for [`MAILBOX`].
     pub fn deliver_tips(&self) -> Vec<(TipId, Vec<u8>)> {
         let deliver = |packet: Packet| {
-            let secrets =
-                (0..GROUP_COUNT).flat_map(|group| self.derive_secrets(group, packet.epoch));
+            let secrets = (0..GROUP_COUNT)
+                .flat_map(|group| self.derive_secrets(GENUINE_SEED, group, packet.epoch));
             let entry = secrets.fold(packet.bytes.to_vec(), |bytes, secret| {
                 peel_packet(&secret, &bytes).expect("every layer authenticates")
             });
@@ -229,11 +236,16 @@ impl MockNetwork {
         wait_until(|| condition(&self.lock_state())).await;
     }
 
-    fn derive_secrets(&self, group: usize, epoch: Epoch) -> Vec<LayerSecret> {
+    /// Returns the keys of all groups that [`Behavior::ForgeAllKeys`] offers.
+    pub fn derive_forged_secrets(&self, epoch: Epoch) -> Vec<LayerSecret> {
+        (0..GROUP_COUNT).flat_map(|group| self.derive_secrets(FORGED_SEED, group, epoch)).collect()
+    }
+
+    fn derive_secrets(&self, seed: [u8; 32], group: usize, epoch: Epoch) -> Vec<LayerSecret> {
         let layout = self.entry_committee().layout;
         let context =
             LayerContext { network: NETWORK, cascade: 0, group: group as u8, epoch: epoch.0 };
-        let derive = |layer| LayerSeed::from_bytes([3; 32]).derive_secret(&context, layout, layer);
+        let derive = |layer| LayerSeed::from_bytes(seed).derive_secret(&context, layout, layer);
         (0..layout.layer_count()).map(derive).collect()
     }
 
@@ -250,10 +262,14 @@ impl MockNetwork {
         Certificate { statement, signature: MultiSignature { signers, signature } }
     }
 
-    fn certify_keys(&self, epoch: Epoch, directory_version: u64) -> EpochKeys {
+    fn certify_keys(&self, epoch: Epoch, directory_version: u64, entry_version: u64) -> EpochKeys {
         let certify_group = |group| {
-            let layer_keys =
-                self.derive_secrets(group, epoch).iter().map(LayerSecret::get_public).collect();
+            let layer_keys = self
+                .derive_secrets(GENUINE_SEED, group, epoch)
+                .iter()
+                .map(LayerSecret::get_public)
+                .collect();
+            let directory_version = if group == 0 { entry_version } else { directory_version };
             self.certify(group, 5, EpochKeysStatement { epoch, directory_version, layer_keys })
         };
         EpochKeys { certificates: (0..GROUP_COUNT).map(certify_group).collect() }

@@ -1,0 +1,167 @@
+//! Attacks on a source's privacy by entry members and by the directory's mirror. Each has a control
+//! in which a client without the defence gives the source away.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use qmix_client::config::ClientConfig;
+use qmix_client::connection::Connection;
+use qmix_client::directory::load_directory;
+use qmix_client::source::{RefusalError, SendError, Source, Timing, Tip};
+use qmix_crypto::{
+    EnvelopeKeys, IdentitySecret, LayerContext, MailboxSecret, peel_packet, wrap_packets,
+};
+use qmix_protocol::Epoch;
+use qmix_protocol::api::Health;
+use qmix_protocol::directory::{Directory, Mailbox, SignedDirectory};
+
+use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, UNHEDGED, create_tip};
+
+/// Returns the number of tips that arrive if the attacker puts every packet that it saw in a batch.
+/// With two, a colluding newsroom can intersect the senders of two batches.
+fn deliver_all_posts(network: &MockNetwork) -> usize {
+    let mut state = network.lock_state();
+    let mut seen_packets = BTreeSet::new();
+    state.included = state.posts.clone();
+    state.included.retain(|packet| seen_packets.insert(packet.bytes.clone()));
+    drop(state);
+    network.deliver_tips().len()
+}
+
+#[tokio::test]
+async fn withheld_receipt_does_not_force_a_second_packet() {
+    let timing = Timing { post_hedge_delay: Duration::from_millis(50), ..UNHEDGED };
+    for behavior in [Behavior::Censor, Behavior::RefusePacket, Behavior::FalselyExclude] {
+        let network = MockNetwork::start(&[behavior; 2]).await;
+        let source = network.open_source().await.with_timing(timing);
+        assert!(source.send(create_tip(), TIMEOUT).await.unwrap().post_count > 1);
+        assert_eq!(deliver_all_posts(&network), 1, "{behavior:?}");
+    }
+
+    // Nobody answers, and the program is stopped and started again.
+    for is_resumed in [true, false] {
+        let network = MockNetwork::start(&[]).await;
+        network.lock_state().default_behavior = Behavior::Censor;
+        let (source, outbox, tip) =
+            (network.open_source().await, network.open_outbox(), create_tip());
+        let stop = network.wait_until(|state| !state.posts.is_empty());
+        source.send_with_outbox(tip.clone(), &outbox, stop).await.unwrap_err();
+        network.lock_state().default_behavior = Behavior::Honest;
+        if is_resumed {
+            let entry = outbox.claim_entries(network.directory.network).unwrap().remove(0);
+            source.resume(entry, tokio::time::sleep(TIMEOUT)).await.unwrap();
+        } else {
+            // The control has no outbox.
+            source.send(tip, TIMEOUT).await.unwrap();
+        }
+        assert_eq!(deliver_all_posts(&network), if is_resumed { 1 } else { 2 });
+    }
+}
+
+#[tokio::test]
+async fn packet_is_never_built_with_a_gateways_own_keys() {
+    let network = MockNetwork::start(&[Behavior::ForgeAllKeys; 2]).await;
+    let forged_keys = network.derive_forged_secrets(Epoch(5000));
+    let is_traced = |packet: &[u8]| {
+        forged_keys
+            .iter()
+            .try_fold(packet.to_vec(), |packet, key| peel_packet(key, &packet))
+            .is_some()
+    };
+    let saved = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap();
+    assert_eq!(network.count_distinct_packets(), 1);
+    assert!(!is_traced(&saved.packet.bytes));
+
+    // The control does not verify the certificates.
+    let network = MockNetwork::start(&[Behavior::ForgeAllKeys]).await;
+    let gateway = &network.directory.cascades[0].groups[0][0];
+    let mut connection = Connection::open(gateway, None).await.unwrap();
+    let health = connection.get_borsh("/v1/cascades/0/health", 1 << 16).await.unwrap();
+    let Health::Accepting { epoch, keys, .. } = health else { panic!("{health:?}") };
+    let envelopes = (0..).zip(&keys.certificates).map(|(group, certificate)| EnvelopeKeys {
+        context: LayerContext {
+            network: network.directory.network,
+            cascade: 0,
+            group,
+            epoch: epoch.0,
+        },
+        layers: certificate.statement.layer_keys.clone(),
+    });
+    let entry = vec![0; qmix_crypto::BUCKET_ENTRY_BYTES];
+    assert!(is_traced(&wrap_packets(&mut rand::rng(), &Vec::from_iter(envelopes), &[entry])[0]));
+}
+
+#[tokio::test]
+async fn mirror_cannot_give_one_source_its_own_mailbox_key() {
+    let network = MockNetwork::start(&[]).await;
+    let (attacker, attacker_key) =
+        (IdentitySecret::from_seed([8; 32]), MailboxSecret::from_bytes([8; 32]));
+    let mut forged = network.directory.clone();
+    forged.mailboxes[0].sealing_key = attacker_key.get_public();
+    let mut signed = SignedDirectory::new(forged.clone());
+    signed.sign(&attacker).unwrap();
+    std::fs::write(network.root.path().join("directory.bin"), signed.encode()).unwrap();
+    let mut config = ClientConfig { cache: None, ..network.config.clone() };
+    assert!(Source::open(&config).await.is_err());
+
+    // The control trusts whichever key signed the file.
+    config.authorities.keys = vec![(&attacker).into()];
+    assert_eq!(*load_directory(&config).await.unwrap().directory, forged);
+}
+
+#[tokio::test]
+async fn old_directory_does_not_show_whether_it_lists_the_recipient() {
+    // The relays use version 2, which adds a mailbox. The mirror gives the source version 1.
+    let observe_send = async |faults: &[Behavior], mailbox: &str| {
+        let network = MockNetwork::start(faults).await;
+        network.lock_state().directory_version = 2;
+        let source = network.open_source().await;
+        let stop = network.wait_until(|state| {
+            state.requests.iter().filter(|(path, _)| path.ends_with("health")).count() > 20
+        });
+        let tip = Tip::new(mailbox, TEXT).unwrap();
+        let error = source.send_with_outbox(tip, &network.open_outbox(), stop).await.unwrap_err();
+        let is_outdated =
+            matches!(error, SendError::Refused(RefusalError::DirectoryOutdated { .. }));
+        let paths: BTreeSet<_> = network.lock_state().requests.iter().cloned().collect();
+        (is_outdated, paths, network.count_distinct_packets())
+    };
+    // With a gateway's help, the source also gets an epoch from before version 2.
+    for faults in [&[][..], &[Behavior::OfferEpoch(4999)]] {
+        let traffic = observe_send(faults, MAILBOX).await;
+        assert_eq!(traffic, observe_send(faults, "new").await);
+        assert_eq!((traffic.0, traffic.2), (faults.is_empty(), faults.len()));
+    }
+
+    // The control connects only if its directory lists the mailbox.
+    for (mailbox, expected_count) in [(MAILBOX, 1), ("new", 0)] {
+        let network = MockNetwork::start(&[]).await;
+        let source = network.open_source().await;
+        if source.get_directory().get_mailbox(mailbox).is_some() {
+            source.send(Tip::new(mailbox, TEXT).unwrap(), TIMEOUT).await.unwrap();
+        }
+        assert_eq!(network.lock_state().connection_count, expected_count);
+    }
+}
+
+#[tokio::test]
+async fn mailbox_stays_closed_until_the_entry_group_covers_its_bucket() {
+    let network = MockNetwork::start(&[]).await;
+    let mut directory = Directory { version: 2, bucket_count: 5, ..network.directory.clone() };
+    directory.mailboxes.push(Mailbox {
+        name: "new".into(),
+        bucket: qmix_protocol::ids::BucketIndex(4),
+        sealing_key: MailboxSecret::from_bytes([5; 32]).get_public(),
+        acknowledgement_key: [2; 32],
+        added_version: 2,
+        is_retired: false,
+    });
+    network.publish_directory(directory);
+    network.lock_state().directory_version = 2;
+    network.lock_state().max_entry_directory_version = 1;
+    let source = network.open_source().await;
+    let error = source.send(Tip::new("new", TEXT).unwrap(), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, SendError::Refused(RefusalError::MailboxNotOpen { .. })), "{error}");
+    network.lock_state().max_entry_directory_version = 2;
+    source.send(Tip::new("new", TEXT).unwrap(), TIMEOUT).await.unwrap();
+}
