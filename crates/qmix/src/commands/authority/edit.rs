@@ -14,6 +14,10 @@ use crate::authority::{
 };
 use crate::commands::status::query_relays;
 
+const UNRANKED_WARNING: &str = "Warning: the list has no popularity column. A popular newsroom \
+that shares a bucket with small ones is the obvious recipient of its tips, and a published \
+mailbox never changes its bucket.";
+
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Draft the first directory from relay descriptors and a list of newsrooms
@@ -126,9 +130,10 @@ impl Command {
         match self {
             Self::Build { newsrooms, buckets, cascades } => {
                 cascades.add_cascades(&mut draft, CascadeState::Active)?;
-                MailboxCommand::Import { file: newsrooms, buckets }.apply(&mut draft)?;
+                advice
+                    .extend(MailboxCommand::Import { file: newsrooms, buckets }.apply(&mut draft)?);
             }
-            Self::Mailbox(command) => command.apply(&mut draft)?,
+            Self::Mailbox(command) => advice.extend(command.apply(&mut draft)?),
             Self::Cascade(command) => command.apply(workspace, &mut draft).await?,
             Self::Member(command) => advice.extend(command.apply(&mut draft)?),
         }
@@ -156,7 +161,8 @@ impl CascadeArguments {
 }
 
 impl MailboxCommand {
-    fn apply(self, draft: &mut Draft) -> Result<()> {
+    /// Returns a warning, if there is one.
+    fn apply(self, draft: &mut Draft) -> Result<Option<String>> {
         let directory = &mut draft.directory;
         match self {
             Self::Add { name, public_key, like } => {
@@ -184,15 +190,18 @@ impl MailboxCommand {
                 if let Some((mailbox, bucket)) = directory.mailboxes.last_mut().zip(bucket) {
                     mailbox.bucket = bucket;
                 }
-                Ok(())
             }
-            Self::Import { file, buckets } => authority::add_mailboxes(
-                directory,
-                &read_newsroom_list(&file)?,
-                buckets.bucket_size,
-            ),
-            Self::Retire { name } => authority::retire_mailbox(directory, &name),
+            Self::Import { file, buckets } => {
+                let newsrooms = read_newsroom_list(&file)?;
+                authority::add_mailboxes(directory, &newsrooms, buckets.bucket_size)?;
+                let is_unranked = newsrooms.iter().any(|newsroom| newsroom.popularity.is_none());
+                if is_unranked && directory.bucket_count > 1 {
+                    return Ok(Some(UNRANKED_WARNING.into()));
+                }
+            }
+            Self::Retire { name } => authority::retire_mailbox(directory, &name)?,
         }
+        Ok(None)
     }
 }
 
