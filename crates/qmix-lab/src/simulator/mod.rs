@@ -7,7 +7,7 @@ mod byzantine;
 mod checker;
 mod class;
 mod deployment;
-mod disk;
+pub mod disk;
 mod faults;
 mod network;
 mod node;

@@ -71,7 +71,7 @@ impl Patterns {
     /// Searches the name and content of every file under `root`. `times` is in microseconds.
     pub fn search_files(&self, root: &Path, times: &Range<u64>) -> Result<SearchResult> {
         let searcher = AhoCorasick::new(self.0.iter().map(|(_, bytes)| bytes))?;
-        let mut result = SearchResult::default();
+        let (mut result, mut found_times) = (SearchResult::default(), Vec::new());
         for entry in walkdir::WalkDir::new(root).sort_by_file_name() {
             let entry = entry?;
             let name = entry.path().strip_prefix(root)?.display().to_string();
@@ -84,22 +84,27 @@ impl Patterns {
             result.findings.dedup();
             result.file_count += usize::from(is_file);
             result.byte_count += content.len();
-            result.time_count += count_times(&content, times);
+            found_times.extend(find_times(&content, times));
         }
+        // A chance match, which only nanoseconds allow, repeats on every member that has the packet.
+        found_times.sort_unstable();
+        found_times.dedup_by(|left, right| left == right && *left > times.end);
+        result.time_count = found_times.len();
         Ok(result)
     }
 }
 
-fn count_times(content: &[u8], times: &Range<u64>) -> usize {
+/// Returns the integers in `content` that are within `times` in some unit.
+fn find_times(content: &[u8], times: &Range<u64>) -> Vec<u64> {
     let units = [1_000_000_000, 1_000_000, 1000, 1];
     let ranges =
         units.map(|nanoseconds| times.start * 1000 / nanoseconds..=times.end * 1000 / nanoseconds);
-    let is_time = |window: &&[u8]| {
+    let find_time = |window: &[u8]| {
         let bytes = *window.first_chunk().expect("a window has 8 bytes");
         let values = [u64::from_le_bytes(bytes), u64::from_be_bytes(bytes)];
-        ranges.iter().any(|range| range.contains(&values[0]) || range.contains(&values[1]))
+        values.into_iter().find(|value| ranges.iter().any(|range| range.contains(value)))
     };
-    content.par_windows(8).filter(is_time).count()
+    content.par_windows(8).filter_map(find_time).collect()
 }
 
 pub(super) fn audit_run(spec: &NetworkSpec, run: &Run) -> Result<Audit> {

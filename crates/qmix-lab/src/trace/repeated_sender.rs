@@ -15,7 +15,6 @@ use qmix_client::newsroom::NewsroomKey;
 use qmix_client::source::DEFAULT_SLOT_INTERVAL;
 use qmix_crypto::Digest;
 use qmix_protocol::directory::{Directory, Parameters};
-use rand::distr::weighted::WeightedIndex;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -60,7 +59,7 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", default_value = "86400", value_parser = parse_seconds)]
     tip_interval: Duration,
     /// The number of simulated sources in each row.
-    #[arg(long, default_value = "20000")]
+    #[arg(long, default_value = "4000")]
     trials: NonZeroUsize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -112,7 +111,7 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
             let rate = if is_busy { BUSY_RATE } else { 0.0 };
             let model =
                 Model::new(&buckets, rate, if has_client_cover { packets_per_tip } else { 1.0 });
-            let successes = model.estimate_successes(arguments.trials.get(), arguments.seed)?;
+            let successes = model.estimate_successes(arguments.trials.get(), arguments.seed);
             rows.push(Row { is_zipf, is_busy, has_client_cover, successes });
         }
     }
@@ -201,12 +200,18 @@ impl<'a> Model<'a> {
         Self { buckets, noise, has_only_tips: packets_per_tip == 1.0 }
     }
 
-    fn estimate_successes(&self, trial_count: usize, seed: u64) -> Result<Vec<Success>> {
-        let recipients = WeightedIndex::new(self.buckets.iter().map(|bucket| bucket.share))?;
+    fn estimate_successes(&self, trial_count: usize, seed: u64) -> Vec<Success> {
+        let cumulative_shares = self.buckets.iter().scan(0.0, |sum, bucket| {
+            *sum += bucket.share;
+            Some(*sum)
+        });
+        let cumulative_shares: Vec<f64> = cumulative_shares.collect();
         let run_trial = |trial: usize| {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
             rng.set_stream(trial as u64 + 1);
-            self.run_trial(rng.sample(&recipients), &mut rng)
+            // Stratified sampling: the trials cover the recipients in proportion to popularity.
+            let quantile = (trial as f64 + 0.5) / trial_count as f64;
+            self.run_trial(cumulative_shares.partition_point(|&sum| sum < quantile), &mut rng)
         };
         let trials: Vec<_> = (0..trial_count).into_par_iter().map(run_trial).collect();
         let average = |index: usize| {
@@ -217,7 +222,7 @@ impl<'a> Model<'a> {
                 mailbox: successes.map(|item| item.mailbox).sum::<f64>() / trial_count as f64,
             }
         };
-        Ok((0..=TIP_COUNTS.len()).map(average).collect())
+        (0..=TIP_COUNTS.len()).map(average).collect()
     }
 
     /// The posterior of the best guess is an unbiased estimate of its success, and varies far less

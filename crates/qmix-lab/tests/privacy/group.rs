@@ -1,0 +1,286 @@
+//! A cascade of one group of production members, in virtual time on a perfect network.
+//!
+//! With one group, no later replay filter or shuffle can make up for a failed defence.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use qmix::devnet::NetworkSpec;
+use qmix_crypto::{
+    BUCKET_ENTRY_BYTES, Digest, EnvelopeKeys, LayerContext, LayerSecret, LayerSeed, SealContext,
+    TipId, hash_packet, peel_layers, seal_tip, wrap_packets,
+};
+use qmix_lab::simulator::disk::{BulkWrite, Disk, enqueue_actions};
+use qmix_protocol::api::{Request, Response, SubmitResponse};
+use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
+use qmix_protocol::committee::{Committee, Signer};
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::Parameters;
+use qmix_protocol::driver::{JobOutput, RequestId, StateMachine};
+use qmix_protocol::keys::SecretsFile;
+use qmix_protocol::member::Member;
+use qmix_protocol::{
+    Action, BatchNumber, Epoch, GroupIndex, Input, MemberIndex, Message, Peer, Time, entry,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const MIN_BATCH_SIZE: usize = 30;
+pub const BUCKET_COUNT: u32 = 2;
+/// The delay of every message, write and job.
+const TICK: Duration = Duration::from_millis(20);
+const VIRTUAL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns the messages that replace one that the member sends.
+pub type Interceptor = Box<dyn FnMut(MemberIndex, Message) -> Vec<Message>>;
+
+pub struct Node {
+    pub config: MemberConfig,
+    member: Member,
+    inputs: Vec<Input>,
+    pub disk: Disk,
+}
+
+/// A bucket entry and the packet that carries it.
+pub struct Tip {
+    pub entry: Vec<u8>,
+    pub packet: Bytes,
+}
+
+pub struct Group {
+    pub spec: NetworkSpec,
+    pub committee: Arc<Committee>,
+    pub nodes: Vec<Node>,
+    pub rng: ChaCha8Rng,
+    pub now: Time,
+    pub interceptor: Interceptor,
+    /// Sees the result of every job.
+    pub job_observer: Box<dyn FnMut(MemberIndex, &JobOutput)>,
+    /// Every message, with its sender.
+    pub messages: Vec<(MemberIndex, Message)>,
+    /// The seed of each layer in epoch 0.
+    pub seeds: Vec<LayerSeed>,
+    responses: BTreeMap<RequestId, Option<Response>>,
+}
+
+impl Group {
+    /// Runs the key ceremony.
+    pub fn start() -> Self {
+        let spec = NetworkSpec {
+            seed: Digest([1; 32]),
+            group_count: 1,
+            parameters: Parameters {
+                min_batch_size: MIN_BATCH_SIZE as u32,
+                ..Parameters::default()
+            },
+            ..NetworkSpec::generate_default()
+        };
+        let directory = Arc::new(spec.build_directory(&spec.assign_loopback_addresses(1)));
+        assert_eq!(directory.bucket_count, BUCKET_COUNT);
+        let committees = directory.cascades[0].build_committees(directory.network).unwrap();
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let nodes = spec.list_relays().into_iter().map(|relay| {
+            let (committee, secret) = (committees[0].clone(), spec.derive_identity(relay).into());
+            let config = MemberConfig {
+                signer: Signer { committee, index: MemberIndex(relay.member), secret },
+                committees: committees.clone(),
+                parameters: spec.parameters.clone(),
+                directory: directory.clone(),
+            };
+            let member =
+                Member::new(config.clone(), Default::default(), rng.random(), Time::default());
+            Node { config, member: member.unwrap(), inputs: Vec::new(), disk: Disk::default() }
+        });
+        Self {
+            nodes: nodes.collect(),
+            committee: committees[0].clone(),
+            spec,
+            rng,
+            now: Time::default(),
+            interceptor: Box::new(|_, message| vec![message]),
+            job_observer: Box::new(|_, _| {}),
+            messages: Vec::new(),
+            seeds: Vec::new(),
+            responses: BTreeMap::new(),
+        }
+        .finish_ceremony()
+    }
+
+    fn finish_ceremony(mut self) -> Self {
+        self.run_until(|group| group.is_accepting(Epoch(0)));
+        let mut seeds = BTreeMap::new();
+        for node in &self.nodes {
+            let file = SecretsFile::decode(&node.disk.load_state().secrets.0).unwrap();
+            seeds.extend(file.iter_seeds().map(|(_, layer, seed)| (layer, seed.seed.clone())));
+        }
+        self.seeds = seeds.into_values().collect();
+        self
+    }
+
+    pub fn is_accepting(&self, epoch: Epoch) -> bool {
+        let mut statuses = self.nodes.iter().map(|node| node.member.get_status(self.now));
+        statuses.all(|status| status.refusal.is_none() && status.submission_epoch == Some(epoch))
+    }
+
+    /// Starts the member again from its disk.
+    pub fn restart_member(&mut self, member: MemberIndex) {
+        let node = &mut self.nodes[member.index()];
+        let (config, disk) = (node.config.clone(), node.disk.load_state());
+        node.member = Member::new(config, disk, self.rng.random(), self.now).unwrap();
+        node.inputs.clear();
+    }
+
+    pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + VIRTUAL_TIMEOUT;
+        while !is_done(self) {
+            assert!(self.now < deadline, "the condition is false after {VIRTUAL_TIMEOUT:?}");
+            self.now = self.now + TICK;
+            let inputs: Vec<_> =
+                self.nodes.iter_mut().map(|node| std::mem::take(&mut node.inputs)).collect();
+            (0..)
+                .map(MemberIndex)
+                .zip(inputs)
+                .for_each(|(member, inputs)| self.poll_member(member, inputs));
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        self.run_until(|group| group.now >= end);
+    }
+
+    fn poll_member(&mut self, member: MemberIndex, inputs: Vec<Input>) {
+        let node = &mut self.nodes[member.index()];
+        inputs.into_iter().for_each(|input| node.member.handle_input(self.now, input));
+        let mut steps = VecDeque::new();
+        let mut actions = enqueue_actions(&mut steps, node.member.poll_actions(self.now).0);
+        actions.extend(steps.into_iter().filter_map(|step| node.disk.apply_step(step)));
+        actions.into_iter().for_each(|action| self.execute_action(member, action));
+    }
+
+    fn execute_action(&mut self, member: MemberIndex, action: Action) {
+        let Node { disk, inputs, .. } = &mut self.nodes[member.index()];
+        match action {
+            Action::Send { to, message } => {
+                for message in (self.interceptor)(member, message) {
+                    self.messages.push((member, message.clone()));
+                    let from = Peer { group: GroupIndex(0), member };
+                    self.nodes[to.member.index()].inputs.push(Input::Message { from, message });
+                }
+            }
+            Action::Respond { id, response } => drop(self.responses.insert(id, Some(response))),
+            Action::RunJob(job) => {
+                let output = (job.function)(disk);
+                (self.job_observer)(member, &output);
+                inputs.push(Input::JobFinished(output));
+            }
+            Action::StoreBlob { id, blob } => {
+                disk.apply_bulk_write(BulkWrite::Blob(id, blob));
+                inputs.push(Input::BlobStored(id));
+            }
+            Action::StoreOutput { batch, output } => {
+                disk.apply_bulk_write(BulkWrite::Output(batch, output));
+                inputs.push(Input::OutputStored(batch));
+            }
+            Action::DeleteBlob(id) => disk.apply_bulk_write(BulkWrite::DeleteBlob(id)),
+            Action::PublishOutput(certificate) => {
+                disk.apply_bulk_write(BulkWrite::Certificate(certificate))
+            }
+            _ => {}
+        }
+    }
+
+    pub fn build_layer_context(&self, epoch: Epoch) -> LayerContext {
+        LayerContext { network: self.committee.network, cascade: 0, group: 0, epoch: epoch.0 }
+    }
+
+    /// Returns every layer's key in epoch 0.
+    pub fn derive_keys(&self) -> Vec<LayerSecret> {
+        let (context, seeds) = (self.build_layer_context(Epoch(0)), self.seeds.iter().enumerate());
+        seeds
+            .map(|(layer, seed)| seed.derive_secret(&context, self.committee.layout, layer))
+            .collect()
+    }
+
+    /// Returns a new tip of epoch 0 for the first mailbox.
+    pub fn build_tip(&mut self) -> Tip {
+        let context = SealContext { network: self.committee.network, cascade: 0, epoch: 0 };
+        let (key, id) = (self.spec.derive_newsroom_key(0).get_public(), TipId(self.rng.random()));
+        let entry = seal_tip(&mut self.rng, &context, 0, &key.sealing_key, id, b"tip").unwrap();
+        let keys = &self.nodes[0].member.get_status(self.now).epoch_keys[&Epoch(0)];
+        let layers = keys.certificates[0].statement.layer_keys.clone();
+        let envelope = EnvelopeKeys { context: self.build_layer_context(Epoch(0)), layers };
+        let packet =
+            wrap_packets(&mut self.rng, &[envelope], std::slice::from_ref(&entry)).remove(0);
+        Tip { entry, packet: packet.into() }
+    }
+
+    /// Posts each packet to its gateway, and waits for all receipts.
+    pub fn save_packets(
+        &mut self,
+        epoch: Epoch,
+        posts: impl IntoIterator<Item = (MemberIndex, Bytes)>,
+    ) {
+        for (gateway, packet) in posts {
+            let id = RequestId(self.responses.len() as u64);
+            self.responses.insert(id, None);
+            let request = Request::Submit { epoch, packet_hash: hash_packet(&packet), packet };
+            self.nodes[gateway.index()].inputs.push(Input::Request { id, request });
+        }
+        self.run_until(|group| group.responses.values().all(Option::is_some));
+        for response in self.responses.values().flatten() {
+            assert!(matches!(response, Response::Submit(SubmitResponse::Saved(_))), "{response:?}");
+        }
+    }
+
+    /// Runs until every member has certified the batch that is open now, and returns its entries.
+    pub fn finish_batch(&mut self) -> Vec<Vec<u8>> {
+        let statuses = self.nodes.iter().map(|node| node.member.get_status(self.now));
+        let batch = statuses.map(|status| status.open_batch).max().unwrap();
+        self.run_until(|group| {
+            group.nodes.iter().all(|node| node.member.get_status(group.now).retired_batch >= batch)
+        });
+        self.list_outputs().remove(&batch).unwrap()
+    }
+
+    /// Returns the entries of every batch that some member stored.
+    pub fn list_outputs(&self) -> BTreeMap<BatchNumber, Vec<Vec<u8>>> {
+        let outputs = self.nodes.iter().flat_map(|node| &node.disk.outputs);
+        outputs.map(|(&batch, output)| (batch, split_entries(output))).collect()
+    }
+
+    /// Returns the packets of each lane block so far.
+    pub fn list_lane_blocks(&self) -> Vec<Bytes> {
+        let blocks = self.messages.iter().filter_map(|(_, message)| match message {
+            Message::Entry(entry::Message::Block(block)) => {
+                Some((block.header.compute_digest(), block.packets.bytes().clone()))
+            }
+            _ => None,
+        });
+        blocks.collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    pub fn get_packet_length(&self) -> usize {
+        self.committee.layout.get_packet_length(1)
+    }
+
+    /// The control: the group's layers alone, without a replay filter, cover or a change of keys.
+    pub fn mix_without_defences(&self, packets: &[Bytes]) -> Vec<Vec<u8>> {
+        let peeled =
+            peel_layers(&self.derive_keys(), packets, self.get_packet_length(), CHUNK_PACKET_COUNT);
+        split_entries(&Blob { chunks: peeled.chunks })
+    }
+}
+
+fn split_entries(output: &Blob) -> Vec<Vec<u8>> {
+    output.to_slices().concat().chunks(BUCKET_ENTRY_BYTES).map(<[u8]>::to_vec).collect()
+}
+
+/// Returns the entries that occur more than once.
+pub fn find_repeated_entries(mut entries: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+    entries.sort_unstable();
+    let runs = entries.chunk_by(PartialEq::eq).filter(|run| run.len() > 1);
+    runs.map(|run| run[0].clone()).collect()
+}

@@ -1,0 +1,11 @@
+//! Attacks on privacy. Each fails against the product and succeeds against a control that lacks
+//! the defence. The attacks on a source's client are in `qmix-client/tests/source/attacks.rs`.
+
+mod commands;
+mod cover;
+mod detectors;
+mod erasure;
+mod group;
+mod replay;
+mod unattested_input;
+mod variants;

@@ -1,0 +1,95 @@
+//! The attacker posts a copy of the victim's packet and looks for the entry that appears twice.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qmix_protocol::mixing::Plan;
+use qmix_protocol::{Epoch, MemberIndex, MemberSet, Message};
+
+use crate::group::{Group, Tip, find_repeated_entries};
+
+const VICTIM_GATEWAY: MemberIndex = MemberIndex(2);
+const ATTACKER_GATEWAY: MemberIndex = MemberIndex(5);
+
+fn save_victim(group: &mut Group) -> Tip {
+    let (victim, bystander) = (group.build_tip(), group.build_tip());
+    let packets = [victim.packet.clone(), bystander.packet];
+    group.save_packets(Epoch(0), packets.map(|packet| (VICTIM_GATEWAY, packet)));
+    victim
+}
+
+/// Posts the copy in `epoch` and checks both the product and the control.
+fn assert_replay_fails(mut group: Group, victim: Tip, epoch: Epoch) {
+    group.save_packets(epoch, [(ATTACKER_GATEWAY, victim.packet)]);
+    group.finish_batch();
+    let entries: Vec<_> = group.list_outputs().into_values().flatten().collect();
+    assert!(entries.contains(&victim.entry));
+    assert!(find_repeated_entries(entries).is_empty());
+
+    // A member with an incomplete filter would release an intermediate step with the copy in it.
+    let mut summaries = BTreeMap::new();
+    for (member, message) in &group.messages {
+        let Message::Attestations(message) = message else { continue };
+        for (&step, attestation) in &message.steps {
+            let expected = summaries.entry((message.batch, step)).or_insert(attestation.summary);
+            assert_eq!(attestation.summary, *expected, "member {member}, step {step}");
+        }
+    }
+
+    let control = group.mix_without_defences(&group.list_lane_blocks());
+    assert_eq!(find_repeated_entries(control), [victim.entry]);
+}
+
+#[test]
+fn copy_in_the_same_batch_is_dropped() {
+    let mut group = Group::start();
+    let victim = save_victim(&mut group);
+    assert_replay_fails(group, victim, Epoch(0));
+}
+
+#[test]
+fn copy_in_a_later_batch_is_dropped() {
+    let mut group = Group::start();
+    let victim = save_victim(&mut group);
+    group.finish_batch();
+    assert_replay_fails(group, victim, Epoch(0));
+}
+
+#[test]
+fn copy_after_a_restart_of_every_member_is_dropped() {
+    let mut group = Group::start();
+    let victim = save_victim(&mut group);
+    group.finish_batch();
+    group.committee.members().iter().for_each(|member| group.restart_member(member));
+    group.run_until(|group| group.is_accepting(Epoch(0)));
+    assert_replay_fails(group, victim, Epoch(0));
+}
+
+#[test]
+fn copy_after_a_rollback_of_two_workers_of_the_first_layer_is_dropped() {
+    let mut group = Group::start();
+    let workers = Plan::new(&group.committee, MemberSet::EMPTY).get_workers(0).iter().take(2);
+    let snapshots: Vec<_> =
+        workers.map(|member| (member, group.nodes[member.index()].disk.clone())).collect();
+    let victim = save_victim(&mut group);
+    group.finish_batch();
+    for (member, disk) in snapshots {
+        group.nodes[member.index()].disk = disk;
+        group.restart_member(member);
+    }
+    assert_replay_fails(group, victim, Epoch(0));
+}
+
+#[test]
+fn copy_in_the_next_epoch_is_dropped() {
+    let mut group = Group::start();
+    let victim = save_victim(&mut group);
+    group.finish_batch();
+    for _ in 0..group.spec.parameters.epoch_seconds / 10 - 1 {
+        group.run_for(Duration::from_secs(10));
+    }
+    group.run_until(|group| group.is_accepting(Epoch(1)));
+    // The last batch of epoch 0.
+    group.finish_batch();
+    assert_replay_fails(group, victim, Epoch(1));
+}
