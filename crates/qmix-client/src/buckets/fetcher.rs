@@ -92,22 +92,21 @@ impl Fetcher {
             start_count = 1;
             tokio::select! {
                 biased;
-                Some((member, request_time, answer)) = attempts.next() => {
+                Some((member, request_time, reply)) = attempts.next() => {
                     let retry = (member, request_time + RETRY_INTERVAL);
-                    match answer {
+                    let latency = certified_time.map(|time| request_time.max(time).elapsed());
+                    // No hedge starts during this call, so a busy processor causes no new requests.
+                    match self.verify_reply(member, query, reply).await {
                         Answer::Pages(pages) => {
-                            let latency = certified_time.map_or(Duration::ZERO, |time| {
-                                request_time.max(time).elapsed()
-                            });
                             let mut ranking = self.lock_ranking();
                             let earlier = members.iter().take_while(|&&other| other != member);
                             earlier.for_each(|&other| ranking.demote(other));
                             if is_short(&pages, last_due_batch) {
                                 ranking.demote(member);
                             } else {
-                                ranking.record_reply(member, latency);
+                                ranking.record_reply(member, latency.unwrap_or_default());
                             }
-                            if !is_striped && latency > MAX_LONG_POLL_LAG {
+                            if !is_striped && latency > Some(MAX_LONG_POLL_LAG) {
                                 ranking.rotate(member);
                             }
                             return BucketEvent::Pages(pages);
@@ -149,14 +148,24 @@ impl Fetcher {
         member: MemberIndex,
         query: ReadQuery,
         earliest_time: Instant,
-    ) -> (MemberIndex, Instant, Answer) {
+    ) -> (MemberIndex, Instant, Option<ReadReply>) {
         if earliest_time > Instant::now() {
             sleep_until(earliest_time).await;
         }
         let request_time = Instant::now();
-        let answer = match timeout(REQUEST_TIMEOUT, self.group.post(member, "read", &query)).await {
-            Ok(Ok(ReadReply::Pages(pages))) if pages.is_empty() => Answer::Missing,
-            Ok(Ok(ReadReply::Pages(pages))) => match self.verify_pages(query, pages).await {
+        let reply = timeout(REQUEST_TIMEOUT, self.group.post(member, "read", &query)).await;
+        (member, request_time, reply.ok().and_then(Result::ok))
+    }
+
+    async fn verify_reply(
+        &self,
+        member: MemberIndex,
+        query: ReadQuery,
+        reply: Option<ReadReply>,
+    ) -> Answer {
+        match reply {
+            Some(ReadReply::Pages(pages)) if pages.is_empty() => Answer::Missing,
+            Some(ReadReply::Pages(pages)) => match self.verify_pages(query, pages).await {
                 Ok(pages) => Answer::Pages(pages),
                 Err(error) => {
                     let cascade = self.group.committee.cascade;
@@ -164,12 +173,11 @@ impl Fetcher {
                     Answer::Failed
                 }
             },
-            Ok(Ok(ReadReply::DeletedThrough(batch))) if batch >= query.batch => {
+            Some(ReadReply::DeletedThrough(batch)) if batch >= query.batch => {
                 Answer::DeletedThrough(batch)
             }
             _ => Answer::Failed,
-        };
-        (member, request_time, answer)
+        }
     }
 
     async fn verify_pages(

@@ -153,6 +153,7 @@ impl Placement {
             group_count: topology.groups_per_cascade,
             group_size: topology.group_size,
             mailbox_count: traffic.mailboxes,
+            bucket_quota_bytes: topology.bucket_quota_bytes,
             parameters: scenario.parameters.clone(),
             links: (links != LinkSpec::default()).then_some(links),
         };

@@ -50,11 +50,13 @@ pub struct Topology {
     pub cascades: u32,
     pub groups_per_cascade: u8,
     pub group_size: u8,
+    /// Gives each exit member an archive, which takes what exceeds this size in a bucket.
+    pub bucket_quota_bytes: Option<u64>,
 }
 
 impl Default for Topology {
     fn default() -> Self {
-        Self { cascades: 1, groups_per_cascade: 3, group_size: 7 }
+        Self { cascades: 1, groups_per_cascade: 3, group_size: 7, bucket_quota_bytes: None }
     }
 }
 

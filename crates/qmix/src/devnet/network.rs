@@ -17,7 +17,7 @@ use qmix_protocol::directory::{
 };
 use qmix_protocol::ids::{BucketIndex, CascadeId};
 use qmix_relay::RelayConfig;
-use qmix_relay::config::LinkDelayConfig;
+use qmix_relay::config::{ArchiveConfig, LinkDelayConfig};
 use qmix_relay::identity_file::write_identity_file;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,8 @@ pub struct NetworkSpec {
     pub group_count: u8,
     pub group_size: u8,
     pub mailbox_count: u32,
+    /// Gives each relay an archive with this quota, beside its data directory.
+    pub bucket_quota_bytes: Option<u64>,
     pub parameters: Parameters,
     pub links: Option<LinkSpec>,
 }
@@ -91,6 +93,7 @@ impl NetworkSpec {
             group_size: 7,
             mailbox_count: 16,
             parameters: Parameters::default(),
+            bucket_quota_bytes: None,
             links: None,
         }
     }
@@ -187,7 +190,10 @@ impl NetworkSpec {
                 public_listen_address: get_listen_address(get_public_address(addresses[&relay])),
                 thread_count: NonZeroUsize::new(thread_count.min(core_count)),
                 network: build_client_config("../../directory.bin"),
-                archive: None,
+                archive: self.bucket_quota_bytes.map(|bucket_quota_bytes| ArchiveConfig {
+                    location: "archive".into(),
+                    bucket_quota_bytes,
+                }),
                 link_delay: self.links.map(|links| self.build_link_delay(relay, links)),
             };
             create_if_missing(&relay.get_config_path(root), |path| config.save(path))?;
