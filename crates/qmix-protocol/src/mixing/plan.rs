@@ -10,10 +10,14 @@ use crate::ids::{MemberIndex, MemberSet};
 const TRANSFER_COST: usize = 12;
 const LAYER_COST: usize = 2;
 const STOP_COST: usize = 5;
-/// Duration of a transfer, in layers.
-const TRANSFER_DURATION: usize = 6;
-/// Copies of a batch, in twelfths, above which a member is spared as a source.
-const MAX_SOURCE_LOAD: usize = 34;
+/// Loads are in twelfths of a copy of the batch.
+const COPY_LOAD: usize = 12;
+/// Loads above which a member, or the link between two members, is spared.
+const MAX_MEMBER_LOAD: usize = 32;
+const MAX_LINK_LOAD: usize = 6;
+/// The time that a link's delay and one twelfth of a copy take, in layers.
+const DELAY_DURATION: usize = 8;
+const LOAD_DURATION: usize = 6;
 
 /// The assignment of layers to members. Step `s` is the batch after `s` layers.
 ///
@@ -71,14 +75,15 @@ impl Plan {
     }
 }
 
-/// Picks the workers that finish each step first, unless they already send too much.
+/// Picks the senders that complete each transfer first, unless they or their links are overloaded.
 fn choose_senders(committee: &Committee, workers: &[MemberSet]) -> BTreeMap<usize, MemberSet> {
     let last_workers = workers[workers.len() - 1];
     let mut stops = BTreeMap::from([(workers.len(), last_workers)]);
     let mut finish_times = [0; 8];
-    let mut loads = [0; 8];
+    let mut member_loads = [0; 8];
+    let mut link_loads = [[0; 8]; 8];
     for member in last_workers.iter() {
-        loads[member.index()] = 12 * committee.member_count() / last_workers.len();
+        member_loads[member.index()] = COPY_LOAD * committee.member_count() / last_workers.len();
     }
     for step in 1..workers.len() {
         let previous = workers[step - 1];
@@ -87,18 +92,30 @@ fn choose_senders(committee: &Committee, workers: &[MemberSet]) -> BTreeMap<usiz
         if joiners.is_empty() {
             continue;
         }
-        let options = (1..=previous.0).map(MemberSet).filter(|s| s.difference(previous).is_empty());
-        let evaluate = |senders: MemberSet| {
-            let share = 12 * joiners.len() / senders.len();
-            let maximum = |values: &[usize; 8]| senders.iter().map(|m| values[m.index()]).max();
-            let load = maximum(&loads).unwrap_or(0) + share;
-            let finish_time = maximum(&finish_times).unwrap_or(0);
-            (load.saturating_sub(MAX_SOURCE_LOAD), finish_time + share / 4, finish_time, senders)
+        let list_links = |senders: MemberSet| {
+            senders
+                .iter()
+                .flat_map(move |from| joiners.iter().map(move |to| (from.index(), to.index())))
         };
-        let (_, _, finish_time, senders) =
-            options.map(evaluate).min().expect("a layer has workers");
-        senders.iter().for_each(|m| loads[m.index()] += 12 * joiners.len() / senders.len());
-        joiners.iter().for_each(|m| finish_times[m.index()] = finish_time + TRANSFER_DURATION);
+        let evaluate = |senders: MemberSet| {
+            let share = COPY_LOAD / senders.len();
+            let (mut overload, mut start_time) = (0, 0);
+            for (from, to) in list_links(senders) {
+                let member_load = member_loads[from] + share * joiners.len();
+                overload = overload
+                    .max(member_load.saturating_sub(MAX_MEMBER_LOAD))
+                    .max(4 * (link_loads[from][to] + share).saturating_sub(MAX_LINK_LOAD));
+                start_time = start_time.max(finish_times[from]);
+            }
+            (overload, start_time + DELAY_DURATION + share * LOAD_DURATION, senders)
+        };
+        let options = (1..=previous.0).map(MemberSet).filter(|s| s.difference(previous).is_empty());
+        let (_, finish_time, senders) = options.map(evaluate).min().expect("a layer has workers");
+        for (from, to) in list_links(senders) {
+            member_loads[from] += COPY_LOAD / senders.len();
+            link_loads[from][to] += COPY_LOAD / senders.len();
+            finish_times[to] = finish_time;
+        }
         stops.insert(step, senders);
     }
     stops

@@ -39,6 +39,9 @@ pub async fn serve_peers(
     acceptor: TlsAcceptor,
     find_transport: impl Fn(CascadeId) -> Option<Arc<Transport>> + Clone + Send + Sync + 'static,
 ) {
+    if let Err(error) = crate::listener::enlarge_receive_buffer(&listener) {
+        tracing::warn!("cannot set the receive buffer for peers: {error}");
+    }
     let serve = |stream, _| {
         let (acceptor, find_transport) = (acceptor.clone(), find_transport.clone());
         async move {

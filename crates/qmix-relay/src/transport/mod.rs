@@ -34,6 +34,11 @@ const SEND_QUEUE_BYTES: [usize; 2] = [32 << 20, 512 << 20];
 /// The bytes of control and of bulk messages from one peer that may wait for the member.
 const RECEIVE_BUDGET_BYTES: [usize; 2] = [2 << 20, 32 << 20];
 
+/// The pool's connections probe for bandwidth independently, so together they overrun a path's
+/// queue at each burst, and a loss at the end of a chunk costs a retransmission timeout. See
+/// `journal/long-distance-tcp.md`.
+const PEER_RATE_MBIT: std::num::NonZeroU32 = std::num::NonZeroU32::new(420).unwrap();
+
 /// One member's links.
 pub struct Transport {
     links: BTreeMap<Peer, Arc<Link>>,
@@ -62,6 +67,7 @@ struct Link {
     is_connected: AtomicBool,
     last_error: Mutex<Option<String>>,
     queues: [SendQueue; 2],
+    pacer: shaping::Pacer,
     budgets: [Arc<Semaphore>; 2],
     readers: Mutex<[VecDeque<JoinHandle<()>>; 2]>,
     /// Messages may have been lost.
@@ -116,6 +122,7 @@ impl Transport {
                 is_connected: AtomicBool::new(false),
                 last_error: Mutex::new(Some("no connection was attempted yet".into())),
                 queues: SEND_QUEUE_BYTES.map(SendQueue::new),
+                pacer: shaping::Pacer::new(PEER_RATE_MBIT),
                 budgets: RECEIVE_BUDGET_BYTES.map(|bytes| Arc::new(Semaphore::new(bytes))),
                 readers: Mutex::default(),
                 loss: Notify::new(),

@@ -35,8 +35,8 @@ const MIN_SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
 /// Small messages are combined into writes of up to this size.
 const MAX_COALESCED_BYTES: usize = 16 << 10;
 /// With default kernel buffers a connection carries about 2.5 MB per round trip, so one connection
-/// for each such part of the round trip gives a peer 125 MB/s.
-const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(20);
+/// for each such part of the round trip gives a peer 70 MB/s.
+const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(36);
 const MIN_POOL_SIZE: usize = 2;
 
 impl Link {
@@ -183,6 +183,7 @@ impl Link {
     ) -> io::Result<Infallible> {
         loop {
             let frames = self.collect_frames(class).await?;
+            self.pacer.wait_for_capacity(class, frames.len()).await;
             self.services.shaper.wait_for_bandwidth(Direction::Outbound, class, frames.len()).await;
             self.check_open(Direction::Outbound)?;
             writer.write_all(&frames).await?;

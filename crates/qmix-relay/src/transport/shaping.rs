@@ -1,5 +1,6 @@
-//! The development network's link delay and bandwidth cap.
+//! Pacing of bulk data, and the development network's link delay and bandwidth cap.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,16 +13,41 @@ use crate::hooks::Direction;
 /// Unused capacity is kept for this long, which compensates for the timer's resolution.
 const BURST_DURATION: Duration = Duration::from_millis(10);
 
+/// Spreads bytes over time.
+pub struct Pacer {
+    rate_mbit: NonZeroU32,
+    busy_until: Mutex<Instant>,
+}
+
+impl Pacer {
+    pub fn new(rate_mbit: NonZeroU32) -> Self {
+        Self { rate_mbit, busy_until: Mutex::new(Instant::now()) }
+    }
+
+    /// Charges `byte_count` to the rate. Only bulk data waits, as behind a fair queue in a router.
+    pub async fn wait_for_capacity(&self, class: Class, byte_count: usize) {
+        let cost = Duration::from_nanos(byte_count as u64 * 8000 / u64::from(self.rate_mbit.get()));
+        let finish_time = {
+            let mut busy_until = self.busy_until.lock();
+            *busy_until = (*busy_until).max(Instant::now() - BURST_DURATION) + cost;
+            *busy_until
+        };
+        if class == Class::Bulk && finish_time > Instant::now() {
+            sleep_until(finish_time).await;
+        }
+    }
+}
+
 /// With the default configuration it delays nothing.
 pub struct Shaper {
     config: LinkDelayConfig,
-    /// The time until which each [`Direction`] is busy.
-    busy_until: Mutex<[Instant; 2]>,
+    /// The bandwidth cap of each [`Direction`].
+    caps: [Option<Pacer>; 2],
 }
 
 impl Shaper {
     pub fn new(config: LinkDelayConfig) -> Self {
-        Self { config, busy_until: Mutex::new([Instant::now(); 2]) }
+        Self { caps: [(); 2].map(|()| config.bandwidth_mbit.map(Pacer::new)), config }
     }
 
     /// Returns the earliest time at which to write a message to `relay_name`, if it is delayed.
@@ -33,17 +59,9 @@ impl Shaper {
         })
     }
 
-    /// Charges `byte_count` to the cap. Only bulk data waits, as behind a fair queue in a router.
     pub async fn wait_for_bandwidth(&self, direction: Direction, class: Class, byte_count: usize) {
-        let Some(bandwidth_mbit) = self.config.bandwidth_mbit else { return };
-        let cost = Duration::from_nanos(byte_count as u64 * 8000 / u64::from(bandwidth_mbit.get()));
-        let finish_time = {
-            let busy_until = &mut self.busy_until.lock()[direction as usize];
-            *busy_until = (*busy_until).max(Instant::now() - BURST_DURATION) + cost;
-            *busy_until
-        };
-        if class == Class::Bulk && finish_time > Instant::now() {
-            sleep_until(finish_time).await;
+        if let Some(cap) = &self.caps[direction as usize] {
+            cap.wait_for_capacity(class, byte_count).await;
         }
     }
 }
