@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::tls;
 
 /// Upper bound on the body of an error response.
 const MAX_ERROR_BYTES: usize = 4096;
+const RECEIVE_BUFFER_BYTES: u32 = 4 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -80,8 +82,24 @@ impl Connection {
         proxy: Option<&str>,
         local_address: Option<IpAddr>,
     ) -> Result<Self, ConnectionError> {
+        Self::open_with(relay, proxy, SocketOptions { local_address, is_bulk: false }).await
+    }
+
+    /// Like [`Self::open`], with a large receive window from the start.
+    pub async fn open_for_downloads(
+        relay: &RelayDescriptor,
+        proxy: Option<&str>,
+    ) -> Result<Self, ConnectionError> {
+        Self::open_with(relay, proxy, SocketOptions { local_address: None, is_bulk: true }).await
+    }
+
+    async fn open_with(
+        relay: &RelayDescriptor,
+        proxy: Option<&str>,
+        options: SocketOptions,
+    ) -> Result<Self, ConnectionError> {
         let address = &relay.public_address;
-        let stream = connect_socket(address, proxy, local_address).await?;
+        let stream = connect_socket(address, proxy, options).await?;
         let config = tls::build_client_config(relay.identity.signing_key);
         let handshake =
             TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
@@ -155,16 +173,37 @@ pub fn decode_body<T: BorshDeserialize>(body: &[u8]) -> Result<T, ConnectionErro
     borsh::from_slice(body).map_err(ConnectionError::Decode)
 }
 
+/// Lets the connections of a socket that is not connected yet open with a large window, which saves
+/// a first burst several round trips.
+///
+/// The option turns off the kernel's automatic sizing. Where `net.core.rmem_max` would cap it below
+/// `RECEIVE_BUFFER_BYTES`, automatic sizing is better and stays on.
+pub fn enlarge_receive_buffer(socket: &impl AsFd) -> io::Result<()> {
+    let probe = TcpSocket::new_v4()?;
+    if probe.set_recv_buffer_size(RECEIVE_BUFFER_BYTES).is_ok()
+        && probe.recv_buffer_size()? >= RECEIVE_BUFFER_BYTES
+    {
+        socket2::SockRef::from(socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES as usize)?;
+    }
+    Ok(())
+}
+
+/// Settings of a direct connection.
+#[derive(Clone, Copy)]
+struct SocketOptions {
+    local_address: Option<IpAddr>,
+    is_bulk: bool,
+}
+
 async fn connect_socket(
     address: &str,
     proxy: Option<&str>,
-    local_address: Option<IpAddr>,
+    options: SocketOptions,
 ) -> Result<TcpStream, ConnectionError> {
     let build_error = |cause| ConnectionError::Connect { address: address.into(), cause };
-    let stream = match (proxy, local_address) {
-        (Some(proxy), _) => connect_through_proxy(address, proxy).await?,
-        (None, Some(local)) => connect_from(address, local).await.map_err(build_error)?,
-        (None, None) => TcpStream::connect(address).await.map_err(build_error)?,
+    let stream = match proxy {
+        Some(proxy) => connect_through_proxy(address, proxy).await?,
+        None => connect_directly(address, options).await.map_err(build_error)?,
     };
     stream.set_nodelay(true).map_err(build_error)?;
     // Closing with a reset leaves no TIME_WAIT entry, which would record the connection for a
@@ -173,12 +212,26 @@ async fn connect_socket(
     Ok(stream)
 }
 
-async fn connect_from(address: &str, local_address: IpAddr) -> io::Result<TcpStream> {
-    let mut candidates = tokio::net::lookup_host(address).await?;
-    let remote = candidates.find(|remote| remote.is_ipv4() == local_address.is_ipv4());
-    let socket = if local_address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.bind((local_address, 0).into())?;
-    socket.connect(remote.ok_or(io::ErrorKind::AddrNotAvailable)?).await
+/// Tries each address that `address` resolves to.
+async fn connect_directly(address: &str, options: SocketOptions) -> io::Result<TcpStream> {
+    let connect = async |remote: std::net::SocketAddr| {
+        let socket = if remote.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        if let Some(local_address) = options.local_address {
+            socket.bind((local_address, 0).into())?;
+        }
+        if options.is_bulk {
+            enlarge_receive_buffer(&socket)?;
+        }
+        socket.connect(remote).await
+    };
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for remote in tokio::net::lookup_host(address).await? {
+        result = connect(remote).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
 }
 
 async fn connect_through_proxy(address: &str, proxy: &str) -> Result<TcpStream, ConnectionError> {

@@ -10,7 +10,6 @@ use tokio::task::JoinSet;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG_LENGTH: u32 = 65_535;
-const RECEIVE_BUFFER_BYTES: u32 = 4 << 20;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -20,21 +19,6 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_nodelay(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG_LENGTH)
-}
-
-/// Lets new connections of `listener` open with a large window, which saves a first burst several
-/// round trips.
-///
-/// The option turns off the kernel's automatic sizing. Where `net.core.rmem_max` would cap it below
-/// `RECEIVE_BUFFER_BYTES`, automatic sizing is better and stays on.
-pub fn enlarge_receive_buffer(listener: &TcpListener) -> io::Result<()> {
-    let probe = TcpSocket::new_v4()?;
-    if probe.set_recv_buffer_size(RECEIVE_BUFFER_BYTES).is_ok()
-        && probe.recv_buffer_size()? >= RECEIVE_BUFFER_BYTES
-    {
-        socket2::SockRef::from(listener).set_recv_buffer_size(RECEIVE_BUFFER_BYTES as usize)?;
-    }
-    Ok(())
 }
 
 /// Runs `serve` for each connection. At `max_connection_count` it

@@ -12,13 +12,15 @@ use qmix_protocol::mailbox::{
 };
 use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use rayon::prelude::*;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
 use super::ranking::Ranking;
 use super::{ExitGroup, run_computation};
 
-/// It only frees the connection: other members are asked much earlier.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// Other members are asked much earlier. It grows with the hedge delay, for slow links.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_BACKOFF_FACTOR: u32 = 16;
+const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A slower reply lowers the number of parallel requests, and a faster one raises it.
 pub(super) const TARGET_LATENCY: Duration = Duration::from_secs(8);
 /// Minimum time between two requests to one member for the same pages.
@@ -78,17 +80,22 @@ impl Fetcher {
         let last_due_batch = BatchNumber(batch.0 + u64::from(batch_count) - 1)
             .min(self.group.get_latest_batch().previous().unwrap_or_default());
         let members = self.lock_ranking().list_members(is_striped);
-        let mut hedge_delay = self.lock_ranking().get_hedge_delay();
         // Each member is either here, with the earliest time of its next request, or in `attempts`.
         let mut waiting: VecDeque<_> = members.iter().map(|&member| (member, start_time)).collect();
         let mut attempts = FuturesUnordered::new();
         let mut deletions = BTreeMap::new();
-        // Both are `None` until the batch is known to exist, as a long poll is silent before that.
-        let (mut certified_time, mut hedge_deadline) = (None, None);
+        // Nothing is late before the batch is known to exist, as a long poll is silent until then.
+        let mut certified_time = None;
+        let (mut hedge_start, mut hedge_factor) = (start_time, 1);
+        let mut ticks = interval(HEDGE_CHECK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut start_count = 1;
         loop {
             let started = waiting.drain(..start_count.min(waiting.len()));
-            attempts.extend(started.map(|(member, time)| self.query_member(member, query, time)));
+            let duration = REQUEST_TIMEOUT * hedge_factor;
+            attempts.extend(
+                started.map(|(member, time)| self.query_member(member, query, time, duration)),
+            );
             start_count = 1;
             tokio::select! {
                 biased;
@@ -104,7 +111,7 @@ impl Fetcher {
                             if is_short(&pages, last_due_batch) {
                                 ranking.demote(member);
                             } else {
-                                ranking.record_reply(member, latency.unwrap_or_default());
+                                ranking.record_reply(member, is_striped, latency.unwrap_or_default());
                             }
                             if !is_striped && latency > Some(MAX_LONG_POLL_LAG) {
                                 ranking.rotate(member);
@@ -116,28 +123,33 @@ impl Fetcher {
                         Answer::DeletedThrough(last_batch) => {
                             deletions.insert(member, last_batch);
                             start_count = if deletions.len() == 1 { waiting.len() } else { 0 };
-                            if attempts.is_empty() && waiting.is_empty() {
-                                hedge_deadline = Some(Instant::now());
+                            if attempts.is_empty() && waiting.is_empty()
+                                && let Some(batch) = find_deleted_batch(&deletions, fault_count)
+                            {
+                                return BucketEvent::Skipped(batch);
                             }
                         }
                     }
                 }
                 () = self.group.wait_until_certified(batch), if certified_time.is_none() => {
-                    certified_time = Some(Instant::now());
-                    hedge_deadline = hedge_deadline.or(Some(Instant::now() + hedge_delay));
+                    (certified_time, hedge_start) = (Some(Instant::now()), Instant::now());
                     start_count = 0;
                 }
-                () = sleep_until(hedge_deadline.unwrap_or(start_time)), if hedge_deadline.is_some() => {
-                    let mut last_batches: Vec<_> = deletions.values().copied().collect();
-                    last_batches.sort();
-                    if let Some(&last_batch) = last_batches.iter().rev().nth(fault_count) {
+                // The delay is read on each tick, as parallel requests keep refining it.
+                _ = ticks.tick(), if certified_time.is_some() => {
+                    let hedge_delay = self.lock_ranking().get_hedge_delay(is_striped);
+                    if hedge_start.elapsed() < hedge_delay * hedge_factor {
+                        start_count = 0;
+                        continue;
+                    }
+                    if let Some(last_batch) = find_deleted_batch(&deletions, fault_count) {
                         return BucketEvent::Skipped(last_batch);
                     }
                     // An honest member is among f+1 attempts, so the local link may be the cause.
                     if attempts.len() > fault_count && deletions.is_empty() {
-                        hedge_delay = REQUEST_TIMEOUT.min(hedge_delay * 2);
+                        hedge_factor = MAX_BACKOFF_FACTOR.min(hedge_factor * 2);
                     }
-                    hedge_deadline = Some(Instant::now() + hedge_delay);
+                    hedge_start = Instant::now();
                 }
             }
         }
@@ -148,12 +160,13 @@ impl Fetcher {
         member: MemberIndex,
         query: ReadQuery,
         earliest_time: Instant,
+        max_duration: Duration,
     ) -> (MemberIndex, Instant, Option<ReadReply>) {
         if earliest_time > Instant::now() {
             sleep_until(earliest_time).await;
         }
         let request_time = Instant::now();
-        let reply = timeout(REQUEST_TIMEOUT, self.group.post(member, "read", &query)).await;
+        let reply = timeout(max_duration, self.group.post(member, "read", &query)).await;
         (member, request_time, reply.ok().and_then(Result::ok))
     }
 
@@ -196,6 +209,16 @@ impl Fetcher {
         let pages: Result<_, _> = run_computation(verify_all).await;
         pages.inspect(|_| self.group.record_certified_batch(last_batch))
     }
+}
+
+/// Returns the highest batch that more than `fault_count` members have deleted.
+fn find_deleted_batch(
+    deletions: &BTreeMap<MemberIndex, BatchNumber>,
+    fault_count: usize,
+) -> Option<BatchNumber> {
+    let mut last_batches: Vec<_> = deletions.values().copied().collect();
+    last_batches.sort();
+    last_batches.into_iter().rev().nth(fault_count)
 }
 
 pub(super) fn count_entry_bytes(pages: &[VerifiedPage]) -> usize {

@@ -109,7 +109,7 @@ impl ExitGroup {
                 Some((connection, _)) => connection,
                 None => {
                     let relay = self.lock_endpoint(member).relay.clone();
-                    Connection::open(&relay, self.proxy.as_deref()).await?
+                    Connection::open_for_downloads(&relay, self.proxy.as_deref()).await?
                 }
             };
             match connection.post_borsh(&path, request, MAX_REPLY_BYTES).await {

@@ -11,6 +11,9 @@ use tokio::time::Instant;
 const FIRST_DEMOTION: Duration = Duration::from_secs(60);
 const MAX_DEMOTION_DOUBLINGS: u32 = 6;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+/// The first striped requests open connections and transfer full pages. A hedge would close the
+/// connection that loses, and so keep every connection cold.
+const ASSUMED_STRIPED_LATENCY: Duration = Duration::from_secs(3);
 const LATENCY_SAMPLE_COUNT: usize = 15;
 
 #[derive(Debug)]
@@ -28,7 +31,8 @@ pub(super) struct Ranking {
     fault_count: usize,
     stripe_index: usize,
     /// The latencies of recent replies, without the wait for their batch.
-    latencies: VecDeque<Duration>,
+    /// Long polls are at index 0, and striped requests at index 1.
+    latencies: [VecDeque<Duration>; 2],
 }
 
 impl Ranking {
@@ -38,7 +42,7 @@ impl Ranking {
             |member| Rank { member, demoted_until: None, demotion_count: 0, last_served: None };
         let mut ranks: Vec<_> = members.iter().map(build_rank).collect();
         ranks.shuffle(&mut rand::rng());
-        Self { ranks: ranks.into(), fault_count, stripe_index: 0, latencies: VecDeque::new() }
+        Self { ranks: ranks.into(), fault_count, stripe_index: 0, latencies: Default::default() }
     }
 
     /// Returns every member, demoted ones last. With `is_striped`, each call starts with the next
@@ -78,20 +82,23 @@ impl Ranking {
     }
 
     /// Records a valid and complete reply.
-    pub fn record_reply(&mut self, member: MemberIndex, latency: Duration) {
+    pub fn record_reply(&mut self, member: MemberIndex, is_striped: bool, latency: Duration) {
         if let Some(rank) = self.ranks.iter_mut().find(|rank| rank.member == member) {
             rank.last_served = Some(Instant::now());
         }
-        self.latencies.truncate(LATENCY_SAMPLE_COUNT - 1);
-        self.latencies.push_front(latency);
+        let latencies = &mut self.latencies[usize::from(is_striped)];
+        latencies.truncate(LATENCY_SAMPLE_COUNT - 1);
+        latencies.push_front(latency);
     }
 
     /// Returns the time after which another member is asked too. It follows the median latency,
     /// which f members cannot raise, because requests are striped or move on after a slow reply.
-    pub fn get_hedge_delay(&self) -> Duration {
-        let mut latencies: Vec<_> = self.latencies.iter().copied().collect();
-        latencies.resize(LATENCY_SAMPLE_COUNT, Duration::ZERO);
+    pub fn get_hedge_delay(&self, is_striped: bool) -> Duration {
+        let mut latencies: Vec<_> =
+            self.latencies[usize::from(is_striped)].iter().copied().collect();
+        let assumed_latency = if is_striped { ASSUMED_STRIPED_LATENCY } else { Duration::ZERO };
+        latencies.resize(latencies.len().max(2 * self.fault_count + 1), assumed_latency);
         latencies.sort();
-        MIN_HEDGE_DELAY + latencies[LATENCY_SAMPLE_COUNT / 2] * 3 / 2
+        MIN_HEDGE_DELAY + latencies[latencies.len() / 2] * 3 / 2
     }
 }

@@ -23,13 +23,13 @@ use super::fetcher::{BucketEvent, Fetcher, TARGET_LATENCY};
 use super::first_pages::FirstPages;
 
 /// Limit on the bytes that are requested or downloaded, and not consumed yet.
-const BUFFER_BYTES: usize = 64 << 20;
+const BUFFER_BYTES: usize = 128 << 20;
 /// Memory of a page apart from its entries.
 const PAGE_OVERHEAD_BYTES: usize = 2048;
 /// A chunk takes no further page once its entries have this size.
 const CHUNK_BYTES: usize = 8 << 20;
-const INITIAL_CONCURRENCY: usize = 16;
-const CONCURRENCY_RANGE: RangeInclusive<usize> = 2..=64;
+const INITIAL_CONCURRENCY: usize = 48;
+const CONCURRENCY_RANGE: RangeInclusive<usize> = 2..=160;
 
 /// The next part of a bucket.
 #[derive(Debug, Default)]

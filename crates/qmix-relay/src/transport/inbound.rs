@@ -39,7 +39,7 @@ pub async fn serve_peers(
     acceptor: TlsAcceptor,
     find_transport: impl Fn(CascadeId) -> Option<Arc<Transport>> + Clone + Send + Sync + 'static,
 ) {
-    if let Err(error) = crate::listener::enlarge_receive_buffer(&listener) {
+    if let Err(error) = qmix_client::connection::enlarge_receive_buffer(&listener) {
         tracing::warn!("cannot set the receive buffer for peers: {error}");
     }
     let serve = |stream, _| {

@@ -17,8 +17,8 @@ async fn measure_catch_up(batch_count: usize, entries_per_batch: usize) {
     group.start_shared_store();
     let mut tip_count = 0;
     for batch in 0..batch_count {
-        let build_tip = |index| {
-            let is_own = (batch * entries_per_batch + index) % 8 == 0;
+        let build_tip = |index: usize| {
+            let is_own = (batch * entries_per_batch + index).is_multiple_of(8);
             tip_count += u64::from(is_own);
             let body = if is_own { vec![b'x'; MAX_TIP_BYTES] } else { Vec::new() };
             (usize::from(!is_own), TipId(rand::random()), body)
