@@ -1,0 +1,30 @@
+# Baseline
+
+The first commit that carries a tip from a source to an inbox through real relay processes is
+**70507d9**. Later speed-ups are compared with it.
+
+## First run
+
+`qmix-lab run scenarios/smoke.toml` at that commit (now `scenarios/quick/smoke.toml`), release build
+of its tree just before the last rebase: 21 relays with production parameters, 5 to 30 ms stream
+delays, 10 to 50 tips/s for 10 s, and two members of every group killed at 5 s. The machine had 32
+cores with AVX-512 IFMA and was shared with compilers (load average 50 to 90).
+
+| Figure | Value |
+|---|---|
+| Tips offered, saved, delivered | 399, 399, 399 |
+| Lost, repeated, altered, forged | 0 |
+| Receipt p50 / p99 / max | 0.28 / 0.74 / 0.88 s |
+| Submission to inbox p50 / p99 / max | 12.7 / 17.9 / 18.1 s |
+| Smallest batch | 1,750 packets |
+| Relay CPU | 50 s in all, for 4 batches |
+| Largest RSS | 195 MiB |
+
+## Under load
+
+The same binary ran the 2,000 tips/s crash scenario once, while the machine's load average was 100 to
+350. It saved 2.4% of the tips. That figure describes the machine and the load generator, whose
+process got under one core and ran out of file descriptors; see `lab.md`.
+
+So to compare throughput with the baseline, drive it with `run-machine` and several client machines,
+on hardware that does nothing else.
