@@ -1,0 +1,159 @@
+//! Measures the CPU time and memory that one source's HTTPS connection costs a relay.
+//!
+//! The relay is real, and its member is replaced by one that holds each packet's request for as
+//! long as a receipt takes. Each client makes the requests of a real source.
+//!
+//! ```text
+//! cargo run --release --example gateway_benchmark -- --rate 3000 --hold-ms 3000
+//! ```
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use clap::Parser;
+use procfs::process::Process;
+use qmix::devnet::NetworkSpec;
+use qmix_client::connection::Connection;
+use qmix_crypto::{BlsSignature, LayerPublicKey};
+use qmix_protocol::api::{EpochKeys, MemberStatus, Response, SubmitResponse};
+use qmix_protocol::certificate::EpochKeysStatement;
+use qmix_protocol::committee::{Certificate, MultiSignature};
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::RelayDescriptor;
+use qmix_protocol::driver::{RequestId, StateMachine};
+use qmix_protocol::{Action, CascadeId, Epoch, Input, MemberSet, Peer, Time};
+use qmix_relay::RelayConfig;
+use qmix_relay::hooks::{Direction, RelayHooks};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+const PACKET: Bytes = Bytes::from_static(&[7; 3250]);
+/// Receipts leave in groups, one for each block.
+const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Parser)]
+struct Arguments {
+    /// New connections per second
+    #[arg(long, default_value_t = 3000)]
+    rate: u32,
+    #[arg(long, default_value_t = 3000)]
+    hold_ms: u64,
+    #[arg(long, default_value_t = 10)]
+    seconds: u32,
+    /// Runs the relay instead of the clients
+    #[arg(long, hide = true)]
+    relay_config: Option<PathBuf>,
+}
+
+struct HoldingMember {
+    hold_duration: Duration,
+    requests: VecDeque<(Time, RequestId)>,
+    next_block_time: Time,
+    status: MemberStatus,
+}
+
+impl StateMachine for HoldingMember {
+    fn handle_input(&mut self, now: Time, input: Input) {
+        if let Input::Request { id, .. } = input {
+            self.requests.push_back((now + self.hold_duration, id));
+        }
+    }
+
+    fn poll_actions(&mut self, now: Time) -> (Vec<Action>, Time) {
+        let mut actions = Vec::new();
+        if now >= self.next_block_time {
+            self.next_block_time = now + BLOCK_INTERVAL;
+            while let Some((_, id)) = self.requests.pop_front_if(|(time, _)| *time <= now) {
+                let response = Response::Submit(SubmitResponse::EpochClosed);
+                actions.push(Action::Respond { id, response });
+            }
+        }
+        (actions, self.next_block_time)
+    }
+
+    fn get_status(&self, _now: Time) -> MemberStatus {
+        self.status.clone()
+    }
+}
+
+impl RelayHooks for Arguments {
+    fn wrap_member(&self, _: Box<dyn StateMachine>, _: &MemberConfig) -> Box<dyn StateMachine> {
+        let (epoch, layer_keys) = (Epoch(0), vec![LayerPublicKey([0; 32]); 21]);
+        let statement = EpochKeysStatement { epoch, directory_version: 1, layer_keys };
+        let signature = MultiSignature { signers: MemberSet(0), signature: BlsSignature([0; 48]) };
+        let keys = EpochKeys { certificates: vec![Certificate { statement, signature }; 3] };
+        let epoch_keys = [(epoch, Arc::new(keys))].into();
+        Box::new(HoldingMember {
+            hold_duration: Duration::from_millis(self.hold_ms),
+            requests: VecDeque::new(),
+            next_block_time: Time::default(),
+            status: MemberStatus {
+                submission_epoch: Some(epoch),
+                epoch_keys,
+                ..Default::default()
+            },
+        })
+    }
+
+    /// The other members exist only in the directory.
+    fn is_link_open(&self, _: CascadeId, _: Peer, _: Direction) -> bool {
+        false
+    }
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    match &arguments.relay_config {
+        Some(path) => qmix_relay::run_relay(RelayConfig::load(path)?, Arc::new(arguments)),
+        None => run_clients(arguments),
+    }
+}
+
+async fn submit_packet(relay: Arc<RelayDescriptor>) -> Result<()> {
+    let mut connection = Connection::open(&relay, None).await?;
+    connection.get("/v1/cascades/0/health", 1 << 16).await?;
+    connection.post("/v1/cascades/0/epochs/0/packets", PACKET, 1 << 16).await?;
+    Ok(())
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn run_clients(Arguments { rate, hold_ms, seconds, .. }: Arguments) -> Result<()> {
+    qmix::devnet::process::raise_open_file_limit();
+    let (spec, root) = (NetworkSpec::generate_default(), tempfile::tempdir()?);
+    let (addresses, relay) =
+        (spec.assign_loopback_addresses(spec.find_free_ports()?), spec.list_relays()[0]);
+    spec.write_files(root.path(), &addresses, &[relay])?;
+    let child = tokio::process::Command::new(std::env::current_exe()?)
+        .args(["--hold-ms", &hold_ms.to_string(), "--relay-config"])
+        .arg(relay.get_config_path(root.path()))
+        .kill_on_drop(true)
+        .spawn()?;
+    let process = Process::new(child.id().expect("the child is running") as i32)?;
+    let descriptor = Arc::new(spec.build_directory(&addresses).cascades[0].groups[0][0].clone());
+    while Connection::open(&descriptor, None).await.is_err() {
+        ensure!(process.is_alive(), "the relay has exited");
+        sleep(Duration::from_millis(50)).await;
+    }
+    let (idle, start, tip_count) = (process.stat()?, Instant::now(), rate * seconds);
+    let mut clients = JoinSet::new();
+    for index in 0..tip_count {
+        sleep_until(start + Duration::from_secs(index.into()) / rate).await;
+        clients.spawn(submit_packet(descriptor.clone()));
+    }
+    let (connection_count, loaded) = (process.fd_count()?, process.stat()?);
+    clients.join_all().await.into_iter().collect::<Result<()>>()?;
+    let finished = process.stat()?;
+    let to_microseconds =
+        |ticks| ticks * 1_000_000 / procfs::ticks_per_second() / u64::from(tip_count);
+    println!(
+        "per connection: {} us user, {} us system, {} bytes resident with {connection_count} open",
+        to_microseconds(finished.utime - idle.utime),
+        to_microseconds(finished.stime - idle.stime),
+        (loaded.rss - idle.rss) * procfs::page_size() / connection_count as u64,
+    );
+    Ok(())
+}
