@@ -8,7 +8,9 @@ use qmix_protocol::{BatchNumber, CascadeId};
 
 use super::harness::{
     ALL_MEMBERS, Behavior, CASCADE, Group, NETWORK, TIMEOUT, build_mailbox, get_key, list_files,
+    wait_until,
 };
+use crate::buckets::BucketStore;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn running_newsrooms_empty_every_store_despite_dropped_acknowledgements() {
@@ -73,7 +75,7 @@ async fn new_mailboxes_lose_no_tip_to_a_late_directory() {
     group.add_batch(&[(0, 1), (1, 2), (2, 3)]);
     group.expect_tips(&mut first_newsroom).await;
     first_newsroom.follower.finish().await.unwrap();
-    let has_alarm = |store: &super::super::BucketStore| {
+    let has_alarm = |store: &BucketStore| {
         store.get_status().alarms.iter().any(|alarm| alarm.contains("directory version 2"))
     };
     group.wait_for_stores("the late directory is reported", ALL_MEMBERS, has_alarm).await;
@@ -119,7 +121,7 @@ async fn full_disk_fails_writes_and_still_deletes_files() {
     assert!(group.get_store(0).store_output(BatchNumber(2), &batch.0).is_err());
     group.fetch_and_acknowledge(0).await;
     let outputs = group.get_path(0).join("outputs");
-    super::harness::wait_until("the file is deleted", || list_files(&outputs).is_empty()).await;
+    wait_until("the file is deleted", || list_files(&outputs).is_empty()).await;
     group.members[0].is_disk_full.store(false, Ordering::Relaxed);
     group.wait_until_empty(ALL_MEMBERS).await;
 }

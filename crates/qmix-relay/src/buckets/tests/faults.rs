@@ -2,10 +2,11 @@
 
 use std::sync::atomic::Ordering;
 
+use qmix_client::newsroom::{Follower, NewsroomError};
 use qmix_crypto::TipId;
 use qmix_protocol::mailbox::PAGE_ENTRY_COUNT;
 
-use super::harness::{ALL_MEMBERS, Behavior, Group};
+use super::harness::{ALL_MEMBERS, Behavior, Group, get_key, wait_until};
 
 /// Eight newsrooms start with random members, so some start with one of the two faulty ones.
 async fn check_delivery(behavior: Behavior) {
@@ -83,8 +84,7 @@ async fn newsroom_follows_a_cascade_that_a_later_directory_adds() {
     group.change_client_directory(|directory| directory.cascades.clear());
     let mut newsroom = group.start_newsroom(0);
     let monitor = newsroom.follower.get_monitor();
-    super::harness::wait_until("the cascade is dropped", || monitor.get_progress().is_empty())
-        .await;
+    wait_until("the cascade is dropped", || monitor.get_progress().is_empty()).await;
     group.add_batch(&[(0, 2)]);
     group.change_client_directory(|directory| directory.cascades = cascades);
     group.expect_tips(&mut newsroom).await;
@@ -101,4 +101,15 @@ async fn newsroom_far_behind_reads_every_batch_despite_short_replies() {
         group.add_batch(&[(0, 1), (1, other_count)]);
     }
     group.expect_tips(&mut group.start_newsroom(0)).await;
+}
+
+/// With another mailbox's cursors, a follower would acknowledge tips that it never stored.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follower_refuses_a_foreign_inbox_and_an_unlisted_key() {
+    let group = Group::prepare(2);
+    let inbox = group.start_newsroom(0).inbox;
+    let start_follower = |mailbox| Follower::start(&group.network, get_key(mailbox), inbox.clone());
+    assert!(matches!(start_follower(1), Err(NewsroomError::WrongOwner { .. })));
+    assert!(matches!(start_follower(2), Err(NewsroomError::UnknownMailbox { .. })));
+    assert!(start_follower(0).is_ok());
 }

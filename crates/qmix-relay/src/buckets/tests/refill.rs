@@ -2,7 +2,8 @@
 
 use qmix_protocol::BatchNumber;
 
-use super::harness::{ALL_MEMBERS, Behavior, Group, flip_last_bytes};
+use super::harness::{ALL_MEMBERS, Behavior, Group, TIMEOUT, flip_last_bytes};
+use crate::buckets::BucketStore;
 
 async fn stop_other_stores(group: &mut Group) {
     for member in 1..ALL_MEMBERS.end {
@@ -40,8 +41,7 @@ async fn empty_disk_is_refilled_with_what_is_still_needed() {
     group.start_store(0);
     group.wait_until_settled([0]).await;
     let peer_bytes = group.get_store(1).get_status().stored_bytes;
-    let has_same_size =
-        |store: &super::super::BucketStore| store.get_status().stored_bytes == peer_bytes;
+    let has_same_size = |store: &BucketStore| store.get_status().stored_bytes == peer_bytes;
     group.wait_for_stores("the sizes are equal", [0], has_same_size).await;
     stop_other_stores(&mut group).await;
     group.expect_tips(&mut group.start_newsroom(3)).await;
@@ -67,7 +67,7 @@ async fn damaged_output_files_are_replaced() {
     let mut group = Group::prepare(2);
     ALL_MEMBERS.skip(1).for_each(|member| group.start_store(member));
     let limits = group.limits;
-    group.limits.max_output_age = super::harness::TIMEOUT;
+    group.limits.max_output_age = TIMEOUT;
     group.start_store(0);
     group.add_batch(&[(0, 3)]);
     group.add_batch(&[(0, 3)]);
@@ -83,8 +83,7 @@ async fn damaged_output_files_are_replaced() {
     group.limits = limits;
     group.start_store(0);
     group.wait_until_settled([0]).await;
-    let is_repaired =
-        |store: &super::super::BucketStore| store.lock_state().damaged_ranges.is_empty();
+    let is_repaired = |store: &BucketStore| store.lock_state().damaged_ranges.is_empty();
     group.wait_for_stores("the damage is repaired", [0], is_repaired).await;
     stop_other_stores(&mut group).await;
     group.expect_tips(&mut group.start_newsroom(0)).await;

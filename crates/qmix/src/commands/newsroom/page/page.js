@@ -43,8 +43,10 @@ function formatCount(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 }
 
-function formatTime(unixSeconds, dateStyle) {
-  return new Date(unixSeconds * 1000).toLocaleString([], { dateStyle, timeStyle: "short" });
+/** The inbox keeps only the start of the hour in which a tip arrived. */
+function formatHour(unixSeconds, dateStyle) {
+  const format = new Intl.DateTimeFormat([], { dateStyle, timeStyle: "short" });
+  return format.formatRange(unixSeconds * 1000, (unixSeconds + 3600) * 1000);
 }
 
 /** Returns the label and the class of the badge, and the notice. */
@@ -129,7 +131,7 @@ function createRow(tip) {
   const item = getElement("row-template").content.firstElementChild.cloneNode(true);
   const button = item.firstElementChild;
   item.querySelector(".tip-title").textContent = `Tip ${tip.sequence}`;
-  item.querySelector("time").textContent = formatTime(tip.received_at, "medium");
+  item.querySelector("time").textContent = formatHour(tip.received_at, "medium");
   item.querySelector(".preview").textContent = [...tip.text].slice(0, PREVIEW_LENGTH).join("");
   button.addEventListener("click", () => runAction(() => readTip(tip)));
   button.addEventListener("focus", updateTabStop);
@@ -159,7 +161,7 @@ function showTip(tip) {
   updateTabStop();
   if (!tip) return;
   getElement("reader-title").textContent = `Tip ${tip.sequence}`;
-  getElement("reader-time").textContent = `Received in the hour from ${formatTime(tip.received_at, "long")}`;
+  getElement("reader-time").textContent = `Received ${formatHour(tip.received_at, "long")}`;
   getElement("reader-details").textContent = `ID ${tip.tip_id} · ${formatCount(tip.byte_count, "byte")}`;
   getElement("delete-title").textContent = `Delete tip ${tip.sequence}?`;
   getElement("reader-text").scrollTop = 0;
