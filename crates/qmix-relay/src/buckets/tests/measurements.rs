@@ -1,5 +1,4 @@
-//! Prints the catch-up times in `docs/newsrooms.md`:
-//! `cargo test --release -p qmix-relay measure_ -- --ignored --nocapture --test-threads 1`
+//! Prints the catch-up times in `docs/newsrooms.md`, which has the command.
 
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,47 @@
+# How a newsroom downloads
+
+## Problem
+
+The busiest bucket gets 16 MB/s, round trips take up to 600 ms, and two members may stall or lie. A newsroom
+that was offline may be a million entries behind.
+
+## Finding a member that withholds
+
+A silent long poll looks the same as an idle cascade. Long-polling f+1 members for pages would triple the exit's
+egress. Instead, each process watches f+1 members for certificates, and a reader's timer starts when the batch
+is known to exist.
+
+## Catch-up
+
+One million entries (2.1 GB, an eighth of them the newsroom's own), from the `measure_catch_up` tests in the
+test profile with `RAYON_NUM_THREADS=4`. The delay is a sleep before each reply, so TCP's windows play no
+part. Each cell is one run on a shared 32-core machine with a load average of 100 to 400, so only the
+delayed column, which latency bounds, says much.
+
+| Version | Batches | No delay | 600 ms |
+|---|---|---|---|
+| 35ea82d: one request for first pages, 64 for the others | 20,000 of 50 | 32.6 s | 714.7 s |
+| bc6637c and its follow-up: up to 24 ranges of first pages at once | 20,000 of 50 | 16.7 s | 51.2 s |
+| 35ea82d | 100 of 10,000 | 32.3 s | 49.0 s |
+| 42602de: ranges, and 160 requests for the other pages | 100 of 10,000 | 12.9 s | 22.2 s |
+
+The worst cost was 2 MiB per round trip for small batches. What remains there is one BLS verification per
+batch. A hash chain in the certificates would let one verification cover a whole reply; it was not built.
+
+## Wrong guesses
+
+- *A fixed 1.5 s before asking a second member.* Between machines, the busiest buckets' newsrooms fell 25 s
+  behind at 10,000 tips/s. A cold connection needs three or more round trips per megabyte, which exceeds that
+  delay, and the request that loses is closed with its connection. The delay now follows the measured median,
+  connections open with a large receive window, and more pages are in flight. These changed together, so their
+  separate gains are unknown.
+- *Demoting every member that was slow.* Congestion then demotes all of them. A cap of f let honest members
+  push a stalled one out of the demoted set. Now the f+1 members that served last always stay in use.
+- *Counting verification as latency.* A busy processor then causes more requests, and so more work.
+
+## Timing
+
+Committing tips takes an fsync, and discarding other mailboxes' entries does not. A request or an
+acknowledgement sent right after the commit would show the difference. Downloads therefore run up to 128 MiB
+ahead of the inbox, and acknowledgements lag by a fixed interval. The difference can still show when the inbox
+is the bottleneck of a long catch-up, or when a commit takes over 4 s.
