@@ -20,6 +20,9 @@ const DEMOTION_DURATION: Duration = Duration::from_secs(15);
 const MAX_DOUBLINGS: u32 = 4;
 /// Number of chunks that a source may send ahead of a manifest.
 const MAX_EARLY_CHUNK_COUNT: usize = 64;
+/// Any download keeps this many bytes before its digest is trusted. A source sends chunks right
+/// behind the certificate, and one that is dropped costs a hedge delay.
+const MIN_UNTRUSTED_BYTES: usize = 8 << 20;
 
 /// Members of one group.
 pub type SourceTier = (GroupIndex, MemberSet);
@@ -121,7 +124,7 @@ impl Download {
             object,
             is_in_use: true,
             trusted: None,
-            max_untrusted_bytes: 0,
+            max_untrusted_bytes: MIN_UNTRUSTED_BYTES,
             assembly: None,
             sources: BTreeMap::new(),
             failed_sources: BTreeSet::new(),
