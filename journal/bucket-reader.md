@@ -34,7 +34,7 @@ batch. A hash chain in the certificates would let one verification cover a whole
   behind at 10,000 tips/s. A cold connection needs three or more round trips per megabyte, which exceeds that
   delay, and the request that loses is closed with its connection. The delay now follows the measured median,
   connections open with a large receive window, and more pages are in flight. These changed together, so their
-  separate gains are unknown.
+  separate gains are unknown, and the share of the hedge in that lag is inferred, not measured.
 - *Demoting every member that was slow.* Congestion then demotes all of them. A cap of f let honest members
   push a stalled one out of the demoted set. Now the f+1 members that served last always stay in use.
 - *Counting verification as latency.* A busy processor then causes more requests, and so more work.
