@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Read, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -12,6 +12,7 @@ use qmix_protocol::context::encode;
 use qmix_protocol::driver::{BlobReader, DiskState};
 use rayon::prelude::*;
 
+use super::direct_io::write_slices;
 use super::{
     PREAMBLE_BYTES, StorageError, create_directory, create_file, encode_preamble, ignore_missing,
     strip_preamble, sync_directory,
@@ -55,16 +56,11 @@ impl BlobStore {
         let checksum = hash_value(CHECKSUM_DOMAIN, &(id, &index));
         let header = [encode_preamble(MAGIC), encode(&(checksum, index))].concat();
         let chunks = blob.chunks.iter().map(|chunk| &chunk.bytes()[..]);
-        let mut slices: Vec<_> =
-            [&header[..]].into_iter().chain(chunks).map(IoSlice::new).collect();
+        let slices: Vec<_> = [&header[..]].into_iter().chain(chunks).collect();
         let path = self.get_path(id);
         let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
-        let mut file = create_file(&temporary_path)?;
-        let mut unwritten = &mut slices[..];
-        while !unwritten.is_empty() {
-            let written_bytes = file.write_vectored(unwritten)?;
-            IoSlice::advance_slices(&mut unwritten, written_bytes);
-        }
+        let file = create_file(&temporary_path)?;
+        write_slices(&file, &slices)?;
         file.sync_data()?;
         fs::rename(temporary_path, path)?;
         sync_directory(&self.directory)

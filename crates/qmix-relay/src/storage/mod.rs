@@ -1,6 +1,7 @@
 //! A member's durable state. `docs/storage.md` specifies the formats.
 
 mod blobs;
+mod direct_io;
 mod disk;
 mod record_log;
 mod secrets;

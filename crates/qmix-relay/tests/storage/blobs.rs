@@ -20,8 +20,9 @@ fn build_blob(length: u8, chunk_length: usize) -> Blob {
 fn blobs_survive_a_restart_until_they_are_deleted() {
     let directory = TempDir::new().unwrap();
     let (storage, _) = MemberStorage::open(directory.path()).unwrap();
-    // More chunks than one vectored write takes.
-    let large = Blob::split(vec![5; 5000].into(), 2);
+    // Large enough for direct writes, with a length that is not aligned.
+    let bytes = Vec::from_iter((0..5_000_001u32).map(|index| (index % 251) as u8));
+    let large = Blob::split(bytes.into(), 207_999);
     let empty_id = BlobId::Hashes { batch: BatchNumber(3) };
     storage.blobs.store_blob(INPUT_ID, &large).unwrap();
     storage.blobs.store_blob(empty_id, &Blob::default()).unwrap();
