@@ -33,6 +33,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const CONTROL_BUDGET: Duration = Duration::from_millis(4);
 const BULK_BUDGET: Duration = Duration::from_millis(2);
 const REQUEST_BUDGET: Duration = Duration::from_millis(1);
+/// Inputs that arrive within this time share one wake-up, one poll and one write to each peer.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(3);
 /// The member is suspended while more than this waits for the disk.
 const MAX_PENDING_ACTION_COUNT: usize = 20_000;
 const MAX_PENDING_WRITE_BYTES: usize = 1 << 30;
@@ -123,12 +125,17 @@ impl Driver {
                 self.refresh_status(is_suspended);
                 status_time = round_start + STATUS_INTERVAL;
             }
-            self.services.metrics.member_busy_seconds.inc_by(round_start.elapsed().as_secs_f64());
+            let duration = round_start.elapsed();
+            self.services.metrics.member_busy_seconds.inc_by(duration.as_secs_f64());
             if is_suspended {
                 std::thread::sleep(STATUS_INTERVAL);
-            } else {
-                self.inputs.wait_for_input(poll_time.min(status_time));
+                continue;
             }
+            // A shorter round has exhausted no budget, so it has left no backlog.
+            if duration < REQUEST_BUDGET {
+                std::thread::sleep(MIN_ROUND_INTERVAL - duration);
+            }
+            self.inputs.wait_for_input(poll_time.min(status_time));
         }
         self.inputs.close();
     }
