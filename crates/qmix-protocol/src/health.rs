@@ -18,6 +18,7 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1800);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// Penalty for the first stall. It doubles with each repeat, up to `MAX_PENALTY`.
 const MIN_PENALTY: Duration = Duration::from_secs(60);
+const WITHHOLDING_PENALTY: Duration = Duration::from_secs(180);
 const MAX_PENALTY: Duration = Duration::from_secs(250);
 
 /// What a member states about itself.
@@ -51,9 +52,11 @@ pub struct Heartbeat {
     pub penalties: [u8; 7],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Offense {
     Stalled,
+    /// It outranks `Stalled`, because a withholder makes its receivers look slow.
+    Withheld,
     Lied,
 }
 
@@ -96,22 +99,30 @@ impl Health {
         self.is_outdated = true;
     }
 
-    /// Records that a member of this group delayed a batch or attested a wrong digest.
+    /// Records that a member of this group delayed a batch, withheld data or attested a wrong digest.
     pub fn penalize(&mut self, context: &mut Context, member: MemberIndex, offense: Offense) {
         let previous = self.penalties.get(&member);
-        if member == context.own_index() {
+        let is_penalized = previous.is_some_and(|previous| previous.end > context.now);
+        if member == context.own_index()
+            || is_penalized
+                && previous.is_some_and(|previous| {
+                    previous.offense > offense || offense == Offense::Stalled
+                })
+        {
             return;
         }
         let duration = match (offense, previous) {
             (Offense::Lied, _) => MAX_PENALTY,
+            (Offense::Withheld, _) => WITHHOLDING_PENALTY,
             (_, Some(previous)) if context.now < previous.end + MAX_PENALTY => {
                 MAX_PENALTY.min(previous.duration * 2)
             }
             _ => MIN_PENALTY,
         };
-        if previous.is_none_or(|previous| previous.end <= context.now) {
+        if !is_penalized || previous.is_some_and(|previous| previous.offense == Offense::Stalled) {
             let reason = match offense {
                 Offense::Stalled => "it delayed a batch",
+                Offense::Withheld => "it did not deliver data that it had attested",
                 Offense::Lied => "it attested a wrong digest",
             };
             context.emit(Event::Suspected { member, reason: reason.into() });
@@ -256,7 +267,7 @@ impl Health {
         status.unreachable_members = context.other_members().difference(reachable);
         for (&member, penalty) in self.penalties.iter().filter(|(_, p)| p.end > context.now) {
             match penalty.offense {
-                Offense::Stalled => status.slow_members.insert(member),
+                Offense::Stalled | Offense::Withheld => status.slow_members.insert(member),
                 Offense::Lied => status.lying_members.insert(member),
             }
         }

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::driver::{DiskState, RecordError};
 use crate::entry::{self, Entry};
 use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, Certifier, Checkpoint};
-use crate::health::{Health, OwnState};
+use crate::health::{Health, Offense, OwnState};
 use crate::ids::{BatchNumber, MemberSet, Peer, Time};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
@@ -221,6 +221,11 @@ impl RunningMember {
         self.certifier.poll(context, &self.mixer, &self.health);
         self.serve_requests(context);
         self.transfers.cancel_unused(context);
+        for peer in self.transfers.take_offenders() {
+            if peer.group == context.own_group() {
+                self.health.penalize(context, peer.member, Offense::Withheld);
+            }
+        }
         if let Some(checkpoint) = self.certifier.find_next_checkpoint(context) {
             self.advance_checkpoint(context, checkpoint);
         }

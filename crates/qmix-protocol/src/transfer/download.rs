@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use qmix_crypto::{Chunk, Digest};
 
+use super::sources::{SourceRecords, Standing};
 use super::{ALL_STRIPES, Message, ObjectId, STRIPE_COUNT};
 use crate::blob::{Blob, Manifest};
 use crate::context::Context;
@@ -15,9 +16,6 @@ use crate::ids::{GroupIndex, MemberSet, Peer, Time};
 const HEDGE_DELAY: Duration = Duration::from_millis(1500);
 /// A source gets two hedge delays plus its bytes at this rate to finish.
 const MIN_BYTES_PER_SECOND: f64 = 8e6;
-/// Time for which a source that lost its stripes is avoided. It doubles with each repeat.
-const DEMOTION_DURATION: Duration = Duration::from_secs(15);
-const MAX_DOUBLINGS: u32 = 4;
 /// Number of chunks that a source may send ahead of a manifest.
 const MAX_EARLY_CHUNK_COUNT: usize = 64;
 /// Any download keeps this many bytes before its digest is trusted. A source sends chunks right
@@ -43,40 +41,6 @@ pub struct FetchPlan {
 }
 
 #[derive(Debug, Default)]
-struct SourceRecord {
-    last_chunk_time: Time,
-    demoted_until: Time,
-    demotion_count: u32,
-}
-
-/// How each peer has behaved as a source, over all downloads.
-#[derive(Debug, Default)]
-pub struct SourceRecords(BTreeMap<Peer, SourceRecord>);
-
-impl SourceRecords {
-    pub fn record_progress(&mut self, peer: Peer, now: Time) {
-        self.0.entry(peer).or_default().last_chunk_time = now;
-    }
-
-    fn demote(&mut self, peer: Peer, now: Time) {
-        let record = self.0.entry(peer).or_default();
-        if record.demoted_until > now {
-            return;
-        }
-        if now.since(record.demoted_until) > DEMOTION_DURATION * 4 {
-            record.demotion_count = 0;
-        }
-        record.demoted_until =
-            now + DEMOTION_DURATION * (1 << record.demotion_count.min(MAX_DOUBLINGS));
-        record.demotion_count += 1;
-    }
-
-    fn is_demoted(&self, peer: Peer, now: Time) -> bool {
-        self.0.get(&peer).is_some_and(|record| record.demoted_until > now)
-    }
-}
-
-#[derive(Debug, Default)]
 struct Source {
     /// The stripes for which the download currently relies on this source.
     stripes: u32,
@@ -84,6 +48,11 @@ struct Source {
     /// The digest of the manifest that it sent.
     claimed_digest: Option<Digest>,
     early_chunks: Vec<(u32, Chunk)>,
+    /// The chunks that it owed when it lost its stripes, and those that it has sent since.
+    owed_chunk_count: usize,
+    late_chunk_count: usize,
+    /// It sent a chunk that contradicts the trusted manifest.
+    has_sent_wrong_chunk: bool,
 }
 
 /// The chunks received for one manifest.
@@ -169,11 +138,14 @@ impl Download {
             return false;
         };
         let (index, length) = (index as usize, chunk.bytes().len());
-        if assembly.manifest.0.get(index) != Some(&chunk.digest())
-            || self.trusted.is_none() && assembly.byte_count + length > self.max_untrusted_bytes
-        {
+        if assembly.manifest.0.get(index) != Some(&chunk.digest()) {
+            source.has_sent_wrong_chunk |= self.trusted.is_some();
             return false;
         }
+        if self.trusted.is_none() && assembly.byte_count + length > self.max_untrusted_bytes {
+            return false;
+        }
+        source.late_chunk_count += 1;
         if assembly.chunks[index].replace(chunk).is_none() {
             assembly.missing_counts[index % STRIPE_COUNT] -= 1;
             assembly.byte_count += length;
@@ -226,6 +198,11 @@ impl Download {
         }
         let incomplete_stripes = self.get_incomplete_stripes();
         if incomplete_stripes == 0 && (self.trusted.is_some() || plan.max_untrusted_bytes > 0) {
+            for (&peer, source) in &self.sources {
+                if source.late_chunk_count < source.owed_chunk_count.div_ceil(4) {
+                    records.distrust(peer, context.now);
+                }
+            }
             let chunks = self.assembly.take()?.chunks.into_iter().flatten().collect();
             return Some(Blob { chunks });
         }
@@ -244,6 +221,7 @@ impl Download {
         for (&peer, source) in &mut self.sources {
             // A subscription that was not answered yet follows the choice of sources.
             let is_obsolete = !health.is_reachable(peer)
+                || records.get_standing(peer, context.now) == Standing::Distrusted
                 || source.claimed_digest.is_none() && self.trusted.is_none();
             if source.stripes != 0 && is_obsolete && !candidates.contains(&peer) {
                 source.stripes = 0;
@@ -264,10 +242,11 @@ impl Download {
             }
         }
         for (&peer, source) in &mut self.sources {
-            if source.claimed_digest.take_if(|claimed| *claimed != digest).is_some() {
+            let has_lied = source.claimed_digest.take_if(|claimed| *claimed != digest).is_some();
+            if std::mem::take(&mut source.has_sent_wrong_chunk) || has_lied {
                 source.stripes = 0;
                 self.failed_sources.insert(peer);
-                records.demote(peer, now);
+                records.distrust(peer, now);
             }
         }
     }
@@ -294,7 +273,7 @@ impl Download {
                 continue;
             }
             let start = source.request_time.max(trusted_time);
-            let last_chunk_time = records.0.get(&peer).map_or(start, |r| r.last_chunk_time);
+            let last_chunk_time = records.get_last_chunk_time(peer);
             let bytes = stripe_bytes * source.stripes.count_ones() as usize;
             let transfer_time = Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_SECOND);
             let mut deadline =
@@ -303,6 +282,11 @@ impl Download {
                 deadline = deadline.min(finish_time + delay + finish_time.since(start) * 2);
             }
             if context.is_due(deadline) {
+                let owed = (0..STRIPE_COUNT).filter(|stripe| source.stripes >> stripe & 1 == 1);
+                source.owed_chunk_count = owed
+                    .map(|stripe| self.assembly.as_ref().map_or(1, |a| a.missing_counts[stripe]))
+                    .sum();
+                source.late_chunk_count = 0;
                 source.stripes = 0;
                 self.failed_sources.insert(peer);
                 records.demote(peer, context.now);
@@ -318,13 +302,14 @@ impl Download {
         plan: &FetchPlan,
     ) -> Vec<Peer> {
         let [first, second] = plan.sources;
-        let tiers = [(first, false), (second, false), (first, true), (second, true)];
-        let producers = self.trusted.map(|_| (plan.producers, true));
-        let mut choices = tiers.into_iter().chain(producers).map(|(tier, allows_demoted)| {
+        let standings = [Standing::Good, Standing::Demoted, Standing::Distrusted];
+        let tiers = standings.into_iter().flat_map(|worst| [(first, worst), (second, worst)]);
+        let producers = self.trusted.map(|_| (plan.producers, Standing::Distrusted));
+        let mut choices = tiers.chain(producers).map(|(tier, worst_standing)| {
             let peers = iter_peers(tier).filter(|&peer| {
                 health.is_reachable(peer)
                     && !self.failed_sources.contains(&peer)
-                    && (allows_demoted || !records.is_demoted(peer, now))
+                    && records.get_standing(peer, now) <= worst_standing
             });
             peers.collect::<Vec<_>>()
         });

@@ -4,6 +4,7 @@
 //! object, so a transfer starts without a round trip.
 
 mod download;
+mod sources;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -17,7 +18,8 @@ use crate::blob::{Blob, Manifest};
 use crate::context::Context;
 use crate::health::Health;
 use crate::ids::{BatchNumber, GroupIndex, Peer};
-use download::{Download, SourceRecords};
+use download::Download;
+use sources::SourceRecords;
 use upload::Uploads;
 
 /// Chunk `index` belongs to stripe `index % STRIPE_COUNT`.
@@ -127,6 +129,11 @@ impl Transfers {
         download.cancel(context);
         self.downloads.remove(&object);
         Some(blob)
+    }
+
+    /// Returns the sources that have withheld or falsified data since the last call.
+    pub fn take_offenders(&mut self) -> Vec<Peer> {
+        std::mem::take(&mut self.sources.new_offenders)
     }
 
     pub fn cancel_unused(&mut self, context: &mut Context) {

@@ -1,0 +1,73 @@
+//! How each peer has behaved as a source, over all downloads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::ids::{Peer, Time};
+
+/// Time for which a source that lost its stripes is avoided. It doubles with each repeat.
+const DEMOTION_DURATION: Duration = Duration::from_secs(15);
+const MAX_DOUBLINGS: u32 = 4;
+/// Time for which a source that withheld or falsified data is asked last.
+const DISTRUST_DURATION: Duration = Duration::from_secs(240);
+
+/// Sources are asked in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Good,
+    /// It missed a deadline, which an honest source does under load.
+    Demoted,
+    /// It sent wrong data, or a source that was asked later delivered its part instead.
+    Distrusted,
+}
+
+#[derive(Debug, Default)]
+struct SourceRecord {
+    last_chunk_time: Time,
+    demoted_until: Time,
+    demotion_count: u32,
+    distrusted_until: Time,
+}
+
+#[derive(Debug, Default)]
+pub struct SourceRecords {
+    records: BTreeMap<Peer, SourceRecord>,
+    /// The sources that became distrusted since the owner last emptied this list.
+    pub new_offenders: Vec<Peer>,
+}
+
+impl SourceRecords {
+    pub fn record_progress(&mut self, peer: Peer, now: Time) {
+        self.records.entry(peer).or_default().last_chunk_time = now;
+    }
+
+    pub fn get_last_chunk_time(&self, peer: Peer) -> Time {
+        self.records.get(&peer).map(|record| record.last_chunk_time).unwrap_or_default()
+    }
+
+    pub fn demote(&mut self, peer: Peer, now: Time) {
+        let record = self.records.entry(peer).or_default();
+        if record.demoted_until > now {
+            return;
+        }
+        if now.since(record.demoted_until) > DEMOTION_DURATION * 4 {
+            record.demotion_count = 0;
+        }
+        record.demoted_until =
+            now + DEMOTION_DURATION * (1 << record.demotion_count.min(MAX_DOUBLINGS));
+        record.demotion_count += 1;
+    }
+
+    pub fn distrust(&mut self, peer: Peer, now: Time) {
+        self.records.entry(peer).or_default().distrusted_until = now + DISTRUST_DURATION;
+        self.new_offenders.push(peer);
+    }
+
+    pub fn get_standing(&self, peer: Peer, now: Time) -> Standing {
+        match self.records.get(&peer) {
+            Some(record) if record.distrusted_until > now => Standing::Distrusted,
+            Some(record) if record.demoted_until > now => Standing::Demoted,
+            _ => Standing::Good,
+        }
+    }
+}
