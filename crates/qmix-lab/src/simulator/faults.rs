@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use std::net::Ipv4Addr;
+
 use anyhow::Result;
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::member::Member;
@@ -12,6 +14,7 @@ use super::byzantine::ByzantineMember;
 use super::node::{NodeIndex, Process};
 use super::plan::{Fault, Role};
 use super::world::{Event, World};
+use crate::byzantine::{self, Controller};
 
 impl World {
     pub fn start_node(&mut self, index: NodeIndex) -> Result<()> {
@@ -24,6 +27,13 @@ impl World {
         let machine: Box<dyn StateMachine> = match &node.role {
             Some(Role::Byzantine(behaviors)) => {
                 Box::new(ByzantineMember::new(config, disk, seed, behaviors.clone())?)
+            }
+            &Some(Role::Attacker(kind, colluders)) => {
+                let member = Member::new(config.clone(), disk, seed, Time::default())?;
+                let controller = Controller::new();
+                let target_address = Ipv4Addr::LOCALHOST.into();
+                controller.start(kind, byzantine::Plan { colluders, target_address });
+                controller.wrap_member(Box::new(member), &config)
             }
             _ => Box::new(Member::new(config, disk, seed, Time::default())?),
         };

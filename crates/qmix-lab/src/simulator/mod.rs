@@ -22,11 +22,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use qmix_crypto::Digest;
+use qmix_protocol::directory::Parameters;
+use qmix_protocol::{MemberSet, Time};
 use rand::SeedableRng;
 
 use byzantine::Behavior;
 use plan::{Plan, Role};
 use world::World;
+
+use crate::scenario::FaultKind;
+
+/// The time for which tips are submitted in [`run_attack`].
+const ATTACK_DURATION: Duration = Duration::from_secs(25);
 
 type Random = rand_chacha::ChaCha8Rng;
 
@@ -40,6 +47,8 @@ pub struct Summary {
     pub view_change_count: usize,
     pub coin_decision_count: usize,
     pub tip_count: usize,
+    /// The longest time from a receipt to the delivery.
+    pub max_delivery_latency: Duration,
     pub detected_rollback_count: usize,
     pub undetected_rollback_count: usize,
     /// Covers every decision and batch certificate.
@@ -84,6 +93,35 @@ pub fn fuzz_seed(seed: u64) -> Result<Summary> {
         let fuzzers = plan.iter_peers().filter(|peer| u64::from(peer.member.0) == seed % 4);
         plan.roles.extend(fuzzers.map(|peer| (peer, Role::Byzantine(vec![Behavior::Fuzz]))));
         World::from_plan(plan, rng, false)
+    })
+}
+
+/// Runs 3 groups of 7 on links of 50 to 300 ms, with a tip every `tip_interval`. In each group the
+/// `colluders` have the Byzantine fault `kind` from the start. Computing takes no virtual time.
+pub fn run_attack(
+    seed: u64,
+    kind: FaultKind,
+    colluders: MemberSet,
+    tip_interval: Duration,
+) -> Result<Summary> {
+    run_world(|| {
+        let mut rng = Random::seed_from_u64(seed);
+        let mut plan = Plan {
+            member_count: 7,
+            group_count: 3,
+            parameters: Parameters { min_batch_size: 150, ..Parameters::default() },
+            poll_interval: Duration::from_millis(10),
+            max_link_delay: Duration::from_millis(320),
+            heal_time: Time::default(),
+            required_epoch_count: 0,
+            source_times: ((0..).map(|index| Time(tip_interval * index)))
+                .take_while(|time| time.0 < ATTACK_DURATION)
+                .collect(),
+            ..Plan::generate(0, &mut rng)
+        };
+        let attackers = plan.iter_peers().filter(|peer| colluders.contains(peer.member));
+        plan.roles.extend(attackers.map(|peer| (peer, Role::Attacker(kind, colluders))));
+        World::from_plan(plan, rng, std::env::var("TRACE").is_ok())
     })
 }
 

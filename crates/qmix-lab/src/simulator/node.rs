@@ -60,7 +60,7 @@ impl Node {
 
     /// Returns whether the node is the only holder of its key and runs unmodified code.
     pub fn is_honest(&self) -> bool {
-        !matches!(self.role, Some(Role::Byzantine(_) | Role::Twin))
+        !matches!(self.role, Some(Role::Byzantine(_) | Role::Attacker(..) | Role::Twin))
     }
 
     pub fn can_reach(&self, peer: Peer) -> bool {

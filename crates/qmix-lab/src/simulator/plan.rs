@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qmix_protocol::directory::Parameters;
-use qmix_protocol::{GroupIndex, MemberIndex, Peer, Time};
+use qmix_protocol::{GroupIndex, MemberIndex, MemberSet, Peer, Time};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Random;
 use super::byzantine::Behavior;
 use super::class::Class;
+use crate::scenario::FaultKind;
 
 /// Three groups of seven.
 pub const MAX_MEMBER_COUNT: usize = 21;
@@ -20,6 +21,8 @@ pub const MAX_MEMBER_COUNT: usize = 21;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
     Byzantine(Vec<Behavior>),
+    /// A Byzantine fault of the scenarios, with the colluding members. No seed draws it.
+    Attacker(FaultKind, MemberSet),
     /// Two unmodified members with one key, each of which reaches a part of the cascade.
     Twin,
     /// An unmodified member whose disk is rolled back or wiped.
@@ -202,7 +205,7 @@ impl Plan {
 
     fn add_role_faults(&mut self, rng: &mut Random, peer: Peer, role: &Role) {
         match role {
-            Role::Byzantine(_) => {}
+            Role::Byzantine(_) | Role::Attacker(..) => {}
             Role::Stopped => self.faults.push((self.draw_time(rng), Fault::Stop(peer))),
             Role::Stale => {
                 for _ in 0..rng.random_range(1..3) {

@@ -171,6 +171,12 @@ impl Deliveries {
         Ok(last_batch)
     }
 
+    /// Returns the longest time from a receipt to the delivery.
+    pub(super) fn find_max_latency(&self) -> Duration {
+        let get_latency = |tip: &Tip| Some(tip.delivery?.time.since(tip.saved?.0));
+        self.tips.values().filter_map(get_latency).max().unwrap_or_default()
+    }
+
     /// Returns the number of tips. The deadline applies only if `delta_ms` exceeds the link delay.
     pub(super) fn check_deadlines(&self) -> Result<usize> {
         for (tip_id, tip) in self.tips.iter().filter(|_| self.has_deadline) {
