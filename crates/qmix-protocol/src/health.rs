@@ -18,6 +18,7 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1800);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// Penalty for the first stall. It doubles with each repeat, up to `MAX_PENALTY`.
 const MIN_PENALTY: Duration = Duration::from_secs(60);
+const DISPUTE_PENALTY: Duration = Duration::from_secs(90);
 const WITHHOLDING_PENALTY: Duration = Duration::from_secs(180);
 const MAX_PENALTY: Duration = Duration::from_secs(250);
 
@@ -55,6 +56,8 @@ pub struct Heartbeat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Offense {
     Stalled,
+    /// Other workers contradict it, and this member cannot tell yet who is right.
+    Disputed,
     /// It outranks `Stalled`, because a withholder makes its receivers look slow.
     Withheld,
     Lied,
@@ -81,6 +84,7 @@ pub struct Health {
     own: Heartbeat,
     next_heartbeat: Time,
     excluded: MemberSet,
+    has_open_accusation: bool,
     /// A heartbeat or an offense has arrived since the last evaluation.
     is_outdated: bool,
 }
@@ -113,15 +117,17 @@ impl Health {
         }
         let duration = match (offense, previous) {
             (Offense::Lied, _) => MAX_PENALTY,
+            (Offense::Disputed, _) => DISPUTE_PENALTY,
             (Offense::Withheld, _) => WITHHOLDING_PENALTY,
             (_, Some(previous)) if context.now < previous.end + MAX_PENALTY => {
                 MAX_PENALTY.min(previous.duration * 2)
             }
             _ => MIN_PENALTY,
         };
-        if !is_penalized || previous.is_some_and(|previous| previous.offense == Offense::Stalled) {
+        if !is_penalized || previous.is_some_and(|previous| previous.offense < offense) {
             let reason = match offense {
                 Offense::Stalled => "it delayed a batch",
+                Offense::Disputed => "other workers attested another digest",
                 Offense::Withheld => "it did not deliver data that it had attested",
                 Offense::Lied => "it attested a wrong digest",
             };
@@ -152,6 +158,12 @@ impl Health {
     /// Returns the members, at most f, that get no layers to compute.
     pub fn excluded(&self) -> MemberSet {
         self.excluded
+    }
+
+    /// Returns whether this group or the previous one has a member that is accused by too few others
+    /// to be left out of the plan.
+    pub fn has_open_accusation(&self) -> bool {
+        self.has_open_accusation
     }
 
     pub fn cascade(&self) -> &CascadeHealth {
@@ -195,6 +207,8 @@ impl Health {
             std::array::from_fn(|index| self.rate(context, MemberIndex(index as u8)));
         self.own.cascade = self.evaluate_cascade(context);
         self.excluded = self.choose_excluded(context);
+        self.has_open_accusation = (context.upstream().into_iter().chain([context.committee()]))
+            .any(|committee| self.find_open_accusation(context, committee).is_some());
         if is_heartbeat_due {
             self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
             context.is_due(self.next_heartbeat);
@@ -226,6 +240,19 @@ impl Health {
         ranking.sort_unstable();
         let worst = ranking.into_iter().rev().take(committee.fault_count());
         worst.filter(|&(penalty, _)| penalty > 0).map(|(_, member)| member).collect()
+    }
+
+    fn find_open_accusation(
+        &self,
+        context: &Context,
+        committee: &Committee,
+    ) -> Option<MemberIndex> {
+        let heartbeats = self.iter_heartbeats(context, committee.group);
+        committee.members().iter().find(|member| {
+            let mut penalties = heartbeats.clone().map(|item| item.penalties[member.index()]);
+            select_vouched(committee, penalties.clone()) == 0
+                && penalties.any(|penalty| (1..u8::MAX).contains(&penalty))
+        })
     }
 
     fn evaluate_group(&self, context: &Context, committee: &Committee) -> Option<RefusalReason> {
@@ -267,7 +294,9 @@ impl Health {
         status.unreachable_members = context.other_members().difference(reachable);
         for (&member, penalty) in self.penalties.iter().filter(|(_, p)| p.end > context.now) {
             match penalty.offense {
-                Offense::Stalled | Offense::Withheld => status.slow_members.insert(member),
+                Offense::Stalled | Offense::Disputed | Offense::Withheld => {
+                    status.slow_members.insert(member)
+                }
                 Offense::Lied => status.lying_members.insert(member),
             }
         }

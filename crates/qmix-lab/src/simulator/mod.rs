@@ -121,7 +121,7 @@ pub fn run_attack(
         };
         let attackers = plan.iter_peers().filter(|peer| colluders.contains(peer.member));
         plan.roles.extend(attackers.map(|peer| (peer, Role::Attacker(kind, colluders))));
-        World::from_plan(plan, rng, std::env::var("TRACE").is_ok())
+        World::from_plan(plan, rng, false)
     })
 }
 

@@ -88,6 +88,16 @@ impl Tally {
         self.trusted.map_or(MemberSet::EMPTY, |_| self.get_attesters().difference(self.supporters))
     }
 
+    /// Returns the `workers` outside the largest set with one summary, once all of them have
+    /// attested a step that is still not trusted.
+    pub fn find_minority(&self, workers: MemberSet) -> MemberSet {
+        if self.trusted.is_some() || !workers.difference(self.get_attesters()).is_empty() {
+            return MemberSet::EMPTY;
+        }
+        let sides = workers.iter().map(|member| self.find_supporters(self.summaries[&member]));
+        workers.difference(sides.max_by_key(|side| side.len()).unwrap_or_default())
+    }
+
     pub fn get_data_holders(&self) -> MemberSet {
         self.data_holders.intersection(self.supporters)
     }

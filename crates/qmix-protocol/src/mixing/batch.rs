@@ -68,6 +68,7 @@ pub struct Batch {
     /// The plan has failed: the member computes whatever it is asked for, from trusted inputs only.
     is_on_demand: bool,
     penalized: MemberSet,
+    disputed: MemberSet,
     sent: Option<Attestations>,
     next_repeat: Time,
 }
@@ -84,6 +85,7 @@ impl Batch {
             stall: StallDetector::default(),
             is_on_demand: false,
             penalized: MemberSet::EMPTY,
+            disputed: MemberSet::EMPTY,
             sent: None,
             next_repeat: Time::default(),
         }
@@ -262,6 +264,15 @@ impl Batch {
             for member in step.tally.get_liars().difference(self.penalized).iter() {
                 self.penalized.insert(member);
                 health.penalize(context, member, Offense::Lied);
+            }
+        }
+        // Only the workers know who lies, and they are too few to change the plan. Replacing the
+        // minority either removes the liar or gives the majority one more honest accuser.
+        for step in plan.iter_stops().filter(|&step| step > frontier) {
+            let minority = self.steps[step].tally.find_minority(plan.get_workers(step - 1));
+            for member in minority.difference(self.disputed).iter() {
+                self.disputed.insert(member);
+                health.penalize(context, member, Offense::Disputed);
             }
         }
         if !is_oldest || self.input_byte_count == 0 {

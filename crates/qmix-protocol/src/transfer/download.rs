@@ -6,7 +6,7 @@ use std::time::Duration;
 use qmix_crypto::{Chunk, Digest};
 
 use super::sources::{SourceRecords, Standing};
-use super::{ALL_STRIPES, Message, ObjectId, STRIPE_COUNT};
+use super::{ALL_STRIPES, Message, ObjectId, ObjectKind, STRIPE_COUNT};
 use crate::blob::{Blob, Manifest};
 use crate::context::Context;
 use crate::health::Health;
@@ -16,6 +16,8 @@ use crate::ids::{GroupIndex, MemberSet, Peer, Time};
 const HEDGE_DELAY: Duration = Duration::from_millis(1500);
 /// A source gets two hedge delays plus its bytes at this rate to finish.
 const MIN_BYTES_PER_SECOND: f64 = 8e6;
+/// An object of up to this many chunks, about 16 MB, may be requested whole from f+1 sources.
+const MAX_REDUNDANT_CHUNK_COUNT: usize = 80;
 /// Number of chunks that a source may send ahead of a manifest.
 const MAX_EARLY_CHUNK_COUNT: usize = 64;
 /// Any download keeps this many bytes before its digest is trusted. A source sends chunks right
@@ -203,7 +205,10 @@ impl Download {
                     records.distrust(peer, context.now);
                 }
             }
-            let chunks = self.assembly.take()?.chunks.into_iter().flatten().collect();
+            let chunks: Vec<_> = self.assembly.take()?.chunks.into_iter().flatten().collect();
+            if self.object.kind != ObjectKind::Hashes {
+                records.last_chunk_count = chunks.len();
+            }
             return Some(Blob { chunks });
         }
         if plan.is_urgent && self.trusted.is_none() {
@@ -217,7 +222,14 @@ impl Download {
             return None;
         }
         self.release_late_sources(context, records, incomplete_stripes);
-        let candidates = self.choose_sources(context.now, health, records, plan);
+        let mut candidates = self.choose_sources(context.now, health, records, plan);
+        let chunk_count =
+            self.assembly.as_ref().map_or(records.last_chunk_count, |a| a.chunks.len());
+        let is_redundant = chunk_count <= MAX_REDUNDANT_CHUNK_COUNT
+            && (health.has_open_accusation() || !self.failed_sources.is_empty());
+        if is_redundant {
+            self.add_backup_sources(context, health, records, plan, &mut candidates);
+        }
         for (&peer, source) in &mut self.sources {
             // A subscription that was not answered yet follows the choice of sources.
             let is_obsolete = !health.is_reachable(peer)
@@ -227,6 +239,13 @@ impl Download {
                 source.stripes = 0;
                 context.send(peer, Message::Cancel { object: self.object });
             }
+        }
+        if is_redundant {
+            for peer in candidates {
+                let assigned_stripes = self.sources.get(&peer).map_or(0, |source| source.stripes);
+                self.assign_stripes(context, &[peer], incomplete_stripes & !assigned_stripes);
+            }
+            return None;
         }
         let assigned_stripes = self.sources.values().fold(0, |mask, source| mask | source.stripes);
         self.assign_stripes(context, &candidates, incomplete_stripes & !assigned_stripes);
@@ -320,6 +339,28 @@ impl Download {
             return self.choose_sources(now, health, records, plan);
         }
         peers.unwrap_or_default()
+    }
+
+    /// Makes `candidates` f+1 sources, so that one of them is honest, unless one that is distrusted
+    /// would be among them. One after another, f withholders would cost f hedge delays.
+    fn add_backup_sources(
+        &self,
+        context: &Context,
+        health: &Health,
+        records: &SourceRecords,
+        plan: &FetchPlan,
+        candidates: &mut Vec<Peer>,
+    ) {
+        for peer in plan.sources.into_iter().flat_map(iter_peers) {
+            if !candidates.contains(&peer)
+                && health.is_reachable(peer)
+                && !self.failed_sources.contains(&peer)
+                && records.get_standing(peer, context.now) != Standing::Distrusted
+            {
+                candidates.push(peer);
+            }
+        }
+        candidates.truncate(context.committee().fault_count() + 1);
     }
 
     fn assign_stripes(&mut self, context: &mut Context, candidates: &[Peer], stripes: u32) {

@@ -34,6 +34,8 @@ pub struct SourceRecords {
     records: BTreeMap<Peer, SourceRecord>,
     /// The sources that became distrusted since the owner last emptied this list.
     pub new_offenders: Vec<Peer>,
+    /// The size of the last complete batch download, which estimates that of the next.
+    pub last_chunk_count: usize,
 }
 
 impl SourceRecords {
