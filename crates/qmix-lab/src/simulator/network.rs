@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qmix_protocol::{Message, Peer, Time};
+use qmix_protocol::{Message, Peer, Time, agreement};
 use rand::Rng;
 
 use super::Random;
@@ -61,16 +61,22 @@ impl Network {
                 && filter.senders.contains(&sender)
                 && filter.receivers.contains(&receiver)
         }) {
-            match filter.effect {
+            let is_lost = match filter.effect {
                 Effect::Partition => return Route::Lost { reconnect_time: filter.end },
-                Effect::Loss(probability) if rng.random_bool(probability) => {
-                    return Route::Lost { reconnect_time: now + draw_duration(rng, 50..1500) };
-                }
-                Effect::Loss(_) => {}
+                Effect::Loss(probability) => rng.random_bool(probability),
+                Effect::LossInViews(mask) => matches!(
+                    *message,
+                    Message::Agreement(agreement::Message::View { view, .. })
+                        if view < 64 && mask >> view & 1 == 1
+                ),
                 Effect::Delay(max_delay) => {
                     let delayed = arrival + max_delay.mul_f64(rng.random());
                     arrival = arrival.max(delayed.min(self.heal_time));
+                    false
                 }
+            };
+            if is_lost {
+                return Route::Lost { reconnect_time: now + draw_duration(rng, 50..1500) };
             }
         }
         if message.is_bulk() {

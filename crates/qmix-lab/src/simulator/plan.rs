@@ -37,6 +37,8 @@ pub enum Effect {
     Partition,
     /// Drops messages with this probability, on a link that reconnects.
     Loss(f64),
+    /// Drops the messages of each agreement view whose bit is set.
+    LossInViews(u64),
     /// Delays each message by up to this long.
     Delay(Duration),
 }
@@ -239,7 +241,7 @@ impl Plan {
         let build_filter = |senders, receivers, classes: &[Class], effect| {
             Fault::Filter(Filter { senders, receivers, classes: classes.to_vec(), effect, end })
         };
-        let faults = match rng.random_range(0..16) {
+        let faults = match rng.random_range(0..15) {
             0..2 => vec![Fault::PowerLoss { peers: vec![peer], trigger, downtime }],
             2..4 => vec![Fault::PowerLoss { peers: members, trigger, downtime }],
             4 => vec![Fault::PowerLoss { peers: self.iter_peers().collect(), trigger, downtime }],
@@ -268,19 +270,29 @@ impl Plan {
                 let updates = peers.into_iter().map(Fault::UpdateDirectory);
                 updates.chain([Fault::DiskLow { peer, is_low: true }]).collect()
             }
-            // Only `peer` can decide, and the others change views without learning of it.
-            _ => {
-                let rest: BTreeSet<_> =
-                    members.into_iter().filter(|&other| other != peer).collect();
-                let commit_loss = Effect::Loss(draw_item(rng, &[0.5, 0.8, 1.0]));
-                let prepare_loss = Effect::Loss(draw_item(rng, &[0.0, 0.2]));
-                vec![
-                    build_filter([peer].into(), rest.clone(), &[Class::Decide], Effect::Loss(1.0)),
-                    build_filter(all_peers.clone(), rest.clone(), &[Class::Commit], commit_loss),
-                    build_filter(all_peers, rest, &[Class::Prepare], prepare_loss),
-                ]
-            }
+            _ => return self.isolate_decider(rng, peer),
         };
         self.faults.extend(faults.into_iter().map(|fault| (start, fault)));
+    }
+
+    /// Only `decider` gets the commit votes of some views, and its decisions reach nobody. The others
+    /// go through further views, in which only their locks protect the decided value.
+    fn isolate_decider(&mut self, rng: &mut Random, decider: Peer) {
+        let members: BTreeSet<_> = self.list_members(decider.group).into_iter().collect();
+        let others = &members - &[decider].into();
+        let commit_views = draw_item(rng, &[0b1, 0b1, 0b11, 0b11, 0b10, 0b111]);
+        let prepare_views = draw_item(rng, &[0b0, 0b10, 0b10, 0b11, 0b110]);
+        let unprepared =
+            draw_subset(rng, members.clone(), if prepare_views & 1 == 1 { 0.3 } else { 0.9 });
+        let rules = [
+            ([decider].into(), others.clone(), Class::Decide, Effect::Loss(1.0)),
+            (members.clone(), others, Class::Commit, Effect::LossInViews(commit_views)),
+            (members, unprepared, Class::Prepare, Effect::LossInViews(prepare_views)),
+        ];
+        let (start, end) = (Time(self.draw_time(rng).0 / 2), self.heal_time);
+        for (senders, receivers, class, effect) in rules {
+            let filter = Filter { senders, receivers, classes: vec![class], effect, end };
+            self.faults.push((start, Fault::Filter(filter)));
+        }
     }
 }
