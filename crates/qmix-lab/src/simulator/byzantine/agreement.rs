@@ -78,7 +78,10 @@ impl ByzantineMember {
             }
             &mut agreement::Message::View { batch, view, ref mut message } => match message {
                 ViewMessage::Propose { certificate, .. } => {
-                    let is_target = self.targets.contains(to.member);
+                    // Against a lock, the second value needs the votes of a whole quorum.
+                    let has_lock =
+                        certificate.as_ref().is_some_and(|item| item.highest_lock.is_some());
+                    let is_target = has_lock || self.targets.contains(to.member);
                     if (is_censoring || self.has_behavior(Behavior::Equivocate) && is_target)
                         && let Some(messages) = self.get_second_proposal((batch, view), certificate)
                     {
@@ -164,7 +167,8 @@ impl ByzantineMember {
             *signed = self.alter_own_report(signed, suspects);
         }
         reports.sort_by_key(|signed| (count_lanes(signed), signed.report.member != own_index));
-        let missing_count = usize::from(self.has_behavior(Behavior::Censor) && self.rng.random());
+        let missing_count =
+            usize::from(self.has_behavior(Behavior::Censor) && view == 0 && self.rng.random());
         reports.truncate(self.config.signer.committee.quorum_size() - missing_count);
         reports.sort_by_key(|signed| signed.report.member);
 
@@ -195,7 +199,7 @@ impl ByzantineMember {
             view_changes: (entries.iter())
                 .map(|(member, (lock, signature))| (*member, (get_lock_view(lock), *signature)))
                 .collect(),
-            highest_lock: highest_lock.clone().filter(|_| self.rng.random()),
+            highest_lock: highest_lock.clone().filter(|_| self.rng.random_ratio(4, 5)),
         })
     }
 }
