@@ -41,7 +41,7 @@ impl Default for Parameters {
             max_batch_wait_ms: 4000,
             min_batch_interval_ms: 1500,
             max_lane_backlog: 30_000,
-            max_undelivered_packet_count: 450_000,
+            max_undelivered_packet_count: 500_000,
         }
     }
 }

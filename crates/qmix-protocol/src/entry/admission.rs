@@ -6,10 +6,12 @@ use std::time::Duration;
 use crate::directory::Parameters;
 use crate::ids::{BatchNumber, Time};
 
-/// Under overload the backlog settles where a batch takes this long from decision to exit.
-const TARGET_LATENCY: Duration = Duration::from_secs(19);
+/// Under overload the backlog settles where a packet takes this long from admission to exit.
+const TARGET_DRAIN_TIME: Duration = Duration::from_secs(24);
+/// A batch that takes this long from decision to exit shows congestion by itself.
+const MAX_LATENCY: Duration = Duration::from_secs(24);
 /// From this latency on, the limit may fall below the floor that [`FLOOR_DIVISOR`] sets.
-const HIGH_LATENCY: Duration = Duration::from_secs(16);
+const HIGH_LATENCY: Duration = Duration::from_secs(18);
 /// Batches queue if one takes this much longer than a recent one of at least 3/4 of its size.
 const QUEUEING_DELAY: Duration = Duration::from_millis(2500);
 /// The limit stays in force for this long after the last sign of congestion.
@@ -119,14 +121,14 @@ impl Admission {
         let rates = self.deliveries.iter().map(|delivery| delivery.drain_rate);
         let drain_rate = rates.fold(slowest.drain_rate, f64::max);
         let floor = if slowest.latency < HIGH_LATENCY { cap / FLOOR_DIVISOR } else { 0 };
-        let limit = ((drain_rate * TARGET_LATENCY.as_secs_f64()) as u64).clamp(floor, cap);
+        let limit = ((drain_rate * TARGET_DRAIN_TIME.as_secs_f64()) as u64).clamp(floor, cap);
 
         let is_queueing = self.deliveries.iter().any(|earlier| {
             4 * earlier.packet_count >= 3 * slowest.packet_count
                 && slowest.latency >= earlier.latency + QUEUEING_DELAY
         });
         let was_congested = now < self.congested_until;
-        let is_congested = is_queueing || slowest.latency >= TARGET_LATENCY;
+        let is_congested = is_queueing || slowest.latency >= MAX_LATENCY;
         if is_congested || (was_congested && slowest.latency >= HIGH_LATENCY) {
             self.congested_until = now + CONGESTION_HOLD_TIME;
         }

@@ -10,6 +10,8 @@ use crate::ids::{BatchNumber, Time};
 const LANE_COUNT: usize = 7;
 const STEP_SECONDS: f64 = 0.1;
 const BATCH_STEP_COUNT: u64 = 15;
+/// The time from admission to the earliest decision: certification and agreement.
+const DECISION_STEP_COUNT: usize = 20;
 const DURATION_SECONDS: f64 = 240.0;
 
 #[derive(Debug, Default)]
@@ -32,16 +34,19 @@ fn simulate_cascade(
 ) -> Outcome {
     let mut parameters = Parameters::default();
     if (capacity, base_latency_seconds) == SLOW_FEEDBACK_CASCADE {
-        parameters.max_undelivered_packet_count = 20 * capacity as u32;
+        parameters.max_undelivered_packet_count = 24 * capacity as u32;
     }
     let mut admission = Admission::new(parameters.clone(), LANE_COUNT);
     let (mut outcome, mut unbatched) = (Outcome::default(), vec![0; LANE_COUNT]);
     let (mut deliveries, mut server_free_at) = (VecDeque::<(f64, BatchNumber)>::new(), 0.0_f64);
+    let mut admitted_counts = VecDeque::from(vec![[0; LANE_COUNT]; DECISION_STEP_COUNT]);
+    let mut decidable = vec![0; LANE_COUNT];
     for step in 1..=(DURATION_SECONDS / STEP_SECONDS) as u64 {
         let seconds = step as f64 * STEP_SECONDS;
         let now = Time(Duration::from_secs_f64(seconds));
         let delivered = deliveries.pop_front_if(|(time, _)| *time <= seconds);
         admission.handle_delivery(now, delivered.map_or(BatchNumber(0), |(_, batch)| batch));
+        let mut admitted = [0; LANE_COUNT];
         for lane in 0..LANE_COUNT {
             let own_lane = lane.max(flooder_count);
             let headroom =
@@ -49,14 +54,19 @@ fn simulate_cascade(
             let headroom = headroom.min(u64::from(parameters.max_lane_backlog) - unbatched[lane]);
             let offered_count = (get_rate(seconds) * STEP_SECONDS / LANE_COUNT as f64) as u64;
             if lane < flooder_count {
-                unbatched[lane] += headroom;
+                admitted[lane] = headroom;
             } else {
-                unbatched[lane] += offered_count.min(headroom);
+                admitted[lane] = offered_count.min(headroom);
                 outcome.refused_count += offered_count.saturating_sub(headroom);
             }
+            unbatched[lane] += admitted[lane];
+            decidable[lane] += admitted_counts[0][lane];
         }
+        admitted_counts.pop_front();
+        admitted_counts.push_back(admitted);
         if step % BATCH_STEP_COUNT == 0 {
-            let packet_count = unbatched.iter().sum::<u64>() as f64;
+            unbatched.iter_mut().zip(&decidable).for_each(|(count, decided)| *count -= decided);
+            let packet_count = decidable.iter().sum::<u64>() as f64;
             server_free_at = server_free_at.max(seconds) + packet_count / capacity;
             let size_factor = (packet_count / capacity / 1.5).min(1.0);
             let latency_seconds = base_latency_seconds * (0.6 + 0.4 * size_factor);
@@ -65,7 +75,7 @@ fn simulate_cascade(
             admission.handle_decision(
                 now,
                 batch,
-                std::mem::replace(&mut unbatched, vec![0; LANE_COUNT]),
+                std::mem::replace(&mut decidable, vec![0; LANE_COUNT]),
             );
             outcome.max_latency_seconds = outcome.max_latency_seconds.max(delivered_at - seconds);
             if (DURATION_SECONDS / 2.0..DURATION_SECONDS).contains(&delivered_at) {
@@ -76,7 +86,7 @@ fn simulate_cascade(
     outcome
 }
 
-/// Here an overload shows too late for the default cap, which is 75 s of the capacity. The cap has
+/// Here an overload shows too late for the default cap, which is 83 s of the capacity. The cap has
 /// to be set for the hardware, as docs/entry.md says.
 const SLOW_FEEDBACK_CASCADE: (f64, f64) = (6_000.0, 10.0);
 /// Capacities in packets/s, with base latencies in seconds.
@@ -92,6 +102,15 @@ fn ramp_below_capacity_is_never_refused() {
             let outcome = simulate_cascade(capacity, base_latency, 0, get_rate);
             assert_eq!(outcome.refused_count, 0, "{capacity} {base_latency} {ramp_seconds}");
         }
+    }
+}
+
+#[test]
+fn slow_cascade_below_capacity_is_never_refused() {
+    for (capacity, base_latency) in [(1_000.0, 20.0), (11_000.0, 17.0), (20_000.0, 20.0)] {
+        let get_rate = |seconds: f64| 0.9 * capacity * (seconds / 30.0).clamp(0.02, 1.0);
+        let outcome = simulate_cascade(capacity, base_latency, 0, get_rate);
+        assert_eq!(outcome.refused_count, 0, "{capacity} {base_latency} {outcome:?}");
     }
 }
 
