@@ -1,0 +1,54 @@
+# Scenario runner and load generator
+
+## Problem
+
+One scenario has to run on one machine and on up to 1,000, with up to 12 million tips. Only 64 MiB
+can be collected from all machines together, and the machines must not need a control channel.
+
+## Histories
+
+A JSON history takes about 400 bytes per tip. Instead, the schedule, source, mailbox and body of tip
+`i` are functions of the seed and `i`, and the tip id carries `i`. A newsroom compares each body with
+the expected one on arrival, so a machine records only indexes, latencies and receipt fields.
+
+Rows are sorted by tip, tips and lane heights become differences, and each byte of each column is
+compressed by itself. Receipts of 45 cascades take under 3 bytes each (`tests/planning.rs`).
+Latencies are rounded up to 10 ms, which can hide a late inclusion of under 10 ms and never invents one.
+
+`run` goes through the same files and the same merge, so every local run tests that path.
+
+## Faults without coordination
+
+"The leader" is a moving target. If each machine asked its own member, two could both believe that
+they lead, and a third fault would silently exceed f. So between machines the seed picks the member,
+and the fault waits until that member leads. One machine sees all members and picks the real leader.
+
+## Load generator
+
+| Design | Result with `scenarios/crash.toml`, on a machine shared with compilers |
+|---|---|
+| One process, one tokio runtime | 2.4% saved. Receipt checks queued behind 4,000 inbox jobs, and the process got under one core. |
+| Separate runtimes for sources and newsrooms, 32 threads each | Held 2,000 tips/s for 55 s, then fell to 200. Stack samples showed most threads waiting for tokio's I/O, timer and blocking-pool locks. Tips in flight then reached the limit of 20,000 open files, and the supervisor in the same process could not restart a relay. |
+| Several client processes with at most 6 threads per runtime (chosen) | Each has its own file limit, and the supervisor has none of their sockets. |
+
+A wrong guess: raising the run's priority with `nice`. The kernel's autogroup scheduling divides the
+CPU between sessions first, so it had no effect.
+
+## Sharing bucket downloads
+
+With 48 cascades, 4,000 newsrooms hold 192,000 long-poll connections and download every bucket 8
+times. `share_bucket_downloads` cuts both by 8. It understates the exit groups' egress, so it is off
+by default and the report states it. Its effect on CPU was not measured.
+
+## Dropped handoff chunks
+
+The first runs showed handoffs of either 0.1 s or 1.6 s, with no fault. A download learns its trusted
+digest in the poll after the certificate arrives, and dropped the chunks that came in the same group
+of inputs. The receiver then waited one hedge delay and demoted an honest source. Keeping 8 MiB of
+untrusted chunks (acdd528) gave, with 130-packet batches, 50 to 300 ms delays, data in memory and two
+members of every group killed, in one run each:
+
+| | Before | After |
+|---|---|---|
+| Report to exit certificate, no fault | 6.2 to 9.1 s | 6.1 to 6.6 s |
+| Submission to inbox, p50 / max | 11.8 / 21.4 s | 10.7 / 15.6 s |
