@@ -25,8 +25,9 @@ use serde::{Deserialize, Serialize};
 /// Mailboxes with consecutive indexes share a bucket.
 pub const MAILBOXES_PER_BUCKET: u32 = 8;
 /// Outgoing connections take their ports from above this range, so none can occupy the port of a
-/// relay that is down.
-const LOOPBACK_PORTS: std::ops::Range<u16> = 16_384..32_768;
+/// relay that is down. Some systems start at 16,384.
+const LOOPBACK_PORTS: std::ops::Range<u16> = 8192..16_384;
+const PORT_SLOT_SIZE: usize = 64;
 /// Relays that share a machine get this many threads per core between them.
 const THREADS_PER_CORE: usize = 8;
 
@@ -240,11 +241,12 @@ impl NetworkSpec {
             * usize::from(self.group_count)
             * usize::from(self.group_size);
         let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-        let attempt_count = if port_count < LOOPBACK_PORTS.len() { 100 } else { 0 };
-        (0..attempt_count)
-            .map(|_| {
-                rand::random_range(LOOPBACK_PORTS.start..LOOPBACK_PORTS.end - port_count as u16)
-            })
+        let slot_size = port_count.next_multiple_of(PORT_SLOT_SIZE);
+        let slot_count = LOOPBACK_PORTS.len() / slot_size;
+        // Processes that start together have different ids, so they do not race for one slot.
+        (std::process::id() as usize..)
+            .take(slot_count)
+            .map(|slot| LOOPBACK_PORTS.start + (slot % slot_count * slot_size) as u16)
             .find(|&first_port| (first_port..).take(port_count).all(is_free))
             .with_context(|| {
                 format!("{LOOPBACK_PORTS:?} has no {port_count} consecutive free ports")
