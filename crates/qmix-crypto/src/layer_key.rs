@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{CryptoRng, Rng};
 
-use crate::secret::SecretBytes;
+use crate::secret::{SecretBytes, run_and_erase_stack};
 use crate::{Digest, LayerLayout, hash_value, x25519};
 
 const RATCHET_DOMAIN: &str = "qmix v1 layer ratchet";
@@ -48,7 +48,7 @@ impl LayerSeed {
     }
 
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(SecretBytes(bytes))
+        Self(SecretBytes(bytes.into()))
     }
 
     pub fn expose_bytes(&self) -> &[u8; 32] {
@@ -69,7 +69,7 @@ impl LayerSeed {
     ) -> LayerSecret {
         let position = borsh::to_vec(&(context, layer as u8)).expect("fixed-size fields encode");
         let scalar = self.0.derive(SECRET_DOMAIN, &position);
-        let public = LayerPublicKey(x25519::compute_public_key(&scalar.0));
+        let public = LayerPublicKey(run_and_erase_stack(|| x25519::compute_public_key(&scalar.0)));
         LayerSecret {
             scalar,
             public,

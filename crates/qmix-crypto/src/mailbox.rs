@@ -87,7 +87,7 @@ impl MailboxSecret {
 
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
         let public = MailboxPublicKey(x25519::compute_public_key(&bytes));
-        Self { scalar: SecretBytes(bytes), public }
+        Self { scalar: SecretBytes(bytes.into()), public }
     }
 
     pub fn expose_bytes(&self) -> &[u8; 32] {

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use crate::buffer_pool::{self, PooledBuffer};
 use crate::layer_cipher::derive_layer_cipher;
 use crate::layout::{ELEMENT_BYTES, TAG_BYTES};
+use crate::secret::run_and_erase_stack;
 use crate::x25519::{BLOCK_POINT_COUNT, Backend, Point, is_zero, read_point};
 use crate::{Chunk, LayerSecret};
 
@@ -103,7 +104,7 @@ impl PeeledBlock {
                 block.output_offsets.push(block.buffer.0.len());
                 block.buffer.0.extend_from_slice(packet);
             }
-            block.peel_in_place(secrets);
+            run_and_erase_stack(|| block.peel_in_place(secrets));
         }
         block
     }
@@ -134,7 +135,7 @@ impl PeeledBlock {
             }
             self.output_length -= TAG_BYTES;
             if !secret.is_last {
-                let next_scalar = secrets.get(secret_index + 1).map(|next| &next.scalar.0);
+                let next_scalar = secrets.get(secret_index + 1).map(|next| &*next.scalar.0);
                 chain.blind_elements(&blinding_scalars, next_scalar);
             }
         }

@@ -25,6 +25,11 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns whether the encoding holds seeds or contributions to them.
+    pub fn has_secrets(&self) -> bool {
+        matches!(self, Self::Keys(keys::Message::Dealing(_) | keys::Message::Secrets(_)))
+    }
+
     /// Bulk messages may be reordered. Control messages to one peer stay in order and never queue
     /// behind bulk messages.
     pub fn is_bulk(&self) -> bool {

@@ -11,7 +11,11 @@ pub mod exit;
 pub mod shutdown;
 pub mod web;
 
-/// It reuses large buffers between batches, and a background thread returns memory that has been
-/// unused for 10 s. See `journal/relay-runtime.md`.
+/// jemalloc reuses large buffers between batches, and a background thread returns memory that has
+/// been unused for 10 s. See `journal/relay-runtime.md`.
+///
+/// The wrapper erases memory when it is freed. Secrets pass through buffers that `zeroize` cannot
+/// reach, in the TLS library for one, and those copies open closed epochs. See `journal/tracing.md`.
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: zeroizing_alloc::ZeroAlloc<tikv_jemallocator::Jemalloc> =
+    zeroizing_alloc::ZeroAlloc(tikv_jemallocator::Jemalloc);

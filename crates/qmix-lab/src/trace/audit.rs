@@ -18,6 +18,7 @@ use serde::Serialize;
 
 use super::disks::{Disks, iter_layer_seeds};
 use super::experiment::{Run, SOURCE_ADDRESS, TIP_MARKER};
+use super::memory::MemoryExposure;
 use super::recorder::Record;
 
 /// Packets are random bytes, in which about one 64-bit number in 10^9 passes for a time of the run.
@@ -25,11 +26,12 @@ const MAX_TIME_COUNT: usize = 10;
 /// A relay that logs more lines than this for each tip logs more than batches.
 const MAX_LOG_LINES_PER_TIP: f64 = 0.9;
 
-/// What the disks of all members give of epoch 0.
+/// What the disks and memory of all members give of epoch 0.
 #[derive(Debug, Serialize)]
 struct Exposure {
     layer_key_count: usize,
     opened_packet_count: usize,
+    memory: Option<MemoryExposure>,
 }
 
 #[derive(Debug, Serialize)]
@@ -123,8 +125,8 @@ pub(super) fn audit_run(spec: &NetworkSpec, run: &Run) -> Result<Audit> {
     }
     let (received_secret_count, misdirected_secret_count) = count_received_secrets(run)?;
     Ok(Audit {
-        during_epoch: measure_exposure(spec, run, &run.open_disks),
-        after_epoch: measure_exposure(spec, run, &run.closed_disks),
+        during_epoch: measure_exposure(spec, run, &run.open_disks, run.open_memory),
+        after_epoch: measure_exposure(spec, run, &run.closed_disks, run.closed_memory),
         misdirected_secret_count,
         received_secret_count,
         search: patterns.search_files(&run.network_root, &run.times)?,
@@ -133,7 +135,12 @@ pub(super) fn audit_run(spec: &NetworkSpec, run: &Run) -> Result<Audit> {
     })
 }
 
-fn measure_exposure(spec: &NetworkSpec, run: &Run, disks: &Disks) -> Exposure {
+fn measure_exposure(
+    spec: &NetworkSpec,
+    run: &Run,
+    disks: &Disks,
+    memory: Option<MemoryExposure>,
+) -> Exposure {
     let mut packets: Vec<Bytes> =
         run.tips.iter().map(|tip| tip.saved.packet.bytes.clone()).collect();
     let mut length = disks.layout.get_packet_length(spec.group_count.into());
@@ -147,6 +154,7 @@ fn measure_exposure(spec: &NetworkSpec, run: &Run, disks: &Disks) -> Exposure {
     Exposure {
         layer_key_count: disks.iter_keys().flatten().count(),
         opened_packet_count: if is_opened { packet_count } else { 0 },
+        memory,
     }
 }
 
@@ -183,7 +191,11 @@ fn count_received_secrets(run: &Run) -> Result<(usize, usize)> {
 impl Audit {
     pub(super) fn list_violations(&self) -> Vec<String> {
         let max_line_count = (self.tip_count as f64 * MAX_LOG_LINES_PER_TIP) as usize;
+        let count_secrets =
+            |exposure: &Exposure| exposure.memory.map(|memory| memory.get_counts().iter().sum());
         let checks = [
+            ("during_epoch.memory", count_secrets(&self.during_epoch).unwrap_or(1), 1..=usize::MAX),
+            ("after_epoch.memory", count_secrets(&self.after_epoch).unwrap_or(0), 0..=0),
             (
                 "during_epoch.opened_packet_count",
                 self.during_epoch.opened_packet_count,
@@ -207,10 +219,17 @@ impl Audit {
 impl fmt::Display for Audit {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (name, exposure) in [("during", &self.during_epoch), ("after", &self.after_epoch)] {
-            let Exposure { layer_key_count, opened_packet_count } = exposure;
+            let Exposure { layer_key_count, opened_packet_count, memory } = exposure;
+            let memory = match memory.map(|memory| memory.get_counts()) {
+                Some([keys, seeds, contributions]) => {
+                    format!("{keys} keys, {seeds} seeds, {contributions} contributions")
+                }
+                None => "not readable on this system".into(),
+            };
             writeln!(
                 formatter,
-                "all disks {name} the epoch: {layer_key_count} layer keys, {opened_packet_count} packets opened"
+                "all disks {name} the epoch: {layer_key_count} layer keys, {opened_packet_count} packets opened; \
+                 memory: {memory}"
             )?;
         }
         let SearchResult { file_count, byte_count, findings, time_count } = &self.search;

@@ -17,6 +17,7 @@ use qmix_protocol::{CascadeId, Epoch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::disks::Disks;
+use super::memory::{MemoryExposure, search_memory};
 use super::recorder::{Recording, get_unix_time};
 
 /// Every tip starts with this text.
@@ -27,6 +28,8 @@ pub(super) const SOURCE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 83, 219, 201);
 const SEND_DURATION: Duration = Duration::from_secs(4);
 /// Limit on each phase of the run.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(180);
+/// Time for a slow member's last job of the epoch to finish and drop its keys.
+const JOB_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
@@ -47,8 +50,10 @@ pub(super) struct Run {
     pub envelopes: Vec<EnvelopeKeys>,
     /// While epoch 0 was open.
     pub open_disks: Disks,
+    pub open_memory: Option<MemoryExposure>,
     /// After it closed.
     pub closed_disks: Disks,
+    pub closed_memory: Option<MemoryExposure>,
     /// From the first submission to the last delivery, as Unix times in microseconds.
     pub times: Range<u64>,
     /// The most lines that a relay logged in that time.
@@ -58,15 +63,14 @@ pub(super) struct Run {
 pub(super) async fn run_experiment(spec: &NetworkSpec, root: &Path, tip_count: u32) -> Result<Run> {
     let (network_root, recording) = (root.join("network"), Recording(root.join("recording")));
     let mut devnet = start_network(spec, &network_root, &recording).await?;
-    eprintln!("waiting for the key ceremony of {} relays", devnet.processes.len());
-    devnet.wait_until_ready().await?;
     let source = Source::open(&devnet.client_config).await?;
     let epoch = source.check_cascade(CascadeId(0)).await?;
     ensure!(epoch.epoch == Epoch(0), "the cascade starts in epoch {}; expected 0", epoch.epoch);
     let envelopes = epoch.envelopes.clone();
     let read_disks = || Disks::read(spec, &network_root, &envelopes);
-    let open_disks = poll_disks(read_disks, Disks::is_complete).await?;
+    let open_disks = poll_until(PHASE_TIMEOUT, read_disks, Disks::is_complete).await?;
     ensure!(open_disks.is_complete(), "a holder lacks a key after {PHASE_TIMEOUT:?}");
+    let open_memory = search_memory(&devnet.processes, &open_disks, &envelopes)?;
 
     eprintln!("sending {tip_count} tips");
     let (start_time, initial_line_counts) =
@@ -94,7 +98,13 @@ pub(super) async fn run_experiment(spec: &NetworkSpec, root: &Path, tip_count: u
         disks.iter_keys().all(|key| key.is_none())
             && disks.files.values().all(|file| file.iter_seeds().next().is_some())
     };
-    let closed_disks = poll_disks(read_disks, is_erased).await?;
+    let closed_disks = poll_until(PHASE_TIMEOUT, read_disks, is_erased).await?;
+    let closed_memory = poll_until(
+        JOB_TIMEOUT,
+        || search_memory(&devnet.processes, &open_disks, &envelopes),
+        |memory| memory.is_none_or(|memory| memory.get_counts() == [0; 3]),
+    )
+    .await?;
     save_monitoring_pages(&devnet, &network_root).await?;
     devnet.processes.iter_mut().try_for_each(RelayProcess::check_running)?;
     Ok(Run {
@@ -103,12 +113,16 @@ pub(super) async fn run_experiment(spec: &NetworkSpec, root: &Path, tip_count: u
         tips,
         envelopes,
         open_disks,
+        open_memory,
         closed_disks,
+        closed_memory,
         times,
         max_log_line_count,
     })
 }
 
+/// The last member of each group misses the key ceremony, so that its secrets take the path of a
+/// recovery, and the searches cover that too.
 async fn start_network(spec: &NetworkSpec, root: &Path, recording: &Recording) -> Result<Devnet> {
     process::raise_open_file_limit();
     fs::create_dir(&recording.0)?;
@@ -120,20 +134,31 @@ async fn start_network(spec: &NetworkSpec, root: &Path, recording: &Recording) -
             command.arg("--recording").arg(&recording.0).env("QMIX_LOG", "qmix=trace")
         })
     };
-    let processes = spec.list_relays().into_iter().map(spawn).collect::<Result<_>>()?;
-    Ok(Devnet { client_config, directory: spec.build_directory(&addresses).into(), processes })
+    let (late_relays, relays): (Vec<_>, Vec<_>) =
+        spec.list_relays().into_iter().partition(|relay| relay.member + 1 == spec.group_size);
+    let processes = relays.into_iter().map(spawn).collect::<Result<_>>()?;
+    let directory = spec.build_directory(&addresses).into();
+    let mut devnet = Devnet { client_config, directory, processes };
+    eprintln!("waiting for the key ceremony");
+    devnet.wait_until_ready().await?;
+    for relay in late_relays {
+        devnet.processes.push(spawn(relay)?);
+    }
+    devnet.wait_until_ready().await?;
+    Ok(devnet)
 }
 
-/// Returns the first disks that satisfy `is_done`, or those at the timeout.
-async fn poll_disks(
-    read_disks: impl Fn() -> Result<Disks>,
-    is_done: impl Fn(&Disks) -> bool,
-) -> Result<Disks> {
-    let deadline = Instant::now() + PHASE_TIMEOUT;
+/// Returns the first value that satisfies `is_done`, or the one at the timeout.
+async fn poll_until<Value>(
+    timeout: Duration,
+    read_value: impl Fn() -> Result<Value>,
+    is_done: impl Fn(&Value) -> bool,
+) -> Result<Value> {
+    let deadline = Instant::now() + timeout;
     loop {
-        let disks = read_disks()?;
-        if is_done(&disks) || Instant::now() > deadline {
-            return Ok(disks);
+        let value = read_value()?;
+        if is_done(&value) || Instant::now() > deadline {
+            return Ok(value);
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -6,6 +6,7 @@ pub mod chance;
 mod disks;
 mod evidence;
 mod experiment;
+mod memory;
 pub mod recorder;
 pub mod repeated_sender;
 mod report;

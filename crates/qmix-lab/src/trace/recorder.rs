@@ -36,6 +36,9 @@ pub(super) enum Record {
     KeyMessage(Vec<u8>),
 }
 
+/// The index of [`Record::KeyMessage`].
+const KEY_MESSAGE_TAG: u8 = 2;
+
 /// A directory with one file of records for each member and one file for each chunk.
 #[derive(Clone)]
 pub(super) struct Recording(pub PathBuf);
@@ -132,7 +135,11 @@ fn write_once(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
 impl StateMachine for RecordingMember {
     fn handle_input(&mut self, now: Time, input: Input) {
         if let Input::Message { message: Message::Keys(message), .. } = &input {
-            self.write_record(&Record::KeyMessage(encode(message)));
+            // A buffer would leave a copy of the secrets for the search of memory to find.
+            let length = borsh::object_length(message).expect("the message was decoded");
+            (KEY_MESSAGE_TAG, length as u32, message)
+                .serialize(&mut self.records)
+                .expect("the recording is writable");
         }
         self.member.handle_input(now, input);
     }

@@ -35,6 +35,8 @@ const VIRTUAL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns the messages that replace one that the member sends.
 pub type Interceptor = Box<dyn FnMut(MemberIndex, Message) -> Vec<Message>>;
+/// Sees the result of every job.
+pub type JobObserver = Box<dyn FnMut(MemberIndex, &JobOutput)>;
 
 pub struct Node {
     pub config: MemberConfig,
@@ -56,8 +58,7 @@ pub struct Group {
     pub rng: ChaCha8Rng,
     pub now: Time,
     pub interceptor: Interceptor,
-    /// Sees the result of every job.
-    pub job_observer: Box<dyn FnMut(MemberIndex, &JobOutput)>,
+    pub job_observer: JobObserver,
     /// Every message, with its sender.
     pub messages: Vec<(MemberIndex, Message)>,
     /// The seed of each layer in epoch 0.

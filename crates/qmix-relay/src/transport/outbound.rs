@@ -38,6 +38,9 @@ const MAX_COALESCED_BYTES: usize = 16 << 10;
 /// for each such part of the round trip gives a peer 70 MB/s.
 const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(36);
 const MIN_POOL_SIZE: usize = 2;
+/// Empty frames that fill two TLS records. The receiver's TLS library decrypts in a buffer that
+/// lasts as long as the connection, and short messages would never overwrite a secret there.
+static SECRET_PADDING: [u8; 32 << 10] = [0; _];
 
 impl Link {
     /// Queues `message`, or drops it if there is no session. Never blocks.
@@ -182,38 +185,42 @@ impl Link {
         class: Class,
     ) -> io::Result<Infallible> {
         loop {
-            let frames = self.collect_frames(class).await?;
+            let (frames, has_secrets) = self.collect_frames(class).await?;
             self.pacer.wait_for_capacity(class, frames.len()).await;
             self.services.shaper.wait_for_bandwidth(Direction::Outbound, class, frames.len()).await;
             self.check_open(Direction::Outbound)?;
             writer.write_all(&frames).await?;
+            if has_secrets {
+                writer.write_all(&SECRET_PADDING).await?;
+            }
             writer.flush().await?;
             self.services.metrics.sent_bytes.inc_by(frames.len() as u64);
         }
     }
 
-    /// Returns one or more encoded frames.
-    async fn collect_frames(&self, class: Class) -> io::Result<Vec<u8>> {
+    /// Returns one or more encoded frames, and whether they hold secrets.
+    async fn collect_frames(&self, class: Class) -> io::Result<(Vec<u8>, bool)> {
         let queue = &self.queues[class as usize];
         let first = match class {
             Class::Bulk => queue.wait_for_message().await,
             Class::Control => match timeout(HEARTBEAT_INTERVAL, queue.wait_for_message()).await {
                 Ok(message) => message,
-                Err(_) => return Ok(vec![0; LENGTH_PREFIX_BYTES]),
+                Err(_) => return Ok((vec![0; LENGTH_PREFIX_BYTES], false)),
             },
         };
         if let Some(send_time) = first.send_time.filter(|&time| time > Instant::now()) {
             sleep_until(send_time).await;
         }
         let mut frames = Vec::with_capacity(LENGTH_PREFIX_BYTES + first.encoded_length);
-        let mut next = Some(first);
+        let (mut next, mut has_secrets) = (Some(first), false);
         while let Some(QueuedMessage { message, encoded_length, .. }) = next {
+            has_secrets |= message.has_secrets();
             (encoded_length as u32, message).serialize(&mut frames)?;
             next = queue.pop_message_if(|next| {
                 frames.len() + next.encoded_length <= MAX_COALESCED_BYTES
                     && next.send_time.is_none_or(|time| time <= Instant::now())
             });
         }
-        Ok(frames)
+        Ok((frames, has_secrets))
     }
 }

@@ -21,7 +21,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 pub struct Arguments {
     #[command(flatten)]
     mailbox: MailboxArguments,
-    /// If there is no new tip, wait up to this long for one
+    /// If there is no new tip, wait up to this long for one. Exit relays can then see when this
+    /// mailbox gets a tip; `serve`, or a fixed schedule without --wait, hides that
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     wait: Option<Duration>,
     /// Print one JSON object per tip
