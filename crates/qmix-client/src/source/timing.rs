@@ -23,10 +23,10 @@ pub struct Timing {
 impl Timing {
     /// For round trips of up to 600 ms: a health answer takes three, and a receipt up to 3 s more.
     pub const DIRECT: Self = Self {
-        health_hedge_delay: Duration::from_millis(2000),
+        health_hedge_delay: Duration::from_millis(2500),
         health_timeout: Duration::from_millis(7500),
-        post_hedge_delay: Duration::from_millis(3300),
-        hedge_budget: Duration::from_millis(4800),
+        post_hedge_delay: Duration::from_millis(3700),
+        hedge_budget: Duration::from_millis(5400),
         request_timeout: Duration::from_secs(20),
         min_retry_delay: Duration::from_millis(400),
         max_retry_delay: Duration::from_secs(5),

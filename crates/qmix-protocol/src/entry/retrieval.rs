@@ -16,7 +16,7 @@ use crate::ids::{Epoch, MemberIndex, MemberSet, Time};
 /// Time between two searches for missing data.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(25);
 /// Time for which the gateway's own copy of a reported, undecided block is awaited.
-const PUSH_TIMEOUT: Duration = Duration::from_millis(700);
+const PUSH_TIMEOUT: Duration = Duration::from_millis(1200);
 const HEADER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Upper bound on the headers in one message.
 pub(super) const MAX_HEADER_COUNT: u64 = BUFFER_FACTOR * MAX_UNBATCHED_BLOCK_COUNT;

@@ -30,6 +30,8 @@ pub struct SendQueue {
 #[derive(Default)]
 struct State {
     messages: VecDeque<QueuedMessage>,
+    /// The number of urgent messages, which are at the front.
+    urgent_count: usize,
     byte_count: usize,
 }
 
@@ -46,7 +48,14 @@ impl SendQueue {
             return false;
         }
         state.byte_count = byte_count;
-        state.messages.push_back(message);
+        // A source waits for its block's receipt, so blocks pass the chunks of whole batches.
+        if matches!(&message.message, Message::Entry(entry) if entry.is_bulk()) {
+            let index = state.urgent_count;
+            state.messages.insert(index, message);
+            state.urgent_count += 1;
+        } else {
+            state.messages.push_back(message);
+        }
         drop(state);
         self.available.notify_one();
         true
@@ -59,6 +68,7 @@ impl SendQueue {
     ) -> Option<QueuedMessage> {
         let mut state = self.state.lock();
         let message = state.messages.pop_front_if(predicate)?;
+        state.urgent_count = state.urgent_count.saturating_sub(1);
         state.byte_count -= message.count_bytes();
         Some(message)
     }
