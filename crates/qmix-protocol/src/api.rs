@@ -208,6 +208,9 @@ pub struct MemberStatus {
     pub is_drained: bool,
     /// The epoch for new packets, in the entry group.
     pub submission_epoch: Option<Epoch>,
+    /// Proves that `submission_epoch` has opened.
+    #[serde(skip)]
+    pub opening_proof: Option<Certificate<ReceiptStatement>>,
     /// The keys of the whole cascade for each open epoch, in the entry group.
     #[serde(skip)]
     pub epoch_keys: std::collections::BTreeMap<Epoch, std::sync::Arc<EpochKeys>>,

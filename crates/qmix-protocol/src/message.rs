@@ -15,6 +15,7 @@ pub enum Message {
     Recovery(recovery::Message),
     Agreement(agreement::Message),
     Entry(entry::Message),
+    Opening(entry::opening::OpeningSignature),
     Keys(keys::Message),
     Attestations(mixing::Attestations),
     Transfer(transfer::Message),

@@ -1,18 +1,14 @@
 //! The HTTPS routes through which sources reach an entry member. See `docs/protocol.md`.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, RwLock};
+use std::sync::Arc;
 
+use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Extension, Router};
 use qmix_crypto::hash_packet;
-use qmix_protocol::api::{
-    Health, ReceiptStatement, Refusal, RefusalReason, Request, Response, SubmitResponse,
-};
-use qmix_protocol::committee::Certificate;
+use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response, SubmitResponse};
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
 
@@ -30,24 +26,6 @@ const NO_QUORUM: Refusal =
 /// A Borsh-encoded body, or a status with a message.
 type RouteResult = Result<Vec<u8>, (StatusCode, String)>;
 
-/// For each cascade, the first receipt certificate of the newest epoch that this gateway returned.
-#[derive(Default)]
-struct OpeningProofs(RwLock<BTreeMap<CascadeId, Certificate<ReceiptStatement>>>);
-
-impl OpeningProofs {
-    fn get_proof(&self, cascade: CascadeId) -> Option<Certificate<ReceiptStatement>> {
-        self.0.read().expect("no code panics under the lock").get(&cascade).cloned()
-    }
-
-    fn observe_receipt(&self, cascade: CascadeId, certificate: &Certificate<ReceiptStatement>) {
-        let known_epoch = self.get_proof(cascade).map(|proof| proof.statement.epoch);
-        if known_epoch < Some(certificate.statement.epoch) {
-            let mut proofs = self.0.write().expect("no code panics under the lock");
-            proofs.insert(cascade, certificate.clone());
-        }
-    }
-}
-
 pub fn build_router() -> Router<RelayHandle> {
     Router::new()
         .route("/v1/cascades/{cascade}/health", get(get_health))
@@ -55,12 +33,10 @@ pub fn build_router() -> Router<RelayHandle> {
         .route("/v1/cascades/{cascade}/epochs/{epoch}/packets", post(submit_packet))
         .route("/v1/cascades/{cascade}/inclusion", post(query_inclusion))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .layer(Extension(Arc::new(OpeningProofs::default())))
 }
 
 async fn get_health(
     State(relay): State<RelayHandle>,
-    Extension(proofs): Extension<Arc<OpeningProofs>>,
     Path(cascade): Path<CascadeId>,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
@@ -73,7 +49,7 @@ async fn get_health(
         (None, Some((&epoch, keys))) => Health::Accepting {
             epoch,
             keys: keys.clone(),
-            opening_proof: proofs.get_proof(cascade).filter(|proof| proof.statement.epoch == epoch),
+            opening_proof: status.opening_proof.clone(),
         },
     }))
 }
@@ -97,16 +73,12 @@ async fn get_epoch_keys(
 
 async fn submit_packet(
     State(relay): State<RelayHandle>,
-    Extension(proofs): Extension<Arc<OpeningProofs>>,
     Path((cascade, epoch)): Path<(CascadeId, Epoch)>,
     packet: Bytes,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
     let packet_hash = hash_packet(&packet);
     let response = member.send_request(Request::Submit { epoch, packet, packet_hash }).await;
-    if let Response::Submit(SubmitResponse::Saved(receipt)) = &response {
-        proofs.observe_receipt(cascade, &receipt.certificate);
-    }
     Ok(encode_response(&response))
 }
 

@@ -147,7 +147,8 @@ impl Source {
                 () = sleep_until(start_time + self.timing.health_timeout) => break,
                 () = sleep_until(hedge_time) => {
                     suspects = suspects.union(awaited);
-                    hedge_time += self.timing.health_hedge_delay;
+                    // f+1 members include an honest one. Asking more would only add to an overload.
+                    hedge_time = start_time + self.timing.health_timeout;
                     new_request_count = fault_count;
                     continue;
                 }

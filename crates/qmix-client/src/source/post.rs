@@ -66,7 +66,11 @@ impl Exchange<'_> {
                     attempt_time = Instant::now() + timing.post_hedge_delay;
                     if attempt_count + route.suspects.len() <= fault_count {
                         attempt_time = attempt_time.min(budget_time);
-                    } else if attempt_count > fault_count + 1 {
+                    } else if attempts.len() > fault_count {
+                        // One of the pending posts is at an honest member, so the group is slow.
+                        attempt_time += 2 * timing.post_hedge_delay;
+                    }
+                    if attempt_count > fault_count + 1 {
                         inclusion_trigger.notify_one();
                     }
                     continue;

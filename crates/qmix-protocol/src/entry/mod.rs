@@ -17,6 +17,7 @@ mod gateway;
 mod lane;
 mod ledger;
 mod message;
+pub mod opening;
 mod rate_limit;
 mod record;
 mod requests;

@@ -9,8 +9,9 @@ use crate::ids::Time;
 
 /// Time from the opening of an epoch's last batch to the report, for packets in flight.
 const LAST_BATCH_GRACE: Duration = Duration::from_millis(2800);
-/// The next epoch is advertised this long after its lanes open, when the peers have opened them.
-const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(400);
+/// The next epoch is advertised this long after its lanes open, when the peers have opened them
+/// and signed its opening proof.
+const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(550);
 /// A recovering member may end this many epochs early at once, and one more per epoch duration.
 const EARLY_END_BURST: u32 = 4;
 

@@ -55,6 +55,7 @@ impl RunningMember {
         if peer.group == context.own_group() {
             self.watermarks.handle_connected(context, peer.member);
             self.agreement.handle_connected(context, peer.member);
+            self.opening.handle_connected(context, peer.member);
             self.acceptor.handle_connected(context, peer.member);
             if let Some(entry) = &mut self.entry {
                 entry.handle_connected(context, peer.member);
@@ -90,6 +91,7 @@ impl RunningMember {
                 let proof = self.agreement.get_latest_proof();
                 self.watermarks.handle_message(context, from.member, message, proof);
             }
+            Message::Opening(signed) => self.opening.handle_signature(context, from.member, signed),
             Message::Attestations(message) => {
                 self.mixer.handle_attestations(context, from.member, message)
             }

@@ -7,6 +7,7 @@ use crate::api::MemberStatus;
 use crate::certificate::BatchPosition;
 use crate::context::Context;
 use crate::driver::{DiskState, RecordError};
+use crate::entry::opening::EpochOpening;
 use crate::entry::{self, Entry};
 use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, Certifier, Checkpoint};
 use crate::health::{Health, Offense, OwnState};
@@ -26,6 +27,8 @@ pub struct RunningMember {
     pub keys: Keys,
     /// `None` in later groups.
     pub entry: Option<Entry>,
+    /// Idle in later groups.
+    pub opening: EpochOpening,
     /// Idle in the entry group.
     pub acceptor: Acceptor,
     pub mixer: Mixer,
@@ -83,6 +86,7 @@ impl RunningMember {
             entry: is_entry
                 .then(|| Entry::new(context, disk, next_batch, &ledger.entry, first_voting_batch))
                 .transpose()?,
+            opening: EpochOpening::default(),
             acceptor: Acceptor::new(disk, first_signing_batch)?,
             mixer: Mixer::new(context, disk),
             certifier,
@@ -202,6 +206,7 @@ impl RunningMember {
         self.poll_keys(context);
         self.acceptor.poll(context, &self.health, &mut self.transfers, self.ledger.next_batch);
         if let Some(entry) = &mut self.entry {
+            self.opening.poll(context, self.ledger.entry.get_position(self.ledger.next_batch));
             entry.poll(context, &build_entry_view(context, &self.keys, &self.mixer, &self.health));
         }
         self.submit_report(context);
@@ -335,6 +340,8 @@ impl RunningMember {
         if let Some(entry) = &self.entry {
             let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
             entry.update_status(now, &view, status);
+            let proof = status.submission_epoch.and_then(|epoch| self.opening.proofs.get(&epoch));
+            status.opening_proof = proof.cloned();
         }
     }
 }
