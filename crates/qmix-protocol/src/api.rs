@@ -163,7 +163,7 @@ pub enum Health {
     Accepting {
         epoch: Epoch,
         keys: std::sync::Arc<EpochKeys>,
-        /// Any receipt certificate of `epoch`. Keys are certified ahead of time, so they do not
+        /// A receipt certificate of `epoch`. Keys are certified ahead of time, so they do not
         /// prove that the epoch has opened. Without it, f+1 members must name the epoch.
         opening_proof: Option<Certificate<ReceiptStatement>>,
     },

@@ -64,7 +64,7 @@ impl Class {
             Message::Agreement(message) => Self::from_agreement_message(message),
             Message::Entry(_) if message.is_bulk() => Self::EntryData,
             Message::Entry(_) => Self::EntryControl,
-            Message::Keys(_) => Self::Keys,
+            Message::Keys(_) | Message::Opening(_) => Self::Keys,
             Message::Attestations(_) => Self::Attestations,
             Message::Transfer(_) if message.is_bulk() => Self::TransferData,
             Message::Transfer(_) => Self::TransferControl,
