@@ -1,6 +1,7 @@
 //! The receiving side of handoff: fetches, stores and accepts the upstream group's batches.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use qmix_crypto::{BlsSignature, Digest};
@@ -14,7 +15,7 @@ use crate::committee::{CertificateCollector, Committee};
 use crate::context::Context;
 use crate::driver::{Action, DiskState, RecordError, Table};
 use crate::health::Health;
-use crate::ids::{BatchNumber, MemberIndex, MemberSet, Peer, Time};
+use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 use crate::mixing::BATCH_WINDOW;
 use crate::transfer::{FetchPlan, ObjectId, ObjectKind, Transfers};
 
@@ -23,6 +24,11 @@ use crate::transfer::{FetchPlan, ObjectId, ObjectKind, Transfers};
 pub const ACCEPTANCE_WINDOW: u64 = 3;
 /// Number of batches without data that are requested at once, whether or not they exist yet.
 const SUBSCRIPTION_COUNT: usize = 4;
+/// The entry group's links also carry sources and lanes. After a batch of this size, only the first
+/// layer's workers fetch from it, and forward the batch to the other members.
+const MIN_FORWARDED_PACKET_COUNT: u32 = 8000;
+/// Time that a forwarding member gets for its own download.
+const FORWARDING_GRACE: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 struct Incoming {
@@ -30,6 +36,8 @@ struct Incoming {
     offer: Option<AcceptanceStatement>,
     /// Upstream members that have the output.
     upstream_holders: MemberSet,
+    /// The members of this group from which to fetch the batch, if any.
+    forwarders: MemberSet,
     data: Option<(Digest, Blob)>,
     pending_store_count: usize,
     signature: Option<BlsSignature>,
@@ -58,6 +66,7 @@ pub struct Acceptor {
     /// The acceptance certificate of the newest retired batch that had one here.
     retired_certificate: Option<AcceptanceCertificate>,
     first_signing_batch: BatchNumber,
+    last_packet_count: u32,
 }
 
 impl Acceptor {
@@ -115,7 +124,8 @@ impl Acceptor {
             return true;
         }
         let Some(incoming) = self.get_incoming(batch) else { return true };
-        if incoming.offer.is_none() {
+        let is_first_offer = incoming.offer.is_none();
+        if is_first_offer {
             if statement.packet_count < context.config.parameters.min_batch_size
                 || !context.upstream().is_some_and(|group| group.verify_certificate(&certificate))
             {
@@ -127,6 +137,9 @@ impl Acceptor {
         }
         if has_output {
             incoming.upstream_holders.insert(from.member);
+        }
+        if is_first_offer {
+            self.last_packet_count = statement.packet_count;
         }
         true
     }
@@ -218,12 +231,19 @@ impl Acceptor {
         health: &Health,
         transfers: &mut Transfers,
         open_batch: BatchNumber,
+        first_workers: MemberSet,
     ) {
         let Some(upstream) = context.upstream().cloned() else { return };
+        let is_forwarded = upstream.group == GroupIndex(0)
+            && self.last_packet_count >= MIN_FORWARDED_PACKET_COUNT
+            && !first_workers.contains(context.own_index());
         let mut download_count = 0;
         let first_batch = self.retired_batch.next().0;
         for batch in (first_batch..first_batch + BATCH_WINDOW).map(BatchNumber) {
             let incoming = self.batches.entry(batch).or_default();
+            if incoming.offer.is_none() {
+                incoming.forwarders = if is_forwarded { first_workers } else { MemberSet::EMPTY };
+            }
             if incoming.get_data().is_none() {
                 fetch_batch(context, health, transfers, &upstream, batch, incoming);
                 download_count += 1;
@@ -276,13 +296,17 @@ fn fetch_batch(
     let (sources, producers) = if let Some(certificate) = &incoming.certificate {
         let signers = (own_group, certificate.signature.signers);
         ([signers, signers], (own_group, context.other_members()))
+    } else if !incoming.forwarders.is_empty() {
+        ([(own_group, incoming.forwarders), holders], producers)
     } else if incoming.offer.is_some() && !incoming.upstream_holders.is_empty() {
         ([holders, holders], producers)
     } else {
         ([(upstream.group, health.get_output_sources(upstream)), holders], producers)
     };
     let digest = incoming.get_expected().map(|statement| statement.digest);
-    let plan = FetchPlan { digest, max_untrusted_bytes: 0, sources, producers, is_urgent: false };
+    let grace = if incoming.forwarders.is_empty() { Duration::ZERO } else { FORWARDING_GRACE };
+    let plan =
+        FetchPlan { digest, max_untrusted_bytes: 0, sources, producers, is_urgent: false, grace };
     let object = ObjectId { batch, kind: ObjectKind::Output(upstream.group) };
     if let (Some(blob), Some(digest)) = (transfers.fetch(context, health, object, &plan), digest) {
         context.actions.push(Action::StoreBlob { id: BlobId::Input { batch }, blob: blob.clone() });

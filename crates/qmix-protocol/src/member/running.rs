@@ -204,7 +204,13 @@ impl RunningMember {
         };
         self.health.poll(context, state);
         self.poll_keys(context);
-        self.acceptor.poll(context, &self.health, &mut self.transfers, self.ledger.next_batch);
+        self.acceptor.poll(
+            context,
+            &self.health,
+            &mut self.transfers,
+            self.ledger.next_batch,
+            self.mixer.get_first_workers(),
+        );
         if let Some(entry) = &mut self.entry {
             self.opening.poll(context, self.ledger.entry.get_position(self.ledger.next_batch));
             entry.poll(context, &build_entry_view(context, &self.keys, &self.mixer, &self.health));
@@ -304,6 +310,7 @@ impl RunningMember {
                 sources: [signers, signers],
                 producers: (context.own_group(), context.other_members()),
                 is_urgent: false,
+                grace: std::time::Duration::ZERO,
             };
             let object = ObjectId { batch, kind: ObjectKind::Hashes };
             if let Some(list) = self.transfers.fetch(context, &self.health, object, &plan) {

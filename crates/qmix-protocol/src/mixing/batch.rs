@@ -349,6 +349,7 @@ impl Batch {
             sources: sources.map(|members| (group, members)),
             producers: (group, holders.intersection(context.other_members())),
             is_urgent: self.is_on_demand,
+            grace: Duration::ZERO,
         };
         if fetch_plan.digest.is_none() && self.input_byte_count == 0 {
             return;

@@ -204,6 +204,11 @@ impl Mixer {
         self.plan.1.get_senders(context.committee().layout.layer_count())
     }
 
+    /// Returns the members that compute the first layer.
+    pub fn get_first_workers(&self) -> MemberSet {
+        self.plan.1.get_workers(0)
+    }
+
     /// Returns whether the member lacks keys or hashes that it needs to mix.
     pub fn is_lagging(&self) -> bool {
         let mut open_slots = self.slots.range(self.retired_batch.next()..);

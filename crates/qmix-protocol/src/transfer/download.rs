@@ -40,6 +40,8 @@ pub struct FetchPlan {
     pub producers: SourceTier,
     /// Asks all `producers` at once while `digest` is `None`, so that they attest the object.
     pub is_urgent: bool,
+    /// Time that the sources need to obtain the object after its digest is trusted.
+    pub grace: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -221,7 +223,7 @@ impl Download {
             }
             return None;
         }
-        self.release_late_sources(context, records, incomplete_stripes);
+        self.release_late_sources(context, records, incomplete_stripes, plan.grace);
         let mut candidates = self.choose_sources(context.now, health, records, plan);
         let chunk_count =
             self.assembly.as_ref().map_or(records.last_chunk_count, |a| a.chunks.len());
@@ -277,6 +279,7 @@ impl Download {
         context: &mut Context,
         records: &mut SourceRecords,
         incomplete_stripes: u32,
+        grace: Duration,
     ) {
         let Some((_, trusted_time)) = self.trusted else { return };
         let delay = HEDGE_DELAY * (1 << self.round_count.min(2));
@@ -291,7 +294,7 @@ impl Download {
                 }
                 continue;
             }
-            let start = source.request_time.max(trusted_time);
+            let start = source.request_time.max(trusted_time + grace);
             let last_chunk_time = records.get_last_chunk_time(peer);
             let bytes = stripe_bytes * source.stripes.count_ones() as usize;
             let transfer_time = Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_SECOND);
