@@ -1,13 +1,11 @@
 //! One file for each blob, with the length and digest of every chunk.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use parking_lot::Mutex;
 use qmix_crypto::{Chunk, Digest, hash_value};
 use qmix_protocol::blob::{Blob, BlobId};
 use qmix_protocol::context::encode;
@@ -16,7 +14,7 @@ use rayon::prelude::*;
 
 use super::direct_io::write_slices;
 use super::{
-    PREAMBLE_BYTES, StorageError, create_directory, encode_preamble, ignore_missing,
+    PREAMBLE_BYTES, StorageError, create_directory, create_file, encode_preamble, ignore_missing,
     strip_preamble, sync_directory,
 };
 
@@ -28,17 +26,9 @@ const HEADER_BYTES: usize = PREAMBLE_BYTES + 32 + 4;
 /// A chunk's length and digest.
 const INDEX_ENTRY_BYTES: u64 = 4 + 32;
 
-/// Covers the lane blocks and cover blocks of two batches.
-const MAX_SPARE_COUNT: usize = 256;
-/// Larger blobs neither take nor leave a spare file.
-const MAX_SPARE_BYTES: u64 = 2 << 20;
-
 /// Operations on one blob must not run concurrently.
 pub struct BlobStore {
     directory: PathBuf,
-    /// Files of deleted blobs, oldest first. Overwriting one takes half the CPU time of creating a
-    /// file and deleting it again.
-    spare_paths: Mutex<VecDeque<PathBuf>>,
 }
 
 impl BlobStore {
@@ -56,7 +46,7 @@ impl BlobStore {
             }
         }
         sync_directory(directory)?;
-        Ok(Self { directory: directory.into(), spare_paths: Mutex::default() })
+        Ok(Self { directory: directory.into() })
     }
 
     /// Creates or replaces the blob atomically and durably.
@@ -69,33 +59,16 @@ impl BlobStore {
         let slices: Vec<_> = [&header[..]].into_iter().chain(chunks).collect();
         let path = self.get_path(id);
         let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
-        let length = (header.len() + blob.byte_count()) as u64;
-        let spare_path = (length <= MAX_SPARE_BYTES).then(|| self.spare_paths.lock().pop_front());
-        if let Some(spare_path) = spare_path.flatten() {
-            // With this name, a retry after a failed write finds the file.
-            fs::rename(spare_path, &temporary_path)?;
-        }
-        let mut options = File::options();
-        let file = options.write(true).create(true).mode(0o600).open(&temporary_path)?;
+        let file = create_file(&temporary_path)?;
         write_slices(&file, &slices)?;
-        file.set_len(length)?;
         file.sync_data()?;
         fs::rename(temporary_path, path)?;
         sync_directory(&self.directory)
     }
 
-    /// A crash may undo the deletion, or leave a corrupt file that the next start deletes.
+    /// A crash may undo the deletion.
     pub fn delete_blob(&self, id: BlobId) -> io::Result<()> {
-        let path = self.get_path(id);
-        let Some(metadata) = ignore_missing(fs::metadata(&path))? else { return Ok(()) };
-        if metadata.len() > MAX_SPARE_BYTES || self.spare_paths.lock().len() >= MAX_SPARE_COUNT {
-            return fs::remove_file(path);
-        }
-        let name = format!("spare-{:032x}.{TEMPORARY_EXTENSION}", rand::random::<u128>());
-        let spare_path = self.directory.join(name);
-        fs::rename(path, &spare_path)?;
-        self.spare_paths.lock().push_back(spare_path);
-        Ok(())
+        ignore_missing(fs::remove_file(self.get_path(id))).map(drop)
     }
 
     pub fn create_reader(&self) -> impl BlobReader + '_ {

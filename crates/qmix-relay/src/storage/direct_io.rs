@@ -11,7 +11,7 @@ const ALIGNMENT_BYTES: usize = 4096;
 /// The size of each direct write. Shorter data gains nothing and goes through the cache.
 const BUFFER_BYTES: usize = 2 << 20;
 
-/// Writes the concatenation of `slices` at the start of the newly opened `file`. The caller syncs it.
+/// Writes the concatenation of `slices` to the empty `file`. The caller syncs it.
 pub fn write_slices(mut file: &File, slices: &[&[u8]]) -> io::Result<()> {
     let byte_count: usize = slices.iter().map(|slice| slice.len()).sum();
     // Some file systems, such as tmpfs on older kernels, refuse direct I/O.

@@ -33,22 +33,7 @@ fn blobs_survive_a_restart_until_they_are_deleted() {
     for id in [INPUT_ID, empty_id, ARCHIVE_ID, ARCHIVE_ID] {
         storage.blobs.delete_blob(id).unwrap();
     }
-    assert!(load_state(directory.path()).blobs.is_empty());
     assert!(list_files(&directory.path().join("blobs")).is_empty());
-}
-
-#[test]
-fn reused_files_hold_exactly_their_new_blob() {
-    let directory = TempDir::new().unwrap();
-    let (storage, _) = MemberStorage::open(directory.path()).unwrap();
-    let get_id = |length: u8| BlobId::Input { batch: BatchNumber(length.into()) };
-    for length in [10, 200] {
-        storage.blobs.store_blob(get_id(length), &build_blob(length, 7)).unwrap();
-        storage.blobs.delete_blob(get_id(length)).unwrap();
-    }
-    storage.blobs.store_blob(get_id(3), &build_blob(3, 7)).unwrap();
-    assert_eq!(list_files(&directory.path().join("blobs")).len(), 1);
-    assert_eq!(load_state(directory.path()).blobs, [(get_id(3), build_blob(3, 7))].into());
 }
 
 #[test]
