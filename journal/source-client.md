@@ -25,6 +25,9 @@ ahead that the packet's epoch closed before the packet existed. With default par
 packets under 150 s old, and only the process that built the packet applies it. This departs from the rule
 that only signatures allow a second packet.
 
+Review showed that f+1 such answers can put one tip in two batches, so the rule now takes 2f+1. See
+`promise-check.md`.
+
 What remains: the lying gateway gets one packet under old keys. That matters if it has all layer keys of
 that epoch in all groups. Asking f+1 members every time would close this too.
 

@@ -39,22 +39,30 @@ impl BuildTime {
 enum Verdict {
     Included(BlsSignature),
     Excluded,
+    /// An unsigned answer that depends on the local clock; see `is_closed_before`.
+    ClosedBeforeBuild,
 }
 
 impl Exchange<'_> {
-    /// Runs until 2f+1 members have signed that the packet is included, or, returning `None`, until
-    /// f+1 have stated that it never will be.
+    /// Runs until 2f+1 members have signed that the packet is included. Returns `None` once f+1
+    /// have signed that it never will be, or once 2f+1 verdicts, signed or not, say so.
+    ///
+    /// Unsigned verdicts need the higher threshold because f liars and one honest member that lost
+    /// its hashes must not outvote the members that can prove inclusion.
     pub async fn resolve_inclusion(&self, build_time: Option<BuildTime>) -> Option<Receipt> {
         let committee = self.cascade.entry_committee();
         let mut verdicts: FuturesUnordered<_> = (committee.members().iter())
             .map(|member| async move { (member, self.wait_for_verdict(member, build_time).await) })
             .collect();
         let mut collector = CertificateCollector::default();
-        let mut excluded_count = 0;
+        let (mut signed_count, mut negative_count) = (0, 0);
         while let Some((member, verdict)) = verdicts.next().await {
             let Verdict::Included(signature) = verdict else {
-                excluded_count += 1;
-                if excluded_count > committee.fault_count() {
+                signed_count += usize::from(matches!(verdict, Verdict::Excluded));
+                negative_count += 1;
+                if signed_count > committee.fault_count()
+                    || negative_count >= committee.quorum_size()
+                {
                     return None;
                 }
                 continue;
@@ -104,22 +112,22 @@ impl Exchange<'_> {
             None => self.source.connect_member(self.cascade, member).await?,
         };
         let path = format!("/v1/cascades/{}/inclusion", self.cascade.id);
-        let is_excluded =
-            match connection.post_borsh(&path, &self.query, MAX_RESPONSE_BYTES).await? {
-                InclusionResponse::Included(signature) => {
-                    return Ok((Some(Verdict::Included(signature)), connection));
-                }
-                InclusionResponse::Excluded(signature) => {
-                    let statement = ExcludedStatement(self.query);
-                    self.cascade.entry_committee().verify(member, &statement, &signature)
-                }
-                InclusionResponse::Pending => false,
-                InclusionResponse::Unknown => {
-                    let health = request_health(&mut connection, self.cascade).await?;
-                    build_time.is_some_and(|time| self.is_closed_before(time, &health))
-                }
-            };
-        Ok((is_excluded.then_some(Verdict::Excluded), connection))
+        let verdict = match connection.post_borsh(&path, &self.query, MAX_RESPONSE_BYTES).await? {
+            InclusionResponse::Included(signature) => Some(Verdict::Included(signature)),
+            InclusionResponse::Excluded(signature) => {
+                let statement = ExcludedStatement(self.query);
+                let is_valid =
+                    self.cascade.entry_committee().verify(member, &statement, &signature);
+                is_valid.then_some(Verdict::Excluded)
+            }
+            InclusionResponse::Pending => None,
+            InclusionResponse::Unknown => {
+                let health = request_health(&mut connection, self.cascade).await?;
+                let is_closed = build_time.is_some_and(|time| self.is_closed_before(time, &health));
+                is_closed.then_some(Verdict::ClosedBeforeBuild)
+            }
+        };
+        Ok((verdict, connection))
     }
 
     /// Returns whether the member's epoch is so far ahead that the packet's epoch had closed before

@@ -1,12 +1,14 @@
 //! Epoch changes, false epochs and directory versions.
 
-use qmix_client::source::{RefusalError, SendError, Tip};
+use std::time::Duration;
+
+use qmix_client::source::{RefusalError, SendError, Timing, Tip};
 use qmix_crypto::MailboxSecret;
 use qmix_protocol::Epoch;
 use qmix_protocol::api::Receipt;
 use qmix_protocol::directory::{Directory, Mailbox};
 
-use crate::mock::{Behavior, MockNetwork, TEXT, TIMEOUT, create_tip};
+use crate::mock::{Behavior, MockNetwork, TEXT, TIMEOUT, UNHEDGED, create_tip};
 
 /// Returns the number of distinct packets that were posted.
 async fn assert_saved_in_open_epoch(network: &MockNetwork) -> usize {
@@ -54,6 +56,31 @@ async fn two_signed_exclusions_do_not_cause_a_new_packet() {
     assert_eq!(state.requests.iter().filter(|(path, _)| path.ends_with("health")).count(), 1);
 }
 
+/// The clock of a suspended virtual machine stops, so many epochs can pass in what the client
+/// measures as a second.
+#[tokio::test]
+async fn two_liars_and_a_member_without_hashes_do_not_cause_a_second_packet() {
+    let faults = [Behavior::Censor, Behavior::FalselyExclude, Behavior::LackHashes];
+    let network = MockNetwork::start(&faults).await;
+    let timing = Timing { post_hedge_delay: Duration::from_millis(500), ..UNHEDGED };
+    let (source, outbox) = (network.open_source().await.with_timing(timing), network.open_outbox());
+    let stop = async {
+        network.wait_until(|state| !state.posts.is_empty()).await;
+        {
+            let state = &mut *network.lock_state();
+            state.included.push(state.posts[0].clone());
+            state.epoch = Epoch(6000);
+            state.assigned_behaviors.values_mut().for_each(|item| *item = Behavior::FalselyExclude);
+        }
+        network.wait_until(|state| state.assigned_behaviors.len() == faults.len()).await;
+        // Four honest members cannot sign a receipt, so the tip has to stay pending.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    };
+    let result = source.send_with_outbox(create_tip(), &outbox, stop).await;
+    assert_eq!(network.count_distinct_packets(), 1);
+    assert!(matches!(result, Err(SendError::Pending { .. })), "{result:?}");
+}
+
 #[tokio::test]
 async fn included_packet_of_a_closed_epoch_gets_a_decided_receipt() {
     let network = MockNetwork::start(&[]).await;
@@ -78,7 +105,7 @@ async fn older_directory_than_the_certificates_name_is_never_used() {
 
     network.publish_directory(Directory { version: 2, ..network.directory.clone() });
     // Fetches are at least one second apart.
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
     source.send(create_tip(), TIMEOUT).await.unwrap();
     assert_eq!(source.get_directory().version, 2);
 }

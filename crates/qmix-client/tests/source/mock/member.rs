@@ -176,6 +176,7 @@ async fn query_inclusion(State(member): State<Member>, uri: Uri, body: Bytes) ->
     encode(&match behavior {
         Behavior::FalselyExclude => exclusion,
         _ if query.epoch >= open_epoch => InclusionResponse::Pending,
+        Behavior::LackHashes => InclusionResponse::Unknown,
         _ if open_epoch.0 - query.epoch.0 > retained_count.into() => InclusionResponse::Unknown,
         _ if is_included => {
             InclusionResponse::Included(member.signer.sign_bls(&IncludedStatement(query)))

@@ -64,6 +64,8 @@ pub enum Behavior {
     ShortenReceipt,
     /// Says that the epoch is closed and signs an exclusion.
     FalselyExclude,
+    /// Is honest, but holds no hashes of closed epochs, as after the loss of its disk.
+    LackHashes,
     /// Offers its own layer keys under a genuine signature.
     ForgeKeys,
     /// Like `ForgeKeys`, for every layer of the cascade instead of one.
@@ -83,7 +85,7 @@ pub struct State {
     pub faults: VecDeque<Behavior>,
     /// The behavior of the other members.
     pub default_behavior: Behavior,
-    assigned_behaviors: BTreeMap<MemberIndex, Behavior>,
+    pub assigned_behaviors: BTreeMap<MemberIndex, Behavior>,
     pub connection_count: usize,
     /// The path and body length of every request.
     pub requests: Vec<(String, usize)>,
