@@ -121,10 +121,13 @@ impl Inbox {
             }
             _ => return Err(NewsroomError::NotAnInbox { path }),
         }
+        // A killed process may have left a commit in the log without an fsync. The checkpoint makes
+        // it durable before its cursor is acknowledged.
         inbox.run(|connection| {
             connection.execute_batch(
                 "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 256;
-                 PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;",
+                 PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
+                 PRAGMA wal_checkpoint(PASSIVE);",
             )
         })?;
         Ok(inbox)

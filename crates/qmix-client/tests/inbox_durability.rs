@@ -1,0 +1,20 @@
+//! An inbox acknowledges only what survives a power loss.
+
+use qmix_client::newsroom::Inbox;
+use qmix_crypto::TipId;
+use qmix_protocol::{BatchNumber, CascadeId};
+
+#[test]
+fn opening_moves_earlier_commits_out_of_the_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, copy_path) = (directory.path().join("inbox"), directory.path().join("copy"));
+    // This handle stays open, so it leaves its log behind as a killed process does.
+    let killed = Inbox::open(&path).unwrap();
+    killed.store_tips(CascadeId(0), BatchNumber(7), &[(TipId([1; 16]), b"tip".into())]).unwrap();
+    let restarted = Inbox::open(&path).unwrap();
+    assert_eq!(restarted.get_cursor(CascadeId(0)).unwrap(), BatchNumber(7));
+
+    // The copy lacks the log, which stands for the loss of its unsynced frames.
+    std::fs::copy(&path, &copy_path).unwrap();
+    assert_eq!(Inbox::open(&copy_path).unwrap().count_tips().unwrap().total, 1);
+}
