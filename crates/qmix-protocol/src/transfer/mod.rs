@@ -8,13 +8,14 @@ mod sources;
 mod upload;
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::Chunk;
 
 pub use download::{FetchPlan, SourceTier};
 
-use crate::blob::{Blob, Manifest};
+use crate::blob::{Blob, CHUNK_PACKET_COUNT, Manifest};
 use crate::context::Context;
 use crate::health::Health;
 use crate::ids::{BatchNumber, GroupIndex, Peer};
@@ -25,6 +26,9 @@ use upload::Uploads;
 /// Chunk `index` belongs to stripe `index % STRIPE_COUNT`.
 const STRIPE_COUNT: usize = 24;
 const ALL_STRIPES: u32 = (1 << STRIPE_COUNT) - 1;
+/// Holds a chunk of hashes, or of packets for the longest cascade. A download buffers a number of
+/// chunks that it cannot verify yet, so this bounds the memory that a faulty source can occupy.
+const MAX_TRANSFER_CHUNK_BYTES: usize = CHUNK_PACKET_COUNT * 5120;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ObjectId {
@@ -60,8 +64,20 @@ pub enum Message {
     Chunk {
         object: ObjectId,
         index: u32,
+        #[borsh(deserialize_with = "decode_chunk")]
         chunk: Chunk,
     },
+}
+
+fn decode_chunk(reader: &mut impl io::Read) -> io::Result<Chunk> {
+    let chunk = Chunk::deserialize_reader(reader)?;
+    let length = chunk.bytes().len();
+    if length > MAX_TRANSFER_CHUNK_BYTES {
+        let message =
+            format!("the chunk has {length} bytes; the limit is {MAX_TRANSFER_CHUNK_BYTES}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(chunk)
 }
 
 impl Message {
