@@ -11,6 +11,7 @@ mod listener;
 mod metrics;
 pub mod monitoring;
 mod relay;
+mod response_budget;
 mod scope;
 mod server;
 mod services;

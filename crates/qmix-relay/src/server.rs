@@ -1,6 +1,5 @@
 //! The HTTPS server. It never logs or stores a client's address.
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,16 +17,20 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use crate::listener::accept_connections;
 use crate::metrics::Metrics;
+use crate::response_budget::ResponseBudget;
 
 /// The limits of the HTTPS server.
 #[derive(Clone, Copy, Debug)]
 pub struct ServerLimits {
     pub max_connection_count: usize,
     pub max_body_bytes: usize,
+    /// The total size of the large responses that wait for their clients.
+    pub max_unsent_bytes: usize,
     /// The time for the handshake, for the next request's header, and for a request's body.
     pub read_timeout: Duration,
     /// The time for a route to produce its response.
@@ -44,6 +47,7 @@ impl ServerLimits {
             max_connection_count: (max_file_count - (max_file_count / 2).min(4096)).min(30_000)
                 as usize,
             max_body_bytes: 64 << 10,
+            max_unsent_bytes: 1 << 30,
             read_timeout: Duration::from_secs(20),
             handler_timeout: Duration::from_secs(120),
             write_timeout: Duration::from_secs(30),
@@ -53,6 +57,8 @@ impl ServerLimits {
 
 /// The smallest limit on a request's header that hyper allows.
 const MAX_HEADER_BYTES: usize = 8192;
+/// The cap on connections bounds the memory of shorter responses.
+const MIN_CHARGED_BYTES: u64 = 16 << 10;
 
 pub struct Server {
     pub acceptor: TlsAcceptor,
@@ -76,18 +82,32 @@ impl Server {
         drop(socket2::SockRef::from(&listener).set_tcp_congestion(b"bbr"));
         let server = Arc::new(self);
         let max_connection_count = server.limits.max_connection_count;
-        let serve = |stream, address| server.clone().serve_connection(stream, address);
+        let budget = Arc::new(ResponseBudget::new(server.limits.max_unsent_bytes));
+        let serve =
+            |stream, address| server.clone().serve_connection(stream, address, budget.clone());
         accept_connections(listener, max_connection_count, serve).await;
     }
 
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream, address: SocketAddr) {
+    async fn serve_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        address: SocketAddr,
+        budget: Arc<ResponseBudget>,
+    ) {
         let Ok(Ok(stream)) = timeout(self.limits.read_timeout, self.acceptor.accept(stream)).await
         else {
             return;
         };
+        let eviction = CancellationToken::new();
         let service = service_fn(|mut request: Request<Incoming>| async {
             request.extensions_mut().insert(ConnectInfo(address));
-            Ok::<_, Infallible>(self.handle_request(request).await.into_response())
+            let response = self.handle_request(request).await.into_response();
+            if hyper::body::Body::size_hint(response.body()).lower() < MIN_CHARGED_BYTES {
+                return Ok::<_, axum::Error>(response);
+            }
+            let (parts, body) = response.into_parts();
+            let bytes = budget.charge_body(body.collect().await?.to_bytes(), &eviction);
+            Ok(Response::from_parts(parts, bytes.into()))
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -96,7 +116,7 @@ impl Server {
             .auto_date_header(false)
             .serve_connection(TokioIo::new(stream), service);
         // An error concerns one client, so it is not logged.
-        let _ = connection.await;
+        let _ = eviction.run_until_cancelled(connection).await;
     }
 
     async fn handle_request(&self, request: Request<Incoming>) -> Result<Response, Response> {

@@ -21,10 +21,13 @@ use crate::tls::TlsIdentity;
 
 /// Starts a server that echoes `POST /`.
 fn start_server(limits: ServerLimits) -> RelayDescriptor {
+    serve_router(Router::new().route("/", post(async |body: Bytes| body)), limits)
+}
+
+fn serve_router(router: Router, limits: ServerLimits) -> RelayDescriptor {
     let identity = IdentitySecret::generate(&mut rand::rng());
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let router = Router::new().route("/", post(async |body: Bytes| body));
     let acceptor = TlsIdentity::new(&identity).unwrap().build_public_acceptor();
     tokio::spawn(
         Server { acceptor, router, limits, metrics: Arc::default() }.serve_clients(listener),
@@ -111,6 +114,27 @@ async fn idle_clients_at_the_connection_cap_do_not_lock_out_a_new_one() {
     let mut connection = Connection::open(&relay, None).await.unwrap();
     assert_eq!(connection.post("/", "tip".into(), 10).await.unwrap(), "tip");
     assert_eq!(read_until_closed(idle_streams.remove(0)).await, "");
+}
+
+#[tokio::test]
+async fn unread_responses_over_the_budget_close_the_oldest_connection() {
+    // The kernel's buffers hold far less than one response.
+    const BODY_BYTES: usize = 48 << 20;
+    let router = Router::new().route("/", post(async || vec![b'x'; BODY_BYTES]));
+    let limits = ServerLimits { max_unsent_bytes: 2 * BODY_BYTES, ..ServerLimits::new(1024) };
+    let relay = serve_router(router, limits);
+    let mut streams = Vec::new();
+    for _ in 0..3 {
+        let mut stream = connect_tls(&relay).await;
+        stream.write_all(b"POST / HTTP/1.1\r\nconnection: close\r\n\r\n").await.unwrap();
+        stream.read_u8().await.unwrap();
+        streams.push(stream);
+    }
+    let mut completions = Vec::new();
+    for stream in streams {
+        completions.push(read_until_closed(stream).await.len() > BODY_BYTES);
+    }
+    assert_eq!(completions, [false, true, true]);
 }
 
 /// Serves one SOCKS5 connection to `target`, and returns its username and requested host.
