@@ -1,0 +1,110 @@
+"""Checks a history against the promises in docs/promises.md."""
+
+from collections import Counter
+
+from .history import EXIT_PENDING, EXIT_REFUSED, EXIT_SAVED, Delivery, History, Submission
+
+MIN_BATCH_SIZE = 1000
+DELIVERY_BOUND_SECONDS = 30.0
+DETECTION_BOUND_SECONDS = 5.0
+
+
+def describe_tip(submission: Submission) -> str:
+    return f"tip {submission.tip_id} (exit code {submission.exit_code}, {submission.message!r})"
+
+
+def check_submission(submission: Submission) -> str | None:
+    has_receipt = submission.receipt_time is not None
+    if submission.receipt_error is not None:
+        return f"invalid receipt: {submission.receipt_error}"
+    if submission.exit_code not in (EXIT_SAVED, EXIT_REFUSED, EXIT_PENDING):
+        return "unexpected exit code"
+    if has_receipt == (submission.exit_code == EXIT_REFUSED):
+        return "a refused tip has a receipt" if has_receipt else "no receipt, even after resume"
+    return None
+
+
+def check_deliveries(name: str, deliveries: list[Delivery], history: History) -> list[str]:
+    """Requires each saved tip once, each unsettled tip at most once, and nothing else."""
+    counts, violations = Counter(deliveries), []
+    for submission in history.submissions:
+        if submission.tip_id is None or submission.exit_code == EXIT_REFUSED:
+            continue
+        count = counts.pop(Delivery(submission.mailbox, submission.tip_id, submission.body), 0)
+        if count > 1 or (count == 0 and submission.receipt_time is not None):
+            violations.append(f"{name} has {count} copies of {describe_tip(submission)}")
+    return violations + [
+        f"{name} has tip {item.tip_id}, which is altered, forged, misrouted or was refused"
+        for item in counts
+    ]
+
+
+def check_batches(history: History) -> list[str]:
+    batches = set(history.batches)
+    counts = Counter(batch.number for batch in batches)
+    violations = [f"batch {key} has {count} outputs" for key, count in counts.items() if count > 1]
+    return violations + [
+        f"batch {batch.number} has {batch.packet_count} packets; expected {MIN_BATCH_SIZE} or more"
+        for batch in batches
+        if batch.packet_count < MIN_BATCH_SIZE
+    ]
+
+
+def find_wrong_results(history: History) -> list[str]:
+    """Returns the violations that a slow machine does not excuse."""
+    violations = history.errors + check_batches(history)
+    for submission in history.submissions:
+        if (problem := check_submission(submission)) is not None:
+            violations.append(f"{describe_tip(submission)}: {problem}")
+    violations += check_deliveries("fetch", history.fetched, history)
+    violations += check_deliveries("list", history.listed, history)
+    violations += check_deliveries("the bucket", history.downloaded, history)
+    if not any(submission.exit_code == EXIT_SAVED for submission in history.submissions):
+        violations.append("no tip was saved")
+    return violations
+
+
+def measure_delivery_times(history: History) -> list[float]:
+    """Returns the sorted seconds from receipt to inbox. Omits a tip if an outage or the recovery
+    from it overlaps the DELIVERY_BOUND_SECONDS after its receipt, unless it arrived before."""
+    arrival_times = {delivery.tip_id: delivery.time for delivery in history.fetched}
+    durations = []
+    for submission in history.submissions:
+        start, end = submission.receipt_time, arrival_times.get(submission.tip_id or "")
+        if start is None or end is None or submission.exit_code != EXIT_SAVED:
+            continue
+        bound = min(end, start + DELIVERY_BOUND_SECONDS)
+        if not any(
+            item.start_time < bound and start < item.recovery_time for item in history.outages
+        ):
+            durations.append(end - start)
+    return sorted(durations)
+
+
+def list_outage_submissions(history: History) -> list[tuple[str, list[Submission]]]:
+    """Returns, for each outage, the tips that were sent after the time allowed to detect it."""
+    return [
+        (
+            outage.name,
+            [
+                submission
+                for submission in history.submissions
+                if outage.start_time + DETECTION_BOUND_SECONDS
+                < submission.start_time
+                < outage.end_time - DETECTION_BOUND_SECONDS
+            ],
+        )
+        for outage in history.outages
+    ]
+
+
+def find_missed_bounds(history: History) -> list[str]:
+    """Returns the violations of time bounds, which assume enough CPU and disk throughput."""
+    violations = []
+    late = [value for value in measure_delivery_times(history) if value > DELIVERY_BOUND_SECONDS]
+    if late:
+        violations.append(f"{len(late)} tips took over 30 s to arrive, at most {late[-1]:.1f} s")
+    for name, submissions in list_outage_submissions(history):
+        if posted_count := sum(item.exit_code != EXIT_REFUSED for item in submissions):
+            violations.append(f"{name}: {posted_count} of {len(submissions)} tips were not refused")
+    return violations

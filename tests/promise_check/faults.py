@@ -1,0 +1,78 @@
+"""The fault schedule: first within f faults per group, then beyond."""
+
+import random
+import signal
+import time
+
+from .history import History, Outage
+from .network import Network, Relay, wait_until
+
+OUTAGE_SECONDS = 14
+RECOVERY_TIMEOUT_SECONDS = 300
+
+
+class FaultSchedule:
+    def __init__(self, network: Network, history: History, rng: random.Random) -> None:
+        self.network, self.history, self.rng = network, history, rng
+        self.start_time = time.monotonic()
+
+    def print_step(self, text: str) -> None:
+        print(f"{time.monotonic() - self.start_time:6.1f} s  {text}", flush=True)
+
+    def wait_for_recovery(self) -> None:
+        if not wait_until(self.network.is_recovered, RECOVERY_TIMEOUT_SECONDS):
+            raise TimeoutError(f"a member is unhealthy after {RECOVERY_TIMEOUT_SECONDS} s")
+        self.print_step("every member is healthy")
+
+    def run_tolerated_faults(self) -> None:
+        pairs = [self.rng.sample(group, 2) for group in self.network.groups]
+        time.sleep(5)
+        for _, second in pairs:
+            second.save_snapshot()
+        time.sleep(5)
+        self.print_step("in each group: kill one member, pause another")
+        for first, second in pairs:
+            first.kill_process()
+            second.send_signal(signal.SIGSTOP)
+        time.sleep(12)
+        self.print_step("wipe and restart the killed members; resume the paused ones")
+        for first, second in pairs:
+            first.wipe_disk()
+            first.start_process()
+            second.send_signal(signal.SIGCONT)
+        time.sleep(6)
+        self.print_step("roll back the resumed members")
+        for _, second in pairs:
+            second.kill_process()
+            second.restore_snapshot()
+            second.start_process()
+        time.sleep(3)
+        self.wait_for_recovery()
+
+    def run_outage(self, name: str, relays: list[Relay], is_pause: bool = False) -> None:
+        time.sleep(self.rng.uniform(3, 6))
+        self.print_step(name)
+        start_time = time.monotonic()
+        for relay in relays:
+            relay.send_signal(signal.SIGSTOP if is_pause else signal.SIGKILL)
+        time.sleep(OUTAGE_SECONDS)
+        outage = Outage(name, start_time, time.monotonic(), float("inf"))
+        self.history.outages.append(outage)
+        for relay in relays:
+            if is_pause:
+                relay.send_signal(signal.SIGCONT)
+            else:
+                relay.kill_process()
+                relay.start_process()
+        self.wait_for_recovery()
+        outage.recovery_time = time.monotonic()
+
+    def run_faults(self) -> None:
+        self.run_tolerated_faults()
+        groups = self.network.groups
+        paused, killed, lost = self.rng.sample(range(len(groups)), 3)
+        self.run_outage(f"pause 3 of group {paused}", self.rng.sample(groups[paused], 3), True)
+        self.run_outage(f"kill 3 of group {killed}", self.rng.sample(groups[killed], 3))
+        self.run_outage(f"kill all of group {lost}", groups[lost])
+        self.run_outage("kill every relay", self.network.list_relays())
+        time.sleep(5)

@@ -1,0 +1,62 @@
+"""What the clients sent and received. Times are seconds of the monotonic clock."""
+
+from dataclasses import dataclass, field
+
+EXIT_SAVED, EXIT_REFUSED, EXIT_PENDING = 0, 3, 4
+
+
+@dataclass
+class Submission:
+    mailbox: str
+    body: bytes
+    start_time: float
+    exit_code: int
+    """The exit code of `source send`."""
+    message: str = ""
+    tip_id: str | None = None
+    receipt_time: float | None = None
+    """When `source send` or `source resume` printed a receipt."""
+    receipt_error: str | None = None
+
+
+@dataclass(frozen=True)
+class Delivery:
+    mailbox: str
+    tip_id: str
+    body: bytes
+    time: float = field(default=0.0, compare=False)
+
+
+@dataclass(frozen=True)
+class Batch:
+    """A verified certificate of the exit group."""
+
+    number: int
+    packet_count: int
+    statement: bytes
+
+
+@dataclass
+class Outage:
+    """An interval in which more than f members of a group were unreachable."""
+
+    name: str
+    start_time: float
+    end_time: float
+    recovery_time: float
+    """When `qmix status` next found every member healthy."""
+
+
+@dataclass
+class History:
+    submissions: list[Submission] = field(default_factory=list)
+    fetched: list[Delivery] = field(default_factory=list)
+    """Printed by `newsroom fetch` during the run."""
+    listed: list[Delivery] = field(default_factory=list)
+    """Printed by `newsroom list` afterwards."""
+    downloaded: list[Delivery] = field(default_factory=list)
+    """Decrypted from the buckets afterwards, without an inbox that could discard repeats."""
+    batches: list[Batch] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    errors: list[str] = field(default_factory=list)
+    """Relays that exited or did not recover, and commands that failed."""

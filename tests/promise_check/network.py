@@ -1,0 +1,132 @@
+"""A `qmix devnet up` network whose relays can be killed, paused, wiped and rolled back."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from qmix_source import load_directory
+from qmix_source.directory import Relay as RelayDescriptor
+
+MAILBOX_COUNT = 64
+POLL_INTERVAL_SECONDS = 0.2
+
+
+def wait_until(predicate: Callable[[], bool], timeout_seconds: float) -> bool:
+    """Returns whether predicate became true within timeout_seconds."""
+    deadline = time.monotonic() + timeout_seconds
+    while not predicate():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(POLL_INTERVAL_SECONDS)
+    return True
+
+
+@dataclass
+class Relay:
+    """One relay process. pid is None while it is killed."""
+
+    binary: Path
+    name: str
+    descriptor: RelayDescriptor
+    config: Path
+    data_directory: Path
+    log: Path
+    pid: int | None
+
+    def is_running(self) -> bool:
+        try:
+            status = Path(f"/proc/{self.pid}/status").read_text()
+        except OSError:
+            return False
+        # A zombie's other threads may still hold the lock on the data directory.
+        return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+    def send_signal(self, number: signal.Signals) -> None:
+        if self.pid is not None and self.is_running():
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, number)
+
+    def kill_process(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        if not wait_until(lambda: not self.is_running(), 60):
+            raise TimeoutError(f"{self.name} is running 60 s after SIGKILL")
+        self.pid = None
+
+    def start_process(self) -> None:
+        with self.log.open("ab") as log:
+            arguments: list[str | Path] = [self.binary, "relay", "run", "--config", self.config]
+            self.pid = subprocess.Popen(arguments, stdout=log, stderr=log).pid
+
+    def save_snapshot(self) -> None:
+        """Copies the data directory of the stopped process."""
+        self.send_signal(signal.SIGSTOP)
+        time.sleep(POLL_INTERVAL_SECONDS)
+        shutil.copytree(self.data_directory, self.data_directory.with_suffix(".snapshot"))
+        self.send_signal(signal.SIGCONT)
+
+    def wipe_disk(self) -> None:
+        shutil.rmtree(self.data_directory)
+
+    def restore_snapshot(self) -> None:
+        self.wipe_disk()
+        self.data_directory.with_suffix(".snapshot").rename(self.data_directory)
+
+
+class Network:
+    def __init__(self, binary: Path, path: Path) -> None:
+        self.binary, self.path, self.config = binary, path, path / "client.toml"
+        self.directory = load_directory(self.config)
+        self.cascade = self.directory.cascades[0]
+        self.groups: list[list[Relay]] = [[] for _ in self.cascade.groups]
+        for item in json.loads((path / "devnet.json").read_text())["relays"]:
+            group, member = item["group"], item["member"]
+            paths = (Path(item[key]) for key in ("config", "data_directory", "log"))
+            config, data_directory, log = paths
+            descriptor = self.cascade.groups[group].members[member]
+            name = f"relay {group}-{member}"
+            relay = Relay(binary, name, descriptor, config, data_directory, log, item["pid"])
+            self.groups[group].append(relay)
+
+    def list_relays(self) -> list[Relay]:
+        return [relay for group in self.groups for relay in group]
+
+    def get_key_path(self, mailbox: str) -> Path:
+        return self.path / f"mailboxes/{mailbox}.key"
+
+    def is_recovered(self) -> bool:
+        """Returns whether `qmix status` finds every member able to sign and up to date."""
+        arguments: list[str | Path] = [self.binary, "status", "--config", self.config, "--json"]
+        report = json.loads(subprocess.run(arguments, capture_output=True).stdout)
+        groups = report["cascades"][0]["groups"]
+        members = (member for group in groups for member in group["members"])
+        kinds = {problem["kind"] for member in members for problem in member["problems"]}
+        return kinds <= {"slow", "disk"}
+
+
+@contextmanager
+def start_network(binary: Path, path: Path, delay_ms: str) -> Iterator[Network]:
+    arguments: list[str | Path] = [binary, "devnet", "up", "--dir", path]
+    arguments += ["--mailboxes", str(MAILBOX_COUNT), "--delay-ms", delay_ms]
+    with (
+        (path.parent / "devnet.log").open("wb") as log,
+        subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=log, text=True) as process,
+    ):
+        relays = []
+        try:
+            assert process.stdout is not None
+            if not any(line.startswith("ready") for line in process.stdout):
+                raise RuntimeError(f"qmix devnet up exited before it was ready; see {log.name}")
+            network = Network(binary, path)
+            relays = network.list_relays()
+            yield network
+        finally:
+            for relay in relays:
+                relay.send_signal(signal.SIGKILL)
+            process.terminate()

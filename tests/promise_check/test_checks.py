@@ -1,0 +1,63 @@
+"""The checks must detect each kind of violation."""
+
+from dataclasses import replace
+
+import pytest
+
+from .checks import find_missed_bounds, find_wrong_results
+from .history import EXIT_REFUSED, EXIT_SAVED, Batch, Delivery, History, Outage, Submission
+
+DELIVERY = Delivery("desk", "01", b"text", time=20)
+
+
+def build_history(*downloaded: Delivery) -> History:
+    submission = Submission("desk", b"text", 8, EXIT_SAVED, tip_id="01", receipt_time=10)
+    return History([submission], [DELIVERY], [DELIVERY], list(downloaded), [Batch(1, 1000, b"a")])
+
+
+def test_correct_history_passes() -> None:
+    history = build_history(DELIVERY)
+    assert find_wrong_results(history) == find_missed_bounds(history) == []
+
+
+@pytest.mark.parametrize(
+    ("downloaded", "expected"),
+    [
+        ([], "0 copies"),
+        ([DELIVERY, DELIVERY], "2 copies"),
+        ([DELIVERY, replace(DELIVERY, body=b"test")], "altered"),
+        ([DELIVERY, replace(DELIVERY, mailbox="other")], "misrouted"),
+    ],
+)
+def test_wrong_deliveries_are_detected(downloaded: list[Delivery], expected: str) -> None:
+    [violation] = find_wrong_results(build_history(*downloaded))
+    assert expected in violation
+
+
+def test_delivery_of_a_refused_tip_is_detected() -> None:
+    history = build_history(DELIVERY, Delivery("desk", "02", b"refused"))
+    history.submissions.append(Submission("desk", b"refused", 9, EXIT_REFUSED))
+    [violation] = find_wrong_results(history)
+    assert "was refused" in violation
+
+
+def test_small_and_competing_batches_are_detected() -> None:
+    history = build_history(DELIVERY)
+    history.batches.append(Batch(1, 999, b"b"))
+    competing, small = find_wrong_results(history)
+    assert "2 outputs" in competing and "999 packets" in small
+
+
+def test_only_an_outage_within_the_bound_excuses_a_late_tip() -> None:
+    history = build_history(DELIVERY)
+    history.fetched = [replace(DELIVERY, time=60)]
+    history.outages = [Outage("kill", 41, 50, 55)]
+    assert len(find_missed_bounds(history)) == 1
+    history.outages = [Outage("kill", 39, 50, 55)]
+    assert find_missed_bounds(history) == []
+
+
+def test_tip_posted_during_an_outage_is_detected() -> None:
+    history = build_history(DELIVERY)
+    history.outages = [Outage("kill", 0, 14, 16)]
+    assert find_missed_bounds(history) == ["kill: 1 of 1 tips were not refused"]
