@@ -15,6 +15,9 @@ Rows are sorted by tip, tips and lane heights become differences, and each byte 
 compressed by itself. Receipts of 45 cascades take under 3 bytes each (`tests/planning.rs`).
 Latencies are rounded up to 10 ms, which can hide a late inclusion of under 10 ms and never invents one.
 
+Merging and checking a synthetic history of 12 million 2,048-byte tips took 34 s, 93 CPU seconds and
+700 MiB on a busy machine. That includes regenerating and hashing every body twice.
+
 `run` goes through the same files and the same merge, so every local run tests that path.
 
 ## Faults without coordination
@@ -39,6 +42,16 @@ CPU between sessions first, so it had no effect.
 With 48 cascades, 4,000 newsrooms hold 192,000 long-poll connections and download every bucket 8
 times. `share_bucket_downloads` cuts both by 8. It understates the exit groups' egress, so it is off
 by default and the report states it. Its effect on CPU was not measured.
+
+## Ports
+
+A recovery scenario appeared to wedge on other machines. Their ephemeral ports started at 16,384, so
+outgoing connections had taken the ports of three killed relays, which could not restart. Loopback
+networks now use ports 8,192 to 16,383.
+
+The first version of the multi-machine test allowed 10 s for the key ceremony. At a load average of
+170 the load started before it ended and 6 of 119 tips were refused. The test now allows 25 s; its
+limits are unchanged.
 
 ## Dropped handoff chunks
 

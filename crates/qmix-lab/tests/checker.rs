@@ -143,6 +143,12 @@ fn competing_batch_fails() {
 }
 
 #[test]
+fn history_without_batches_fails() {
+    let lines: Vec<_> = HISTORY.lines().filter(|line| !line.contains("batch")).collect();
+    assert_violation(&lines.join("\n"), ViolationKind::InconsistentHistory);
+}
+
+#[test]
 fn history_without_a_saved_tip_fails() {
     assert_violation("", ViolationKind::NoSavedTip);
     assert_violation(HISTORY.lines().next().unwrap(), ViolationKind::NoSavedTip);

@@ -11,6 +11,11 @@ pub(super) fn check_report(expected: &Expectations, report: &Report, violations:
             format!("0 of {} offered tips have a receipt", report.tips.offered)
         });
     }
+    if report.tips.delivered > 0 && report.batch_count == 0 {
+        violations.add(ViolationKind::InconsistentHistory, || {
+            format!("{} tips arrived, and there are 0 batch events", report.tips.delivered)
+        });
+    }
     for failure in &measurements.failures {
         violations.add(ViolationKind::RunFailure, || failure.clone());
     }
