@@ -10,8 +10,8 @@ use super::{Cascade, Directory, DirectoryError, Parameters, RelayDescriptor};
 const MAX_NAME_CHARACTERS: usize = 100;
 const MAX_GROUP_COUNT: usize = 8;
 const MAX_BUCKET_COUNT: u32 = 1 << 16;
-/// A cover block must fit in one chunk.
-const MAX_MIN_BATCH_SIZE: u32 = 2500;
+/// A cover block must fit in one chunk, even with `MAX_GROUP_COUNT` groups of 7.
+const MAX_MIN_BATCH_SIZE: u32 = 2300;
 /// A lane must admit one full block.
 const MIN_LANE_BACKLOG: u32 = 320;
 
