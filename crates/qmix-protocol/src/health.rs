@@ -248,6 +248,14 @@ impl Health {
         committee: &Committee,
     ) -> Option<MemberIndex> {
         let heartbeats = self.iter_heartbeats(context, committee.group);
+        let is_down = |member: &MemberIndex| {
+            let penalties = heartbeats.clone().map(|item| item.penalties[member.index()]);
+            select_vouched(committee, penalties) == u8::MAX
+        };
+        // With f members down, the others are honest.
+        if committee.members().iter().filter(is_down).count() >= committee.fault_count() {
+            return None;
+        }
         committee.members().iter().find(|member| {
             let mut penalties = heartbeats.clone().map(|item| item.penalties[member.index()]);
             select_vouched(committee, penalties.clone()) == 0

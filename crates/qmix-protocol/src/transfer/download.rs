@@ -125,10 +125,11 @@ impl Download {
             byte_count: 0,
             max_chunk_length: 0,
         });
-        let sources = self.sources.values_mut();
-        let early: Vec<_> = sources.flat_map(|source| source.early_chunks.drain(..)).collect();
-        for (index, chunk) in early {
-            self.handle_chunk(from, index, chunk);
+        let early = self.sources.iter_mut().flat_map(|(&peer, source)| {
+            source.early_chunks.drain(..).map(move |(index, chunk)| (peer, index, chunk))
+        });
+        for (peer, index, chunk) in early.collect::<Vec<_>>() {
+            self.handle_chunk(peer, index, chunk);
         }
     }
 
