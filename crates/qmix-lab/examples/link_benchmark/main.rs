@@ -3,12 +3,12 @@
 //! Start both ends with the same options, the receiver first:
 //!
 //! ```text
-//! cargo run --release --example link_benchmark -- receiver --sender-ip A --receiver-ip B
-//! cargo run --release --example link_benchmark -- sender --sender-ip A --receiver-ip B
+//! cargo build --release --example link_benchmark
+//! link_benchmark receiver --sender-ip A --receiver-ip B --port P
+//! link_benchmark sender --sender-ip A --receiver-ip B --port P
 //! ```
 
-mod quic;
-mod tcp;
+mod link;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -34,19 +34,9 @@ enum Role {
     Receiver,
 }
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Protocol {
-    /// The relay's own transport
-    Tcp,
-    QuicBbr,
-    QuicCubic,
-}
-
 #[derive(Parser)]
 struct Arguments {
     role: Role,
-    #[arg(long, default_value = "tcp")]
-    protocol: Protocol,
     #[arg(long, default_value = "127.0.0.1")]
     sender_ip: IpAddr,
     #[arg(long, default_value = "127.0.0.1")]
@@ -72,10 +62,7 @@ struct Link {
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir()?;
-    let link = match arguments.protocol {
-        Protocol::Tcp => tcp::open_link(&arguments, directory.path()).await?,
-        _ => quic::open_link(&arguments).await?,
-    };
+    let link = link::open_link(&arguments, directory.path()).await?;
     let chunk_count = (arguments.burst_megabytes * 1_000_000).div_ceil(CHUNK_BYTES);
     let start_cpu_seconds = read_cpu_seconds();
     match arguments.role {

@@ -1,0 +1,68 @@
+# The relay's threads, disk writes and allocator
+
+## Problem
+
+`perf record -e cpu-clock` of a whole cascade at 2,500 tips/s gave 50% of relay CPU time to cryptography on the compute
+threads, 41% to the I/O threads and 9% to the members' threads. The largest costs outside cryptography were blob files
+(about 11%, half of it in buffered writes), the allocator (4%, and 4% more in page faults) and thread wake-ups (4%).
+
+The goal was a profile at 6,000 tips/s. The machine was shared, with load averages from 100 to 600, and the one run at
+that rate saved 11% of its tips. Whole-cascade runs varied too much to show a gain of a few percent. So each change was
+measured alone with a small benchmark, and its effect on a cascade at the peak is unmeasured.
+
+## Cost of a source's connection
+
+`cargo run --release --example gateway_benchmark -- --rate 2000 --seconds 8`, at MTU 1,500, with about 6,100 connections
+open. Each is a handshake, a health request and a packet. Three alternating runs:
+
+| Build | Relay CPU per connection, µs | Resident KB per connection |
+|---|---|---|
+| First version | 508, 458, 455 | 31 |
+| Inputs within 3 ms share one round of the member | 445, 441, 428 | 32 |
+| And jemalloc | 404, 406, 417 | 25 |
+
+Three earlier pairs of the first two rows gave 516, 457, 441 against 370, 461, 392. The handshake's cryptography is
+about 80 µs of the total. A connection takes 17 TCP segments, and 13 would be the minimum with every acknowledgement
+and the client's Finished message merged into other segments; that was not tried.
+
+The wrong guess was that connections caused an entry member's 2 GB at 16,000 connections. They account for 0.5 GB.
+
+## Allocator
+
+With `LD_PRELOAD`, one run each, jemalloc and mimalloc both cut a connection from 31 to 23 KB, and cost 477 and 450 µs
+against 471 to 625 for glibc. jemalloc was chosen for its background thread, which returns memory while a relay is idle.
+
+It has a cost. In two small cascades that ran side by side, the time in the allocator fell from 7.2% to 2.7%, but page
+faults rose from 2.0% to 5.4%, and the peak resident size did not fall (331 against 361 MiB, with 35% more tips
+delivered). Fewer arenas or huge pages might remove the faults, and were not tried.
+
+## Blob writes
+
+A C program repeated the store's system calls on ext4 without a journal. CPU time per blob in µs, two runs:
+
+| Method | 20 KB | 280 KB | 20 MB |
+|---|---|---|---|
+| New file, page cache | 467, 391 | 1,098, 610 | 33,800, 39,800 |
+| New file, direct I/O | 478, 423 | 587, 603 | 7,600, 4,400 |
+| Overwrite a deleted blob's file | 250, 247 | 346, 339 | 21,200, 33,400 |
+
+Direct I/O is kept for blobs of 2 MiB or more, where it saves about 1.5 CPU seconds per GB.
+
+Reusing files for small blobs is commit `e097fb5`, and was reverted. In a small cascade it cut the creation and deletion
+of files from 5.8% to 3.6% of relay CPU time. Most of that cost is a scan for recently deleted inodes, which ext4 does
+only without a journal, and the spare files kept deleted packets and their timestamps on disk.
+
+## Record log
+
+The log overwrites zero-filled space, so that a sync needs no commit of the file system's journal, which would wait for
+large blobs. This is by reasoning: the test machine has no journal. The writer thread takes about 1% of relay CPU time.
+
+A corrupt frame in the middle could be handled by truncating there. That would pair old records with new secrets, a
+state that no crash produces. The relay discards both instead, and takes the tested path of an empty disk.
+
+## Fuzzing
+
+`QMIX_FUZZ_SCALE=100 QMIX_FUZZ_SEED=1` passed in 562 s with no finding. It delivered 1.9 million decodable mutants to
+live members in 200 cascades. The mutations are not coverage-guided, and a mutant keeps its old signature, so code
+behind a signature check is left to the simulator's Byzantine members. Archive objects and the clients' own files are
+not mutated.
