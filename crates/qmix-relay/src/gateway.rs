@@ -8,7 +8,7 @@ use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use qmix_crypto::hash_packet;
-use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response, SubmitResponse};
+use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response};
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
 

@@ -47,6 +47,7 @@ pub fn build_spec() -> NetworkSpec {
         mailbox_count: 1,
         parameters,
         links: None,
+        bucket_quota_bytes: None,
     }
 }
 
