@@ -10,6 +10,7 @@ use crate::committee::Committee;
 use crate::context::Context;
 use crate::driver::Event;
 use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
+use crate::transfer::CONGESTED_TIMEOUT_PERCENT;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// A peer that is silent for this long gets no more work.
@@ -33,6 +34,8 @@ pub struct OwnState {
     pub is_disk_low: bool,
     /// The members that its plan assigns to the last layer.
     pub output_sources: MemberSet,
+    /// The length of its transfer timeouts, in percent of their base value.
+    pub timeout_percent: u16,
 }
 
 /// What a member concludes about its own group and all later ones.
@@ -85,6 +88,7 @@ pub struct Health {
     next_heartbeat: Time,
     excluded: MemberSet,
     has_open_accusation: bool,
+    timeout_percent: u16,
     /// A heartbeat or an offense has arrived since the last evaluation.
     is_outdated: bool,
 }
@@ -166,6 +170,11 @@ impl Health {
         self.has_open_accusation
     }
 
+    /// Returns the length of the timeouts that f+1 members of this group have reached.
+    pub fn timeout_percent(&self) -> u16 {
+        self.timeout_percent
+    }
+
     pub fn cascade(&self) -> &CascadeHealth {
         &self.own.cascade
     }
@@ -203,6 +212,7 @@ impl Health {
             health.is_reachable = context.now.since(health.last_message_time) < UNREACHABLE_TIMEOUT;
         }
         self.own.state = state;
+        self.update_timeout_percent(context);
         self.own.penalties =
             std::array::from_fn(|index| self.rate(context, MemberIndex(index as u8)));
         self.own.cascade = self.evaluate_cascade(context);
@@ -216,6 +226,19 @@ impl Health {
                 context.send_to_group(group, self.own.clone());
             }
         }
+    }
+
+    /// Penalties for delays are withdrawn when congestion turns out to be their cause.
+    fn update_timeout_percent(&mut self, context: &Context) {
+        let heartbeats = self.iter_heartbeats(context, context.own_group());
+        let percents = heartbeats.map(|heartbeat| heartbeat.state.timeout_percent);
+        let percent = select_vouched(context.committee(), percents);
+        if self.timeout_percent < CONGESTED_TIMEOUT_PERCENT && percent >= CONGESTED_TIMEOUT_PERCENT
+        {
+            self.penalties
+                .retain(|_, item| matches!(item.offense, Offense::Disputed | Offense::Lied));
+        }
+        self.timeout_percent = percent;
     }
 
     fn rate(&self, context: &Context, member: MemberIndex) -> u8 {

@@ -107,6 +107,10 @@ impl Admission {
         self.backlog_limit = self.estimate_backlog_limit(now);
     }
 
+    pub fn is_congested(&self, now: Time) -> bool {
+        now < self.congested_until
+    }
+
     pub fn is_pipeline_full(&self) -> bool {
         self.batches.len() >= MAX_UNDELIVERED_BATCH_COUNT
     }
@@ -127,7 +131,7 @@ impl Admission {
             4 * earlier.packet_count >= 3 * slowest.packet_count
                 && slowest.latency >= earlier.latency + QUEUEING_DELAY
         });
-        let was_congested = now < self.congested_until;
+        let was_congested = self.is_congested(now);
         let is_congested = is_queueing || slowest.latency >= MAX_LATENCY;
         if is_congested || (was_congested && slowest.latency >= HIGH_LATENCY) {
             self.congested_until = now + CONGESTION_HOLD_TIME;

@@ -25,6 +25,8 @@ pub(super) struct Demand {
     pub is_last_batch: bool,
     pub has_next_epoch_keys: bool,
     pub is_batch_requested: bool,
+    /// Batches queue in the cascade.
+    pub is_congested: bool,
     pub is_draining: bool,
     /// The cascade accepted packets for this epoch at some time.
     pub was_epoch_admitting: bool,
@@ -113,7 +115,10 @@ impl Timing {
             return context.is_due(self.batch_opened_at + LAST_BATCH_GRACE.min(max_wait));
         }
         let min_interval = Duration::from_millis(parameters.min_batch_interval_ms.into());
-        let has_many_packets = demand.waiting_packet_count * 2 > parameters.min_batch_size.into();
+        let min_batch_size = u64::from(parameters.min_batch_size);
+        // Under congestion, larger batches leave less of the capacity to cover.
+        let threshold = if demand.is_congested { 4 * min_batch_size } else { min_batch_size / 2 };
+        let has_many_packets = demand.waiting_packet_count > threshold;
         context.is_due(self.last_report_at + min_interval)
             && (has_many_packets
                 || self.waiting_since.is_some_and(|since| context.is_due(since + max_wait))

@@ -200,6 +200,7 @@ impl RunningMember {
             is_abstaining: self.is_abstaining(),
             is_lagging: self.mixer.is_lagging(),
             is_disk_low,
+            timeout_percent: self.transfers.get_timeout_percent(),
             output_sources: self.mixer.get_output_sources(context),
         };
         self.health.poll(context, state);

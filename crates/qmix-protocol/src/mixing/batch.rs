@@ -289,7 +289,13 @@ impl Batch {
         if self.is_peeling {
             self.stall.restart();
         }
-        let verdict = self.stall.poll(context, frontier, awaited, self.input_byte_count);
+        let verdict = self.stall.poll(
+            context,
+            frontier,
+            awaited,
+            self.input_byte_count,
+            health.timeout_percent(),
+        );
         for member in verdict.late_members.difference(self.penalized).iter() {
             self.penalized.insert(member);
             health.penalize(context, member, Offense::Stalled);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::ids::{MemberSet, Time};
+use crate::transfer::scale_timeout;
 
 /// Total time for which a batch may wait for one worker, besides `ALLOWANCE_PER_MEGABYTE`.
 const BASE_ALLOWANCE: Duration = Duration::from_millis(2500);
@@ -39,9 +40,11 @@ impl StallDetector {
         frontier: usize,
         awaited: MemberSet,
         byte_count: usize,
+        timeout_percent: u16,
     ) -> Verdict {
         let now = context.now;
         let allowance = BASE_ALLOWANCE + ALLOWANCE_PER_MEGABYTE * (byte_count / 1_000_000) as u32;
+        let allowance = scale_timeout(allowance, timeout_percent);
         for member in std::mem::replace(&mut self.awaited, awaited).iter() {
             self.delays[member.index()] += now.since(self.last_poll_time);
         }

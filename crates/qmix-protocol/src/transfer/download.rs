@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use qmix_crypto::{Chunk, Digest};
 
+use super::backoff::{CONGESTED_TIMEOUT_PERCENT, scale_timeout};
 use super::sources::{SourceRecords, Standing};
 use super::{ALL_STRIPES, Message, ObjectId, ObjectKind, STRIPE_COUNT};
 use crate::blob::{Blob, Manifest};
@@ -16,8 +17,8 @@ use crate::ids::{GroupIndex, MemberSet, Peer, Time};
 const HEDGE_DELAY: Duration = Duration::from_millis(1500);
 /// A source gets two hedge delays plus its bytes at this rate to finish.
 const MIN_BYTES_PER_SECOND: f64 = 8e6;
-/// An object of up to this many chunks, about 16 MB, may be requested whole from f+1 sources.
-const MAX_REDUNDANT_CHUNK_COUNT: usize = 80;
+/// An object of up to this many chunks, about 10 MB, may be requested whole from f+1 sources.
+const MAX_REDUNDANT_CHUNK_COUNT: usize = 48;
 /// Number of chunks that a source may send ahead of a manifest.
 const MAX_EARLY_CHUNK_COUNT: usize = 64;
 /// Any download keeps this many bytes before its digest is trusted. A source sends chunks right
@@ -201,10 +202,16 @@ impl Download {
         if let Some(digest) = plan.digest {
             self.apply_trusted_digest(context.now, records, digest);
         }
+        let timeout_percent = records.backoff.get_timeout_percent().max(health.timeout_percent());
+        let is_congested = timeout_percent >= CONGESTED_TIMEOUT_PERCENT;
         let incomplete_stripes = self.get_incomplete_stripes();
         if incomplete_stripes == 0 && (self.trusted.is_some() || plan.max_untrusted_bytes > 0) {
+            let duration = self.trusted.map(|(_, time)| context.now.since(time));
+            if duration.unwrap_or_default() * 2 < scale_timeout(HEDGE_DELAY, timeout_percent) {
+                records.backoff.handle_fast_download(context.now);
+            }
             for (&peer, source) in &self.sources {
-                if source.late_chunk_count < source.owed_chunk_count.div_ceil(4) {
+                if !is_congested && source.late_chunk_count < source.owed_chunk_count.div_ceil(4) {
                     records.distrust(peer, context.now);
                 }
             }
@@ -224,11 +231,18 @@ impl Download {
             }
             return None;
         }
-        self.release_late_sources(context, records, incomplete_stripes, plan.grace);
+        self.release_late_sources(
+            context,
+            records,
+            incomplete_stripes,
+            plan.grace,
+            timeout_percent,
+        );
         let mut candidates = self.choose_sources(context.now, health, records, plan);
         let chunk_count =
             self.assembly.as_ref().map_or(records.last_chunk_count, |a| a.chunks.len());
-        let is_redundant = chunk_count <= MAX_REDUNDANT_CHUNK_COUNT
+        let is_redundant = !is_congested
+            && chunk_count <= MAX_REDUNDANT_CHUNK_COUNT
             && (health.has_open_accusation() || !self.failed_sources.is_empty());
         if is_redundant {
             self.add_backup_sources(context, health, records, plan, &mut candidates);
@@ -281,9 +295,10 @@ impl Download {
         records: &mut SourceRecords,
         incomplete_stripes: u32,
         grace: Duration,
+        timeout_percent: u16,
     ) {
         let Some((_, trusted_time)) = self.trusted else { return };
-        let delay = HEDGE_DELAY * (1 << self.round_count.min(2));
+        let delay = scale_timeout(HEDGE_DELAY, timeout_percent) * (1 << self.round_count.min(2));
         let stripe_bytes = self.assembly.as_ref().map_or(0, |assembly| {
             assembly.max_chunk_length * assembly.chunks.len().div_ceil(STRIPE_COUNT)
         });
@@ -299,6 +314,7 @@ impl Download {
             let last_chunk_time = records.get_last_chunk_time(peer);
             let bytes = stripe_bytes * source.stripes.count_ones() as usize;
             let transfer_time = Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_SECOND);
+            let transfer_time = scale_timeout(transfer_time, timeout_percent);
             let mut deadline =
                 (start.max(last_chunk_time) + delay).min(start + delay * 2 + transfer_time);
             if let Some(finish_time) = self.first_finish_time.filter(|&time| time >= start) {
@@ -310,6 +326,7 @@ impl Download {
                     .map(|stripe| self.assembly.as_ref().map_or(1, |a| a.missing_counts[stripe]))
                     .sum();
                 source.late_chunk_count = 0;
+                records.backoff.handle_hedge(context.now);
                 source.stripes = 0;
                 self.failed_sources.insert(peer);
                 records.demote(peer, context.now);

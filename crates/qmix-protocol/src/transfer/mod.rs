@@ -3,6 +3,7 @@
 //! A member may request an object before it exists. The source answers once it may release the
 //! object, so a transfer starts without a round trip.
 
+mod backoff;
 mod download;
 mod sources;
 mod upload;
@@ -13,6 +14,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::Chunk;
 
+pub use backoff::{CONGESTED_TIMEOUT_PERCENT, scale_timeout};
 pub use download::{FetchPlan, SourceTier};
 
 use crate::blob::{Blob, CHUNK_PACKET_COUNT, Manifest};
@@ -145,6 +147,11 @@ impl Transfers {
         download.cancel(context);
         self.downloads.remove(&object);
         Some(blob)
+    }
+
+    /// Returns the length of this member's timeouts, in percent of their base value.
+    pub fn get_timeout_percent(&self) -> u16 {
+        self.sources.backoff.get_timeout_percent()
     }
 
     /// Returns the sources that have withheld or falsified data since the last call.

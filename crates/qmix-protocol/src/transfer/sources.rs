@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::backoff::Backoff;
 use crate::ids::{Peer, Time};
 
 /// Time for which a source that lost its stripes is avoided. It doubles with each repeat.
@@ -36,6 +37,7 @@ pub struct SourceRecords {
     pub new_offenders: Vec<Peer>,
     /// The size of the last complete batch download, which estimates that of the next.
     pub last_chunk_count: usize,
+    pub backoff: Backoff,
 }
 
 impl SourceRecords {
