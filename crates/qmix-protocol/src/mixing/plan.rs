@@ -36,7 +36,9 @@ impl Plan {
         let mut paths: Vec<(usize, Vec<MemberSet>)> = vec![(0, Vec::new())];
         for layer in 0..committee.layout.layer_count() {
             let holders = committee.get_holders(layer).difference(excluded);
-            let options = std::iter::once(holders);
+            let options = (0..=holders.0).map(MemberSet).filter(|workers| {
+                workers.difference(holders).is_empty() && workers.len() > committee.fault_count()
+            });
             let extend = |workers: MemberSet| {
                 let costs = paths.iter().map(|(cost, path)| {
                     let joiner_count =
