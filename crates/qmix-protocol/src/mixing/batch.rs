@@ -357,7 +357,7 @@ impl Batch {
             is_urgent: self.is_on_demand,
             grace: Duration::ZERO,
         };
-        if fetch_plan.digest.is_none() {
+        if fetch_plan.digest.is_none() && self.input_byte_count == 0 {
             return;
         }
         let object = ObjectId { batch: self.number, kind: ObjectKind::Step(step as u8) };
