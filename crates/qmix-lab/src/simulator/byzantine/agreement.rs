@@ -167,9 +167,13 @@ impl ByzantineMember {
             *signed = self.alter_own_report(signed, suspects);
         }
         reports.sort_by_key(|signed| (count_lanes(signed), signed.report.member != own_index));
-        let missing_count =
-            usize::from(self.has_behavior(Behavior::Censor) && view == 0 && self.rng.random());
-        reports.truncate(self.config.signer.committee.quorum_size() - missing_count);
+        let quorum_size = self.config.signer.committee.quorum_size();
+        let is_short = self.has_behavior(Behavior::Censor) && view == 0 && self.rng.random();
+        reports.truncate(if is_short {
+            self.rng.random_range(1..quorum_size)
+        } else {
+            quorum_size
+        });
         reports.sort_by_key(|signed| signed.report.member);
 
         let value = Arc::new(Value { reports });

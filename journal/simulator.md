@@ -1,0 +1,47 @@
+# The deterministic simulator
+
+## Problem
+
+Runs with real processes reach few interleavings, and cannot replay a failure. The members are state machines without
+I/O, so a simulator can drive the production code.
+
+## Choices
+
+- **Real cryptography.** Fake signatures would need a switch in the product. Members share their committees'
+  verification caches instead. BLS is still about 60% of the CPU time (`perf`, 64 seeds), since each member aggregates
+  another subset of signers.
+- **Short runs over long ones.** Tiny batches, 4 to 10 tips and faults from the first millisecond, with a long run in 1
+  seed of 32. A run ends as soon as everything has arrived and all honest members have caught up.
+- **Inputs are handled every 5 to 40 ms**, not one by one, which saves polls and watermark signatures.
+- **Loss with later messages arriving.** The driver contract allows it, and it lets the adversary drop one kind of
+  message on a FIFO link. Delays alone cannot do that.
+- **Mutations are patches** on a temporary copy. A small crate with only the simulator rebuilt faster, but broke each
+  time the simulator used another part of `qmix-lab`, so the script builds `qmix-lab` itself.
+
+## Bugs that it found
+
+The fault-free case passed on its first run. These took faults:
+
+| Bug | Effect | Frequency |
+|---|---|---|
+| The recovery check overwrote its own log index | An intact member abstained | 9 of 100 seeds |
+| A cheater's wrong data stayed in batches that had started before its exclusion | 6 s for each batch in the pipeline; 48 s for one tip | 1 of 100 |
+| A restarted member's request to resend was itself lost | No cover certificate, so no report; with one more member down the group stopped for good | 4 of 3,000 (two traced) |
+| A twin assembled an acceptance certificate and showed it only upstream | Upstream dropped the batch, too few honest members had it, and the cascade stopped for good | 1 of 3,000 |
+| A cheater showed its attestation only to its co-worker, which then stopped computing | 5 s for each batch in the pipeline; 33 s for one tip | 1 of about 1,000 |
+
+A fix changes the order of events, so a seed that passes afterwards proves little. Each cause was read from the trace.
+
+## Checks that were wrong
+
+- "A saved tip is in the next batch" fired when a member signed a receipt for the next epoch in the same atomic poll as
+  its last report of the old one. The check now counts that report as earlier, and only if its epoch is lower.
+- "No vote after a view change" fired when a restarted member resent a logged vote after a new view change. The check now
+  uses the time at which a vote is first queued.
+
+## Reaching the locking rule
+
+Random loss of commit votes was too weak. Ignoring locks altogether first failed at seed 701, and forgetting an older
+lock survived 1,500 seeds. Dropping votes by view, for the rest of the fault period, brought these to seeds 28 and 57.
+Accepting a proposal against a lock still survived 1,500 seeds: it takes a cheating proposer that sends its second
+value to a whole quorum, which it now does whenever there is a lock.
