@@ -5,6 +5,7 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result};
 use qmix_client::config::{ClientConfig, DirectoryLocation};
@@ -28,6 +29,7 @@ pub const MAILBOXES_PER_BUCKET: u32 = 8;
 /// relay that is down. Some systems start at 16,384.
 const LOOPBACK_PORTS: std::ops::Range<u16> = 8192..16_384;
 const PORT_SLOT_SIZE: usize = 64;
+const SLOT_STRIDE: usize = 37;
 /// Relays that share a machine get this many threads per core between them.
 const THREADS_PER_CORE: usize = 8;
 
@@ -244,7 +246,10 @@ impl NetworkSpec {
         let slot_size = port_count.next_multiple_of(PORT_SLOT_SIZE);
         let slot_count = LOOPBACK_PORTS.len() / slot_size;
         // Processes that start together have different ids, so they do not race for one slot.
-        (std::process::id() as usize..)
+        // Concurrent calls in one process start far apart for the same reason.
+        static NEXT_OFFSET: AtomicUsize = AtomicUsize::new(0);
+        let offset = NEXT_OFFSET.fetch_add(SLOT_STRIDE, Ordering::Relaxed);
+        (std::process::id() as usize + offset..)
             .take(slot_count)
             .map(|slot| LOOPBACK_PORTS.start + (slot % slot_count * slot_size) as u16)
             .find(|&first_port| (first_port..).take(port_count).all(is_free))
