@@ -31,6 +31,7 @@ cover whose plaintext is known. As a one-time check of the tests themselves, def
 | The filter's lookup in earlier batches | The later-batch, restart and rollback tests fail; the same-batch and next-epoch tests pass, as they should |
 | The check that a step's input is trusted | The unattested-input test fails |
 | Erasure of old seeds | `trace` fails: 63 keys, 200 of 200 packets opened, 21 files with seeds |
+| The sort | No result: the bucket store needs sorted entries, so nothing was delivered. The strategies are checked on synthetic layers only. |
 
 ## Leaks found
 
