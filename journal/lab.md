@@ -13,6 +13,7 @@ the expected one on arrival, so a machine records only indexes, latencies and re
 
 Rows are sorted by tip, tips and lane heights become differences, and each byte of each column is
 compressed by itself. Receipts of 45 cascades take under 3 bytes each (`tests/planning.rs`).
+A real run of 550,171 tips took 3.4 bytes per tip for receipt and delivery together.
 Latencies are rounded up to 10 ms, which can hide a late inclusion of under 10 ms and never invents one.
 
 Merging and checking a synthetic history of 12 million 2,048-byte tips took 34 s, 93 CPU seconds and
@@ -36,6 +37,25 @@ and the fault waits until that member leads. One machine sees all members and pi
 
 A wrong guess: raising the run's priority with `nice`. The kernel's autogroup scheduling divides the
 CPU between sessions first, so it had no effect.
+
+## 6,000 tips/s on one machine: missed
+
+On the idle machine 5,000 tips/s passes and 6,000 does not (figures in `docs/lab.md`). At 6,000 a tip
+costs 5.5 ms, which is 33 cores of 32. The profile is flat:
+
+| Threads | Share of the machine |
+|---|---|
+| Relay I/O (TLS, sockets, bucket reads), half of it in the kernel | 30% |
+| Relay computation (peeling, cover) | 24% |
+| Sources (TLS, sockets, receipts) | 17% |
+| Client computation (building packets, opening buckets) | 11% |
+| Relay state machines; newsroom I/O | 4%; 3% |
+| Idle | 10% |
+
+2,000 tips/s already takes 22 cores and 5,000 takes 29, so much of the cost seems to be per batch:
+cover, and one bucket read by each of 4,000 newsrooms. Not tried: a longer `min_batch_interval_ms`,
+which should cut that part but adds latency at the peak, and a longer jemalloc decay time (page
+faults and `madvise` are about 5%).
 
 ## Sharing bucket downloads
 

@@ -87,6 +87,15 @@ fn saved_tips_survive_outages() {
     run_scenario("quick/outages.toml");
 }
 
+#[test]
+#[ignore = "needs --release, 32 idle cores, faketime and 25 minutes"]
+fn crash_and_recovery_scenarios_pass() {
+    run_scenario("crash.toml");
+    for entry in fs::read_dir(get_scenario_path("recovery")).unwrap() {
+        run_scenario(&format!("recovery/{}", entry.unwrap().file_name().display()));
+    }
+}
+
 /// Four relay machines and two client machines on loopback addresses. One relay machine is killed
 /// during the load and resumed.
 #[test]
