@@ -113,7 +113,10 @@ impl Placement {
         );
         let mut site_relay_counts = vec![0; sites.len()];
         let mut next_ports = BTreeMap::new();
-        for (group_number, members) in placement.spec.list_relays().chunks(group_size).enumerate() {
+        // Entry members cost the most, so each position in the cascade is spread by itself.
+        let mut relays = placement.spec.list_relays();
+        relays.sort_by_key(|relay| relay.group);
+        for (group_number, members) in relays.chunks(group_size).enumerate() {
             // The offset keeps the leaders of adjacent groups at different sites.
             for (site, &relay) in (group_number..).map(|site| site % sites.len()).zip(members) {
                 let machine = sites[site][site_relay_counts[site] % sites[site].len()];
