@@ -40,3 +40,8 @@ fn cheating_leaders_keep_no_tip_past_the_deadline() {
         verify_attack(kind, STEADY_TIPS);
     }
 }
+
+#[test]
+fn rolling_crashes_keep_no_tip_past_the_deadline() {
+    verify_attack(FaultKind::Kill, STEADY_TIPS);
+}

@@ -23,11 +23,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use qmix_crypto::Digest;
 use qmix_protocol::directory::Parameters;
-use qmix_protocol::{MemberSet, Time};
-use rand::SeedableRng;
+use qmix_protocol::{GroupIndex, MemberIndex, MemberSet, Peer, Time};
+use rand::{Rng, SeedableRng};
 
 use byzantine::Behavior;
-use plan::{Plan, Role};
+use plan::{Fault, Plan, Role};
 use world::World;
 
 use crate::scenario::FaultKind;
@@ -97,7 +97,8 @@ pub fn fuzz_seed(seed: u64) -> Result<Summary> {
 }
 
 /// Runs 3 groups of 7 on links of 50 to 300 ms, with a tip every `tip_interval`. In each group the
-/// `colluders` have the Byzantine fault `kind` from the start. Computing takes no virtual time.
+/// `colluders` have the Byzantine fault `kind` from the start; `Kill` rotates over all members
+/// instead. Computing takes no virtual time.
 pub fn run_attack(
     seed: u64,
     kind: FaultKind,
@@ -119,10 +120,30 @@ pub fn run_attack(
                 .collect(),
             ..Plan::generate(0, &mut rng)
         };
-        let attackers = plan.iter_peers().filter(|peer| colluders.contains(peer.member));
-        plan.roles.extend(attackers.map(|peer| (peer, Role::Attacker(kind, colluders))));
+        if kind == FaultKind::Kill {
+            schedule_rolling_faults(&mut plan, &mut rng);
+        } else {
+            let attackers = plan.iter_peers().filter(|peer| colluders.contains(peer.member));
+            plan.roles.extend(attackers.map(|peer| (peer, Role::Attacker(kind, colluders))));
+        }
         World::from_plan(plan, rng, false)
     })
+}
+
+/// Kills or pauses one random member of every group for 3 s, every 4.3 s.
+fn schedule_rolling_faults(plan: &mut Plan, rng: &mut Random) {
+    let downtime = Duration::from_secs(3);
+    for round in 1..7 {
+        let time = Time(Duration::from_millis(4300) * round);
+        for group in (0..plan.group_count as u8).map(GroupIndex) {
+            let peer = Peer { group, member: MemberIndex(rng.random_range(0..7)) };
+            let fault = match round % 2 {
+                0 => Fault::Pause { peer, end: time + downtime },
+                _ => Fault::PowerLoss { peers: vec![peer], trigger: None, downtime },
+            };
+            plan.faults.push((time, fault));
+        }
+    }
 }
 
 fn run_world(build_world: impl FnOnce() -> World + Send + UnwindSafe) -> Result<Summary> {

@@ -10,7 +10,7 @@ use crate::ids::{MemberIndex, MemberSet, Time};
 
 /// Time after which a block is also requested from another member.
 const HEDGE_DELAY: Duration = Duration::from_millis(1200);
-const MAX_REQUESTS_PER_MEMBER: usize = 8;
+const MAX_REQUESTS_PER_MEMBER: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct MissingBlob {

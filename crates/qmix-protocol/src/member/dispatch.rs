@@ -57,6 +57,7 @@ impl RunningMember {
             self.agreement.handle_connected(context, peer.member);
             self.opening.handle_connected(context, peer.member);
             self.acceptor.handle_connected(context, peer.member);
+            self.mixer.handle_connected(peer.member);
             if let Some(entry) = &mut self.entry {
                 entry.handle_connected(context, peer.member);
             }

@@ -20,6 +20,9 @@ use crate::recovery::Watermarks;
 use crate::report::{Report, ReportBody, Value};
 use crate::transfer::{FetchPlan, ObjectId, ObjectKind, Transfers};
 
+/// An entry member that lacks the packets of more decided batches gets no layers to compute.
+const MAX_INCOMPLETE_BATCH_COUNT: usize = 2;
+
 pub struct RunningMember {
     pub ledger: Ledger,
     pub watermarks: Watermarks,
@@ -198,7 +201,8 @@ impl RunningMember {
         let state = OwnState {
             retired_batch,
             is_abstaining: self.is_abstaining(),
-            is_lagging: self.mixer.is_lagging(),
+            is_lagging: self.mixer.is_lagging()
+                || self.entry_positions.len() > MAX_INCOMPLETE_BATCH_COUNT,
             is_disk_low,
             timeout_percent: self.transfers.get_timeout_percent(),
             output_sources: self.mixer.get_output_sources(context),

@@ -98,6 +98,10 @@ impl Tally {
         workers.difference(sides.max_by_key(|side| side.len()).unwrap_or_default())
     }
 
+    pub fn remove_data_holder(&mut self, member: MemberIndex) {
+        self.data_holders.remove(member);
+    }
+
     pub fn get_data_holders(&self) -> MemberSet {
         self.data_holders.intersection(self.supporters)
     }

@@ -117,6 +117,11 @@ impl Batch {
         }
     }
 
+    /// `member` may have restarted and lost its steps. Its next attestations tell which it has.
+    pub fn handle_connected(&mut self, member: MemberIndex) {
+        self.steps.iter_mut().for_each(|step| step.tally.remove_data_holder(member));
+    }
+
     pub fn handle_peeled(&mut self, step: usize, data: StepData) {
         self.is_peeling = false;
         if self.steps[step].get_trusted_data().is_none() {

@@ -137,6 +137,10 @@ impl Mixer {
         }
     }
 
+    pub fn handle_connected(&mut self, member: MemberIndex) {
+        self.slots.values_mut().for_each(|slot| slot.batch.handle_connected(member));
+    }
+
     pub fn handle_job(&mut self, context: &mut Context, output: JobOutput) {
         match output {
             JobOutput::Filtered { batch, result } => {

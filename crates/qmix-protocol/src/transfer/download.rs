@@ -249,7 +249,12 @@ impl Download {
         }
         for (&peer, source) in &mut self.sources {
             // A subscription that was not answered yet follows the choice of sources.
+            let is_expected =
+                plan.sources.into_iter().flat_map(iter_peers).any(|item| item == peer);
             let is_obsolete = !health.is_reachable(peer)
+                || matches!(self.object.kind, ObjectKind::Step(_))
+                    && !is_expected
+                    && source.claimed_digest.is_none()
                 || records.get_standing(peer, context.now) == Standing::Distrusted
                 || source.claimed_digest.is_none() && self.trusted.is_none();
             if source.stripes != 0 && is_obsolete && !candidates.contains(&peer) {
@@ -326,7 +331,10 @@ impl Download {
                     .map(|stripe| self.assembly.as_ref().map_or(1, |a| a.missing_counts[stripe]))
                     .sum();
                 source.late_chunk_count = 0;
-                records.backoff.handle_hedge(context.now);
+                // A silent source has failed. One that is late although it sends may be saturated.
+                if context.now.since(last_chunk_time) < delay {
+                    records.backoff.handle_hedge(context.now);
+                }
                 source.stripes = 0;
                 self.failed_sources.insert(peer);
                 records.demote(peer, context.now);
