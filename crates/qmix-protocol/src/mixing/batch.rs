@@ -236,12 +236,16 @@ impl Batch {
             self.steps[..end].iter_mut().for_each(|step| step.data = None);
         }
 
-        let mut previous_target = None;
-        for &target in &targets {
-            let run_start = self.get_held_run_start(environment, target);
-            if previous_target.replace(target).is_none_or(|previous| previous < run_start) {
-                let lowest_step = if frontier < target { frontier } else { settled };
-                self.advance_to(environment, target, lowest_step);
+        // Any member can request steps that the batch has passed. They must not delay the others.
+        let open_targets = targets.split_off(&(settled + 1));
+        for targets in [open_targets, targets] {
+            let mut previous_target = None;
+            for target in targets {
+                let run_start = self.get_held_run_start(environment, target);
+                if previous_target.replace(target).is_none_or(|previous| previous < run_start) {
+                    let lowest_step = if frontier < target { frontier } else { settled };
+                    self.advance_to(environment, target, lowest_step);
+                }
             }
         }
         self.fetch_output(environment);
