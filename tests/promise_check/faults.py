@@ -3,6 +3,7 @@
 import random
 import signal
 import time
+from collections.abc import Sequence
 
 from .history import History, Outage
 from .network import Network, Relay, wait_until
@@ -49,7 +50,14 @@ class FaultSchedule:
         time.sleep(3)
         self.wait_for_recovery()
 
-    def run_outage(self, name: str, relays: list[Relay], is_pause: bool = False) -> None:
+    def run_outage(
+        self,
+        name: str,
+        relays: list[Relay],
+        is_pause: bool = False,
+        damaged_pairs: Sequence[list[Relay]] = (),
+    ) -> None:
+        """Of each of damaged_pairs, one returns with an empty disk and one with its snapshot."""
         time.sleep(self.rng.uniform(3, 6))
         self.print_step(name)
         start_time = time.monotonic()
@@ -58,6 +66,11 @@ class FaultSchedule:
         time.sleep(OUTAGE_SECONDS)
         outage = Outage(name, start_time, time.monotonic(), float("inf"))
         self.history.outages.append(outage)
+        for first, second in damaged_pairs:
+            first.kill_process()
+            first.wipe_disk()
+            second.kill_process()
+            second.restore_snapshot()
         for relay in relays:
             if is_pause:
                 relay.send_signal(signal.SIGCONT)
@@ -73,6 +86,10 @@ class FaultSchedule:
         paused, killed, lost = self.rng.sample(range(len(groups)), 3)
         self.run_outage(f"pause 3 of group {paused}", self.rng.sample(groups[paused], 3), True)
         self.run_outage(f"kill 3 of group {killed}", self.rng.sample(groups[killed], 3))
+        pairs = [self.rng.sample(group, 2) for group in groups]
+        for _, second in pairs:
+            second.save_snapshot()
         self.run_outage(f"kill all of group {lost}", groups[lost])
-        self.run_outage("kill every relay", self.network.list_relays())
+        name = "kill every relay; wipe one and roll back one of each group"
+        self.run_outage(name, self.network.list_relays(), damaged_pairs=pairs)
         time.sleep(5)
