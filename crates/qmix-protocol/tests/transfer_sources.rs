@@ -1,0 +1,62 @@
+//! A download blames only the source that sent wrong data.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use qmix_crypto::{Chunk, Digest, IdentitySecret};
+use qmix_protocol::blob::Blob;
+use qmix_protocol::committee::{Committee, Signer};
+use qmix_protocol::context::{Context, MemberConfig};
+use qmix_protocol::directory::{Directory, Parameters};
+use qmix_protocol::health::{Health, Heartbeat};
+use qmix_protocol::transfer::{FetchPlan, Message, ObjectId, ObjectKind, Transfers};
+use qmix_protocol::{BatchNumber, CascadeId, GroupIndex, MemberIndex, MemberSet, Peer, Time};
+
+const GROUP: GroupIndex = GroupIndex(0);
+
+fn build_context() -> Context {
+    let secrets: Vec<_> = (0..4).map(|index| IdentitySecret::from_seed([index; 32])).collect();
+    let identities = secrets.iter().map(IdentitySecret::get_public).collect();
+    let network = Digest::default();
+    let committee = Arc::new(Committee::new(network, CascadeId(0), GROUP, identities).unwrap());
+    let directory =
+        Directory { network, version: 1, cascades: vec![], bucket_count: 1, mailboxes: vec![] };
+    let secret = Arc::new(secrets[0].clone());
+    let config = MemberConfig {
+        signer: Signer { committee: committee.clone(), index: MemberIndex(0), secret },
+        committees: vec![committee],
+        parameters: Parameters::default(),
+        directory: Arc::new(directory),
+    };
+    Context::new(config, [0; 32], Time::default())
+}
+
+#[test]
+fn wrong_chunk_ahead_of_the_manifest_is_blamed_on_its_sender() {
+    let (context, mut health) = (&mut build_context(), Health::default());
+    let [honest, faulty] = [1, 2].map(|index| Peer { group: GROUP, member: MemberIndex(index) });
+    for peer in [honest, faulty] {
+        health.handle_heartbeat(context.now, peer, Heartbeat::default());
+    }
+    let blob = Blob::split(vec![1, 2].into(), 1);
+    let sources = (GROUP, MemberSet::from_iter([honest.member, faulty.member]));
+    let plan = FetchPlan {
+        digest: Some(blob.compute_digest()),
+        max_untrusted_bytes: 0,
+        sources: [sources; 2],
+        producers: sources,
+        is_urgent: false,
+        grace: Duration::ZERO,
+    };
+    let object = ObjectId { batch: BatchNumber(1), kind: ObjectKind::Step(1) };
+    let mut transfers = Transfers::default();
+    assert_eq!(transfers.fetch(context, &health, object, &plan), None);
+
+    let wrong_chunk = Message::Chunk { object, index: 0, chunk: Chunk::new(vec![9].into()) };
+    let manifest = Message::Manifest { object, manifest: blob.get_manifest() };
+    for (peer, message) in [(faulty, wrong_chunk), (honest, manifest)] {
+        transfers.handle_message(context, peer, message, |_, _| false);
+    }
+    assert_eq!(transfers.fetch(context, &health, object, &plan), None);
+    assert_eq!(transfers.take_offenders(), [faulty]);
+}
