@@ -9,10 +9,10 @@ segments after each idle period.
 ## Pooled TCP
 
 Each member opens one control connection and a pool of bulk connections to each peer, and uses them in one direction
-only. The pool has one connection per 20 ms of measured round trip, from 2 to 32, and one toward the upstream group,
+only. The pool has one connection per 36 ms of measured round trip, from 2 to 32, and one toward the upstream group,
 which gets no batches. The bulk connections share one queue and take messages in turn, so all of them stay warm.
 `TCP_NOTSENT_LOWAT` keeps a stalled one from holding more than its window. Each socket selects BBR, which keeps its
-window across idle periods.
+window across idle periods. `long-distance-tcp.md` has the pacing and the receive buffer, measured between machines.
 
 Connections belong to one cascade, which the first bytes name, instead of tagging each frame. A relay serves two
 cascades only while a member is replaced, and separate connections keep one cascade's backpressure from the other.
