@@ -48,6 +48,7 @@ impl Entry {
             has_next_epoch_keys: view.epoch_keys.contains_key(&open.epoch.next()),
             is_batch_requested: view.is_batch_requested,
             is_congested: self.admission.is_congested(context.now),
+            is_epoch_end_requested: view.is_epoch_end_requested,
             is_draining: self.is_draining,
             was_epoch_admitting: open.epoch <= self.last_admitting_epoch,
         };

@@ -69,8 +69,10 @@ pub struct View<'a> {
     pub reachable_members: MemberSet,
     /// The highest batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
-    /// A recovering member asks for batches and an early end of the epoch.
+    /// A recovering member of any group asks for batches.
     pub is_batch_requested: bool,
+    /// Another entry member is recovering, and needs a new epoch.
+    pub is_epoch_end_requested: bool,
 }
 
 #[derive(Debug)]

@@ -14,6 +14,9 @@ const LAST_BATCH_GRACE: Duration = Duration::from_millis(2800);
 const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(550);
 /// A recovering member may end this many epochs early at once, and one more per epoch duration.
 const EARLY_END_BURST: u32 = 4;
+/// A recovering member abstains for this many batches. It cannot use an epoch that opens sooner, so
+/// ending the epoch before they are decided would only use up the rate limit.
+const EARLY_END_DELAY_BATCH_COUNT: u32 = 2;
 
 /// The facts that decide whether a report is due.
 #[derive(Debug)]
@@ -27,6 +30,7 @@ pub(super) struct Demand {
     pub is_batch_requested: bool,
     /// Batches queue in the cascade.
     pub is_congested: bool,
+    pub is_epoch_end_requested: bool,
     pub is_draining: bool,
     /// The cascade accepted packets for this epoch at some time.
     pub was_epoch_admitting: bool,
@@ -41,6 +45,8 @@ pub(super) struct Timing {
     has_reported: bool,
     waiting_since: Option<Time>,
     early_ends: RateLimit,
+    /// The number of batches decided in this epoch since its end was requested.
+    requested_batch_count: Option<u32>,
     is_ending_early: bool,
 }
 
@@ -57,6 +63,7 @@ impl Timing {
             has_reported: false,
             waiting_since: None,
             early_ends: RateLimit::default(),
+            requested_batch_count: None,
             is_ending_early: false,
         }
     }
@@ -67,6 +74,8 @@ impl Timing {
             self.last_report_at = now;
         }
         self.waiting_since = self.waiting_since.map(|since| since.max(self.last_report_at));
+        self.requested_batch_count =
+            self.requested_batch_count.filter(|_| !is_new_epoch).map(|count| count + 1);
         if is_new_epoch {
             self.epoch_opened_at = now;
             self.is_ending_early = false;
@@ -95,14 +104,16 @@ impl Timing {
         if demand.is_draining && (demand.was_epoch_admitting || !demand.is_batch_requested) {
             return demand.was_epoch_admitting;
         }
-        if demand.is_batch_requested
+        self.requested_batch_count =
+            demand.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));
+        if self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT)
             && !self.is_ending_early
             && self.early_ends.is_available(context.now, epoch_duration * (EARLY_END_BURST - 1))
         {
             self.early_ends.consume(context.now, epoch_duration);
             self.is_ending_early = true;
         }
-        (self.is_ending_early && demand.is_batch_requested)
+        (self.is_ending_early && demand.is_epoch_end_requested)
             || demand.epoch_packet_count >= epoch_packet_count.into()
             || context.is_due(self.epoch_opened_at + epoch_duration)
     }

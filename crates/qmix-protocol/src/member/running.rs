@@ -55,6 +55,8 @@ pub fn build_entry_view<'a>(
     health: &Health,
 ) -> entry::View<'a> {
     let reachable_members = health.select_members(context.own_group(), |_| true);
+    let abstaining_members =
+        health.select_members(context.own_group(), |state| state.is_abstaining);
     entry::View {
         epoch_keys: keys.epoch_keys(),
         filter: &mixer.history.hashes,
@@ -62,6 +64,7 @@ pub fn build_entry_view<'a>(
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
         delivered_batch: health.cascade().delivered_batch,
         is_batch_requested: health.cascade().is_batch_requested,
+        is_epoch_end_requested: !abstaining_members.is_empty(),
     }
 }
 

@@ -121,6 +121,7 @@ macro_rules! build_view {
                 .collect(),
             delivered_batch: $group.retired_batch,
             is_batch_requested: $group.is_batch_requested,
+            is_epoch_end_requested: $group.is_batch_requested,
         }
     };
 }
