@@ -137,6 +137,15 @@ impl Batch {
         }
     }
 
+    pub fn is_on_demand(&self) -> bool {
+        self.is_on_demand
+    }
+
+    /// Gives up the plan without waiting for the stall timer, unless this member is computing.
+    pub fn abandon_plan(&mut self) {
+        self.is_on_demand |= self.input_byte_count > 0 && !self.is_peeling;
+    }
+
     /// Drops everything but the output.
     pub fn retire(&mut self) {
         (self.input, self.secrets) = (None, None);

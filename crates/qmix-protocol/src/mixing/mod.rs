@@ -81,6 +81,8 @@ pub struct Mixer {
     retired_batch: BatchNumber,
     /// The excluded members, and the plan without them.
     plan: (MemberSet, Plan),
+    /// The highest batch that was in on-demand mode.
+    last_on_demand_batch: Option<BatchNumber>,
 }
 
 impl Mixer {
@@ -89,6 +91,7 @@ impl Mixer {
             history: History::new(disk),
             slots: BTreeMap::new(),
             retired_batch: BatchNumber::default(),
+            last_on_demand_batch: None,
             plan: (MemberSet::EMPTY, Plan::new(context.committee(), MemberSet::EMPTY)),
         }
     }
@@ -240,12 +243,24 @@ impl Mixer {
             slot.retire_time.is_none_or(|time| !context.is_due(time + OUTPUT_RETENTION))
         });
         let mut environment = Environment { context, health, transfers, plan: &self.plan.1 };
+        // Only the oldest batch's timer runs. If two batches in a row stall, the plan is bad, and each
+        // batch behind them would wait for its own timeout in turn.
+        let mut is_plan_failing = false;
         for (&number, slot) in &mut self.slots {
             if slot.retire_time.is_some() {
                 slot.batch.fetch_output(&mut environment);
             } else {
                 slot.start_filter(environment.context, &self.history, keys);
+                if is_plan_failing {
+                    slot.batch.abandon_plan();
+                }
+                let was_on_demand = slot.batch.is_on_demand();
                 slot.batch.poll(&mut environment, number <= first_uncertified_batch);
+                if slot.batch.is_on_demand() {
+                    is_plan_failing |=
+                        !was_on_demand && self.last_on_demand_batch >= number.previous();
+                    self.last_on_demand_batch = self.last_on_demand_batch.max(Some(number));
+                }
             }
             slot.hand_over_output(environment.context, number);
         }
