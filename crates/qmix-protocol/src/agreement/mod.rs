@@ -256,6 +256,9 @@ impl Agreement {
         {
             return Ok(());
         }
+        if batch > self.round.batch {
+            self.links.entry(from).or_default().record_missed_batch(batch);
+        }
         if !matches!(message, Message::Status { .. })
             && (batch > self.round.batch
                 || view > self.round.view_number()

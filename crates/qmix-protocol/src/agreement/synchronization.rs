@@ -23,9 +23,16 @@ pub(super) struct Link {
     /// The peer's open batch, if a replay is due.
     pending_replay: Option<BatchNumber>,
     next_replay_time: Time,
+    /// The highest later batch for which the peer's messages were missed. The peer may have pruned
+    /// the decisions that lead there, so it is asked again once the member has opened that batch.
+    missed_batch: Option<BatchNumber>,
 }
 
 impl Link {
+    pub fn record_missed_batch(&mut self, batch: BatchNumber) {
+        self.missed_batch = self.missed_batch.max(Some(batch));
+    }
+
     pub fn schedule_status(&mut self, needs_reply: bool) {
         *self.pending_status.get_or_insert(false) |= needs_reply;
     }
@@ -50,6 +57,9 @@ impl Agreement {
         link.pending_replay = Some(open_batch);
         if needs_reply || open_batch > self.round.batch {
             link.schedule_status(false);
+        }
+        if open_batch > self.round.batch {
+            link.record_missed_batch(open_batch);
         }
         if !self.is_open_batch_proved()
             && let Some(proof) = latest_proof
@@ -85,6 +95,9 @@ impl Agreement {
                     // The status shows a higher batch, so the peer asks for the rest.
                     link.schedule_status(false);
                 }
+            }
+            if link.missed_batch.take_if(|batch| *batch <= open_batch).is_some() {
+                link.schedule_status(false);
             }
             if let Some(needs_reply) = link.pending_status
                 && context.is_due(link.next_status_time)

@@ -91,6 +91,26 @@ fn a_member_catches_up_with_an_idle_group() {
 }
 
 #[test]
+fn a_member_asks_pruned_peers_again_once_it_has_caught_up() {
+    let mut group = Group::new(4, 3);
+    group.run_for(2.0, |envelope| envelope.to == 3);
+    for replica in &mut group.replicas[1..3] {
+        replica.agreement.prune_decisions(&mut replica.context, BatchNumber(2));
+    }
+    // Members 1 and 2 report for batch 3, but cannot bring member 3 there.
+    group.batch_count = 4;
+    group.run_for(3.0, |envelope| envelope.from == 0);
+    assert!(group.replicas[3].digests.is_empty());
+    let sender = &mut group.replicas[0];
+    sender.agreement.handle_connected(&mut sender.context, MemberIndex(3));
+    group.run_for(5.0, |envelope| {
+        let is_replay = matches!(envelope.message, Message::Status { .. } | Message::Decide { .. });
+        envelope.from == 0 && !is_replay || envelope.to == 0 && !is_replay
+    });
+    group.assert_decided(1..4);
+}
+
+#[test]
 fn a_member_votes_after_a_checkpoint() {
     let mut group = Group::new(4, 5);
     group.run_for(2.0, |envelope| envelope.to == 3);
