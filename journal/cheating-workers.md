@@ -38,3 +38,20 @@ on-demand mode all added copies. Timeouts now stretch with each hedge (`transfer
 redundant fetches are limited to 10 MB, since at 16 MB they applied to every batch of 2,000 tips/s.
 Reading the send queue's age from the driver was rejected on paper: socket buffers hide it, and a
 peer that does not read could inflate it.
+
+At 200 Mbit/s and 2,000 tips/s, the stretched timeouts delivered all 20,882 saved tips within 58 s.
+The busiest member still sent about 2.5 times my estimate of what was needed. The 10 MB limit came
+after that run and is not measured under a cap.
+
+## Open: stalls with real relays
+
+Two scenarios fail, both through single entry batches that stall in mixing while later ones finish.
+The simulator reproduces neither, as nothing there takes long enough to start on-demand mode.
+
+| Scenario | Change | Before | After |
+|---|---|---|---|
+| `handoff-crash` | Forget a reconnected member's steps; silence does not stretch timeouts; a member that lacks 3 batches gets no layers; 16 fetches per member | 72.8% saved, 53 s | 88.1% saved, 40 s |
+| `flood` | In on-demand mode, compute open steps before requested old ones | 40.3% saved, 133 s | Not run again at that rate. At 200 tips/s on a saturated machine: 87.6%, 83 s |
+
+Untested guesses: only the oldest batch runs its timers, so stalls add up; flooders fetch every step
+that they hold a key for; and a slow flooder gets its receivers penalized in its place.
