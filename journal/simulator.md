@@ -30,7 +30,20 @@ The fault-free case passed on its first run. These took faults:
 | A twin assembled an acceptance certificate and showed it only upstream | Upstream dropped the batch, too few honest members had it, and the cascade stopped for good | 1 of 3,000 |
 | A cheater showed its attestation only to its co-worker, which then stopped computing | 5 s for each batch in the pipeline; 33 s for one tip | 1 of about 1,000 |
 
-A fix changes the order of events, so a seed that passes afterwards proves little. Each cause was read from the trace.
+The first sweep of 100,100 seeds had no safety failure and 14 liveness failures:
+
+| Bug | Effect | Seeds |
+|---|---|---|
+| One recovery used 2 to 4 of the 4 early epoch ends, and recoveries in later groups used some too | The next wiped entry member abstained for a whole epoch | 10 |
+| A cheater got honest members excluded from the mixing plan, and only the oldest batch's stall timer runs | 5 s for each batch in turn; 41 s for one tip | 2 |
+| A peer that had pruned its decisions replayed nothing, and was not asked again | The group stopped for good | 1 |
+| A member that skips an epoch never gets its hashes | No receipt for a delivered tip. Not fixed: it needs a verified transfer of epoch archives. | 1 |
+
+For the second, switching the waiting batches after one stall was rejected unmeasured: it would add on-demand work in
+cases that a new plan already repairs. They switch after two stalls in a row.
+
+A fix changes the order of events, so a seed that passes afterwards proves little. Each cause was read from a trace;
+of the 10 abstentions, one in full and the others from the final epoch numbers.
 
 ## Checks that were wrong
 
@@ -44,4 +57,6 @@ A fix changes the order of events, so a seed that passes afterwards proves littl
 Random loss of commit votes was too weak. Ignoring locks altogether first failed at seed 701, and forgetting an older
 lock survived 1,500 seeds. Dropping votes by view, for the rest of the fault period, brought these to seeds 28 and 57.
 Accepting a proposal against a lock still survived 1,500 seeds: it takes a cheating proposer that sends its second
-value to a whole quorum, which it now does whenever there is a lock.
+value to a whole quorum, which it now does whenever there is a lock. That fails at seed 57.
+
+The 30 mutations were run in three parts on successive commits, not in one pass.

@@ -97,9 +97,11 @@ fn a_member_asks_pruned_peers_again_once_it_has_caught_up() {
     for replica in &mut group.replicas[1..3] {
         replica.agreement.prune_decisions(&mut replica.context, BatchNumber(2));
     }
-    // Members 1 and 2 report for batch 3, but cannot bring member 3 there.
+    // Members 1 and 2 time out in batch 3, but cannot bring member 3 there.
     group.batch_count = 4;
-    group.run_for(3.0, |envelope| envelope.from == 0);
+    group.run_for(3.0, |envelope| {
+        envelope.from == 0 && (envelope.to == 3 || !matches!(envelope.message, Message::Report(_)))
+    });
     assert!(group.replicas[3].digests.is_empty());
     let sender = &mut group.replicas[0];
     sender.agreement.handle_connected(&mut sender.context, MemberIndex(3));
