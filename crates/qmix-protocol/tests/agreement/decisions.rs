@@ -107,7 +107,7 @@ fn a_member_asks_pruned_peers_again_once_it_has_caught_up() {
     sender.agreement.handle_connected(&mut sender.context, MemberIndex(3));
     group.run_for(5.0, |envelope| {
         let is_replay = matches!(envelope.message, Message::Status { .. } | Message::Decide { .. });
-        envelope.from == 0 && !is_replay || envelope.to == 0 && !is_replay
+        !is_replay && (envelope.from == 0 || envelope.to == 0)
     });
     group.assert_decided(1..4);
 }
