@@ -17,7 +17,21 @@ use crate::transfer::{ObjectId, ObjectKind};
 /// A forged certificate costs a pairing check, so its sender is ignored for this long.
 const FORGERY_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A resynchronization resends blocks and certificates, so a peer gets at most one in this time.
+const RESYNCHRONIZATION_INTERVAL: Duration = Duration::from_millis(500);
+
 impl RunningMember {
+    pub fn answer_resynchronization_requests(&mut self, context: &mut Context) {
+        for peer in self.resynchronization_requests.clone() {
+            let next_time = self.next_resynchronizations.entry(peer).or_default();
+            if context.is_due(*next_time) {
+                *next_time = context.now + RESYNCHRONIZATION_INTERVAL;
+                self.resynchronization_requests.remove(&peer);
+                self.handle_connected(context, peer);
+            }
+        }
+    }
+
     pub fn handle_input(&mut self, context: &mut Context, input: Input) {
         match (input, &mut self.entry) {
             (Input::Message { from, message }, _) => self.handle_message(context, from, message),
@@ -69,7 +83,9 @@ impl RunningMember {
 
     fn handle_message(&mut self, context: &mut Context, from: Peer, message: Message) {
         match message {
-            Message::Resynchronize => self.handle_connected(context, from),
+            Message::Resynchronize => {
+                self.resynchronization_requests.insert(from);
+            }
             Message::Heartbeat(heartbeat) => {
                 self.health.handle_heartbeat(context.now, from, heartbeat)
             }

@@ -1,6 +1,6 @@
 //! Connects the modules of a member that has passed the recovery check.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::agreement::{self, Agreement};
 use crate::api::MemberStatus;
@@ -40,6 +40,8 @@ pub struct RunningMember {
     pub health: Health,
     /// Handoff messages of a peer that forged a certificate are ignored until this time.
     pub ignored_until: BTreeMap<Peer, Time>,
+    pub resynchronization_requests: BTreeSet<Peer>,
+    pub next_resynchronizations: BTreeMap<Peer, Time>,
     /// The positions of decided entry batches whose packets are not complete yet.
     entry_positions: BTreeMap<BatchNumber, BatchPosition>,
     /// The member signs everything once this batch is open.
@@ -99,6 +101,8 @@ impl RunningMember {
             transfers: Transfers::default(),
             health: Health::default(),
             ignored_until: BTreeMap::new(),
+            resynchronization_requests: BTreeSet::new(),
+            next_resynchronizations: BTreeMap::new(),
             entry_positions: BTreeMap::new(),
             first_signing_batch,
             has_coin_signer: None,
@@ -211,6 +215,7 @@ impl RunningMember {
             output_sources: self.mixer.get_output_sources(context),
         };
         self.health.poll(context, state);
+        self.answer_resynchronization_requests(context);
         self.poll_keys(context);
         self.acceptor.poll(
             context,
