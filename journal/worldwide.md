@@ -1,0 +1,52 @@
+# The 1,008-relay run
+
+## Attempts
+
+1. 63 relay machines, 14 client machines. Refusals began at the top of the ramp. With 9 machines per
+   site and 3 groups per cascade, round-robin placement had put every entry member on a third of the
+   machines. Placement now spreads each group position by itself.
+2. The same machines after that fix. It failed again. Machines with a flooding relay moved 200 MB/s at
+   400 tips/s, the others 120 MB/s each way at the peak, and the client machine that I checked was
+   96% busy. A tip costs a client twice as much as with one cascade, probably because packets are
+   built and receipts verified in much smaller batches.
+3. 98 relay machines, 28 client machines, `kill` in place of `flood`. This is another, easier
+   experiment; the committed scenario is unchanged and still fails. It carried the peak and lost
+   nothing, but missed the latency and memory targets. `docs/performance.md` has the figures.
+
+## Wrong guess
+
+I expected more cascades to be the easy way to the peak. Each cascade adds 1,750 cover packets per
+batch, so 48 cascades at 420 tips/s each move 2.4 times the bytes of the tips alone, even at a 3 s
+interval. Few active cascades are cheaper and give larger anonymity sets.
+
+## Receipt to inbox by fault, third attempt
+
+Seconds, without the 4 busiest buckets. The slowest tip of every kind took 116 to 132 s and went to a
+bucket above the twelfth, which points at a client machine and not at the fault. I did not confirm that.
+
+| Fault | p50 | p99 | Over 30 s |
+|---|---|---|---|
+| `slow_leader` | 13.2 | 29.6 | 0.9% |
+| `false_timeout` | 14.4 | 34.6 | 1.7% |
+| `equivocate` | 14.2 | 28.4 | 0.7% |
+| `censor` | 13.6 | 29.6 | 0.9% |
+| `tamper` | 16.3 | 28.2 | 0.5% |
+| `withhold` | 16.1 | 50.3 | 7.1% |
+| `replay` | 11.9 | 70.6 | 14.3% |
+| `corrupt_mailbox` | 15.3 | 39.5 | 2.1% |
+| `kill` from the start | 20.1 | 40.5 | 7.1% |
+| `kill` at the peak | 16.8 | 28.3 | 0.4% |
+| `wipe` | 17.2 | 27.5 | 0.3% |
+| `rollback` | 15.1 | 23.6 | 0.2% |
+| `pause` | 17.6 | 37.0 | 5.4% |
+| `partition` | 18.0 | 32.7 | 2.1% |
+| `disk_full` | 19.2 | 44.4 | 6.6% |
+
+Relays of different cascades share machines, so a row also reflects its neighbours.
+
+## Power loss and partition on separate machines
+
+One cascade on 21 machines at 2,000 tips/s. Three middle members were cut off for 10 s. Later all 7
+entry and all 7 exit machines lost power one after another, with unsynced writes dropped, and were
+restarted. Sources were refused during both outages. All 128,934 saved tips arrived once; the slowest
+took 56 s from its receipt.
