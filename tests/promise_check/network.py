@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -30,7 +31,7 @@ def wait_until(predicate: Callable[[], bool], timeout_seconds: float) -> bool:
 
 @dataclass
 class Relay:
-    """One relay process. pid is None while it is killed."""
+    """One relay process. Signals go through pidfd, because a dead relay's pid can be reused."""
 
     binary: Path
     name: str
@@ -38,31 +39,31 @@ class Relay:
     config: Path
     data_directory: Path
     log: Path
-    pid: int | None
+    pidfd: int
 
     def is_running(self) -> bool:
-        try:
-            status = Path(f"/proc/{self.pid}/status").read_text()
-        except OSError:
-            return False
-        # A zombie's other threads may still hold the lock on the data directory.
-        return "State:\tZ" not in status or "Threads:\t1\n" not in status
+        return not self.wait_for_exit(0)
+
+    def wait_for_exit(self, timeout_seconds: int) -> bool:
+        poller = select.poll()
+        poller.register(self.pidfd, select.POLLIN)
+        return bool(poller.poll(1000 * timeout_seconds))
 
     def send_signal(self, number: signal.Signals) -> None:
-        if self.pid is not None and self.is_running():
-            with suppress(ProcessLookupError):
-                os.kill(self.pid, number)
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.pidfd, number)
 
     def kill_process(self) -> None:
         self.send_signal(signal.SIGKILL)
-        if not wait_until(lambda: not self.is_running(), 60):
+        if not self.wait_for_exit(60):
             raise TimeoutError(f"{self.name} is running 60 s after SIGKILL")
-        self.pid = None
 
     def start_process(self) -> None:
         with self.log.open("ab") as log:
             arguments: list[str | Path] = [self.binary, "relay", "run", "--config", self.config]
-            self.pid = subprocess.Popen(arguments, stdout=log, stderr=log).pid
+            process = subprocess.Popen(arguments, stdout=log, stderr=log)
+        os.close(self.pidfd)
+        self.pidfd = os.pidfd_open(process.pid)
 
     def save_snapshot(self) -> None:
         """Copies the data directory of the stopped process."""
@@ -91,7 +92,8 @@ class Network:
             config, data_directory, log = paths
             descriptor = self.cascade.groups[group].members[member]
             name = f"relay {group}-{member}"
-            relay = Relay(binary, name, descriptor, config, data_directory, log, item["pid"])
+            pidfd = os.pidfd_open(item["pid"])
+            relay = Relay(binary, name, descriptor, config, data_directory, log, pidfd)
             self.groups[group].append(relay)
 
     def list_relays(self) -> list[Relay]:
