@@ -54,6 +54,8 @@ pub struct Heartbeat {
     /// For each member of the sender's group, how strongly the sender wants it off the mixing
     /// plan: 255 if it is unreachable or lagging, otherwise the remaining seconds of its penalty.
     pub penalties: [u8; 7],
+    /// The sender receives no heartbeats, so it counts as unreachable although its own arrive.
+    pub is_isolated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,8 +104,8 @@ fn select_vouched<T: Ord + Default>(committee: &Committee, values: impl Iterator
 
 impl Health {
     pub fn handle_heartbeat(&mut self, now: Time, from: Peer, heartbeat: Heartbeat) {
-        self.peers
-            .insert(from, PeerHealth { last_message_time: now, is_reachable: true, heartbeat });
+        let is_reachable = !heartbeat.is_isolated;
+        self.peers.insert(from, PeerHealth { last_message_time: now, is_reachable, heartbeat });
         self.is_outdated = true;
     }
 
@@ -208,8 +210,12 @@ impl Health {
         if !std::mem::take(&mut self.is_outdated) && !is_heartbeat_due {
             return;
         }
+        // A member that has only just started is not isolated.
+        self.own.is_isolated = !self.peers.is_empty();
         for health in self.peers.values_mut() {
-            health.is_reachable = context.now.since(health.last_message_time) < UNREACHABLE_TIMEOUT;
+            let is_recent = context.now.since(health.last_message_time) < UNREACHABLE_TIMEOUT;
+            health.is_reachable = is_recent && !health.heartbeat.is_isolated;
+            self.own.is_isolated &= !is_recent;
         }
         self.own.state = state;
         self.update_timeout_percent(context);
