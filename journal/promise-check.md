@@ -21,14 +21,22 @@ warning about the disk's fill rate never cleared. It now ignores disk and slowne
 ## Runs
 
 21 relays on one shared 32-core machine, development build, link delays of 50 to 300 ms, 10 tips/s. No run
-lost, repeated, altered or invented a tip, delivered a refused one, or posted one later than 5 s into an outage.
+in the table lost, repeated, altered or invented a tip, delivered a refused one, or posted one later than 5 s into
+an outage. Only the last two lose disks during the full outage.
 
 | Code | Seed | Data on | Load average | Saved (after resume) | Refused | Receipt to inbox, median and maximum |
 |---|---|---|---|---|---|---|
 | Before the fixes below | 1 | tmpfs | 545 | 725 (88) | 527 | 12.5 s, 18.5 s |
 | Before the fixes below | 2 | tmpfs | 72 | 787 (84) | 508 | 12.0 s, 16.8 s |
+| With the fixes | 3 | disk | 378 | 1,010 (186) | 641 | 19.9 s, 28.8 s |
+| 54cc1d5 | 4 | disk | 142 | 964 (127) | 556 | 12.6 s, 18.8 s |
 
 The times leave out tips whose 30 s overlapped an outage of more than f members.
+
+The first run of seed 4 failed: a `newsroom fetch` died of SIGKILL, and its inbox lacked 50 of 1,143 saved tips.
+The buckets held all 1,143 once each. The kernel had killed nothing for memory. The check signalled each dead
+relay's pid again after 14 s, and pids wrap quickly on that machine, so it most likely killed its own client; that
+was inferred, not observed. It now signals through pidfds. The last row is the repeat, with the same seed and limits.
 
 ## What reading found
 
@@ -66,6 +74,14 @@ produced two packets on the old code.
 
 What remains needs stopped clocks *and* f+1 honest members without the hashes, such as a suspension of over a
 week in the few seconds between a post and its receipt. Only the second option closes that.
+
+## Tests that others changed
+
+| Change | Verdict |
+|---|---|
+| `stalled_member_is_not_asked_again` serves all members from one store | As strict: the assertions are the same, and only refill reads left the count |
+| The simulator's "next batch" check counts a same-poll report of an earlier epoch | As strict: the packet cannot be in that epoch's batch |
+| The simulator's "no vote after a view change" check | Slightly weaker. It compares a vote's queueing with the view change's *sending*, so it misses a vote queued while the view change waits for its fsync. It should record queued view changes and forget them at a power loss. Not fixed. |
 
 ## Known limits that were left
 
