@@ -57,6 +57,44 @@ cover, and one bucket read by each of 4,000 newsrooms. Not tried: a longer `min_
 which should cut that part but adds latency at the peak, and a longer jemalloc decay time (page
 faults and `madvise` are about 5%).
 
+## Recovery scenarios
+
+All runs at 300 tips/s or as committed. None lost, repeated or altered a tip. The 32-core machine was
+shared with builds and other runs, so a late tip there does not separate the system from the machine.
+
+| Scenario | Earlier runs | Last run |
+|---|---|---|
+| `stale-disks` | Idle 8 cores: ports taken (see Ports). Load 330 to 380, twice: 92% and 89% saved, 47 s | Passed, 19.3 s |
+| `full-disk` | Idle 8 cores, older admission limits: 97.7% saved. Load 300 or more, twice: 87% and 94% saved | Passed, 26.8 s |
+| `whole-group` | | Passed |
+| `long-pause` | Idle 8 cores, older admission limits: refusals. Load 370: 93% saved, 49 s | Passed, 22.6 s |
+| `one-way-partition` | Idle 8 cores: 32 s. Load 430: 60 s. Load 200: 31 s. After the fix below, load 400: 32 s | Passed, 28.2 s |
+| `clock-skew` | | Passed, 20.7 s |
+| `idle-leader`, `epoch-outage` | | Passed on idle 8 cores |
+
+The last runs of the first five kept their data in memory, because the disk was saturated.
+
+In `one-way-partition` an entry batch stalled for 22 s. A member that received nothing still sent
+heartbeats, so it stayed eligible for the mixing plan, and an honest member was suspected beside it.
+Heartbeats now say when their sender receives none. In the passing run no entry batch took over 10 s.
+
+## Soak: safe, but failed
+
+One run of `scale/soak.toml` at 3ae42bb, with the archive in memory and a load average of 30 to 440
+from other work: 900,855 tips offered, 809,295 saved, none lost, repeated or altered, and the offline
+newsrooms had all their tips 10 s after they returned. It failed three limits: 89.8% saved, 69,217
+tips over 30 s (the slowest 64 s), and a peak RSS of 970 MiB against 512. It has not run on an idle
+machine. Median / maximum of the largest relay's use:
+
+| Time | RSS, MiB | Open files | Data directory, MiB |
+|---|---|---|---|
+| 0 to 300 s | 443 / 617 | 1105 / 4522 | 241 / 365 |
+| 300 to 600 s | 540 / 660 | 1169 / 3811 | 318 / 442 |
+| 600 to 900 s | 561 / 736 | 1565 / 1920 | 339 / 416 |
+| 900 to 1200 s | 652 / 819 | 1894 / 1918 | 302 / 447 |
+| 1200 to 1500 s | 612 / 889 | 1093 / 2033 | 303 / 390 |
+| 1500 to 1800 s | 641 / 693 | 1084 / 1115 | 283 / 358 |
+
 ## Sharing bucket downloads
 
 With 48 cascades, 4,000 newsrooms hold 192,000 long-poll connections and download every bucket 8
