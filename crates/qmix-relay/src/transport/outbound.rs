@@ -38,6 +38,9 @@ const MAX_COALESCED_BYTES: usize = 16 << 10;
 /// for each such part of the round trip gives a peer 70 MB/s.
 const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(36);
 const MIN_POOL_SIZE: usize = 2;
+/// Empty frames that a new bulk connection on a long link sends. They open its congestion window to
+/// one chunk, which would otherwise cost the first batch four round trips in every transfer.
+const WARM_UP_BYTES: usize = 256 << 10;
 /// Empty frames that fill two TLS records. The receiver's TLS library decrypts in a buffer that
 /// lasts as long as the connection, and short messages would never overwrite a secret there.
 static SECRET_PADDING: [u8; 32 << 10] = [0; _];
@@ -119,7 +122,7 @@ impl Link {
             if self.is_upstream { 1 } else { needed_count.clamp(MIN_POOL_SIZE, MAX_POOL_SIZE) };
         let mut pool = JoinSet::new();
         for _ in 0..pool_size {
-            pool.spawn(self.clone().maintain_bulk_connection());
+            pool.spawn(self.clone().maintain_bulk_connection(pool_size > MIN_POOL_SIZE));
         }
         tokio::select! {
             result = self.drive_connection(stream, Class::Control) => result,
@@ -131,15 +134,24 @@ impl Link {
         self.queues.iter().for_each(|queue| queue.clear());
     }
 
-    async fn maintain_bulk_connection(self: Arc<Self>) {
+    async fn maintain_bulk_connection(self: Arc<Self>, is_long_link: bool) {
         loop {
-            if let Ok((stream, _)) = self.open_connection(Class::Bulk).await {
+            if let Ok((mut stream, _)) = self.open_connection(Class::Bulk).await
+                && (!is_long_link || self.warm_up(&mut stream).await.is_ok())
+            {
                 let Err(error) = self.drive_connection(stream, Class::Bulk).await;
                 tracing::debug!("a bulk connection to relay {:?} failed: {error}", self.name);
                 self.loss.notify_one();
             }
             sleep(MAX_RECONNECT_DELAY).await;
         }
+    }
+
+    async fn warm_up(&self, stream: &mut TlsStream<TcpStream>) -> io::Result<()> {
+        self.pacer.wait_for_capacity(Class::Bulk, WARM_UP_BYTES).await;
+        stream.write_all(&vec![0; WARM_UP_BYTES]).await?;
+        self.services.metrics.sent_bytes.inc_by(WARM_UP_BYTES as u64);
+        stream.flush().await
     }
 
     /// Returns the connection and an estimate of its round-trip time.
