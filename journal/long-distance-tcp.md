@@ -53,6 +53,17 @@ Several changes went into some steps, so their separate gains are unknown.
 
 Forwarding cut the busiest entry member's egress from 130 to 90 MB/s at 10,000 tips/s.
 
+## Warming up connections
+
+At MTU 1,500 the first batch after a start paid slow start in every transfer. Each new bulk connection
+on a long link now sends 256 KiB of empty frames. One run each, after five idle minutes, on two
+separate sets of machines:
+
+| | First tip, no faults | First tip, two down per group | Entry egress at 1 tip/s |
+|---|---|---|---|
+| Before (9c5888a) | 25.9 s | 46.5 s | 30 to 90 Mbit/s |
+| After | 17.2 s | 28.0 s | 26 to 41 Mbit/s |
+
 ## What binds now
 
 At 12,000 tips/s the tunnel on entry machines used 76 to 90% of its one core, while the relays left
