@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
@@ -143,6 +145,24 @@ impl Network {
         assert_eq!(received, expected);
     }
 
+    /// Posts a tip to the source page, and waits until the newsroom's inbox page lists it.
+    fn send_tip_through_pages(&self, mailbox: usize, text: &str) {
+        let start_page =
+            |line: String| Process::start_until_ready(&mut self.operators.create_command(&line));
+        let name = format!("newsroom-{mailbox}");
+        let (_source, source_line) = start_page(format!(
+            "source serve {CONFIG} --port 0 --outbox page-outbox --cover-interval 1"
+        ));
+        let (_newsroom, inbox_line) = start_page(format!(
+            "newsroom serve {CONFIG} --port 0 --key {name}/secret.key --store {name}/inbox"
+        ));
+        let tip = serde_json::json!({ "mailbox": name, "text": text });
+        request_page(&source_line, "POST /api/tips", &tip.to_string());
+        let list_tips = "GET /api/tips?text=&is_unread_only=false&limit=100";
+        wait_until(|| request_page(&inbox_line, list_tips, "").contains(text));
+        self.saved_tips.lock().unwrap().insert((mailbox, text.into()));
+    }
+
     fn publish(&self, lines: &[&str]) {
         lines.iter().for_each(|line| drop(self.operators.run_authority(line)));
         self.operators.sign_and_publish();
@@ -191,6 +211,22 @@ impl Drop for Network {
     }
 }
 
+/// Sends the request that the script of the page at the URL in `ready_line` sends.
+fn request_page(ready_line: &str, request: &str, body: &str) -> String {
+    let host = ready_line.split_once("http://").unwrap().1.split(['/', ' ']).next().unwrap();
+    let mut stream = TcpStream::connect(host).unwrap();
+    let request = format!(
+        "{request} HTTP/1.1\r\nHost: {host}\r\nOrigin: http://{host}\r\nConnection: close\r\n\
+         Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    stream.write_all(request.as_bytes()).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+    response
+}
+
 /// Stops the sources when it is dropped, also after a panic.
 struct StopGuard<'a>(&'a AtomicBool);
 
@@ -236,7 +272,8 @@ fn every_operation_under_load_refuses_and_loses_no_tip() {
         network.wait_for_more_tips();
         network.replace_member(0, 1, 12);
         network.replace_member(1, 10, 13);
-        // No newsroom has fetched yet.
+        network.send_tip_through_pages(3, "from the source page");
+        // Newsrooms 0 and 1 have not fetched yet.
         operators.assert_authority_fails("cascade remove 0", "cascade 0 may still hold tips");
         network.remove_cascade(0, &[0, 1, 3]);
         network.remove_cascade(1, &[0, 1, 3]);
