@@ -88,6 +88,7 @@ pub struct Health {
     penalties: BTreeMap<MemberIndex, Penalty>,
     own: Heartbeat,
     next_heartbeat: Time,
+    first_poll_time: Option<Time>,
     excluded: MemberSet,
     has_open_accusation: bool,
     timeout_percent: u16,
@@ -103,6 +104,13 @@ fn select_vouched<T: Ord + Default>(committee: &Committee, values: impl Iterator
 }
 
 impl Health {
+    /// A peer that has just started would otherwise miss this member for a heartbeat interval.
+    pub fn handle_connected(&self, context: &mut Context, peer: Peer) {
+        if self.first_poll_time.is_some() {
+            context.send(peer, self.own.clone());
+        }
+    }
+
     pub fn handle_heartbeat(&mut self, now: Time, from: Peer, heartbeat: Heartbeat) {
         let is_reachable = !heartbeat.is_isolated;
         self.peers.insert(from, PeerHealth { last_message_time: now, is_reachable, heartbeat });
@@ -221,11 +229,14 @@ impl Health {
         self.update_timeout_percent(context);
         self.own.penalties =
             std::array::from_fn(|index| self.rate(context, MemberIndex(index as u8)));
-        self.own.cascade = self.evaluate_cascade(context);
+        self.first_poll_time.get_or_insert(context.now);
+        let cascade = self.evaluate_cascade(context);
+        let has_recovered = self.own.cascade.unavailable.is_some() && cascade.unavailable.is_none();
+        self.own.cascade = cascade;
         self.excluded = self.choose_excluded(context);
         self.has_open_accusation = (context.upstream().into_iter().chain([context.committee()]))
             .any(|committee| self.find_open_accusation(context, committee).is_some());
-        if is_heartbeat_due {
+        if is_heartbeat_due || has_recovered {
             self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
             context.is_due(self.next_heartbeat);
             for group in context.list_linked_groups() {
@@ -294,6 +305,11 @@ impl Health {
 
     fn evaluate_group(&self, context: &Context, committee: &Committee) -> Option<RefusalReason> {
         let group = committee.group;
+        // The recovery check has just reached a quorum, whose heartbeats may not have arrived yet.
+        let uptime = context.now.since(self.first_poll_time.unwrap_or(context.now));
+        if group == context.own_group() && uptime < UNREACHABLE_TIMEOUT {
+            return None;
+        }
         let states = self.iter_heartbeats(context, group).map(|heartbeat| &heartbeat.state);
         let signers = states.filter(|state| !state.is_abstaining);
         if signers.clone().count() < committee.quorum_size() {

@@ -76,6 +76,7 @@ impl RunningMember {
                 entry.handle_connected(context, peer.member);
             }
         }
+        self.health.handle_connected(context, peer);
         self.keys.handle_connected(context, peer);
         self.transfers.handle_connected(context, peer);
         self.certifier.return_acceptance(context, peer);
