@@ -32,7 +32,19 @@ impl BucketStore {
         }
     }
 
+    /// Starts again from the floors whenever the backlog loses its content.
     pub(super) async fn run_refill_loop(self: &Arc<Self>) {
+        let mut replacements = self.backlog.watch_replacements();
+        loop {
+            tokio::select! {
+                biased;
+                _ = replacements.changed() => self.lock_state().complete_batch = BatchNumber(0),
+                () = self.run_refill_rounds() => {}
+            }
+        }
+    }
+
+    async fn run_refill_rounds(self: &Arc<Self>) {
         // For each bucket, the batch up to which no page is missing.
         let mut complete_batches = BTreeMap::new();
         loop {

@@ -1,6 +1,7 @@
 //! Seven real stores behind real HTTPS servers, read by real newsroom clients.
 
 mod archive;
+mod damaged_backlog;
 mod deletion;
 mod faults;
 mod formats;

@@ -5,7 +5,7 @@ use qmix_protocol::BatchNumber;
 use super::harness::{ALL_MEMBERS, Behavior, Group, TIMEOUT, flip_last_bytes};
 use crate::buckets::BucketStore;
 
-async fn stop_other_stores(group: &mut Group) {
+pub async fn stop_other_stores(group: &mut Group) {
     for member in 1..ALL_MEMBERS.end {
         group.stop_store(member).await;
     }

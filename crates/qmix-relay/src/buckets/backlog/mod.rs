@@ -1,10 +1,11 @@
 //! The second tier, the index of the third, and the store's small durable state, in SQLite.
 
+mod database;
+
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use borsh::BorshDeserialize;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
@@ -12,8 +13,10 @@ use qmix_protocol::context::encode;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{Acknowledgement, Page};
 use rusqlite::{Connection, OptionalExtension, Row, params};
+use tokio::sync::watch;
 
 use super::state::{BucketRange, Floors};
+use database::Database;
 
 /// The database header's `user_version`.
 const FORMAT_VERSION: u32 = 1;
@@ -71,55 +74,44 @@ pub struct BucketUsage {
     pub archived_bytes: u64,
 }
 
-/// Every method blocks, and every change is durable when it returns.
-pub struct Backlog(Mutex<Connection>);
+/// Every method blocks, and every change is durable when it returns. A method that finds the file
+/// damaged fails and leaves the backlog empty.
+pub struct Backlog(Database);
 
 impl Backlog {
+    /// Returns an empty backlog if the file at `path` is missing or too damaged to load a snapshot.
     pub fn open(path: &Path) -> Result<Self> {
-        let mut connection = Connection::open(std::path::absolute(path)?)?;
-        // A rollback journal, unlike a write-ahead log, writes new pages only once. Entries are
-        // ciphertext, so deleted ones are not overwritten.
-        connection.execute_batch(
-            "PRAGMA page_size = 8192; PRAGMA auto_vacuum = INCREMENTAL;
-             PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF;
-             PRAGMA recursive_triggers = ON; PRAGMA temp_store = MEMORY; PRAGMA fullfsync = ON;",
-        )?;
-        let mut version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        if version == 0 {
-            version = FORMAT_VERSION;
-            let transaction = connection.transaction()?;
-            transaction.execute_batch(SCHEMA)?;
-            transaction.pragma_update(None, "user_version", version)?;
-            transaction.commit()?;
+        let backlog = Self(Database::new(path)?);
+        let replacements = backlog.watch_replacements();
+        match backlog.load_snapshot() {
+            Err(error) if !replacements.has_changed()? => Err(error),
+            _ => Ok(backlog),
         }
-        ensure!(
-            version == FORMAT_VERSION,
-            "{} has format version {version}; this program reads version {FORMAT_VERSION}",
-            path.display()
-        );
-        Ok(Self(Mutex::new(connection)))
     }
 
-    fn lock_connection(&self) -> MutexGuard<'_, Connection> {
-        self.0.lock().expect("no code panics under the lock")
+    /// Returns a receiver that changes whenever the backlog loses its content.
+    pub fn watch_replacements(&self) -> watch::Receiver<()> {
+        self.0.replacements.subscribe()
     }
 
     fn run_transaction(&self, operation: impl FnOnce(&Connection) -> Result<()>) -> Result<()> {
-        let mut connection = self.lock_connection();
-        let transaction = connection.transaction()?;
-        operation(&transaction)?;
-        Ok(transaction.commit()?)
+        self.0.run_operation(|connection| {
+            let transaction = connection.transaction()?;
+            operation(&transaction)?;
+            Ok(transaction.commit()?)
+        })
     }
 
     /// Leaves out damaged floors and undecodable values, which the peers restore.
     pub fn load_snapshot(&self) -> Result<Snapshot> {
-        let connection = self.lock_connection();
-        let mut copies: Vec<Floors> = load_values(&connection, "floors")?;
-        let floors = copies.pop().filter(|last| copies.iter().all(|copy| copy == last));
-        Ok(Snapshot {
-            floors: floors.unwrap_or_default(),
-            certificates: load_values(&connection, "certificates")?,
-            acknowledgements: load_values(&connection, "acknowledgements")?,
+        self.0.run_operation(|connection| {
+            let mut copies: Vec<Floors> = load_values(connection, "floors")?;
+            let floors = copies.pop().filter(|last| copies.iter().all(|copy| copy == last));
+            Ok(Snapshot {
+                floors: floors.unwrap_or_default(),
+                certificates: load_values(connection, "certificates")?,
+                acknowledgements: load_values(connection, "acknowledgements")?,
+            })
         })
     }
 
@@ -151,14 +143,15 @@ impl Backlog {
 
     /// Returns part of the space of deleted pages to the file system.
     pub fn release_free_space(&self) -> Result<()> {
-        let connection = self.lock_connection();
-        let free_count: u32 =
-            connection.pragma_query_value(None, "freelist_count", |row| row.get(0))?;
-        let release_count = free_count.saturating_sub(SPARE_PAGE_COUNT).min(SPARE_PAGE_COUNT);
-        if release_count > 0 {
-            connection.pragma(None, "incremental_vacuum", release_count, |_| Ok(()))?;
-        }
-        Ok(())
+        self.0.run_operation(|connection| {
+            let free_count: u32 =
+                connection.pragma_query_value(None, "freelist_count", |row| row.get(0))?;
+            let release_count = free_count.saturating_sub(SPARE_PAGE_COUNT).min(SPARE_PAGE_COUNT);
+            if release_count > 0 {
+                connection.pragma(None, "incremental_vacuum", release_count, |_| Ok(()))?;
+            }
+            Ok(())
+        })
     }
 
     /// Stores checked pages, each with its bucket. A page replaces any record with the same key.
@@ -190,15 +183,16 @@ impl Backlog {
         batch: BatchNumber,
         page_index: u32,
     ) -> Result<Option<(Record, Option<Vec<u8>>)>> {
-        let connection = self.lock_connection();
-        // Only a page 0 can be in a record that ends with a later batch.
-        let last_batch = if page_index == 0 { i64::MAX as u64 } else { batch.0 };
-        let mut select = connection.prepare_cached(&format!(
-            "SELECT {RECORD_COLUMNS}, page FROM records WHERE bucket = ?1 AND page_index = ?3
-             AND last_batch BETWEEN ?2 AND ?4 AND first_batch <= ?2 ORDER BY last_batch LIMIT 1"
-        ))?;
-        let key = params![bucket.0, batch.0, page_index, last_batch];
-        Ok(select.query_row(key, |row| Ok((read_record(row)?, row.get("page")?))).optional()?)
+        self.0.run_operation(|connection| {
+            // Only a page 0 can be in a record that ends with a later batch.
+            let last_batch = if page_index == 0 { i64::MAX as u64 } else { batch.0 };
+            let mut select = connection.prepare_cached(&format!(
+                "SELECT {RECORD_COLUMNS}, page FROM records WHERE bucket = ?1 AND page_index = ?3
+                 AND last_batch BETWEEN ?2 AND ?4 AND first_batch <= ?2 ORDER BY last_batch LIMIT 1"
+            ))?;
+            let key = params![bucket.0, batch.0, page_index, last_batch];
+            Ok(select.query_row(key, |row| Ok((read_record(row)?, row.get("page")?))).optional()?)
+        })
     }
 
     /// Returns the first `limit` records of `bucket` that end with `first_batch` or later, in order.
@@ -227,11 +221,12 @@ impl Backlog {
         parameters: impl rusqlite::Params,
         limit: usize,
     ) -> Result<Vec<Record>> {
-        let connection = self.lock_connection();
-        let mut select = connection.prepare_cached(&format!(
-            "SELECT {RECORD_COLUMNS} FROM records WHERE {condition} ORDER BY last_batch, page_index"
-        ))?;
-        Ok(select.query_map(parameters, read_record)?.take(limit).collect::<Result<_, _>>()?)
+        self.0.run_operation(|connection| {
+            let mut select = connection.prepare_cached(&format!(
+                "SELECT {RECORD_COLUMNS} FROM records WHERE {condition} ORDER BY last_batch, page_index"
+            ))?;
+            Ok(select.query_map(parameters, read_record)?.take(limit).collect::<Result<_, _>>()?)
+        })
     }
 
     /// Replaces the pages that each of `objects` holds by its index entry.
@@ -257,16 +252,17 @@ impl Backlog {
     }
 
     pub fn get_usage(&self) -> Result<BTreeMap<BucketIndex, BucketUsage>> {
-        let connection = self.lock_connection();
-        let mut select = connection.prepare_cached(
-            "SELECT bucket, sum(byte_count * NOT is_archived), sum(byte_count * is_archived)
-             FROM usage WHERE byte_count > 0 GROUP BY bucket",
-        )?;
-        let read_usage = |row: &Row| {
-            let usage = BucketUsage { local_bytes: row.get(1)?, archived_bytes: row.get(2)? };
-            Ok((BucketIndex(row.get(0)?), usage))
-        };
-        Ok(select.query_map([], read_usage)?.collect::<Result<_, _>>()?)
+        self.0.run_operation(|connection| {
+            let mut select = connection.prepare_cached(
+                "SELECT bucket, sum(byte_count * NOT is_archived), sum(byte_count * is_archived)
+                 FROM usage WHERE byte_count > 0 GROUP BY bucket",
+            )?;
+            let read_usage = |row: &Row| {
+                let usage = BucketUsage { local_bytes: row.get(1)?, archived_bytes: row.get(2)? };
+                Ok((BucketIndex(row.get(0)?), usage))
+            };
+            Ok(select.query_map([], read_usage)?.collect::<Result<_, _>>()?)
+        })
     }
 }
 
