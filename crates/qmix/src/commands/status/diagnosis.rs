@@ -45,6 +45,10 @@ pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkRepo
     NetworkReport { health, directory_version: directory.version, cascades }
 }
 
+fn has_kind(problems: &[Problem], kinds: &[ProblemKind]) -> bool {
+    problems.iter().any(|problem| kinds.contains(&problem.kind))
+}
+
 struct Relay<'a> {
     name: &'a str,
     answer: Result<&'a RelayStatus, &'a String>,
@@ -104,7 +108,11 @@ impl Group<'_> {
         }
         let is_down = !problems.is_empty();
         problems.extend(self.find_refusal().filter(|_| self.index == GroupIndex(0)));
-        problems.extend(self.find_lagging_mailboxes());
+        // An offline newsroom is normal. It needs attention only when disk space does.
+        let mut notices = self.find_lagging_mailboxes();
+        if members.iter().any(|member| has_kind(&member.problems, &[Disk])) {
+            problems.append(&mut notices);
+        }
         let has_problem =
             !problems.is_empty() || members.iter().any(|member| member.health != Health::Healthy);
         GroupReport {
@@ -114,6 +122,7 @@ impl Group<'_> {
             open_batch,
             retired_batch: self.get_vouched(|status| status.retired_batch),
             problems,
+            notices,
             members,
         }
     }
@@ -159,9 +168,6 @@ impl Group<'_> {
 
     fn diagnose_member(&self, member: MemberIndex, relay: &Relay) -> MemberReport {
         let mut problems = self.find_accusations(member);
-        let has_kind = |problems: &[Problem], kinds: &[ProblemKind]| {
-            problems.iter().any(|problem| kinds.contains(&problem.kind))
-        };
         let mut is_down = has_kind(&problems, &[Unreachable, Lying]);
         match (relay.answer, relay.details) {
             (Err(error), _) => {

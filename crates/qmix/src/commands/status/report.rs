@@ -117,6 +117,8 @@ pub struct GroupReport {
     pub open_batch: BatchNumber,
     pub retired_batch: BatchNumber,
     pub problems: Vec<Problem>,
+    /// Findings that do not affect `health`.
+    pub notices: Vec<Problem>,
     pub members: Vec<MemberReport>,
 }
 
@@ -141,6 +143,7 @@ impl NetworkReport {
             for group in groups {
                 lines.push(group.format_summary());
                 lines.extend(format_problems(&group.problems, 4));
+                lines.extend(group.notices.iter().map(|item| format!("    note: {}", item.reason)));
                 for member in &group.members {
                     if includes_healthy_members || member.health != Health::Healthy {
                         lines.push(member.format_summary());

@@ -49,20 +49,43 @@ fn list_member_kinds(report: &NetworkReport, member: usize) -> Vec<ProblemKind> 
     list_kinds(&report.cascades[0].groups[0].members[member].problems)
 }
 
+/// Returns a status that lists one mailbox three times.
+fn build_lagging_status() -> BucketStatus {
+    let mailbox = LaggingMailbox {
+        name: "absent".into(),
+        bucket: BucketIndex(0),
+        acknowledged_batch: BatchNumber(4),
+        backlog_bytes: 5_000_000_000,
+    };
+    BucketStatus { lagging_mailboxes: vec![mailbox; 3], ..Default::default() }
+}
+
+#[test]
+fn offline_newsroom_is_a_notice_until_a_disk_fills() {
+    let diagnose_with_disk = |remaining_days: u64| {
+        diagnose_group(|index, relay| {
+            relay.members[0].buckets = Some(build_lagging_status());
+            relay.disk.remaining_seconds = (index == 0).then_some(remaining_days * 24 * 3600);
+            true
+        })
+    };
+    let report = diagnose_with_disk(30);
+    assert_eq!(report.health, Health::Healthy);
+    assert!(report.format_text(false).contains(r#"note: mailbox "absent" holds back"#));
+
+    let report = diagnose_with_disk(2);
+    assert_eq!(report.health, Health::Degraded);
+    assert_eq!(list_kinds(&report.cascades[0].groups[0].problems), [ProblemKind::LaggingMailbox]);
+    assert!(!report.format_text(false).contains("note:"));
+}
+
 #[test]
 fn findings_about_others_need_three_of_seven_members() {
     let diagnose_with_accusers = |accuser_count| {
         diagnose_group(|index, relay| {
             if index < accuser_count {
-                let mailbox = LaggingMailbox {
-                    name: "absent".into(),
-                    bucket: BucketIndex(0),
-                    acknowledged_batch: BatchNumber(4),
-                    backlog_bytes: 5_000_000_000,
-                };
                 let MemberDetails { status, buckets, .. } = &mut relay.members[0];
-                let lagging_mailboxes = vec![mailbox; 3];
-                *buckets = Some(BucketStatus { lagging_mailboxes, ..Default::default() });
+                *buckets = Some(build_lagging_status());
                 status.lying_members.insert(MemberIndex(6));
                 status.slow_members.insert(MemberIndex(5));
                 status.retired_batch = BatchNumber(1000);
@@ -72,15 +95,15 @@ fn findings_about_others_need_three_of_seven_members() {
             true
         })
     };
-    assert_eq!(diagnose_with_accusers(2).health, Health::Healthy);
+    let report = diagnose_with_accusers(2);
+    assert_eq!(report.health, Health::Healthy);
+    assert_eq!(list_kinds(&report.cascades[0].groups[0].notices), []);
     let report = diagnose_with_accusers(3);
     assert_eq!(report.health, Health::Degraded);
     assert_eq!(list_member_kinds(&report, 6), [Lying, Behind]);
     assert_eq!(list_member_kinds(&report, 5), [Slow, Behind]);
-    assert_eq!(
-        list_kinds(&report.cascades[0].groups[0].problems),
-        [Refusing, ProblemKind::LaggingMailbox]
-    );
+    assert_eq!(list_kinds(&report.cascades[0].groups[0].problems), [Refusing]);
+    assert_eq!(list_kinds(&report.cascades[0].groups[0].notices), [ProblemKind::LaggingMailbox]);
     assert!(report.format_text(false).contains(r#""absent" holds back the deletion of 5.0 GB"#));
 }
 
