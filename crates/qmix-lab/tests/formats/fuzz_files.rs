@@ -4,12 +4,16 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use bytes::Bytes;
 use qmix::authority::{read_descriptor, read_newsroom_list, write_descriptor};
 use qmix::devnet::RelayId;
 use qmix_client::config::ClientConfig;
 use qmix_client::connection::Connection;
 use qmix_client::files::read_toml;
+use qmix_client::newsroom::{NewsroomKey, NewsroomPublicKey};
+use qmix_protocol::blob::{Blob, BlobId};
 use qmix_protocol::directory::{Parameters, SignedDirectory};
+use qmix_protocol::driver::{RecordKey, Secrets, Table};
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::keys::SecretsFile;
 use qmix_protocol::mailbox::{ReadQuery, ReadReply};
@@ -79,8 +83,10 @@ async fn bucket_store_serves_no_altered_page() {
     for (round, (id, sample, target)) in scale_rounds(90).zip(cases.iter().cycle()) {
         cases.iter().for_each(|(_, sample, target)| copy_directory(sample, target));
         restore_with_mutant(&mut mutator, sample, target);
-        // A store that cannot open its files says so and stops the relay.
-        let Ok(relay) = network.start_relay(*id).await else { continue };
+        let relay = match network.start_relay(*id).await {
+            Err(error) if format!("{error:#}").contains("has format version") => continue,
+            result => result.unwrap_or_else(|error| panic!("round {round}: {error:#}")),
+        };
         let config = relay.get_handle().get_member(CascadeId(0)).unwrap().config.clone();
         let descriptor = &config.directory.cascades[0].groups[1][usize::from(id.member)];
         let mut connection = Connection::open(descriptor, None).await.unwrap();
@@ -170,4 +176,50 @@ fn mutated_inputs_of_the_authority_fail_with_their_path() {
     fuzz_text_file(list.as_bytes(), read_newsroom_list);
     let utf16 = Vec::from_iter(format!("\u{feff}{list}").encode_utf16().flat_map(u16::to_le_bytes));
     fuzz_text_file(&utf16, read_newsroom_list);
+}
+
+#[test]
+fn mutated_storage_files_never_yield_altered_data() {
+    let (value, id) = (Bytes::from(vec![7; 100]), BlobId::Input { batch: BatchNumber(1) });
+    let blob = Blob::split(value.clone(), 40);
+    let sample_directory = tempfile::tempdir().unwrap();
+    let (mut storage, _) = MemberStorage::open(sample_directory.path()).unwrap();
+    let keys = [0, 1, 2].map(|byte| RecordKey { table: Table::Entry, key: vec![byte] });
+    for key in &keys {
+        storage.records.append_changes(&[(key.clone(), Some(value.clone()))]).unwrap();
+    }
+    storage.secrets.write_secrets(&Secrets(value.to_vec().into())).unwrap();
+    storage.blobs.store_blob(id, &blob).unwrap();
+
+    let (mut mutator, directory) = (Mutator::new(0), TempDir::new().unwrap());
+    for _ in scale_rounds(150) {
+        restore_with_mutant(&mut mutator, sample_directory.path(), directory.path());
+        let Ok((_, state)) = MemberStorage::open(directory.path()) else { continue };
+        assert!(state.records.keys().eq(&keys[..state.records.len()]));
+        assert!(state.records.values().all(|stored| *stored == value));
+        assert!(state.secrets.0.is_empty() || *state.secrets.0 == value);
+        assert!(state.blobs.iter().all(|stored| stored == (&id, &blob)));
+    }
+}
+
+#[test]
+fn mutated_newsroom_keys_give_an_error_or_the_same_key() {
+    let (mut mutator, directory) = (Mutator::new(0), TempDir::new().unwrap());
+    let path = directory.path().join("file");
+    let key = NewsroomKey::from_seed([1; 32]);
+    key.save(&path).unwrap();
+    let sample = fs::read(&path).unwrap();
+    for _ in scale_rounds(500) {
+        fs::write(&path, mutator.mutate_bytes(&sample)).unwrap();
+        if let Ok(loaded) = NewsroomKey::load(&path) {
+            assert_eq!(loaded.get_public(), key.get_public());
+        }
+    }
+    let sample = key.get_public().to_string();
+    for _ in scale_rounds(2000) {
+        let bytes = mutator.mutate_bytes(sample.as_bytes());
+        if let Ok(parsed) = String::from_utf8_lossy(&bytes).parse::<NewsroomPublicKey>() {
+            assert_eq!(parsed, key.get_public());
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use qmix::devnet::get_mailbox_name;
 use qmix_client::connection::{Connection, ConnectionError, decode_body};
 use qmix_client::source::{Source, Tip};
@@ -26,20 +27,28 @@ use crate::samples::{Network, build_spec};
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 /// Some mutants are valid requests that wait.
 const MUTANT_TIMEOUT: Duration = Duration::from_millis(30);
+const ESCAPED_BYTES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/');
 
-/// Posts mutants of `body`, which must get a response or wait, and returns the response to `body`.
+/// Posts mutants of the path and of `body`, which must get a response or wait, and returns the
+/// response to the original.
 async fn fuzz_route(relay: &RelayDescriptor, route: &str, body: Vec<u8>) -> Option<Bytes> {
     let (mut mutator, path) = (Mutator::new(0), format!("/v1/cascades/0/{route}"));
-    let post = async |body: Vec<u8>| {
-        Connection::open(relay, None).await?.post(&path, body.into(), MAX_REPLY_BYTES).await
+    let post = async |path: &str, body: Vec<u8>| {
+        Connection::open(relay, None).await?.post(path, body.into(), MAX_REPLY_BYTES).await
     };
-    for round in scale_rounds(100) {
-        match timeout(MUTANT_TIMEOUT, post(mutator.mutate_bytes(&body))).await {
+    let mut mutants =
+        Vec::from_iter(scale_rounds(100).map(|_| (path.clone(), mutator.mutate_bytes(&body))));
+    mutants.extend(scale_rounds(30).map(|_| {
+        let bytes = mutator.mutate_text(&path.as_bytes()[1..]);
+        (format!("/{}", percent_encode(&bytes, ESCAPED_BYTES)), body.clone())
+    }));
+    for (round, (path, body)) in mutants.into_iter().enumerate() {
+        match timeout(MUTANT_TIMEOUT, post(&path, body)).await {
             Err(_) | Ok(Ok(_) | Err(ConnectionError::Status { status: 400..500, .. })) => {}
             Ok(Err(error)) => panic!("round {round} of {route}: {error}"),
         }
     }
-    post(body).await.ok()
+    post(&path, body).await.ok()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,9 +2,15 @@
 //!
 //! `QMIX_FUZZ_SCALE=100` multiplies the number of mutants, and `QMIX_FUZZ_SEED` changes them.
 
+mod cascade;
 mod fuzz_clients;
 mod fuzz_files;
+mod fuzz_generated;
 mod fuzz_members;
+mod fuzz_pages;
+mod fuzz_peers;
+mod fuzz_restore;
 mod fuzz_routes;
 mod mutation;
+mod node;
 mod samples;

@@ -1,6 +1,8 @@
 //! Seeded mutation of valid encodings.
 
-use std::sync::mpsc;
+use std::cell::Cell;
+use std::panic;
+use std::sync::{Once, mpsc};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,6 +34,20 @@ pub fn run_with_timeout<T: Send + 'static>(
     let (sender, receiver) = mpsc::channel();
     std::thread::spawn(move || sender.send(decode()));
     receiver.recv_timeout(HANG_TIMEOUT).unwrap_or_else(|error| panic!("round {round}: {error}"))
+}
+
+/// Returns how often this thread has panicked since the first call. Tokio catches a task's panic.
+pub fn count_panics() -> usize {
+    thread_local!(static PANIC_COUNT: Cell<usize> = const { Cell::new(0) });
+    static INSTALLATION: Once = Once::new();
+    INSTALLATION.call_once(|| {
+        let previous_hook = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            PANIC_COUNT.set(PANIC_COUNT.get() + 1);
+            previous_hook(info);
+        }));
+    });
+    PANIC_COUNT.get()
 }
 
 pub struct Mutator {

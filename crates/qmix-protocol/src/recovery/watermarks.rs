@@ -1,6 +1,7 @@
 //! The watermarks of a running member and of its peers.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -9,6 +10,9 @@ use crate::agreement::CommitProof;
 use crate::context::Context;
 use crate::driver::{Action, DiskState, RecordError, Table};
 use crate::ids::{BatchNumber, MemberIndex};
+
+/// Takes 2^27 starts to reach, and leaves room for every later increment.
+const MAX_LOG_INDEX: u64 = 1 << 63;
 
 /// The only record of the recovery table.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -28,7 +32,12 @@ pub struct Watermarks {
 impl Watermarks {
     pub(super) fn read(disk: &DiskState) -> Result<Self, RecordError> {
         let record = disk.decode_table::<(), Record>(Table::Recovery)?.remove(&());
-        Ok(Self { record: record.unwrap_or_default(), latest_own: None })
+        let record = record.unwrap_or_default();
+        if record.log_index > MAX_LOG_INDEX {
+            let message = format!("log_index {} exceeds {MAX_LOG_INDEX}", record.log_index);
+            return Err(RecordError { table: Table::Recovery, source: io::Error::other(message) });
+        }
+        Ok(Self { record, latest_own: None })
     }
 
     /// `latest_proof` is the agreement's proof of the highest batch.
