@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use qmix_protocol::blob::BlobId;
 use qmix_protocol::driver::Job;
+use qmix_protocol::transfer::{self, ObjectId};
 use qmix_protocol::{Action, Input, Message, Peer, Time};
 use rand::{Rng, SeedableRng};
 
@@ -66,6 +67,7 @@ pub struct World {
     /// The second part of the key keeps simultaneous events in order.
     events: BTreeMap<(Time, u64), Event>,
     event_count: u64,
+    cancelled_chunk_count: usize,
     is_tracing: bool,
 }
 
@@ -93,6 +95,7 @@ impl World {
             armed_faults: Vec::new(),
             events: BTreeMap::new(),
             event_count: 0,
+            cancelled_chunk_count: 0,
             is_tracing,
         };
         world.write_trace(None, format_args!("{:?}", world.plan.parameters));
@@ -132,7 +135,7 @@ impl World {
                 Err(_) => {}
             }
         }
-        self.checker.finish(self.now, self.event_count)
+        self.checker.finish(self.now, self.event_count, self.cancelled_chunk_count)
     }
 
     pub fn write_trace(&self, node: Option<NodeIndex>, text: std::fmt::Arguments) {
@@ -338,6 +341,10 @@ impl World {
                 self.schedule_process_event(node, time, ProcessEvent::FinishJob(job));
                 return Ok(());
             }
+            Action::CancelChunks { to, object } => {
+                self.cancel_chunks(node, to, object);
+                return Ok(());
+            }
             Action::StoreBlob { id, blob } => (Some(id), BulkWrite::Blob(id, blob)),
             Action::DeleteBlob(id) => (Some(id), BulkWrite::DeleteBlob(id)),
             Action::StoreOutput { batch, output } => (None, BulkWrite::Output(batch, output)),
@@ -377,6 +384,19 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Links have no send queue, so every chunk that has not arrived counts as queued.
+    fn cancel_chunks(&mut self, sender: NodeIndex, receiver: Peer, cancelled_object: ObjectId) {
+        let is_cancelled = |_: &_, event: &mut Event| {
+            let Event::Deliver { from, to, incarnations, message } = event else { return false };
+            let Message::Transfer(transfer::Message::Chunk { object, .. }) = **message else {
+                return false;
+            };
+            (*from, self.nodes[*to].peer, object) == (sender, receiver, cancelled_object)
+                && incarnations[0] == self.nodes[sender].incarnation
+        };
+        self.cancelled_chunk_count += self.events.extract_if(.., is_cancelled).count();
     }
 
     fn deliver_message(

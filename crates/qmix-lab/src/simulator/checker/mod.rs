@@ -176,7 +176,12 @@ impl Checker {
         Ok(())
     }
 
-    pub fn finish(&self, now: Time, event_count: u64) -> Result<Summary> {
+    pub fn finish(
+        &self,
+        now: Time,
+        event_count: u64,
+        cancelled_chunk_count: usize,
+    ) -> Result<Summary> {
         let fault_count = self.committees[0].fault_count() as u64;
         let count_views =
             |min_view| self.decision_views.values().filter(|&&v| v >= min_view).count();
@@ -184,6 +189,7 @@ impl Checker {
         Ok(Summary {
             virtual_time: now.0,
             event_count,
+            cancelled_chunk_count,
             decision_count: count_views(0),
             view_change_count: count_views(1),
             coin_decision_count: count_views(fault_count + 1),
