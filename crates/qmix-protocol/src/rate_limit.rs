@@ -19,4 +19,13 @@ impl RateLimit {
     pub fn consume(&mut self, now: Time, cost: Duration) {
         self.full_at = self.full_at.max(now) + cost;
     }
+
+    /// Consumes `cost` if [`Self::is_available`] holds for `burst`, and returns whether it did.
+    pub fn try_consume(&mut self, now: Time, cost: Duration, burst: Duration) -> bool {
+        let is_available = self.is_available(now, burst);
+        if is_available {
+            self.consume(now, cost);
+        }
+        is_available
+    }
 }

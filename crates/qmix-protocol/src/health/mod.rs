@@ -297,12 +297,8 @@ impl Health {
         let previous_faulty = std::mem::replace(&mut self.faulty, worst_first.clone().collect());
         for member in self.faulty.difference(previous_faulty).iter() {
             let limit = &mut self.failure_limits[member.index()];
-            if limit.is_available(
-                context.now,
-                TOLERATED_FAILURE_INTERVAL * (TOLERATED_FAILURE_COUNT - 1),
-            ) {
-                limit.consume(context.now, TOLERATED_FAILURE_INTERVAL);
-            } else {
+            let burst = TOLERATED_FAILURE_INTERVAL * (TOLERATED_FAILURE_COUNT - 1);
+            if !limit.try_consume(context.now, TOLERATED_FAILURE_INTERVAL, burst) {
                 self.penalize(context, member, Offense::Flapped);
             }
         }

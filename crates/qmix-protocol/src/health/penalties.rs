@@ -113,9 +113,8 @@ impl Penalties {
     pub fn withdraw_delay_penalty(&mut self, now: Time, member: MemberIndex) {
         let limit = self.withdrawal_limits.entry(member).or_default();
         if self.penalties.get(&member).is_some_and(|penalty| penalty.is_for_delay)
-            && limit.is_available(now, MIN_PENALTY * (WITHDRAWAL_BURST_COUNT - 1))
+            && limit.try_consume(now, MIN_PENALTY, MIN_PENALTY * (WITHDRAWAL_BURST_COUNT - 1))
         {
-            limit.consume(now, MIN_PENALTY);
             self.penalties.remove(&member);
         }
     }

@@ -67,21 +67,10 @@ struct Source {
 /// The state of a source when it lost its stripes.
 #[derive(Debug)]
 struct Hedge {
-    /// It made no progress, as opposed to being slow or refusing.
+    /// It made no progress, as opposed to being slow.
     was_stalled: bool,
     received_chunk_count: usize,
     owed_chunk_count: usize,
-}
-
-impl Source {
-    fn release_stripes(&mut self, assembly: Option<&Assembly>, was_stalled: bool) {
-        let stripes = std::mem::take(&mut self.stripes);
-        self.hedge = Some(Hedge {
-            was_stalled,
-            received_chunk_count: self.received_indexes.len(),
-            owed_chunk_count: assembly.map_or(1, |item| item.count_missing_chunks(stripes)),
-        });
-    }
 }
 
 #[derive(Debug)]
@@ -138,9 +127,12 @@ impl Download {
         }
     }
 
-    pub fn handle_refusal(&mut self, from: Peer) {
+    /// An honest source refuses only at its rate limit, and a faulty one can spend a hedge delay
+    /// first. Both are avoided from the first refusal on, and neither is accused.
+    pub fn handle_refusal(&mut self, now: Time, records: &mut SourceRecords, from: Peer) {
         if let Some(source) = self.sources.get_mut(&from).filter(|source| source.stripes != 0) {
-            source.release_stripes(self.assembly.as_ref(), false);
+            source.stripes = 0;
+            records.demote_source(from, now);
             self.failed_sources.insert(from);
         }
     }
@@ -227,7 +219,7 @@ impl Download {
             return None;
         }
         self.release_late_sources(context, records, incomplete_stripes, plan, timeout_percent);
-        let mut candidates = self.choose_sources(context.now, health, records, plan);
+        let mut candidates = self.choose_sources(context, health, records, plan);
         let chunk_count =
             self.assembly.as_ref().map_or(records.last_chunk_count, Assembly::chunk_count);
         let is_redundant = !is_congested
@@ -320,8 +312,8 @@ impl Download {
             self.assembly.as_ref().filter(|_| plan.max_untrusted_bytes > 0).map(|a| a.digest);
         let total_bytes = self.assembly.as_ref().map_or(0, Assembly::estimate_total_bytes);
         let delay = HEDGE_DELAY + HEDGE_DELAY_PER_MEGABYTE * (total_bytes / 1_000_000) as u32;
-        let delay = scale_timeout(delay.min(MAX_HEDGE_DELAY), timeout_percent)
-            * (1 << self.round_count.min(2));
+        let delay =
+            scale_timeout(delay.min(MAX_HEDGE_DELAY), timeout_percent) * self.get_round_factor();
         let stripe_bytes = total_bytes.div_ceil(STRIPE_COUNT);
         for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| source.stripes != 0) {
             if source.stripes & incomplete_stripes == 0 {
@@ -345,15 +337,26 @@ impl Download {
                 deadline = deadline.min(finish_time + delay * 2 + finish_time.since(start) * 2);
             }
             if is_stalled || context.is_due(deadline) {
-                source.release_stripes(self.assembly.as_ref(), is_stalled);
+                let (stripes, assembly) =
+                    (std::mem::take(&mut source.stripes), self.assembly.as_ref());
+                source.hedge = Some(Hedge {
+                    was_stalled: is_stalled,
+                    received_chunk_count: source.received_indexes.len(),
+                    owed_chunk_count: assembly.map_or(1, |item| item.count_missing_chunks(stripes)),
+                });
                 self.failed_sources.insert(peer);
             }
         }
     }
 
+    fn get_round_factor(&self) -> u32 {
+        1 << self.round_count.min(2)
+    }
+
+    /// Once all sources have failed, it returns none until a hedge delay after the last request.
     fn choose_sources(
         &mut self,
-        now: Time,
+        context: &mut Context,
         health: &Health,
         records: &SourceRecords,
         plan: &FetchPlan,
@@ -366,17 +369,23 @@ impl Download {
             let peers = iter_peers(tier).filter(|&peer| {
                 health.is_reachable(peer)
                     && !self.failed_sources.contains(&peer)
-                    && records.get_standing(peer, now) <= worst_standing
+                    && records.get_standing(peer, context.now) <= worst_standing
             });
             peers.collect::<Vec<_>>()
         });
         let peers = choices.find(|peers| !peers.is_empty());
-        if peers.is_none() && !self.failed_sources.is_empty() {
+        if peers.is_none() && !self.failed_sources.is_empty() && self.is_next_round_due(context) {
             self.failed_sources.clear();
-            self.round_count += 1;
-            return self.choose_sources(now, health, records, plan);
+            // While no timer can run, the plan may list only faulty sources.
+            self.round_count += u32::from(self.trusted.is_some() || plan.max_untrusted_bytes > 0);
+            return self.choose_sources(context, health, records, plan);
         }
         peers.unwrap_or_default()
+    }
+
+    fn is_next_round_due(&self, context: &mut Context) -> bool {
+        let request_time = self.sources.values().map(|source| source.request_time).max();
+        context.is_due(request_time.unwrap_or_default() + HEDGE_DELAY * self.get_round_factor())
     }
 
     /// Makes `candidates` f+1 sources, so that one of them is honest, unless one that is distrusted

@@ -132,7 +132,7 @@ impl Transfers {
             }
             Message::Refusal { object } => {
                 if let Some(download) = self.downloads.get_mut(&object) {
-                    download.handle_refusal(from);
+                    download.handle_refusal(context.now, &mut self.sources, from);
                 }
             }
             Message::Chunk { object, index, chunk } => {

@@ -12,7 +12,8 @@ use crate::rate_limit::RateLimit;
 const PROGRESS_BYTES_PER_SECOND: f64 = 2e6;
 /// A source may be late twice in a row, and then once in this time.
 const TOLERATED_DELAY_INTERVAL: Duration = Duration::from_secs(6);
-/// Time for which a source that is late more often is avoided. It doubles with each repeat.
+/// Time for which a source that is late more often, or refuses a request, is avoided. It doubles
+/// with each repeat.
 const DEMOTION_DURATION: Duration = Duration::from_secs(15);
 const MAX_DOUBLINGS: u32 = 4;
 /// Time for which a source that withheld or falsified data is asked last, at first and later.
@@ -23,7 +24,7 @@ const DISTRUST_DURATION: Duration = Duration::from_secs(240);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Good,
-    /// It was late repeatedly, as an honest source on a slow link is.
+    /// It refused a request or was late repeatedly, which an honest source may do.
     Demoted,
     /// It sent wrong data, or a source that was asked later delivered its part instead.
     Distrusted,
@@ -63,11 +64,17 @@ impl SourceRecords {
 
     pub fn record_delay(&mut self, peer: Peer, now: Time) {
         let record = self.records.entry(peer).or_default();
+        if record.demoted_until <= now
+            && !record.delays.try_consume(now, TOLERATED_DELAY_INTERVAL, TOLERATED_DELAY_INTERVAL)
+        {
+            self.demote_source(peer, now);
+        }
+    }
+
+    pub fn demote_source(&mut self, peer: Peer, now: Time) {
+        let record = self.records.entry(peer).or_default();
         if record.demoted_until > now {
             return;
-        }
-        if record.delays.is_available(now, TOLERATED_DELAY_INTERVAL) {
-            return record.delays.consume(now, TOLERATED_DELAY_INTERVAL);
         }
         if now.since(record.demoted_until) > DEMOTION_DURATION * 4 {
             record.demotion_count = 0;

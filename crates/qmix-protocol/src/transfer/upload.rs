@@ -71,14 +71,11 @@ impl Uploads {
             // A request without stripes is for the manifest alone.
             if repeat_count > 0 || request.stripes == 0 && sent_stripes.is_some() {
                 let limit = self.repeat_limits.entry(peer).or_default();
-                if !limit.is_available(context.now, REPEAT_INTERVAL * REPEAT_BURST_COUNT) {
+                let cost = REPEAT_INTERVAL * repeat_count.max(1) / STRIPE_COUNT as u32;
+                if !limit.try_consume(context.now, cost, REPEAT_INTERVAL * REPEAT_BURST_COUNT) {
                     context.send(peer, Message::Refusal { object });
                     return false;
                 }
-                limit.consume(
-                    context.now,
-                    REPEAT_INTERVAL * repeat_count.max(1) / STRIPE_COUNT as u32,
-                );
             }
             self.sent_stripes.insert((object, peer), sent_stripes.unwrap_or(0) | request.stripes);
             context.send(peer, Message::Manifest { object, manifest: blob.get_manifest() });

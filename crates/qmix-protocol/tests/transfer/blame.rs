@@ -1,35 +1,14 @@
 //! A download blames only the source that sent wrong data, and that source cannot shed the blame.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use qmix_crypto::{Chunk, Digest, IdentitySecret};
+use qmix_crypto::Chunk;
 use qmix_protocol::blob::Blob;
-use qmix_protocol::committee::{Committee, Signer};
-use qmix_protocol::context::{Context, MemberConfig};
-use qmix_protocol::directory::{Directory, Parameters};
 use qmix_protocol::health::{Health, Heartbeat, Offense, OwnState, Rank};
-use qmix_protocol::transfer::{FetchPlan, Message, ObjectId, ObjectKind, Transfers};
-use qmix_protocol::{BatchNumber, CascadeId, GroupIndex, MemberIndex, MemberSet, Peer, Time};
+use qmix_protocol::transfer::{Message, ObjectId, ObjectKind, Transfers};
+use qmix_protocol::{BatchNumber, MemberIndex, Peer};
 
-const GROUP: GroupIndex = GroupIndex(0);
-
-fn build_context() -> Context {
-    let secrets: Vec<_> = (0..4).map(|index| IdentitySecret::from_seed([index; 32])).collect();
-    let identities = secrets.iter().map(IdentitySecret::get_public).collect();
-    let network = Digest::default();
-    let committee = Arc::new(Committee::new(network, CascadeId(0), GROUP, identities).unwrap());
-    let directory =
-        Directory { network, version: 1, cascades: vec![], bucket_count: 1, mailboxes: vec![] };
-    let secret = Arc::new(secrets[0].clone());
-    let config = MemberConfig {
-        signer: Signer { committee: committee.clone(), index: MemberIndex(0), secret },
-        committees: vec![committee],
-        parameters: Parameters::default(),
-        directory: Arc::new(directory),
-    };
-    Context::new(config, [0; 32], Time::default())
-}
+use crate::fixture::{GROUP, build_context, build_plan};
 
 #[test]
 fn wrong_chunk_ahead_of_the_manifest_is_blamed_on_its_sender() {
@@ -39,15 +18,7 @@ fn wrong_chunk_ahead_of_the_manifest_is_blamed_on_its_sender() {
         health.handle_heartbeat(context.now, peer, Heartbeat::default());
     }
     let blob = Blob::split(vec![1, 2].into(), 1);
-    let sources = (GROUP, MemberSet::from_iter([honest.member, faulty.member]));
-    let plan = FetchPlan {
-        digest: Some(blob.compute_digest()),
-        max_untrusted_bytes: 0,
-        sources: [sources; 2],
-        producers: sources,
-        is_urgent: false,
-        grace: Duration::ZERO,
-    };
+    let plan = build_plan(&blob, &[honest, faulty]);
     let object = ObjectId { batch: BatchNumber(1), kind: ObjectKind::Step(1) };
     let mut transfers = Transfers::default();
     assert_eq!(transfers.fetch(context, &health, object, &plan), None);

@@ -1,0 +1,6 @@
+//! Downloads from sources that lie, refuse or stay silent.
+
+mod blame;
+mod delays;
+mod fixture;
+mod limits;
