@@ -13,6 +13,7 @@ pub mod directory;
 pub mod driver;
 pub mod entry;
 pub mod filter;
+mod forgers;
 pub mod handoff;
 pub mod health;
 pub mod ids;

@@ -42,6 +42,7 @@ use crate::api::{EpochKeys, MemberStatus};
 use crate::certificate::EpochKeysStatement;
 use crate::context::Context;
 use crate::driver::{DiskState, RecordError, Table};
+use crate::forgers::Forgers;
 use crate::ids::{Epoch, MemberIndex, MemberSet, Peer, Time};
 use certificates::CertificateStore;
 use dealer::Dealer;
@@ -53,8 +54,6 @@ use voting::KeyVoting;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Minimum time between two answers to one member's requests for secrets.
 const MIN_SHARING_INTERVAL: Duration = Duration::from_millis(250);
-/// A forged certificate or secret is costly to check, so its sender is ignored for this long.
-const FORGERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -99,7 +98,7 @@ pub struct Keys {
     missing_dealers: MemberSet,
     is_missing_secrets: bool,
     sharing_allowed_at: BTreeMap<MemberIndex, Time>,
-    ignored_until: BTreeMap<Peer, Time>,
+    forgers: Forgers,
     retry_deadline: Option<Time>,
     /// Whether the state changed since the last poll.
     is_dirty: bool,
@@ -132,7 +131,7 @@ impl Keys {
             missing_dealers: MemberSet::EMPTY,
             is_missing_secrets: false,
             sharing_allowed_at: BTreeMap::new(),
-            ignored_until: BTreeMap::new(),
+            forgers: Forgers::default(),
             retry_deadline: None,
             is_dirty: true,
         };
@@ -141,7 +140,7 @@ impl Keys {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, from: Peer, message: Message) {
-        if self.ignored_until.get(&from).is_some_and(|&time| context.now < time) {
+        if self.forgers.is_ignored(context.now, from) {
             return;
         }
         self.is_dirty = true;
@@ -185,7 +184,7 @@ impl Keys {
             }
         }
         if !is_authentic {
-            self.ignored_until.insert(from, context.now + FORGERY_TIMEOUT);
+            self.forgers.record_forgery(context.now, from);
         }
     }
 

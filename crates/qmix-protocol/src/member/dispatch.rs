@@ -14,9 +14,6 @@ use crate::mixing::Mixer;
 use crate::report::Report;
 use crate::transfer::{ObjectId, ObjectKind};
 
-/// A forged certificate costs a pairing check, so its sender is ignored for this long.
-const FORGERY_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// A resynchronization resends blocks and certificates, so a peer gets at most one in this time.
 const RESYNCHRONIZATION_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -92,10 +89,10 @@ impl RunningMember {
             }
             Message::Keys(message) => self.keys.handle_message(context, from, message),
             Message::Handoff(message) => {
-                if self.ignored_until.get(&from).is_none_or(|&time| time <= context.now)
+                if !self.forgers.is_ignored(context.now, from)
                     && !self.handle_handoff(context, from, *message)
                 {
-                    self.ignored_until.insert(from, context.now + FORGERY_TIMEOUT);
+                    self.forgers.record_forgery(context.now, from);
                 }
             }
             Message::Transfer(message) => {

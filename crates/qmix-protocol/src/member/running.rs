@@ -1,14 +1,16 @@
 //! Connects the modules of a member that has passed the recovery check.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use crate::agreement::{self, Agreement};
 use crate::api::MemberStatus;
 use crate::certificate::BatchPosition;
 use crate::context::Context;
-use crate::driver::{DiskState, RecordError};
+use crate::driver::{DiskState, RecordError, Table};
 use crate::entry::opening::EpochOpening;
 use crate::entry::{self, Entry};
+use crate::forgers::Forgers;
 use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, Certifier, Checkpoint};
 use crate::health::{Health, Offense, OwnState};
 use crate::ids::{BatchNumber, MemberSet, Peer, Time};
@@ -38,8 +40,8 @@ pub struct RunningMember {
     pub certifier: Certifier,
     pub transfers: Transfers,
     pub health: Health,
-    /// Handoff messages of a peer that forged a certificate are ignored until this time.
-    pub ignored_until: BTreeMap<Peer, Time>,
+    /// The peers whose handoff messages are ignored.
+    pub forgers: Forgers,
     pub resynchronization_requests: BTreeSet<Peer>,
     pub next_resynchronizations: BTreeMap<Peer, Time>,
     /// The positions of decided entry batches whose packets are not complete yet.
@@ -79,6 +81,11 @@ impl RunningMember {
         first_voting_batch: BatchNumber,
     ) -> Result<Self, RecordError> {
         let certifier = Certifier::new(context, disk)?;
+        // The modules iterate over the ledger's ranges of batches and epochs without a bound.
+        if certifier.checkpoint().is_some_and(|checkpoint| !checkpoint.verify(context)) {
+            let source = io::Error::other("the checkpoint does not match its certificates");
+            return Err(RecordError { table: Table::Handoff, source });
+        }
         let ledger = certifier.checkpoint().map(|checkpoint| checkpoint.ledger.clone());
         let ledger = ledger.unwrap_or_else(|| Ledger::new(context.committee().member_count()));
         let (next_batch, schedule) = (ledger.next_batch, ledger.schedule.clone());
@@ -86,7 +93,7 @@ impl RunningMember {
         let first_signing_batch = if is_entry || first_voting_batch == BatchNumber::CEREMONY {
             first_voting_batch
         } else {
-            BatchNumber(first_voting_batch.0 + ACCEPTANCE_WINDOW)
+            BatchNumber(first_voting_batch.0.saturating_add(ACCEPTANCE_WINDOW))
         };
         let mut member = Self {
             watermarks,
@@ -101,7 +108,7 @@ impl RunningMember {
             certifier,
             transfers: Transfers::default(),
             health: Health::default(),
-            ignored_until: BTreeMap::new(),
+            forgers: Forgers::default(),
             resynchronization_requests: BTreeSet::new(),
             next_resynchronizations: BTreeMap::new(),
             entry_positions: BTreeMap::new(),
