@@ -29,7 +29,7 @@ const MAX_EARLY_CHUNK_COUNT: usize = 64;
 const MIN_UNTRUSTED_BYTES: usize = 8 << 20;
 
 /// Members of one group.
-pub type SourceTier = (GroupIndex, MemberSet);
+type SourceTier = (GroupIndex, MemberSet);
 
 /// Where to get an object, and how to recognize it.
 #[derive(Debug)]

@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::Chunk;
 
 pub use backoff::{CONGESTED_TIMEOUT_PERCENT, scale_timeout};
-pub use download::{FetchPlan, SourceTier};
+pub use download::FetchPlan;
 
 use crate::blob::{Blob, CHUNK_PACKET_COUNT, Manifest};
 use crate::context::Context;
