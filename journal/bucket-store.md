@@ -45,3 +45,10 @@ mailbox's. The price is that a new mailbox opens up to two epochs later.
 Sending each to all 7 members takes 7,000 requests a second at 4,000 newsrooms. One request every 4 s to the
 next member in turn, with members pulling from each other, takes 1,000. A store commits them with its floors
 every 2 s.
+
+## A damaged database
+
+A relay stopped if `backlog.sqlite` did not open. Now any statement that reports damage renames the file, and
+the refill starts over. `PRAGMA quick_check` at the start was rejected on paper: it reads the whole backlog,
+and misses later damage. So was deleting the old file after the refill: with no honest peer in reach, a refill
+looks complete.

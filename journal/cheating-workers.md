@@ -82,3 +82,19 @@ fetched step deadlocks a member that the new plan makes a worker of that step.
 The 28.7 s came from first penalties of 30 s: both slow flooders returned, and one batch took 25 s. I
 restored 60 s. That makes such returns rarer and moves the first past the end of this 60 s scenario, but
 does not make one cheaper. A member on probation that computes as a fourth worker would; it is not built.
+
+## Sources that refuse
+
+A refusal counted as one tolerated delay, and a source may have one in 6 s. `tests/transfer/delays.rs` runs
+one download from two sources in virtual time, with a 50 ms round trip.
+
+| Case | Before | After |
+|---|---|---|
+| Refusal after 790 ms, a download every 6 s: delayed downloads of 100 (a silent source: 4) | 100 | at most 6 |
+| Every source refuses for 10 s: requests | 400 | 10 |
+| Refusals of a subscription, then silence: duration of the download | 3.25 s | 0.85 s |
+| A refusal followed by the chunks: the receiver's timeouts | 140% | 100% |
+
+A refusal now demotes at once. Treating a late one as withholding was rejected on paper: on a 600 ms round
+trip an honest refusal is late too, and the accusation would change the plan. The cost of demoting honest
+sources at their rate limit is not measured with real relays.

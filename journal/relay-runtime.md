@@ -67,6 +67,10 @@ live members in 200 cascades. The mutations are not coverage-guided, and a mutan
 behind a signature check is left to the simulator's Byzantine members. Archive objects and the clients' own files are
 not mutated.
 
+Restarting members from mutated records, as if the checksums matched, found an overflow of the log index and
+loops over unchecked ranges of epochs and lane heights. 600 restarts found none of them; 9 of 14 seeds failed
+within 1,800. A member now checks its stored checkpoint and decisions against their certificates and votes.
+
 ## Threads for bucket reads
 
 In a 30-minute run with 4,000 newsrooms, the largest exit member grew from 540 to 750 MiB over the last 16
