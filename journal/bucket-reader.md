@@ -43,5 +43,5 @@ batch. A hash chain in the certificates would let one verification cover a whole
 
 Committing tips takes an fsync, and discarding other mailboxes' entries does not. A request or an
 acknowledgement sent right after the commit would show the difference. Downloads therefore run up to 128 MiB
-ahead of the inbox, and acknowledgements lag by a fixed interval. The difference can still show when the inbox
-is the bottleneck of a long catch-up, or when a commit takes over 4 s.
+ahead of the inbox, and acknowledgements lag by a fixed interval. The difference still showed when the inbox
+was the bottleneck of a long catch-up, which led to [the spool](newsroom-spool.md).

@@ -90,3 +90,37 @@ end early, so `epoch_seconds` times `retained_epoch_count` is no lower bound on 
 | Leave a background process that follows until the deadline | Rejected. The next command's connections show the same, unless it becomes a daemon, which `serve` already is. |
 
 The leak stays, and the guide now uses `fetch` without `--wait`.
+
+## Senders per batch during a change
+
+Measured with `crates/qmix-lab/tests/privacy/transition.rs`: two cascades of 4 relays, default batch timing, 20 tips/s
+from fresh sources on the old version, and the new version given to one cascade's relays only. Four runs each.
+
+| Change | First batch of the activated cascade | Last two batches of the deactivated one |
+|---|---|---|
+| One to two active | 52, 58, 45, 40 (steady state 50) | |
+| Switch | 85, 112, 102, 89 (100) | 22+3, 78+6, 71+8, 29+0 |
+| Two to one | | 18+0, 24+7, 13+5, 18+9 (50) |
+
+Activation is no worse than the steady state, because a batch waits 5 s from its first packet. That holds only while
+the version spreads faster. A model of the gossip with 1,008 relays, and 9 round trips of 100 to 600 ms per transfer,
+reaches half of them in 10 s and all in 15 to 17 s.
+
+Deactivation is worse. The epoch's last batch holds only what was posted after the flagged reports, and packets for
+the old epoch got receipts for 1 to 3 s after every relay had the version. So a cheating gateway with the mirror's help
+chooses who is in that batch. The threat model's adversary gets the same at any time by blocking other clients, but
+this one needs no control of the network.
+
+A first run showed batches of 5 to 24 after an activation. That was the harness: 120 sources per second in one task.
+
+| Option, on paper | Outcome |
+|---|---|
+| A signed activation time | Rejected. Clocks may be an hour apart, so the split would last an hour instead of seconds, and the last batch would be as small. |
+| A source that was refused as inactive asks for f+1 votes | Not enough. The chance of using one of 2 cheating gateways falls only from 5/7 to 2/7. |
+| A member of an inactive cascade acknowledges no new block | Not built yet. Late packets would be excluded and rebuilt for an active cascade, which empties the last batch. The batch before it would still be cut short. |
+
+## A concealed retirement
+
+A source on a concealed version can get a receipt for a retired mailbox, whose entries the relays delete. Relays cannot
+keep them, because retirement exists to free the space of a newsroom that is gone. So refusing new tips and deleting old
+ones have to be two versions, which needs a third mailbox state in the directory.

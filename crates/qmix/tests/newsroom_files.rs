@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 
-use qmix_client::newsroom::{Inbox, KeyFormatError, NewsroomKey, NewsroomPublicKey};
+use qmix_client::newsroom::{Inbox, KeyFormatError, NewsroomError, NewsroomKey, NewsroomPublicKey};
 use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tempfile::TempDir;
@@ -106,6 +106,28 @@ fn deleted_tip_is_erased_and_does_not_come_back() {
     assert!(!workspace.does_any_file_contain("confidential"));
     assert_eq!(inbox.store_tips(CascadeId(3), BatchNumber(1), &build_tips(&bodies)).unwrap(), 0);
     assert_eq!(inbox.count_tips().unwrap().total, 199);
+}
+
+#[test]
+fn altered_tip_causes_an_error_and_hides_no_other_tip() {
+    for original in [&b"second"[..], &[2; 16]] {
+        let workspace = Workspace::new(&[b"first", b"second", b"third"]);
+        let mut bytes = fs::read(workspace.get_path("inbox")).unwrap();
+        let offset = bytes.windows(original.len()).position(|window| window == original).unwrap();
+        bytes[offset + 1] ^= 1;
+        fs::write(workspace.get_path("inbox"), bytes).unwrap();
+
+        let output = workspace.run_command("list --store inbox");
+        assert_exit_code(&output, 1, "is damaged: tip 2");
+        let listing = String::from_utf8(output.stdout).unwrap();
+        let bodies = listing.lines().filter_map(|line| line.strip_prefix("  | "));
+        assert_eq!(Vec::from_iter(bodies), ["first", "third"]);
+        assert_exit_code(&workspace.run_command("export --store inbox --output csv"), 1, "tip 2");
+        let inbox = Inbox::open(&workspace.get_path("inbox")).unwrap();
+        for result in [inbox.list_tips(0, 3), inbox.search_tips(&Default::default(), 3)] {
+            assert!(matches!(result, Err(NewsroomError::DamagedTip { sequence: 2, .. })));
+        }
+    }
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub struct BucketChunk {
     pub completed_batch: BatchNumber,
     /// The end of the last range that was skipped in this chunk, because f+1 members have deleted it.
     pub skipped_batch: Option<BatchNumber>,
+    /// The chunk reached its size limit, so pages arrive faster than they are consumed.
+    pub is_full: bool,
 }
 
 type Slot = (oneshot::Receiver<BucketEvent>, OwnedSemaphorePermit);
@@ -99,7 +101,8 @@ impl BucketReader {
                     }
                 }
             }
-            if byte_count < CHUNK_BYTES {
+            chunk.is_full = byte_count >= CHUNK_BYTES;
+            if !chunk.is_full {
                 next_event = unconstrained(self.events.next()).now_or_never().flatten();
             }
         }

@@ -8,7 +8,7 @@ use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 use super::inbox::{APPLICATION_ID, FORMAT_VERSION, read_format};
-use super::{Inbox, NewsroomError, NewsroomKey};
+use super::{Inbox, NewsroomError, NewsroomKey, drain_spool};
 use crate::files::{FileError, create_secret_file, persist_new_file};
 
 /// "qmxb".
@@ -24,9 +24,8 @@ pub fn write_backup(
     path: &Path,
     report_progress: impl FnMut(f64),
 ) -> Result<(), NewsroomError> {
-    if inbox.get_owner()?.is_some_and(|(_, owner)| owner != key.get_public().sealing_key) {
-        return Err(NewsroomError::WrongOwner { path: inbox.path().into() });
-    }
+    // The relays may have deleted the spooled entries. This also refuses another mailbox's key.
+    drain_spool(key, inbox)?;
     let file = create_secret_file(path)?;
     let write_copy = |source: &mut Connection| {
         let copy = copy_database(source, &file, report_progress)?;

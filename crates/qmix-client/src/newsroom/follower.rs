@@ -10,29 +10,37 @@ use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::subscription::{Recipient, Subscription};
+use super::sink::{Recipient, Sink};
+use super::spool::Spool;
+use super::subscription::{Cursor, Subscription};
 use super::{ExitNetwork, Inbox, NewsroomError, NewsroomKey, StoredTip};
 use crate::threads::run_blocking;
 
 /// Limit on the tips that one call of [`Follower::next_tips`] returns.
 const MAX_TIPS_PER_CALL: usize = 4096;
-/// Upper bound on the random delay before [`Follower::finish`] sends its acknowledgements.
-const MAX_FINISH_DELAY: Duration = Duration::from_millis(500);
 const FINISH_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Subscriptions = BTreeMap<CascadeId, Arc<Subscription>>;
 
 /// Stores and acknowledges a mailbox's tips in the background until it is dropped.
 pub struct Follower {
-    recipients: Arc<[Recipient]>,
+    sink: Arc<Sink>,
     /// The last sequence that was returned for each recipient.
     returned_sequences: Vec<u64>,
     /// The recipient that is served first, so that a busy one does not starve the others.
     next_index: usize,
     monitor: FollowerMonitor,
-    task: JoinSet<NewsroomError>,
+    tasks: JoinSet<Result<(), NewsroomError>>,
+}
+
+/// When a follower opens the entries that it downloads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Opening {
+    BeforeAcknowledgement,
+    InBackground,
+    Never,
 }
 
 impl Follower {
@@ -42,13 +50,32 @@ impl Follower {
         key: NewsroomKey,
         inbox: Inbox,
     ) -> Result<Self, NewsroomError> {
-        Self::start_shared(network, vec![(key, inbox)])
+        Self::start_tasks(network, vec![(key, inbox)], Opening::InBackground)
     }
 
-    /// Like [`Follower::start`], with one download for several mailboxes of the same bucket.
-    pub fn start_shared(
+    /// Like [`Follower::start`], but leaves the entries in the spool, so nothing that the process
+    /// does depends on its tips. Disconnect, and then call [`drain_spool`](super::drain_spool).
+    pub fn start_download(
+        network: &ExitNetwork,
+        key: NewsroomKey,
+        inbox: Inbox,
+    ) -> Result<Self, NewsroomError> {
+        Self::start_tasks(network, vec![(key, inbox)], Opening::Never)
+    }
+
+    /// Starts one download for several mailboxes of the same bucket, for load tests. It waits for
+    /// the inboxes, so its pace shows the relays what share of the bucket is theirs.
+    pub fn dangerously_start_without_spool(
         network: &ExitNetwork,
         mailboxes: Vec<(NewsroomKey, Inbox)>,
+    ) -> Result<Self, NewsroomError> {
+        Self::start_tasks(network, mailboxes, Opening::BeforeAcknowledgement)
+    }
+
+    fn start_tasks(
+        network: &ExitNetwork,
+        mailboxes: Vec<(NewsroomKey, Inbox)>,
+        opening: Opening,
     ) -> Result<Self, NewsroomError> {
         let directory = network.get_directory();
         let (mut buckets, mut recipients, mut returned_sequences) = (vec![], vec![], vec![]);
@@ -60,42 +87,51 @@ impl Follower {
         }
         buckets.dedup();
         let [bucket] = buckets[..] else { return Err(NewsroomError::NotOneBucket { buckets }) };
-        let recipients: Arc<[Recipient]> = recipients.into();
+        let spool = match opening {
+            Opening::BeforeAcknowledgement => None,
+            _ => Spool::open(&recipients[0].key, &recipients[0].inbox)?,
+        };
+        let sink = Arc::new(Sink::new(directory.network, recipients, spool)?);
         let (sender, subscriptions) = watch::channel(Subscriptions::new());
         let mut supervisor = Supervisor {
             network: network.clone(),
             bucket,
-            recipients: recipients.clone(),
+            sink: sink.clone(),
             subscriptions: sender,
             tasks: JoinSet::new(),
             abort_handles: BTreeMap::new(),
         };
         supervisor.update_subscriptions();
-        let mut task = JoinSet::new();
-        task.spawn(supervisor.run());
-        let monitor = FollowerMonitor { subscriptions };
-        Ok(Self { recipients, returned_sequences, next_index: 0, monitor, task })
+        let (mut tasks, (sender, drained_count)) = (JoinSet::new(), watch::channel(0));
+        tasks.spawn(supervisor.run());
+        if opening == Opening::InBackground {
+            tasks.spawn(sink.clone().drain_continuously(sender));
+        }
+        let spooled_count = sink.spooled_count.subscribe();
+        let monitor = FollowerMonitor { subscriptions, spooled_count, drained_count };
+        Ok(Self { sink, returned_sequences, next_index: 0, monitor, tasks })
     }
 
     /// Waits for tips that were stored after the start and have not been returned yet. Returns them
-    /// with the index of their mailbox in [`Follower::start_shared`], which is 0 otherwise.
+    /// with the index of their mailbox, which is 0 unless the follower has several.
     ///
     /// Cancelling the call loses nothing. After an error, drop the follower and start another.
     pub async fn next_tips(&mut self) -> Result<(usize, Vec<StoredTip>), NewsroomError> {
         loop {
-            let count = self.recipients.len();
-            let recipients = self.recipients.iter().cycle().skip(self.next_index).take(count);
+            let count = self.sink.recipients.len();
+            let recipients = self.sink.recipients.iter().cycle().skip(self.next_index).take(count);
             let arrivals = recipients.map(|item| Box::pin(item.arrival.notified()));
             let index = tokio::select! {
                 biased;
                 (_, offset, _) = select_all(arrivals) => (self.next_index + offset) % count,
-                Some(result) = self.task.join_next() => {
-                    return Err(result.expect("the supervisor neither panics nor is aborted"));
+                Some(result) = self.tasks.join_next() => {
+                    result.expect("the tasks neither panic nor are aborted")?;
+                    continue;
                 }
             };
             self.next_index = index + 1;
             // The guard restores the notification if this call is cancelled or leaves tips behind.
-            let mut guard = ArrivalGuard(Some(self.recipients.clone()), index);
+            let mut guard = ArrivalGuard(Some(self.sink.clone()), index);
             let tips = self.read_new_tips(index).await?;
             if tips.len() < MAX_TIPS_PER_CALL {
                 guard.0 = None;
@@ -107,7 +143,8 @@ impl Follower {
     }
 
     async fn read_new_tips(&mut self, index: usize) -> Result<Vec<StoredTip>, NewsroomError> {
-        let (inbox, after) = (self.recipients[index].inbox.clone(), self.returned_sequences[index]);
+        let (inbox, after) =
+            (self.sink.recipients[index].inbox.clone(), self.returned_sequences[index]);
         let tips = run_blocking(move || inbox.list_tips(after, MAX_TIPS_PER_CALL)).await?;
         self.returned_sequences[index] = tips.last().map_or(after, |tip| tip.sequence);
         Ok(tips)
@@ -117,25 +154,25 @@ impl Follower {
         self.monitor.clone()
     }
 
-    /// Stops, and acknowledges what is stored. The inbox may have more tips than `next_tips` returned.
+    /// Stops, and acknowledges what is stored. The inbox and the spool may have more tips than
+    /// `next_tips` returned.
     pub async fn finish(mut self) {
-        // The delay hides whether the last commit had tips to write. Rounding the time up would
-        // not, because a relay could send the last page just before a boundary.
-        sleep(MAX_FINISH_DELAY.mul_f64(rand::random())).await;
-        self.task.shutdown().await;
         let subscriptions = self.monitor.list_subscriptions();
+        // The caller may have seen the tips of a write whose cursor is not updated yet.
+        let _guards = join_all(subscriptions.iter().map(|item| item.write_lock.lock())).await;
+        self.tasks.shutdown().await;
         let requests = subscriptions.iter().map(|subscription| subscription.acknowledge_now());
         // A missing acknowledgement only delays deletion, and the next run repeats it.
         timeout(FINISH_TIMEOUT, join_all(requests)).await.ok();
     }
 }
 
-struct ArrivalGuard(Option<Arc<[Recipient]>>, usize);
+struct ArrivalGuard(Option<Arc<Sink>>, usize);
 
 impl Drop for ArrivalGuard {
     fn drop(&mut self) {
-        if let Some(recipients) = &self.0 {
-            recipients[self.1].arrival.notify_one();
+        if let Some(sink) = &self.0 {
+            sink.recipients[self.1].arrival.notify_one();
         }
     }
 }
@@ -153,7 +190,7 @@ pub fn find_mailbox<'a>(
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CascadeProgress {
     pub cascade: CascadeId,
-    /// The inbox has every tip up to this batch.
+    /// The spool or the inbox has every tip up to this batch.
     pub stored_batch: BatchNumber,
     /// The highest batch that is known to be certified.
     pub latest_batch: BatchNumber,
@@ -167,6 +204,9 @@ pub struct CascadeProgress {
 #[derive(Clone)]
 pub struct FollowerMonitor {
     subscriptions: watch::Receiver<Subscriptions>,
+    spooled_count: watch::Receiver<u64>,
+    /// Closed if no task drains the spool.
+    drained_count: watch::Receiver<u64>,
 }
 
 impl FollowerMonitor {
@@ -188,8 +228,9 @@ impl FollowerMonitor {
         self.subscriptions.borrow().iter().map(describe).collect()
     }
 
-    /// Waits until the inbox has every batch that the members report now. Returns the cascades that
-    /// made no progress for `stall_timeout` before that.
+    /// Waits until the follower has downloaded every batch that the members report now, and has
+    /// stored their tips if it opens entries. Returns the cascades whose download made no progress
+    /// for `stall_timeout` before that.
     pub async fn wait_until_caught_up(&self, stall_timeout: Duration) -> Vec<CascadeId> {
         let wait_for_cascade = |subscription: Arc<Subscription>| async move {
             let mut cursor = subscription.cursor.subscribe();
@@ -204,6 +245,8 @@ impl FollowerMonitor {
             catch_up.await.is_none().then_some(subscription.group.committee.cascade)
         };
         let outcomes = join_all(self.list_subscriptions().into_iter().map(wait_for_cascade)).await;
+        let spooled_count = *self.spooled_count.borrow();
+        self.drained_count.clone().wait_for(|&count| count >= spooled_count).await.ok();
         outcomes.into_iter().flatten().collect()
     }
 }
@@ -212,21 +255,21 @@ impl FollowerMonitor {
 struct Supervisor {
     network: ExitNetwork,
     bucket: BucketIndex,
-    recipients: Arc<[Recipient]>,
+    sink: Arc<Sink>,
     subscriptions: watch::Sender<Subscriptions>,
     tasks: JoinSet<Result<(), NewsroomError>>,
     abort_handles: BTreeMap<CascadeId, AbortHandle>,
 }
 
 impl Supervisor {
-    async fn run(mut self) -> NewsroomError {
+    async fn run(mut self) -> Result<(), NewsroomError> {
         loop {
             tokio::select! {
                 _ = self.network.groups.changed() => self.update_subscriptions(),
                 Some(result) = self.tasks.join_next() => match result {
-                    Ok(Err(error)) => return error,
+                    Ok(result) => result?,
                     Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-                    _ => {}
+                    Err(_) => {}
                 },
             }
         }
@@ -244,8 +287,12 @@ impl Supervisor {
                     let subscription = Arc::new(Subscription {
                         group,
                         bucket: self.bucket,
-                        recipients: self.recipients.clone(),
-                        cursor: watch::Sender::default(),
+                        sink: self.sink.clone(),
+                        write_lock: Default::default(),
+                        cursor: watch::Sender::new(Cursor {
+                            stored_batch: self.sink.get_start_cursor(id),
+                            skipped_batch: None,
+                        }),
                     });
                     self.abort_handles.insert(id, self.tasks.spawn(subscription.clone().run()));
                     subscription

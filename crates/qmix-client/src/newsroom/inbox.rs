@@ -1,5 +1,6 @@
 //! A newsroom's tips and cursors, in one SQLite database.
 
+use std::collections::BTreeMap;
 use std::fs::OpenOptions;
 use std::ops::RangeBounds;
 use std::os::unix::fs::OpenOptionsExt;
@@ -67,6 +68,7 @@ pub struct TipCounts {
 pub struct Inbox {
     connection: Arc<Mutex<Connection>>,
     path: Arc<Path>,
+    spool_directory: Option<Arc<Path>>,
 }
 
 impl Inbox {
@@ -84,7 +86,10 @@ impl Inbox {
     pub fn open_existing(path: &Path) -> Result<Self, NewsroomError> {
         // SQLite would read a relative path that starts with `file:` as a URI.
         let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
-        Self::initialize(Connection::open(absolute_path), path.into())
+        let inbox = Self::initialize(Connection::open(&absolute_path), path.into())?;
+        let mut spool_directory = absolute_path.into_os_string();
+        spool_directory.push("-spool");
+        Ok(Self { spool_directory: Some(Path::new(&spool_directory).into()), ..inbox })
     }
 
     /// Returns an inbox that is lost with the process, for tests and measurements.
@@ -97,7 +102,11 @@ impl Inbox {
         path: PathBuf,
     ) -> Result<Self, NewsroomError> {
         let connection = connection.map_err(NewsroomError::for_database(&path))?;
-        let inbox = Self { connection: Arc::new(Mutex::new(connection)), path: path.into() };
+        let inbox = Self {
+            connection: Arc::new(Mutex::new(connection)),
+            path: path.into(),
+            spool_directory: None,
+        };
         let format = inbox.run(|connection| {
             connection.busy_timeout(BUSY_TIMEOUT)?;
             // Without this, an fsync on macOS leaves the data in the drive's cache.
@@ -130,7 +139,7 @@ impl Inbox {
             connection.execute_batch(
                 "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 256;
                  PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-                 PRAGMA wal_checkpoint(PASSIVE);",
+                 PRAGMA synchronous = FULL; PRAGMA wal_checkpoint(PASSIVE);",
             )
         })?;
         Ok(inbox)
@@ -138,6 +147,11 @@ impl Inbox {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Returns `None` for an inbox in memory.
+    pub(super) fn spool_directory(&self) -> Option<&Path> {
+        self.spool_directory.as_deref()
     }
 
     pub(super) fn run<T>(
@@ -148,14 +162,12 @@ impl Inbox {
         operation(&mut connection).map_err(NewsroomError::for_database(&self.path))
     }
 
-    /// Runs `operation` in a transaction, which is fsynced if `is_durable`.
+    /// Runs `operation` in a transaction, and fsyncs it.
     fn run_transaction<T>(
         &self,
-        is_durable: bool,
         operation: impl FnOnce(&Connection) -> rusqlite::Result<T>,
     ) -> Result<T, NewsroomError> {
         self.run(|connection| {
-            connection.pragma_update(None, "synchronous", if is_durable { 2 } else { 1 })?;
             let transaction =
                 connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
             let result = operation(&transaction)?;
@@ -179,9 +191,7 @@ impl Inbox {
         sealing_key: MailboxPublicKey,
     ) -> Result<(), NewsroomError> {
         let sql = "INSERT INTO owner SELECT ?1, ?2 WHERE NOT EXISTS (SELECT 1 FROM owner)";
-        self.run_transaction(false, |connection| {
-            connection.execute(sql, [network.0, sealing_key.0])
-        })?;
+        self.run_transaction(|connection| connection.execute(sql, [network.0, sealing_key.0]))?;
         if self.get_owner()? != Some((network, sealing_key)) {
             return Err(NewsroomError::WrongOwner { path: self.path.to_path_buf() });
         }
@@ -195,6 +205,18 @@ impl Inbox {
             .map(BatchNumber)
     }
 
+    pub(super) fn list_cursors(&self) -> Result<BTreeMap<CascadeId, BatchNumber>, NewsroomError> {
+        let read_cursor = |row: &Row| Ok((CascadeId(row.get(0)?), BatchNumber(row.get(1)?)));
+        self.run(|connection| {
+            connection.prepare("SELECT * FROM cursors")?.query_map([], read_cursor)?.collect()
+        })
+    }
+
+    /// Makes the next follower download every batch that the relays still have.
+    pub(super) fn reset_cursors(&self) -> Result<(), NewsroomError> {
+        self.run_transaction(|connection| connection.execute_batch("DELETE FROM cursors"))
+    }
+
     /// Stores those of `tips` that the inbox has never held and advances the cursor of `cascade` to
     /// `batch`, in one transaction. Returns the number of new tips.
     pub fn store_tips(
@@ -205,8 +227,9 @@ impl Inbox {
     ) -> Result<usize, NewsroomError> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let received_at = now - now % ARRIVAL_RESOLUTION_SECONDS;
-        // A cursor alone needs no fsync: if it is lost, only batches without new tips are read again.
-        self.run_transaction(!tips.is_empty(), |connection| {
+        // Without an fsync for a cursor alone, the first request after a power loss would show the
+        // relays the last batch that had a tip.
+        self.run_transaction(|connection| {
             let mut insert_digest =
                 connection.prepare_cached("INSERT OR IGNORE INTO tip_digests VALUES (?1)")?;
             let mut insert_tip = connection.prepare_cached(
@@ -214,7 +237,7 @@ impl Inbox {
             )?;
             let mut new_count = 0;
             for tip in tips {
-                if insert_digest.execute([hash_value("qmix/stored-tip", tip).0])? == 1 {
+                if insert_digest.execute([hash_tip(tip.0, &tip.1)])? == 1 {
                     new_count += insert_tip.execute(params![tip.0.0, received_at, tip.1])?;
                 }
             }
@@ -227,6 +250,35 @@ impl Inbox {
 
     /// Returns the first `limit` tips whose sequence is above `after`, oldest first.
     pub fn list_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
+        let tips = self.list_unverified_tips(after, limit)?;
+        self.verify_tips(&tips).map(|()| tips)
+    }
+
+    /// SQLite has no checksums, but the hash that discards repeats of a tip also reveals a change.
+    fn verify_tips(&self, tips: &[StoredTip]) -> Result<(), NewsroomError> {
+        let damaged_sequence = self.run(|connection| {
+            let snapshot = connection.transaction()?;
+            // Format version 1 also allows a file without any hash, which cannot be verified.
+            let mut query = snapshot.prepare_cached(
+                "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)",
+            )?;
+            for tip in tips {
+                if !query.exists([hash_tip(tip.tip_id, &tip.body)])? {
+                    return Ok(Some(tip.sequence));
+                }
+            }
+            Ok(None)
+        })?;
+        damaged_sequence.map_or(Ok(()), |sequence| {
+            Err(NewsroomError::DamagedTip { path: self.path.to_path_buf(), sequence })
+        })
+    }
+
+    fn list_unverified_tips(
+        &self,
+        after: u64,
+        limit: usize,
+    ) -> Result<Vec<StoredTip>, NewsroomError> {
         let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence > ?1 ORDER BY sequence");
         self.run(|connection| {
             let read_row = |row: &Row| read_tip(row, after.saturating_add(1)..);
@@ -234,17 +286,25 @@ impl Inbox {
         })
     }
 
-    /// Calls `visit` with every tip, oldest first, without holding them all in memory.
+    /// Calls `visit` with every tip, oldest first, without holding them all in memory. A damaged
+    /// tip causes an error only after all intact tips were visited.
     pub fn visit_tips<E: From<NewsroomError>>(
         &self,
         mut visit: impl FnMut(&StoredTip) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut after = 0;
+        let (mut after, mut outcome) = (0, Ok(()));
         loop {
-            let tips = self.list_tips(after, 1024)?;
-            let Some(last_tip) = tips.last() else { return Ok(()) };
+            let tips = self.list_unverified_tips(after, 1024)?;
+            let Some(last_tip) = tips.last() else { return Ok(outcome?) };
             after = last_tip.sequence;
-            tips.iter().try_for_each(&mut visit)?;
+            let are_all_intact = self.verify_tips(&tips).is_ok();
+            for tip in &tips {
+                if !are_all_intact && let Err(error) = self.verify_tips(std::slice::from_ref(tip)) {
+                    outcome = outcome.and(Err(error));
+                } else {
+                    visit(tip)?;
+                }
+            }
         }
     }
 
@@ -277,7 +337,7 @@ impl Inbox {
             before = last_tip.sequence;
             matches.extend(tips.into_iter().filter(is_match).take(limit - matches.len()));
         }
-        Ok(matches)
+        self.verify_tips(&matches).map(|()| matches)
     }
 
     /// Returns the highest sequence that any tip has had, or 0.
@@ -296,14 +356,14 @@ impl Inbox {
     /// Returns whether a tip with `sequence` exists.
     pub fn set_read_state(&self, sequence: u64, is_read: bool) -> Result<bool, NewsroomError> {
         let sql = "UPDATE tips SET is_read = ?2 WHERE sequence = ?1";
-        self.run_transaction(true, |connection| connection.execute(sql, params![sequence, is_read]))
+        self.run_transaction(|connection| connection.execute(sql, params![sequence, is_read]))
             .map(|row_count| row_count > 0)
     }
 
     /// Deletes the tips with these sequences, overwrites their bytes in the database and empties
     /// its log. Only their hashes stay, so that a repeated delivery is discarded.
     pub fn delete_tips(&self, sequences: &[u64]) -> Result<(), NewsroomError> {
-        self.run_transaction(true, |connection| {
+        self.run_transaction(|connection| {
             let mut delete = connection.prepare_cached("DELETE FROM tips WHERE sequence = ?1")?;
             sequences.iter().try_for_each(|sequence| delete.execute([sequence]).map(drop))
         })?;
@@ -313,6 +373,10 @@ impl Inbox {
         }
         Ok(())
     }
+}
+
+fn hash_tip(tip_id: TipId, body: &[u8]) -> [u8; 32] {
+    hash_value("qmix/stored-tip", &(tip_id, body)).0
 }
 
 /// Returns the application id and the format version.

@@ -46,6 +46,9 @@ mod follower;
 mod inbox;
 mod key;
 mod network;
+mod segment;
+mod sink;
+mod spool;
 mod subscription;
 
 use std::io;
@@ -58,6 +61,7 @@ pub use follower::{CascadeProgress, Follower, FollowerMonitor, find_mailbox};
 pub use inbox::{Inbox, StoredTip, TipCounts, TipFilter};
 pub use key::{KeyFormatError, NewsroomKey, NewsroomPublicKey};
 pub use network::ExitNetwork;
+pub use spool::drain_spool;
 
 use crate::directory::LoadError;
 use crate::files::FileError;
@@ -84,6 +88,13 @@ pub enum NewsroomError {
     FormatVersion { path: PathBuf, version: i32, expected: i32 },
     #[error("the inbox {path} belongs to another key or network")]
     WrongOwner { path: PathBuf },
+    #[error("the inbox {path} is damaged: tip {sequence} does not match its hash")]
+    DamagedTip { path: PathBuf, sequence: u64 },
+    #[error(
+        "the download {path} is damaged; its tips arrive in the next run if the relays still have \
+         them, and are lost otherwise"
+    )]
+    DamagedSegment { path: PathBuf },
     #[error("the tip is deleted, but another process that reads {path} delays its erasure")]
     ErasureBlocked { path: PathBuf },
 }

@@ -1,35 +1,31 @@
-//! One bucket of one cascade: download, decryption, storage and acknowledgement.
+//! One bucket of one cascade: download and acknowledgement.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use qmix_crypto::{SealContext, TipId, open_entries};
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::VerifiedPage;
 use qmix_protocol::{BatchNumber, MemberIndex};
-use rayon::prelude::*;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
 
-use super::{Inbox, NewsroomError, NewsroomKey};
+use super::NewsroomError;
+use super::segment::{Segment, SegmentRange};
+use super::sink::Sink;
 use crate::buckets::{BucketReader, ExitGroup};
-use crate::threads::{run_blocking, run_computation};
 
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(4);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
+/// Draining the spool resumes this long after the last full chunk.
+const DRAIN_PAUSE_DURATION: Duration = Duration::from_secs(2);
+/// A subscription that is at most this far behind never pauses draining, which would delay new tips.
+const MAX_CURRENT_LAG_BATCH_COUNT: u64 = 4;
 
-pub(super) struct Recipient {
-    pub key: NewsroomKey,
-    pub inbox: Inbox,
-    /// Notified when `inbox` has new tips.
-    pub arrival: Notify,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Cursor {
-    /// Every recipient has committed its tips up to this batch.
+    /// Every recipient's tips up to this batch are durable.
     pub stored_batch: BatchNumber,
     pub skipped_batch: Option<BatchNumber>,
 }
@@ -37,12 +33,14 @@ pub(super) struct Cursor {
 pub(super) struct Subscription {
     pub group: Arc<ExitGroup>,
     pub bucket: BucketIndex,
-    pub recipients: Arc<[Recipient]>,
+    pub sink: Arc<Sink>,
     pub cursor: watch::Sender<Cursor>,
+    /// Held from the start of a write until `cursor` includes it.
+    pub write_lock: Mutex<()>,
 }
 
 impl Subscription {
-    /// Runs until an inbox fails.
+    /// Runs until the sink fails.
     pub async fn run(self: Arc<Self>) -> Result<(), NewsroomError> {
         tokio::select! {
             result = self.store_bucket() => result,
@@ -52,54 +50,49 @@ impl Subscription {
 
     async fn store_bucket(&self) -> Result<(), NewsroomError> {
         let (cascade, members) = (self.group.committee.cascade, self.group.committee.members());
-        let recipients = self.recipients.clone();
-        let cursors: Result<Vec<_>, _> = run_blocking(move || {
-            recipients.iter().map(|recipient| recipient.inbox.get_cursor(cascade)).collect()
-        })
-        .await;
-        let stored_batch = cursors?.into_iter().min().unwrap_or_default();
-        self.cursor.send_modify(|cursor| cursor.stored_batch = stored_batch);
-        let batches = stored_batch.next()..=BatchNumber(u64::MAX);
+        let mut previous_batch = self.cursor.borrow().stored_batch;
+        let batches = previous_batch.next()..=BatchNumber(u64::MAX);
         let mut reader = BucketReader::start(self.group.clone(), members, self.bucket, batches);
-        while let Some(chunk) = reader.read_chunk().await {
-            let tip_lists = self.open_pages(chunk.pages).await;
-            let recipients = self.recipients.clone();
-            run_blocking(move || {
-                for (recipient, tips) in recipients.iter().zip(tip_lists) {
-                    if recipient.inbox.store_tips(cascade, chunk.completed_batch, &tips)? > 0 {
-                        recipient.arrival.notify_one();
-                    }
+        let get_entries = |page: &VerifiedPage| {
+            (page.page().certificate.statement.position.epoch, page.page().entries.clone())
+        };
+        // While this computer limits a download, draining would slow it by an amount that depends
+        // on the tips. While the network does, the reader's buffer absorbs that.
+        let (mut drain_pause, mut pause_end) = (None, Instant::now() + DRAIN_PAUSE_DURATION);
+        loop {
+            let chunk = tokio::select! {
+                biased;
+                chunk = reader.read_chunk() => chunk,
+                () = sleep_until(pause_end), if drain_pause.is_some() => {
+                    drain_pause = None;
+                    continue;
                 }
-                Ok::<_, NewsroomError>(())
-            })
-            .await?;
+            };
+            let Some(chunk) = chunk else { return Ok(()) };
+            if chunk.is_full {
+                pause_end = Instant::now() + DRAIN_PAUSE_DURATION;
+            }
+            let completed_batch = chunk.completed_batch;
+            let lag_batch_count = self.group.get_latest_batch().0.saturating_sub(completed_batch.0);
+            drain_pause = (lag_batch_count > MAX_CURRENT_LAG_BATCH_COUNT
+                && Instant::now() < pause_end)
+                .then(|| self.sink.pause_draining());
+            let range = SegmentRange { cascade, previous_batch, completed_batch };
+            let pages = chunk.pages.iter().map(get_entries).collect();
+            let _guard = self.write_lock.lock().await;
+            self.sink.clone().store_segment(Segment { range, pages }).await?;
+            previous_batch = completed_batch;
             self.cursor.send_modify(|cursor| {
-                cursor.stored_batch = chunk.completed_batch;
+                cursor.stored_batch = completed_batch;
                 cursor.skipped_batch = cursor.skipped_batch.max(chunk.skipped_batch);
             });
         }
-        Ok(())
-    }
-
-    /// Returns the tips of each recipient.
-    async fn open_pages(&self, pages: Vec<VerifiedPage>) -> Vec<Vec<(TipId, Vec<u8>)>> {
-        let (network, cascade) = (self.group.committee.network, self.group.committee.cascade.0);
-        let recipients = self.recipients.clone();
-        let open_for_recipient = move |recipient: &Recipient| {
-            let open_page = |page: &VerifiedPage| {
-                let epoch = page.page().certificate.statement.position.epoch.0;
-                let context = SealContext { network, cascade, epoch };
-                open_entries(recipient.key.sealing_secret(), &context, &page.page().entries)
-            };
-            pages.par_iter().flat_map_iter(open_page).collect()
-        };
-        run_computation(move || recipients.iter().map(open_for_recipient).collect()).await
     }
 
     /// Sends one acknowledgement per interval, each to the next member, until f+1 members were
     /// sent the current one. The members pass it on.
     ///
-    /// Storing tips takes longer than discarding other mailboxes' entries. So that this does not
+    /// Writing earlier tips to the inbox can delay a write to the spool. So that this does not
     /// show, the schedule is fixed, and it covers only batches that are at least one interval old.
     async fn acknowledge_periodically(&self) {
         let committee = &self.group.committee;
@@ -140,7 +133,7 @@ impl Subscription {
     ) -> impl Future<Output = Option<BatchNumber>> + use<> {
         let group = self.group.clone();
         let (network, cascade) = (group.committee.network, group.committee.cascade);
-        let acknowledgements: Vec<_> = (self.recipients.iter())
+        let acknowledgements: Vec<_> = (self.sink.recipients.iter())
             .map(|recipient| recipient.key.acknowledgement_secret().sign(network, cascade, batch))
             .collect();
         async move {

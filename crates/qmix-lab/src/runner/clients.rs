@@ -123,7 +123,7 @@ async fn follow_mailboxes(
     let spec = &outcomes.agent.placement.spec;
     let recipients =
         inboxes.iter().map(|(mailbox, inbox)| (spec.derive_newsroom_key(*mailbox), inbox.clone()));
-    let mut follower = Follower::start_shared(network, recipients.collect())?;
+    let mut follower = Follower::dangerously_start_without_spool(network, recipients.collect())?;
     loop {
         let (index, tips) = follower.next_tips().await?;
         let (outcomes, (mailbox, inbox)) = (outcomes.clone(), inboxes[index].clone());

@@ -7,6 +7,8 @@ mod detectors;
 mod erasure;
 mod group;
 mod mirror;
+mod network;
 mod replay;
+mod transition;
 mod unattested_input;
 mod variants;

@@ -1,166 +1,17 @@
 //! A mirror that gives different directory versions to the sources and relays of two cascades.
 
 use std::fs;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
+use std::sync::atomic::Ordering::SeqCst;
 
-use axum::Router;
-use axum::extract::Request;
-use axum::http::StatusCode;
-use axum::middleware::{Next, from_fn};
-use qmix::devnet::{NetworkSpec, get_mailbox_name};
-use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::connection::{Connection, ConnectionError};
 use qmix_client::directory::RELAY_FILE_PATH;
-use qmix_client::files::write_public_file;
-use qmix_client::source::{Packet, Source, Tip};
-use qmix_protocol::api::MemberStatus;
-use qmix_protocol::directory::CascadeState::{self, Active, Standby};
-use qmix_protocol::directory::{Directory, Parameters, SignedDirectory};
+use qmix_client::source::Packet;
+use qmix_protocol::directory::CascadeState::{Active, Standby};
+use qmix_protocol::directory::{Directory, SignedDirectory};
 use qmix_protocol::{CascadeId, Epoch};
-use qmix_relay::hooks::RelayHooks;
-use qmix_relay::{Relay, RelayConfig, RelayHandle};
-use tempfile::TempDir;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use qmix_relay::RelayHandle;
 
-const TIMEOUT: Duration = Duration::from_secs(60);
-/// The mirror has one file for the victim, one for other sources, and one for each cascade's relays.
-const VICTIM: &str = "victim";
-const OTHER_SOURCES: &str = "other-sources";
-const CASCADES: [&str; 2] = ["cascade-0", "cascade-1"];
-
-struct Hooks {
-    has_gossip: bool,
-    health_request_count: Arc<AtomicUsize>,
-}
-
-impl RelayHooks for Hooks {
-    fn wrap_router(&self, router: Router, _: &RelayHandle) -> Router {
-        let (has_gossip, count) = (self.has_gossip, self.health_request_count.clone());
-        router.layer(from_fn(move |request: Request, next: Next| {
-            let path = request.uri().path();
-            count.fetch_add(path.ends_with("/health").into(), SeqCst);
-            let is_served = has_gossip || !path.starts_with(RELAY_FILE_PATH);
-            async move {
-                if is_served { Ok(next.run(request).await) } else { Err(StatusCode::NOT_FOUND) }
-            }
-        }))
-    }
-}
-
-struct Network {
-    tasks: JoinSet<anyhow::Result<()>>,
-    relays: Vec<RelayHandle>,
-    hooks: Arc<Hooks>,
-    spec: NetworkSpec,
-    directory: Directory,
-    config: ClientConfig,
-    root: TempDir,
-}
-
-impl Network {
-    /// Starts the relays with version 1, in which the cascades have `states`.
-    async fn start(states: &[CascadeState], has_gossip: bool) -> Self {
-        let spec = NetworkSpec {
-            cascade_count: 2,
-            group_count: 1,
-            group_size: 4,
-            // The file exceeds the limit on the bodies of other requests.
-            mailbox_count: 1000,
-            parameters: Parameters {
-                min_batch_size: 10,
-                max_batch_wait_ms: 300,
-                min_batch_interval_ms: 300,
-                ..Parameters::default()
-            },
-            ..NetworkSpec::generate_default()
-        };
-        let root = TempDir::new().unwrap();
-        let addresses = spec.assign_loopback_addresses(spec.find_free_ports().unwrap());
-        let mut network = Self {
-            tasks: JoinSet::new(),
-            relays: Vec::new(),
-            hooks: Arc::new(Hooks { has_gossip, health_request_count: Arc::default() }),
-            directory: spec.build_directory(&addresses),
-            config: spec.write_files(root.path(), &addresses, &spec.list_relays()).unwrap(),
-            spec,
-            root,
-        };
-        network.publish_version(1, states, &[VICTIM, OTHER_SOURCES, CASCADES[0], CASCADES[1]]);
-        for id in network.spec.list_relays() {
-            let mut config = RelayConfig::load(&id.get_config_path(network.root.path())).unwrap();
-            config.network.directory = network.get_location(CASCADES[id.cascade as usize]);
-            let relay = Relay::start(config, network.hooks.clone()).await.unwrap();
-            network.relays.push(relay.get_handle());
-            network.tasks.spawn(relay.run_until(std::future::pending()));
-        }
-        for cascade in 0..states.len() as u32 {
-            network.wait_for_members(cascade, is_accepting).await;
-        }
-        network
-    }
-
-    fn get_location(&self, reader: &str) -> DirectoryLocation {
-        DirectoryLocation::Path(self.root.path().join(reader))
-    }
-
-    /// Gives `readers` a version that lists the first `states.len()` cascades.
-    fn publish_version(&self, version: u64, states: &[CascadeState], readers: &[&str]) {
-        let mut directory = Directory { version, ..self.directory.clone() };
-        directory.cascades.truncate(states.len());
-        directory.cascades.iter_mut().zip(states).for_each(|(item, &state)| item.state = state);
-        let mut signed = SignedDirectory::new(directory);
-        signed.sign(&self.spec.derive_authority()).unwrap();
-        for reader in readers {
-            write_public_file(&self.root.path().join(reader), &signed.encode()).unwrap();
-        }
-    }
-
-    async fn open_source(&self, reader: &str) -> Source {
-        let directory = self.get_location(reader);
-        Source::open(&ClientConfig { directory, cache: None, ..self.config.clone() }).await.unwrap()
-    }
-
-    /// Returns the cascade that saved the tip.
-    async fn send_tip(&self, reader: &str) -> u32 {
-        let tip = Tip::new(get_mailbox_name(0), "tip").unwrap();
-        self.open_source(reader).await.send(tip, TIMEOUT).await.unwrap().packet.cascade.0
-    }
-
-    fn list_statuses(&self, cascade: u32) -> Vec<Arc<MemberStatus>> {
-        let members = self.relays.iter().filter_map(|relay| relay.get_member(CascadeId(cascade)));
-        members.map(|member| member.get_status()).collect()
-    }
-
-    async fn wait_for_members(&self, cascade: u32, condition: impl Fn(&MemberStatus) -> bool) {
-        wait_until(async || {
-            let statuses = self.list_statuses(cascade);
-            statuses.iter().filter(|status| condition(status)).count()
-                == usize::from(self.spec.group_size)
-        })
-        .await;
-    }
-
-    /// Returns whether one cheating member of `cascade` could pass a source's health check alone.
-    fn has_opening_proof(&self, cascade: u32) -> bool {
-        self.list_statuses(cascade).iter().any(|status| status.opening_proof.is_some())
-    }
-}
-
-fn is_accepting(status: &MemberStatus) -> bool {
-    status.submission_epoch.is_some() && status.refusal.is_none()
-}
-
-async fn wait_until(condition: impl AsyncFn() -> bool) {
-    let poll = async {
-        while !condition().await {
-            sleep(Duration::from_millis(50)).await;
-        }
-    };
-    timeout(TIMEOUT, poll).await.expect("the condition holds within the timeout");
-}
+use crate::network::{CASCADES, Network, OTHER_SOURCES, TIMEOUT, VICTIM, is_accepting, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn version_that_only_the_victim_has_does_not_move_it_to_an_empty_cascade() {

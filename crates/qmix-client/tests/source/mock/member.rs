@@ -8,11 +8,8 @@ use axum::extract::{Path, State};
 use axum::http::Uri;
 use axum::routing::{get, post};
 use bytes::Bytes;
-use hyper_util::rt::TokioIo;
-use hyper_util::service::TowerToHyperService;
 use qmix_client::directory::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
 use qmix_client::source::{Packet, get_unix_minute};
-use qmix_client::tls::get_provider;
 use qmix_crypto::{Digest, MerkleTree};
 use qmix_protocol::api::{
     EpochTimestamps, ExcludedStatement, Health, IncludedStatement, InclusionQuery,
@@ -22,11 +19,9 @@ use qmix_protocol::api::{
 use qmix_protocol::committee::Signer;
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch, MemberSet};
-use rustls::ServerConfig;
-use rustls::pki_types::PrivatePkcs8KeyDer;
 use tokio::net::TcpListener;
-use tokio_rustls::TlsAcceptor;
 
+use super::https::HttpsServer;
 use super::{Behavior, MockNetwork, TimestampDefect};
 
 const OVERLOADED: Refusal = Refusal { reason: RefusalReason::Overloaded, retry_after_ms: u32::MAX };
@@ -41,14 +36,6 @@ struct Member {
 }
 
 pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: TcpListener) {
-    let key = PrivatePkcs8KeyDer::from(signer.secret.to_pkcs8_der());
-    let key_pair = rcgen::KeyPair::try_from(&key).unwrap();
-    let certificate = rcgen::CertificateParams::default().self_signed(&key_pair).unwrap();
-    let builder = ServerConfig::builder_with_provider(get_provider());
-    let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
-    let config =
-        builder.with_no_client_auth().with_single_cert(vec![certificate.into()], key.into());
-    let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
     let member = Member { network, signer };
     let router = Router::new()
         .route("/v1/cascades/{cascade}/health", get(get_health))
@@ -57,17 +44,12 @@ pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: T
         .route(RELAY_FILE_PATH, get(get_directory))
         .route(RELAY_VERSION_PATH, get(get_directory_version))
         .with_state(member.clone());
+    let server = HttpsServer::new(&member.signer.secret, router);
     loop {
         let (stream, _) = listener.accept().await.unwrap();
-        if member.register_connection() == Behavior::Disconnect {
-            continue;
+        if member.register_connection() != Behavior::Disconnect {
+            server.spawn_connection(stream);
         }
-        let (handshake, service) =
-            (acceptor.accept(stream), TowerToHyperService::new(router.clone()));
-        tokio::spawn(async move {
-            let stream = TokioIo::new(handshake.await.ok()?);
-            hyper::server::conn::http1::Builder::new().serve_connection(stream, service).await.ok()
-        });
     }
 }
 

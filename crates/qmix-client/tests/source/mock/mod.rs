@@ -1,5 +1,6 @@
 //! Entry members on loopback with real TLS, keys and signatures, and scripted answers.
 
+mod https;
 mod member;
 
 use std::collections::{BTreeMap, VecDeque};

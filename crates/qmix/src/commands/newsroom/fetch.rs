@@ -4,7 +4,7 @@ use std::io::{self, Stdout};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qmix_client::newsroom::{CascadeProgress, Follower, Inbox};
+use qmix_client::newsroom::{CascadeProgress, Follower, Inbox, drain_spool};
 use qmix_protocol::CascadeId;
 use tokio::time::{Instant, interval_at, timeout};
 
@@ -65,7 +65,13 @@ impl Arguments {
         let mailbox = self.mailbox.open_mailbox().await?;
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
         let mut printer = Printer::new(format, mailbox.inbox.clone())?;
-        let mut follower = mailbox.start_follower().with_exit_status(ExitStatus::BadInput)?;
+        let start = if self.wait.is_some_and(|wait| !wait.is_zero()) {
+            Follower::start
+        } else {
+            Follower::start_download
+        };
+        let mut follower = start(&mailbox.network, mailbox.key.clone(), mailbox.inbox.clone())
+            .with_exit_status(ExitStatus::BadInput)?;
         let download = async {
             let monitor = follower.get_monitor();
             let mut stalled_cascades = catch_up(&mut follower).await?;
@@ -82,10 +88,12 @@ impl Arguments {
             anyhow::Ok((stalled_cascades, monitor.get_progress()))
         };
         let result = download.await;
-        // Printing can block. With a connection still open, relays would see that there are tips.
+        // The time for storing and printing depends on the tips, so no connection may stay open.
         drop(mailbox.network);
+        let drain_result = drain_spool(&mailbox.key, &mailbox.inbox);
         printer.print_new_tips()?;
         let (stalled_cascades, progress) = result?;
+        drain_result?;
         for CascadeProgress { cascade, skipped_batch, .. } in progress {
             if let Some(batch) = skipped_batch {
                 eprintln!(
@@ -110,25 +118,27 @@ impl Arguments {
     }
 }
 
-/// Prints progress until the inbox is current. Returns the cascades that stalled.
+/// Prints progress until the follower is current. Returns the cascades that stalled.
 async fn catch_up(follower: &mut Follower) -> Result<Vec<CascadeId>> {
     let monitor = follower.get_monitor();
     let mut completion = std::pin::pin!(monitor.wait_until_caught_up(STALL_TIMEOUT));
     let mut ticks = interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
-    let mut tip_count = 0;
     loop {
         tokio::select! {
             biased;
-            stalled_cascades = &mut completion => return Ok(stalled_cascades),
             _ = ticks.tick() => match count_remaining_batches(&monitor.get_progress()) {
-                0 => eprintln!("waiting for the relays: {tip_count} new tips so far"),
-                count => eprintln!("{count} batches to go: {tip_count} new tips so far"),
+                0 => eprintln!("waiting for the relays"),
+                count => eprintln!("{count} batches to go"),
             },
-            result = follower.next_tips() => tip_count += result?.1.len(),
+            result = follower.next_tips() => drop(result?),
+            stalled_cascades = &mut completion => return Ok(stalled_cascades),
         }
     }
 }
 
 pub(super) fn count_remaining_batches(progress: &[CascadeProgress]) -> u64 {
-    progress.iter().map(|cascade| cascade.latest_batch.0 - cascade.stored_batch.0).sum()
+    progress
+        .iter()
+        .map(|cascade| cascade.latest_batch.0.saturating_sub(cascade.stored_batch.0))
+        .sum()
 }

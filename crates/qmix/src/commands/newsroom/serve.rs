@@ -101,10 +101,16 @@ impl PageState {
 }
 
 async fn get_status(State(state): State<Arc<PageState>>) -> ApiResult<Json<Value>> {
-    let read_counts = |inbox: Inbox| Ok((inbox.count_tips()?, inbox.get_last_sequence()?));
-    let (counts, last_sequence) = state.use_inbox(read_counts).await?;
     let monitor = state.monitor.borrow().clone();
-    let progress = monitor.as_ref().map(FollowerMonitor::get_progress).unwrap_or_default();
+    let mut progress = monitor.as_ref().map(FollowerMonitor::get_progress).unwrap_or_default();
+    let read_inbox = move |inbox: Inbox| {
+        // The page does not show the tips of a batch that is still in the spool.
+        for item in &mut progress {
+            item.stored_batch = inbox.get_cursor(item.cascade)?;
+        }
+        Ok((inbox.count_tips()?, inbox.get_last_sequence()?, progress))
+    };
+    let (counts, last_sequence, progress) = state.use_inbox(read_inbox).await?;
     Ok(Json(json!({
         "mailbox": state.mailbox.name,
         "total_count": counts.total,

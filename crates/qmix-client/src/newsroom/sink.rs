@@ -1,0 +1,150 @@
+//! Where the subscriptions of a follower store what they download.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qmix_crypto::Digest;
+use qmix_protocol::{BatchNumber, CascadeId};
+use tokio::sync::{Notify, watch};
+
+use super::segment::Segment;
+use super::spool::Spool;
+use super::{Inbox, NewsroomError, NewsroomKey};
+use crate::threads::{run_blocking, run_computation};
+
+pub(super) struct Recipient {
+    pub key: NewsroomKey,
+    pub inbox: Inbox,
+    /// Notified when `inbox` may have new tips.
+    pub arrival: Notify,
+}
+
+pub(super) struct Sink {
+    network: Digest,
+    pub recipients: Vec<Recipient>,
+    /// The spool of the only recipient. Without it, tips go straight to the inboxes.
+    spool: Option<Arc<Spool>>,
+    /// The cursors of each recipient when the follower started.
+    start_cursors: Vec<BTreeMap<CascadeId, BatchNumber>>,
+    /// Grows with each appended segment. 1 stands for the segments of earlier runs.
+    pub spooled_count: watch::Sender<u64>,
+    /// Draining pauses while this has a receiver.
+    drain_pauses: watch::Sender<()>,
+}
+
+impl Sink {
+    pub fn new(
+        network: Digest,
+        recipients: Vec<Recipient>,
+        spool: Option<Spool>,
+    ) -> Result<Self, NewsroomError> {
+        let read_cursors = |recipient: &Recipient| match &spool {
+            Some(spool) => spool.read_cursors(),
+            None => recipient.inbox.list_cursors(),
+        };
+        Ok(Self {
+            network,
+            start_cursors: recipients.iter().map(read_cursors).collect::<Result<_, _>>()?,
+            recipients,
+            spool: spool.map(Arc::new),
+            spooled_count: watch::Sender::new(1),
+            drain_pauses: watch::Sender::default(),
+        })
+    }
+
+    pub fn get_start_cursor(&self, cascade: CascadeId) -> BatchNumber {
+        let cursors = self.start_cursors.iter().map(|cursors| cursors.get(&cascade).copied());
+        cursors.min().flatten().unwrap_or_default()
+    }
+
+    /// Returns once the tips of `segment` are durable.
+    pub async fn store_segment(self: Arc<Self>, segment: Segment) -> Result<(), NewsroomError> {
+        let Some(spool) = self.spool.clone() else { return self.store_directly(segment).await };
+        run_blocking(move || {
+            if spool.is_disk_low() {
+                spool.drain_segments(|| true)?;
+                self.recipients[0].arrival.notify_one();
+            }
+            spool.append_segment(&segment)?;
+            self.spooled_count.send_modify(|count| *count += 1);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn store_directly(self: Arc<Self>, segment: Segment) -> Result<(), NewsroomError> {
+        let (sink, range) = (self.clone(), segment.range);
+        let tip_lists: Vec<_> = run_computation(move || {
+            sink.recipients.iter().map(|item| segment.open_tips(sink.network, &item.key)).collect()
+        })
+        .await;
+        run_blocking(move || {
+            for (recipient, tips) in self.recipients.iter().zip(tip_lists) {
+                if recipient.inbox.store_tips(range.cascade, range.completed_batch, &tips)? > 0 {
+                    recipient.arrival.notify_one();
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Keeps [`Sink::drain_continuously`] from storing more segments until the result is dropped.
+    pub fn pause_draining(&self) -> watch::Receiver<()> {
+        self.drain_pauses.subscribe()
+    }
+
+    /// Moves tips from the spool to the inbox until that fails. `drained_count` follows
+    /// `spooled_count`.
+    pub async fn drain_continuously(
+        self: Arc<Self>,
+        drained_count: watch::Sender<u64>,
+    ) -> Result<(), NewsroomError> {
+        let Some(spool) = &self.spool else { return Ok(()) };
+        let mut spooled_count = self.spooled_count.subscribe();
+        // Cancelling this future drops the token, which stops the blocking call too.
+        let token = Arc::new(());
+        loop {
+            self.drain_pauses.closed().await;
+            let count = *spooled_count.borrow_and_update();
+            let (sink, spool, token) = (self.clone(), spool.clone(), Arc::downgrade(&token));
+            let should_continue = move || {
+                sink.recipients[0].arrival.notify_one();
+                sink.drain_pauses.is_closed() && token.strong_count() > 0
+            };
+            if run_blocking(move || spool.drain_segments(should_continue)).await? {
+                // Another process may have drained the last segments.
+                self.recipients[0].arrival.notify_one();
+                drained_count.send_replace(count);
+                spooled_count.changed().await.expect("self holds the sender");
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::newsroom::segment::SegmentRange;
+
+    #[tokio::test]
+    async fn spool_holds_one_segment_while_disk_space_is_low() {
+        for (min_free_bytes, expected_count) in [(0, 3), (u64::MAX, 1)] {
+            let (root, key) = (tempfile::tempdir().unwrap(), NewsroomKey::generate());
+            let inbox = Inbox::open(&root.path().join("inbox")).unwrap();
+            inbox.bind_owner(Digest::default(), key.get_public().sealing_key).unwrap();
+            let mut spool = Spool::open(&key, &inbox).unwrap().unwrap();
+            spool.min_free_bytes = min_free_bytes;
+            let recipients = vec![Recipient { key, inbox, arrival: Notify::new() }];
+            let sink = Arc::new(Sink::new(Digest::default(), recipients, Some(spool)).unwrap());
+            for previous_batch in (0..3).map(BatchNumber) {
+                let (cascade, completed_batch) = (CascadeId(0), previous_batch.next());
+                let range = SegmentRange { cascade, previous_batch, completed_batch };
+                sink.clone().store_segment(Segment { range, pages: Vec::new() }).await.unwrap();
+            }
+            let spool = sink.spool.as_ref().unwrap();
+            assert_eq!(spool.list_segments().unwrap().len(), expected_count);
+            assert_eq!(spool.read_cursors().unwrap()[&CascadeId(0)], BatchNumber(3));
+        }
+    }
+}

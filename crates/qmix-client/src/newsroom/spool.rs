@@ -1,0 +1,228 @@
+//! A durable queue of downloaded segments, in a directory beside the inbox.
+//!
+//! Storing a tip takes longer than discarding another mailbox's entry. Appending a segment takes the
+//! same work for both, so requests and acknowledgements wait for the spool and not for the inbox.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::sync_channel;
+
+use qmix_crypto::{Digest, TipId, hash_value};
+use qmix_protocol::{BatchNumber, CascadeId};
+
+use super::segment::{DecodeError, FORMAT_VERSION, HEADER_BYTES, Header, Segment, SegmentRange};
+use super::{Inbox, NewsroomError, NewsroomKey};
+use crate::files::{create_directory, get_parent_directory, sync_directory, write_secret_file};
+
+/// With less free space, the spool must be emptied before it grows, or its tips might not fit.
+const MIN_FREE_BYTES: u64 = 1 << 30;
+/// The prefix of a file that [`write_secret_file`] has not finished.
+const TEMPORARY_PREFIX: &str = ".tmp";
+
+/// Opens the entries that a [`Follower`](super::Follower) has downloaded but not opened yet, and
+/// stores their tips in `inbox`. It blocks, and needs no network.
+pub fn drain_spool(key: &NewsroomKey, inbox: &Inbox) -> Result<(), NewsroomError> {
+    Spool::open(key, inbox)?.map_or(Ok(()), |spool| spool.drain_segments(|| true).map(drop))
+}
+
+/// A segment's file, locked against other drains, and its tips.
+struct OpenedSegment {
+    file: File,
+    path: PathBuf,
+    content: Result<(SegmentRange, Tips), DecodeError>,
+}
+
+type Tips = Vec<(TipId, Vec<u8>)>;
+
+/// Several processes may use one spool. Every method blocks.
+pub(super) struct Spool {
+    key: NewsroomKey,
+    inbox: Inbox,
+    network: Digest,
+    directory: PathBuf,
+    /// Identifies the mailbox, since another one's inbox may have had the same path.
+    name_prefix: String,
+    next_sequence: AtomicU64,
+    pub min_free_bytes: u64,
+}
+
+impl Spool {
+    /// Returns `None` for an inbox that is in memory or has never been followed.
+    pub fn open(key: &NewsroomKey, inbox: &Inbox) -> Result<Option<Self>, NewsroomError> {
+        let Some(owner @ (network, sealing_key)) = inbox.get_owner()? else { return Ok(None) };
+        if sealing_key != key.get_public().sealing_key {
+            return Err(NewsroomError::WrongOwner { path: inbox.path().into() });
+        }
+        let Some(directory) = inbox.spool_directory() else { return Ok(None) };
+        let spool = Self {
+            key: key.clone(),
+            inbox: inbox.clone(),
+            network,
+            directory: directory.into(),
+            name_prefix: hex::encode(&hash_value("qmix/spool-owner", &owner).0[..8]),
+            next_sequence: AtomicU64::new(0),
+            min_free_bytes: MIN_FREE_BYTES,
+        };
+        ignore_missing_file(spool.recover_from_crash(), directory)?;
+        let parse_sequence =
+            |path: &PathBuf| path.file_name()?.to_str()?.split('-').nth(1)?.parse::<u64>().ok();
+        let last_sequence = spool.list_segments()?.iter().filter_map(parse_sequence).max();
+        spool.next_sequence.store(last_sequence.unwrap_or(0).saturating_add(1), Ordering::Relaxed);
+        Ok(Some(spool))
+    }
+
+    /// Erases the partial files of a killed process, and makes the names of its segments durable.
+    fn recover_from_crash(&self) -> io::Result<()> {
+        let directory = File::open(&self.directory)?;
+        if directory.try_lock().is_ok() {
+            for path in self.list_files(TEMPORARY_PREFIX)? {
+                erase_file(&File::options().write(true).open(&path)?, &path)?;
+            }
+        }
+        sync_directory(&self.directory)
+    }
+
+    fn list_files(&self, prefix: &str) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            if entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()) {
+                paths.push(entry.path());
+            }
+        }
+        paths.sort();
+        Ok(paths)
+    }
+
+    /// Returns the paths of the segments, oldest first.
+    pub fn list_segments(&self) -> Result<Vec<PathBuf>, NewsroomError> {
+        ignore_missing_file(self.list_files(&self.name_prefix), &self.directory)
+            .map(Option::unwrap_or_default)
+    }
+
+    /// Returns the batch of each cascade up to which the spool or the inbox has every tip.
+    pub fn read_cursors(&self) -> Result<BTreeMap<CascadeId, BatchNumber>, NewsroomError> {
+        // The batches of an unreadable segment are downloaded again, and draining reports it.
+        let read_range = |path: PathBuf| {
+            let mut bytes = [0; HEADER_BYTES];
+            File::open(path).ok()?.read_exact(&mut bytes).ok()?;
+            Some(Header::decode(&bytes).ok()?.range)
+        };
+        let ranges: Vec<_> = self.list_segments()?.into_iter().filter_map(read_range).collect();
+        let mut cursors = self.inbox.list_cursors()?;
+        for range in ranges {
+            let cursor = cursors.entry(range.cascade).or_default();
+            *cursor = advance_cursor(*cursor, range);
+        }
+        Ok(cursors)
+    }
+
+    pub fn is_disk_low(&self) -> bool {
+        rustix::fs::statvfs(get_parent_directory(&self.directory))
+            .is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < self.min_free_bytes)
+    }
+
+    /// Writes `segment` durably.
+    pub fn append_segment(&self, segment: &Segment) -> Result<(), NewsroomError> {
+        // The lock keeps another process from taking the temporary file for that of a crash.
+        let lock_directory = || {
+            create_directory(&self.directory, 0o700)?;
+            let directory = File::open(&self.directory)?;
+            directory.lock_shared().map(|()| directory)
+        };
+        let _lock = lock_directory().map_err(NewsroomError::for_path(&self.directory))?;
+        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
+        let name = format!("{}-{sequence:020}-{:016x}", self.name_prefix, rand::random::<u64>());
+        Ok(write_secret_file(&self.directory.join(name), &segment.encode())?)
+    }
+
+    /// Stores the tips of each segment and then erases it. After a crash in between, the inbox
+    /// discards the repeated tips. Calls `should_continue` after each commit, and returns its last
+    /// result. Decryption, commits and erasure each have a thread.
+    pub fn drain_segments(
+        &self,
+        should_continue: impl Fn() -> bool,
+    ) -> Result<bool, NewsroomError> {
+        let paths = self.list_segments()?;
+        std::thread::scope(|scope| {
+            let (opened_sender, opened_segments) = sync_channel(0);
+            let (stored_sender, stored_segments) = sync_channel::<(File, PathBuf)>(1);
+            scope.spawn(move || {
+                paths.into_iter().all(|path| opened_sender.send(self.open_segment(path)).is_ok())
+            });
+            let eraser = scope.spawn(move || {
+                stored_segments.iter().try_for_each(|(file, path)| {
+                    ignore_missing_file(erase_file(&file, &path), &path).map(drop)
+                })
+            });
+            let mut is_continuing = true;
+            while is_continuing && let Ok(result) = opened_segments.recv() {
+                let Some(segment) = result? else { continue };
+                self.commit_segment(&segment)?;
+                is_continuing =
+                    stored_sender.send((segment.file, segment.path)).is_ok() && should_continue();
+            }
+            drop(stored_sender);
+            eraser.join().expect("erasure does not panic").map(|()| is_continuing)
+        })
+    }
+
+    fn open_segment(&self, path: PathBuf) -> Result<Option<OpenedSegment>, NewsroomError> {
+        let mut bytes = Vec::new();
+        let mut read_locked = || {
+            let mut file = File::options().read(true).write(true).open(&path)?;
+            file.lock()?;
+            file.read_to_end(&mut bytes).map(|_| file)
+        };
+        let Some(file) = ignore_missing_file(read_locked(), &path)? else { return Ok(None) };
+        let content = Segment::decode(bytes)
+            .map(|segment| (segment.range, segment.open_tips(self.network, &self.key)));
+        Ok(Some(OpenedSegment { file, path, content }))
+    }
+
+    fn commit_segment(&self, segment: &OpenedSegment) -> Result<(), NewsroomError> {
+        let path = &segment.path;
+        match &segment.content {
+            Ok((range, tips)) => {
+                let cursor = advance_cursor(self.inbox.get_cursor(range.cascade)?, *range);
+                self.inbox.store_tips(range.cascade, cursor, tips).map(drop)
+            }
+            Err(DecodeError::Erased) => Ok(()),
+            &Err(DecodeError::UnknownVersion(version)) => {
+                let (path, expected) = (path.into(), FORMAT_VERSION);
+                Err(NewsroomError::FormatVersion { path, version, expected })
+            }
+            Err(DecodeError::Damaged) => {
+                self.inbox.reset_cursors()?;
+                let new_path = path.with_file_name(format!("damaged-{:x}", rand::random::<u64>()));
+                fs::rename(path, &new_path).map_err(NewsroomError::for_path(path))?;
+                Err(NewsroomError::DamagedSegment { path: new_path })
+            }
+        }
+    }
+}
+
+/// A cursor never passes a gap, which a lost segment or a restored backup leaves.
+fn advance_cursor(cursor: BatchNumber, range: SegmentRange) -> BatchNumber {
+    if range.previous_batch <= cursor { cursor.max(range.completed_batch) } else { cursor }
+}
+
+/// With the mailbox key, the free blocks of a file that was only removed would show deleted tips
+/// and their batches.
+fn erase_file(file: &File, path: &Path) -> io::Result<()> {
+    file.write_all_at(&[0; HEADER_BYTES], 0)?;
+    file.sync_data()?;
+    fs::remove_file(path)
+}
+
+/// The directory is created on demand, and another process may have drained a segment.
+fn ignore_missing_file<T>(result: io::Result<T>, path: &Path) -> Result<Option<T>, NewsroomError> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(NewsroomError::for_path(path)),
+    }
+}

@@ -1,0 +1,215 @@
+//! An exit group that serves a fixed backlog from memory and records what it observes.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{Path, State};
+use axum::routing::post;
+use bytes::Bytes;
+use qmix_client::newsroom::{ExitNetwork, Follower, Inbox, NewsroomError, NewsroomKey};
+use qmix_crypto::{
+    BUCKET_ENTRY_BYTES, Digest, IdentitySecret, MAX_TIP_BYTES, SealContext, TipId, aggregate_bls,
+    seal_cover, seal_tip,
+};
+use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
+use qmix_protocol::certificate::{BatchPosition, BatchStatement};
+use qmix_protocol::committee::{Certificate, MultiSignature, Signer};
+use qmix_protocol::context::encode;
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, Mailbox, RelayDescriptor};
+use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::mailbox::{Acknowledgement, BucketTable, Page, ReadQuery, ReadReply};
+use qmix_protocol::{BatchNumber, CascadeId, Epoch, MemberSet};
+use rayon::prelude::*;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::https::HttpsServer;
+
+pub const CASCADE: CascadeId = CascadeId(0);
+pub const CONTEXT: SealContext = SealContext { network: Digest([9; 32]), cascade: 0, epoch: 0 };
+/// Only a test that fails waits this long.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+const MEMBER_COUNT: u8 = 4;
+
+pub type StartFunction = fn(&ExitNetwork, NewsroomKey, Inbox) -> Result<Follower, NewsroomError>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Observations {
+    /// The highest batch of which a page was downloaded.
+    pub read_batch: u64,
+    pub acknowledged_batch: u64,
+}
+
+struct Backlog {
+    batches: Vec<Vec<Page>>,
+    observations: watch::Sender<Observations>,
+}
+
+pub struct MockExitGroup {
+    pub observations: watch::Receiver<Observations>,
+    directory: watch::Sender<Arc<Directory>>,
+    _servers: JoinSet<()>,
+}
+
+pub fn get_key() -> NewsroomKey {
+    NewsroomKey::from_seed([1; 32])
+}
+
+/// Returns `entry_count` entries of bucket 0, of which `tip_count` are new tips for [`get_key`].
+pub fn build_entries(entry_count: usize, tip_count: usize) -> Bytes {
+    let (key, body) = (get_key().get_public().sealing_key, [b'x'; MAX_TIP_BYTES]);
+    let seal = |_| seal_tip(&mut rand::rng(), &CONTEXT, 0, &key, TipId(rand::random()), &body);
+    let mut entries: Vec<_> =
+        (0..tip_count).into_par_iter().map(seal).map(Result::unwrap).collect();
+    entries.resize(entry_count, seal_cover(&mut rand::rng(), &CONTEXT, 0));
+    entries.concat().into()
+}
+
+fn build_pages(signers: &[Signer], number: BatchNumber, entries: &Bytes) -> Vec<Page> {
+    let output = Blob::split(entries.clone(), CHUNK_PACKET_COUNT * BUCKET_ENTRY_BYTES);
+    let table = BucketTable::build(&output);
+    let statement = BatchStatement {
+        position: BatchPosition { number, epoch: Epoch(CONTEXT.epoch), is_last_of_epoch: false },
+        packet_count: (entries.len() / BUCKET_ENTRY_BYTES) as u32,
+        output_digest: output.compute_digest(),
+        hashes_digest: Digest::default(),
+        ledger_digest: Digest::default(),
+        directory_version: 1,
+        bucket_root: Some(table.get_root()),
+    };
+    let signatures: Vec<_> = signers.iter().map(|signer| signer.sign_bls(&statement)).collect();
+    let (signers, signature) = (MemberSet::all(signers.len()), aggregate_bls(&signatures).unwrap());
+    let certificate = Certificate { statement, signature: MultiSignature { signers, signature } };
+    let build_page = |page_index| {
+        let location = table.locate_page(BucketIndex(0), page_index)?;
+        let range = location.byte_range.start as usize..location.byte_range.end as usize;
+        Some(table.build_page(&location, certificate.clone(), entries.slice(range)))
+    };
+    (0..).map_while(build_page).collect()
+}
+
+async fn serve_request(
+    State(backlog): State<Arc<Backlog>>,
+    Path(operation): Path<String>,
+    body: Bytes,
+) -> Vec<u8> {
+    match operation.as_str() {
+        "read" => {
+            let query: ReadQuery = borsh::from_slice(&body).unwrap();
+            let Some(pages) = backlog.batches.get(query.batch.index() - 1) else {
+                return std::future::pending().await;
+            };
+            (backlog.observations)
+                .send_modify(|item| item.read_batch = item.read_batch.max(query.batch.0));
+            encode(&ReadReply::Pages(vec![pages[query.page_index as usize].clone()]))
+        }
+        "certificate" => encode(&backlog.batches.last().map(|pages| &pages[0].certificate)),
+        _ => {
+            let batch = borsh::from_slice::<Vec<Acknowledgement>>(&body).unwrap()[0].batch;
+            backlog.observations.send_modify(|item| item.acknowledged_batch = batch.0);
+            Vec::new()
+        }
+    }
+}
+
+impl MockExitGroup {
+    /// Serves one batch for each of `entry_lists`, from batch 1 on.
+    pub async fn start(entry_lists: &[Bytes]) -> Self {
+        let secrets = (0..MEMBER_COUNT).map(|index| IdentitySecret::from_seed([index; 32]));
+        let (mut listeners, mut relays) = (Vec::new(), Vec::new());
+        for secret in secrets.clone() {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            listeners.push(listener);
+            relays.push(RelayDescriptor {
+                name: address.clone(),
+                identity: secret.get_public(),
+                peer_address: address.clone(),
+                public_address: address,
+            });
+        }
+        let (state, parameters) = (CascadeState::Active, Default::default());
+        let cascade = Cascade { id: CASCADE, state, parameters, groups: vec![relays] };
+        let committee = cascade.build_committees(CONTEXT.network).unwrap().remove(0);
+        let signers: Vec<_> = (committee.members().iter().zip(secrets.map(Arc::new)))
+            .map(|(index, secret)| Signer { committee: committee.clone(), index, secret })
+            .collect();
+        let batches = ((1..).zip(entry_lists))
+            .map(|(number, entries)| build_pages(&signers, BatchNumber(number), entries));
+        let (sender, observations) = watch::channel(Observations::default());
+        let router = Router::new()
+            .route("/v1/cascades/0/buckets/{operation}", post(serve_request))
+            .with_state(Arc::new(Backlog { batches: batches.collect(), observations: sender }));
+        let mut servers = JoinSet::new();
+        for (signer, listener) in signers.iter().zip(listeners) {
+            let server = HttpsServer::new(&signer.secret, router.clone());
+            servers.spawn(async move {
+                loop {
+                    let (stream, _) = listener.accept().await.unwrap();
+                    stream.set_nodelay(true).unwrap();
+                    server.spawn_connection(stream);
+                }
+            });
+        }
+        let mailbox = Mailbox {
+            name: "desk".into(),
+            bucket: BucketIndex(0),
+            sealing_key: get_key().get_public().sealing_key,
+            acknowledgement_key: get_key().get_public().acknowledgement_key,
+            added_version: 1,
+            is_retired: false,
+        };
+        let directory = Directory {
+            network: CONTEXT.network,
+            version: 1,
+            cascades: vec![cascade],
+            bucket_count: 1,
+            mailboxes: vec![mailbox],
+        };
+        Self { observations, directory: watch::Sender::new(directory.into()), _servers: servers }
+    }
+
+    pub fn start_follower(&self, start: StartFunction, inbox: &Inbox) -> Follower {
+        start(&ExitNetwork::new(self.directory.subscribe(), None), get_key(), inbox.clone())
+            .unwrap()
+    }
+
+    /// Runs a follower until it has caught up and acknowledged the backlog.
+    pub async fn run_follower(&self, start: StartFunction, inbox: &Inbox) {
+        let follower = self.start_follower(start, inbox);
+        assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
+        follower.finish().await;
+    }
+}
+
+/// An inbox on disk.
+pub struct Workspace {
+    pub inbox: Inbox,
+    pub root: TempDir,
+}
+
+impl Workspace {
+    pub fn new() -> Self {
+        let root = TempDir::new().unwrap();
+        Self { inbox: Inbox::open(&root.path().join("inbox")).unwrap(), root }
+    }
+
+    pub fn count_tips(&self) -> u64 {
+        self.inbox.count_tips().unwrap().total
+    }
+
+    pub fn get_spool_directory(&self) -> PathBuf {
+        self.root.path().join("inbox-spool")
+    }
+
+    pub fn list_spool_files(&self) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(self.get_spool_directory()).unwrap();
+        let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+        paths.sort();
+        paths
+    }
+}

@@ -1,0 +1,8 @@
+//! Tests of the newsroom library. Those with real bucket stores are in `qmix-relay`.
+
+mod exit_group;
+#[path = "../source/mock/https.rs"]
+mod https;
+mod inbox;
+mod spool;
+mod timing;

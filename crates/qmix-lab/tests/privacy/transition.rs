@@ -1,0 +1,101 @@
+//! Counts the senders of each batch while a version changes the set of active cascades.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use qmix_client::buckets::{BucketReader, ExitGroup};
+use qmix_client::source::{Packet, VerifiedEpoch};
+use qmix_crypto::{SealContext, TipId, open_entries, seal_tip, wrap_packets};
+use qmix_protocol::directory::CascadeState::{self, Active, Standby};
+use qmix_protocol::directory::Parameters;
+use qmix_protocol::{BatchNumber, CascadeId};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::network::{CASCADES, Network, OTHER_SOURCES, TIMEOUT, VICTIM, wait_until};
+
+const TIPS_PER_SECOND: u32 = 20;
+const DURATION_SECONDS: u32 = 30;
+/// Exceeds the time for which a saved packet waits for its batch.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(8);
+const VICTIM_BODY: &[u8] = b"victim";
+
+/// Returns the number of other sources' tips and of the victim's in each batch of `cascade`.
+async fn count_senders(network: &Network, cascade: u32) -> Vec<(usize, usize)> {
+    let (directory, key) = (&network.directory, network.spec.derive_newsroom_key(0));
+    let description = &directory.cascades[cascade as usize];
+    let committee = description.build_committees(directory.network).unwrap().remove(0);
+    let group = Arc::new(ExitGroup::new(committee.clone(), &description.groups[0], None));
+    let (bucket, batches) = (directory.mailboxes[0].bucket, BatchNumber(1)..=BatchNumber(u64::MAX));
+    let mut reader = BucketReader::start(group, committee.members(), bucket, batches);
+    let mut counts = Vec::new();
+    while let Ok(Some(chunk)) = timeout(BATCH_TIMEOUT, reader.read_chunk()).await {
+        for page in chunk.pages {
+            assert_eq!(page.page_count(), 1);
+            let epoch = page.page().certificate.statement.position.epoch.0;
+            let context = SealContext { network: directory.network, cascade, epoch };
+            let tips = open_entries(key.sealing_secret(), &context, &page.page().entries);
+            let victim_count = tips.iter().filter(|tip| tip.1 == VICTIM_BODY).count();
+            counts.push((tips.len() - victim_count, victim_count));
+        }
+    }
+    counts
+}
+
+/// Posts what a source builds if its gateway repeats an old health answer for `epoch`.
+async fn post_victim_packet(network: &Network, epoch: &VerifiedEpoch) -> bool {
+    let (mailbox, id) = (&network.directory.mailboxes[0], TipId(rand::random()));
+    let (bucket, key) = (mailbox.bucket.0, &mailbox.sealing_key);
+    let entry = seal_tip(&mut rand::rng(), &epoch.seal_context, bucket, key, id, VICTIM_BODY);
+    let bytes = wrap_packets(&mut rand::rng(), &epoch.envelopes, &[entry.unwrap()]).remove(0);
+    let packet = Packet { cascade: epoch.cascade, epoch: epoch.epoch, bytes: bytes.into() };
+    network.open_source(VICTIM).await.post_packet(packet, TIMEOUT).await.is_ok()
+}
+
+/// The mirror gives the new version to the relays of cascade 1 only, and to no source.
+async fn run_transition(before: [CascadeState; 2], after: [CascadeState; 2]) {
+    let network =
+        &Arc::new(Network::start_with_parameters(&before, true, Parameters::default()).await);
+    let epoch = &network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
+    let send_tip = |network: Arc<Network>| async move {
+        sleep(Duration::from_secs(DURATION_SECONDS.into()).mul_f64(rand::random())).await;
+        network.send_tip(OTHER_SOURCES).await
+    };
+    let sources: JoinSet<_> =
+        (0..TIPS_PER_SECOND * DURATION_SECONDS).map(|_| send_tip(network.clone())).collect();
+    let post_late = |delay_seconds| async move {
+        sleep(Duration::from_secs(delay_seconds)).await;
+        post_victim_packet(network, epoch).await.then_some(delay_seconds)
+    };
+    let change_version = async {
+        sleep(Duration::from_secs_f64(rand::random_range(8.0..13.0))).await;
+        network.publish_version(2, &after, &[CASCADES[1]]);
+        wait_until(async || network.relays.iter().all(|item| item.get_directory().version == 2))
+            .await;
+        let delays = (0..10).filter(|_| after[0] != Active);
+        join_all(delays.map(post_late)).await.into_iter().flatten().max()
+    };
+    let (_, last_saved_delay) = tokio::join!(sources.join_all(), change_version);
+    let counts = join_all([0, 1].map(|cascade| count_senders(network, cascade))).await;
+    println!(
+        "{before:?} to {after:?}: (other, victim) tips by cascade and batch {counts:?}; \
+         latest saved victim packet after {last_saved_delay:?} s"
+    );
+}
+
+/// Prints the figures in `docs/threat-model.md`, which has the command. The end of the load cuts
+/// the last batch of an active cascade short.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn measure_senders_per_batch_during_a_transition() {
+    let (first, second, both) = ([Active, Standby], [Standby, Active], [Active, Active]);
+    for (before, after) in [(first, both), (first, second), (both, second)] {
+        // A network's ports are free until it has started.
+        let run_trial = |index: u64| async move {
+            sleep(Duration::from_secs(2 * index)).await;
+            run_transition(before, after).await
+        };
+        join_all((0..4).map(run_trial)).await;
+    }
+}

@@ -1,0 +1,47 @@
+# Keeping a newsroom's pace independent of its tips
+
+## Problem
+
+Requests waited for the inbox once 128 MiB were buffered. For 200,000 entries over loopback, the last request came after
+0.65, 0.86 and 4.18 s when none, an eighth and all were the newsroom's (medians of 5, with no overlap), even on this
+machine's ordinary disk. Trial decryption differs too: a median of 6.02 µs for an own entry and 5.77 µs for another's.
+
+Reading the code showed another leak. A commit without tips had no fsync, so after a power loss the first request could
+name the last batch that had a tip. Every commit now has one.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Write a padding row for each foreign entry | Rejected on paper. Padding is reused while tips grow the file and the index, and decryption still differs. |
+| Give each chunk the time of the worst case | Rejected on paper. Storing 200,000 entries took 8.8 s if all were own, and 1.6 s for an eighth. |
+| A spool table in the inbox | Rejected on paper. The log and secure deletion write each byte four times, and it shares the write lock with the tips. |
+| Spool files, drained in any gap between full chunks | Built. `serve` took 0.41, 0.40 and 0.79 s, so a leak remained. |
+| The same, with a pause of 2 s after each full chunk | Chosen. `serve` took 0.85, 0.80 and 0.60 s, and `fetch`, which drains after it disconnects, 1.05, 1.05 and 0.96 s. Single runs vary by 0.6 s, so a smaller difference would not show. |
+
+`serve` does not pause for a whole catch-up, because a newsroom on a slow link would see no tip for hours. Each segment
+has its own key, so that erasing it takes one small write. The lab's inboxes are in memory and have no spool.
+
+## Cost
+
+Seconds until the tips of one million entries are in the inbox. Each is one run on 4 cores, at load averages of up to 280.
+
+| Version | 100 batches | With 600 ms | 20,000 batches | With 600 ms |
+|---|---|---|---|---|
+| 234f9f1, no spool | 16.0 | 22.1 | 21.4 | 49.6 |
+| Spool, drained by one thread | 21.6 | 28.2 | 27.3 | 61.5 |
+| Decryption, commits and erasure in a pipeline | 20.5 | 26.4 | 24.6 | 58.7 |
+
+Storage no longer overlaps a fast download, which is the point. The spool also needs disk space for the bucket's backlog.
+
+## What failed
+
+`finish` had a random delay to hide the last commit. Removing it exposed a race that it had masked: a caller could see
+tips in the inbox before the cursor included them, and the acknowledgement then lacked that batch. `finish` now waits
+for the write in progress.
+
+## Damage in the inbox
+
+The inbox already had a hash of each tip's identifier and text, to discard repeats. Reads now look that hash up, which
+needs no new format and covers existing inboxes. It does not cover the hour of arrival, the read state, the cursors or a
+missing row. The committed sample has no hashes, so a file without any is not verified.
