@@ -19,6 +19,9 @@ name the last batch that had a tip. Every commit now has one.
 | Spool files, drained in any gap between full chunks | Built. `serve` took 0.41, 0.40 and 0.79 s, so a leak remained. |
 | The same, with a pause of 2 s after each full chunk | Chosen. `serve` took 0.85, 0.80 and 0.60 s, and `fetch`, which drains after it disconnects, 1.05, 1.05 and 0.96 s. Single runs vary by 0.6 s, so a smaller difference would not show. |
 
+Repeated with the pipeline below, the control took 0.59, 0.78 and 3.55 s, `serve` 0.84, 0.83 and 0.79 s, and `fetch`
+0.95, 0.91 and 0.89 s.
+
 `serve` does not pause for a whole catch-up, because a newsroom on a slow link would see no tip for hours. Each segment
 has its own key, so that erasing it takes one small write. The lab's inboxes are in memory and have no spool.
 
