@@ -2,10 +2,10 @@
 
 use super::Violations;
 use crate::report::{Report, ViolationKind};
-use crate::scenario::Expectations;
+use crate::scenario::Scenario;
 
-pub(super) fn check_report(expected: &Expectations, report: &Report, violations: &mut Violations) {
-    let measurements = &report.measurements;
+pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mut Violations) {
+    let (expected, measurements) = (&scenario.expectations, &report.measurements);
     if report.tips.saved == 0 {
         violations.add(ViolationKind::NoSavedTip, || {
             format!("0 of {} offered tips have a receipt", report.tips.offered)
@@ -31,6 +31,7 @@ pub(super) fn check_report(expected: &Expectations, report: &Report, violations:
     let last_saved_second = report.timeline.iter().rfind(|row| row.saved > 0);
     let minimums = [
         ("min_saved_percent", expected.min_saved_percent, saved_percent),
+        ("min_throughput", expected.min_throughput, compute_throughput(scenario, report)),
         ("min_epoch_count", to_float(expected.min_epoch_count), report.epoch_count as f64),
         (
             "min_max_tips_per_batch",
@@ -74,4 +75,11 @@ pub(super) fn check_report(expected: &Expectations, report: &Report, violations:
     };
     minimums.into_iter().for_each(|minimum| check_limit(minimum, -1.0));
     maximums.into_iter().for_each(|maximum| check_limit(maximum, 1.0));
+}
+
+/// Returns the tips per second that arrived in the second half of the load.
+fn compute_throughput(scenario: &Scenario, report: &Report) -> f64 {
+    let seconds = scenario.duration_seconds / 2.0..scenario.duration_seconds;
+    let rows = report.timeline.iter().filter(|row| seconds.contains(&f64::from(row.second)));
+    rows.map(|row| row.delivered as f64).sum::<f64>() / (seconds.end - seconds.start)
 }

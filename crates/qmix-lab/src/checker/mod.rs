@@ -169,7 +169,7 @@ impl<'a> Checker<'a> {
         };
         self.batches.fill_report(&mut report);
         summary.fill_report(&mut report, &self.violations);
-        expectations::check_report(&self.scenario.expectations, &report, &mut self.violations);
+        expectations::check_report(self.scenario, &report, &mut self.violations);
         report.violations = self.violations.0.into_values().collect();
         report.passed = report.violations.is_empty();
         report

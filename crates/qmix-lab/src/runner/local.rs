@@ -110,6 +110,7 @@ pub fn run_client_process(arguments: &ClientsArguments) -> Result<()> {
     let &ClientsArguments { ref root, first_port, process_count, machine, parent_pid } = arguments;
     attach_to_parent(parent_pid)?;
     let scenario = Scenario::load(&root.join("scenario.toml"))?;
+    super::affinity::pin_clients(&scenario.topology)?;
     let placement = Placement::place_locally(&scenario, Some(first_port), process_count)?;
     let output_directory = root.join("output");
     Agent::run(

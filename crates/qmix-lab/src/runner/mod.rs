@@ -3,6 +3,7 @@
 //! An agent on each machine derives its share from the scenario and writes a machine history.
 //! [`merge`] expands all of them for the checker. [`local`] does both on one machine.
 
+mod affinity;
 mod agent;
 mod clients;
 mod clock;

@@ -20,7 +20,7 @@ use super::clock::build_skew_environment;
 use super::fault_plan::{get_latest_start_seconds, get_preparation_seconds};
 use super::record::Record;
 use super::relay::{Control, Notice};
-use super::{disk, usage};
+use super::{affinity, disk, usage};
 use crate::byzantine::Plan;
 use crate::report::ResourceRow;
 use crate::scenario::FaultKind;
@@ -64,6 +64,7 @@ pub struct Supervisor {
 impl Supervisor {
     /// Runs `relay` until the agent stops. A fault that ended before the call is skipped.
     pub fn run(agent: Arc<Agent>, relay: RelayId) -> Result<()> {
+        affinity::pin_relay(&agent.scenario.topology, relay)?;
         let now = agent.clock.get_seconds();
         let phases = (agent.scenario.faults.iter().enumerate())
             .filter(|(_, fault)| fault.applies_to(relay.cascade, relay.group))

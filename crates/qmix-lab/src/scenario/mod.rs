@@ -2,6 +2,7 @@
 
 mod fault;
 
+use std::num::NonZeroUsize;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -52,11 +53,19 @@ pub struct Topology {
     pub group_size: u8,
     /// Gives each exit member an archive, which takes what exceeds this size in a bucket.
     pub bucket_quota_bytes: Option<u64>,
+    /// Each member gets one of its group's cores, in turn, and the clients get all other cores.
+    pub cores_per_group: Option<NonZeroUsize>,
 }
 
 impl Default for Topology {
     fn default() -> Self {
-        Self { cascades: 1, groups_per_cascade: 3, group_size: 7, bucket_quota_bytes: None }
+        Self {
+            cascades: 1,
+            groups_per_cascade: 3,
+            group_size: 7,
+            bucket_quota_bytes: None,
+            cores_per_group: None,
+        }
     }
 }
 
@@ -149,6 +158,8 @@ pub struct Expectations {
     pub max_end_to_end_seconds: Option<f64>,
     pub max_p99_delivery_seconds: Option<f64>,
     pub min_saved_percent: Option<f64>,
+    /// Minimum for the tips per second that arrive in the second half of the load.
+    pub min_throughput: Option<f64>,
     pub max_view_changes_per_group: Option<u64>,
     pub max_member_rss_bytes: Option<u64>,
     /// Bound on the busiest source's end-to-end p99 minus that of all other sources.
@@ -168,6 +179,7 @@ impl Default for Expectations {
             max_end_to_end_seconds: None,
             max_p99_delivery_seconds: None,
             min_saved_percent: None,
+            min_throughput: None,
             max_view_changes_per_group: None,
             max_member_rss_bytes: None,
             max_busiest_source_lag_seconds: None,
