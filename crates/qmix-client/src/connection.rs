@@ -14,7 +14,7 @@ use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
-use rustls::CertificateError;
+use rustls::{AlertDescription, CertificateError};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
@@ -34,6 +34,9 @@ pub enum ConnectionError {
     Proxy { address: String, proxy: String, cause: tokio_socks::Error },
     #[error("the server at {address} does not have the identity key that the directory lists")]
     WrongIdentity { address: String },
+    /// The answer to a health check. It is not authenticated.
+    #[error("the server at {address} is overloaded")]
+    Overloaded { address: String },
     #[error("the TLS handshake with {address} failed: {cause}")]
     Handshake { address: String, cause: io::Error },
     #[error("the HTTP request failed: {0}")]
@@ -73,16 +76,7 @@ impl Connection {
         relay: &RelayDescriptor,
         proxy: Option<&str>,
     ) -> Result<Self, ConnectionError> {
-        Self::open_from(relay, proxy, None).await
-    }
-
-    /// Like [`Self::open`]. A direct connection originates from `local_address`, if one is given.
-    pub async fn open_from(
-        relay: &RelayDescriptor,
-        proxy: Option<&str>,
-        local_address: Option<IpAddr>,
-    ) -> Result<Self, ConnectionError> {
-        Self::open_with(relay, proxy, SocketOptions { local_address, is_bulk: false }).await
+        Self::open_with(relay, proxy, ConnectOptions::default()).await
     }
 
     /// Like [`Self::open`], with a large receive window from the start.
@@ -90,17 +84,20 @@ impl Connection {
         relay: &RelayDescriptor,
         proxy: Option<&str>,
     ) -> Result<Self, ConnectionError> {
-        Self::open_with(relay, proxy, SocketOptions { local_address: None, is_bulk: true }).await
+        Self::open_with(relay, proxy, ConnectOptions { is_bulk: true, ..Default::default() }).await
     }
 
-    async fn open_with(
+    pub(crate) async fn open_with(
         relay: &RelayDescriptor,
         proxy: Option<&str>,
-        options: SocketOptions,
+        options: ConnectOptions,
     ) -> Result<Self, ConnectionError> {
         let address = &relay.public_address;
         let stream = connect_socket(address, proxy, options).await?;
-        let config = tls::build_client_config(relay.identity.signing_key);
+        let mut config = tls::build_client_config(relay.identity.signing_key);
+        if options.is_health_check {
+            config.alpn_protocols = vec![tls::HEALTH_CHECK_PROTOCOL.into(), b"http/1.1".into()];
+        }
         let handshake =
             TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
         let stream = handshake.await.map_err(|cause| classify_handshake_error(address, cause))?;
@@ -188,17 +185,20 @@ pub fn enlarge_receive_buffer(socket: &impl AsFd) -> io::Result<()> {
     Ok(())
 }
 
-/// Settings of a direct connection.
-#[derive(Clone, Copy)]
-struct SocketOptions {
-    local_address: Option<IpAddr>,
-    is_bulk: bool,
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ConnectOptions {
+    /// The origin of a direct connection.
+    pub local_address: Option<IpAddr>,
+    /// A direct connection starts with a large receive window.
+    pub is_bulk: bool,
+    /// An overloaded relay may refuse the handshake, with [`ConnectionError::Overloaded`].
+    pub is_health_check: bool,
 }
 
 async fn connect_socket(
     address: &str,
     proxy: Option<&str>,
-    options: SocketOptions,
+    options: ConnectOptions,
 ) -> Result<TcpStream, ConnectionError> {
     let build_error = |cause| ConnectionError::Connect { address: address.into(), cause };
     let stream = match proxy {
@@ -213,7 +213,7 @@ async fn connect_socket(
 }
 
 /// Tries each address that `address` resolves to.
-async fn connect_directly(address: &str, options: SocketOptions) -> io::Result<TcpStream> {
+async fn connect_directly(address: &str, options: ConnectOptions) -> io::Result<TcpStream> {
     let connect = async |remote: std::net::SocketAddr| {
         let socket = if remote.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         if let Some(local_address) = options.local_address {
@@ -251,6 +251,9 @@ fn classify_handshake_error(address: &str, cause: io::Error) -> ConnectionError 
         Some(rustls::Error::InvalidCertificate(
             CertificateError::ApplicationVerificationFailure,
         )) => ConnectionError::WrongIdentity { address },
+        Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => {
+            ConnectionError::Overloaded { address }
+        }
         _ => ConnectionError::Handshake { address, cause },
     }
 }

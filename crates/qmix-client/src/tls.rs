@@ -14,6 +14,8 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, PeerIncompatible, SignatureScheme,
 };
 
+/// A source offers this ALPN name when it connects for a health check. No server selects it.
+pub const HEALTH_CHECK_PROTOCOL: &[u8] = b"qmix-health";
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
 const ED25519_KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 

@@ -38,6 +38,23 @@ pub fn build_router() -> Router<RelayHandle> {
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
 }
 
+/// Returns whether every health check of this relay would get the answer `Overloaded`.
+pub fn is_overloaded(relay: &RelayHandle) -> bool {
+    let members = relay.members.borrow();
+    let mut entry_members = members.values().filter(|member| is_entry_member(member)).peekable();
+    entry_members.peek().is_some()
+        && entry_members.all(|member| {
+            matches!(
+                member.get_status().refusal,
+                Some(Refusal { reason: RefusalReason::Overloaded, .. })
+            )
+        })
+}
+
+fn is_entry_member(member: &MemberHandle) -> bool {
+    member.config.signer.committee.group == ENTRY_GROUP
+}
+
 async fn get_health(
     State(relay): State<RelayHandle>,
     Path(cascade): Path<CascadeId>,
@@ -132,7 +149,7 @@ fn find_entry_member(
     cascade: CascadeId,
 ) -> Result<Arc<MemberHandle>, (StatusCode, String)> {
     let member = relay.get_member(cascade);
-    member.filter(|member| member.config.signer.committee.group == ENTRY_GROUP).ok_or_else(|| {
+    member.filter(|member| is_entry_member(member)).ok_or_else(|| {
         (StatusCode::NOT_FOUND, format!("this relay is not an entry member of cascade {cascade}"))
     })
 }

@@ -11,6 +11,7 @@ pub mod identity_file;
 mod listener;
 mod metrics;
 pub mod monitoring;
+mod overload;
 pub mod process;
 mod relay;
 mod response_budget;

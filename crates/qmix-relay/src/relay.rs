@@ -86,7 +86,9 @@ impl Relay {
             .merge(gossip::build_router())
             .merge(monitoring::build_router());
         let router = services.hooks.wrap_router(router.with_state(handle.clone()), &handle);
-        let acceptor = services.tls.build_public_acceptor();
+        let gateway_handle = handle.clone();
+        let acceptor =
+            services.tls.build_public_acceptor(move || gateway::is_overloaded(&gateway_handle));
         let server = Server { acceptor, router, limits, metrics: services.metrics.clone() };
         scope.spawn_task(server.serve_clients(public_listener));
         scope.spawn_task(gossip.run_exchanges());

@@ -19,6 +19,8 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zeroize::Zeroizing;
 
+use crate::overload::OverloadResolver;
+
 /// The ALPN name of the protocol between relays, with its version.
 const PEER_PROTOCOL: &[u8] = b"qmix-peer/1";
 
@@ -38,9 +40,15 @@ impl TlsIdentity {
         Ok(Self(Arc::new(certified.into())))
     }
 
-    /// For the HTTPS port.
-    pub fn build_public_acceptor(&self) -> TlsAcceptor {
-        Arc::new(self.build_server_config(Arc::new(NoClientAuth))).into()
+    /// For the HTTPS port. It refuses health checks while `is_overloaded` returns true.
+    pub fn build_public_acceptor(
+        &self,
+        is_overloaded: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> TlsAcceptor {
+        let mut config = self.build_server_config(Arc::new(NoClientAuth));
+        config.cert_resolver =
+            Arc::new(OverloadResolver { certificate: self.0.clone(), is_overloaded });
+        Arc::new(config).into()
     }
 
     /// Accepts any client that proves an Ed25519 key. The caller looks that key up.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::network::CascadeView;
 use super::{MAX_RESPONSE_BYTES, RefusalError, Source, VerifiedEpoch};
-use crate::connection::{Connection, ConnectionError};
+use crate::connection::{ConnectOptions, Connection, ConnectionError};
 
 /// What a source accepts as evidence that an epoch is the one for new packets.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -137,7 +137,8 @@ impl Source {
         cascade: &CascadeView,
         member: MemberIndex,
     ) -> Result<Offer, HealthFailure> {
-        let mut connection = self.connect_member(cascade, member).await?;
+        let options = ConnectOptions { is_health_check: true, ..Default::default() };
+        let mut connection = self.connect_member_with(cascade, member, options).await?;
         match request_health(&mut connection, cascade).await? {
             Health::Refusing(refusal) => Err(HealthFailure::Refused(refusal.reason)),
             Health::Accepting { epoch, keys, opening_proof, timestamps, directory_version } => {
@@ -173,6 +174,9 @@ pub(super) fn shuffle_members(members: MemberSet) -> Vec<MemberIndex> {
 fn summarize_failures(cascade: &CascadeView, failures: &[HealthFailure]) -> RefusalError {
     let reasons = failures.iter().filter_map(|failure| match failure {
         HealthFailure::Refused(reason) => Some(reason.clone()),
+        HealthFailure::Connection(ConnectionError::Overloaded { .. }) => {
+            Some(RefusalReason::Overloaded)
+        }
         _ => None,
     });
     match reasons.clone().max_by_key(|reason| reasons.clone().filter(|item| item == reason).count())

@@ -61,7 +61,7 @@ pub use timing::Timing;
 pub use tip::Tip;
 
 use crate::config::ClientConfig;
-use crate::connection::{Connection, ConnectionError};
+use crate::connection::{ConnectOptions, Connection, ConnectionError};
 use crate::directory::LoadError;
 use network::{CascadeView, Network};
 use submission::Submission;
@@ -160,7 +160,17 @@ impl Source {
         cascade: &CascadeView,
         member: MemberIndex,
     ) -> Result<Connection, ConnectionError> {
+        self.connect_member_with(cascade, member, ConnectOptions::default()).await
+    }
+
+    async fn connect_member_with(
+        &self,
+        cascade: &CascadeView,
+        member: MemberIndex,
+        options: ConnectOptions,
+    ) -> Result<Connection, ConnectionError> {
         let relay = &cascade.entry_members[member.index()];
-        Connection::open_from(relay, self.proxy.as_deref(), self.local_address).await
+        let options = ConnectOptions { local_address: self.local_address, ..options };
+        Connection::open_with(relay, self.proxy.as_deref(), options).await
     }
 }

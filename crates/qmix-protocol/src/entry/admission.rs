@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::mixing_load::MixingLoad;
 use crate::directory::Parameters;
 use crate::ids::{BatchNumber, Time};
 
@@ -67,6 +68,7 @@ struct Delivery {
 
 #[derive(Debug)]
 pub(super) struct Admission {
+    pub mixing_load: MixingLoad,
     parameters: Parameters,
     batches: VecDeque<UndeliveredBatch>,
     /// The packets of each lane in `batches`.
@@ -82,6 +84,7 @@ pub(super) struct Admission {
 impl Admission {
     pub fn new(parameters: Parameters, member_count: usize) -> Self {
         Self {
+            mixing_load: MixingLoad::default(),
             backlog_limit: parameters.max_undelivered_packet_count.into(),
             parameters,
             batches: VecDeque::new(),
@@ -100,6 +103,10 @@ impl Admission {
     ) {
         (self.lane_packet_counts.iter_mut().zip(&lane_packet_counts))
             .for_each(|(total, count)| *total += count);
+        let lane_count = lane_packet_counts.len();
+        let cover_count = lane_count * self.parameters.get_cover_packet_count((lane_count - 1) / 3);
+        let packet_count = lane_packet_counts.iter().sum::<u64>() + cover_count as u64;
+        self.mixing_load.handle_decision(now, number, packet_count);
         let queued_packet_count = self.lane_packet_counts.iter().sum();
         let batch =
             UndeliveredBatch { number, decided_at: now, lane_packet_counts, queued_packet_count };
@@ -119,7 +126,7 @@ impl Admission {
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
-        now < self.congested_until
+        now < self.congested_until || self.mixing_load.estimate_unbatched_limit().is_some()
     }
 
     pub fn is_pipeline_full(&self) -> bool {
@@ -150,7 +157,7 @@ impl Admission {
                 && slowest.latency >= earlier.latency + QUEUEING_DELAY
                 && (is_growing || 2 * slowest.latency >= earlier.latency + PROJECTED_LATENCY)
         });
-        let was_congested = self.is_congested(now);
+        let was_congested = now < self.congested_until;
         let is_congested = is_queueing || slowest.latency >= MAX_LATENCY;
         if is_congested || (was_congested && slowest.latency >= HIGH_LATENCY) {
             self.congested_until = now + CONGESTION_HOLD_TIME;
@@ -158,10 +165,30 @@ impl Admission {
         if is_congested || was_congested { limit } else { cap }
     }
 
+    /// Returns each lane's equal share of the backlog that would drain in time.
+    fn compute_share(&self, active_lane_count: usize) -> u64 {
+        let batched_count: u64 = self.lane_packet_counts.iter().sum();
+        let mixing_limit = self.mixing_load.estimate_unbatched_limit();
+        let limit =
+            self.backlog_limit.min(mixing_limit.map_or(u64::MAX, |limit| batched_count + limit));
+        (limit / active_lane_count as u64).max(self.parameters.min_batch_size.into())
+    }
+
+    /// Returns whether the gateway of `lane` should fail health checks. Its headroom lasts longer,
+    /// because a refused packet is posted again and again, whereas a failed check ends a submission.
+    pub fn has_used_share(
+        &self,
+        unbatched_count: u64,
+        active_lane_count: usize,
+        lane: usize,
+    ) -> bool {
+        self.lane_packet_counts[lane] + unbatched_count >= self.compute_share(active_lane_count)
+    }
+
     /// Returns the number of further packets that each lane may take. `unbatched_counts` has the
     /// admitted packets of each lane that are in no batch yet.
     ///
-    /// Each of `active_lane_count` lanes gets an equal share. Sources spread over the gateways
+    /// Each of `active_lane_count` lanes gets 20% more than its share. Sources spread over the gateways
     /// evenly, so a lane is also held close to the (f+1)-th largest, which no flood can raise.
     /// Other lanes than `own_lane` get 25% more, so that the gateway refuses before a peer defers.
     pub fn compute_headroom(
@@ -179,7 +206,7 @@ impl Admission {
             .map(|(left, right)| left + right)
             .collect();
         let min_limit = self.parameters.min_batch_size.into();
-        let backlog_limit = (self.backlog_limit / active_lane_count as u64)
+        let backlog_limit = (self.compute_share(active_lane_count) * 6 / 5)
             .min(select_honest_count(&backlogs) + cap / IMBALANCE_DIVISOR);
         // A large batch is slow, and delays all later ones.
         let unbatched_limit =

@@ -19,6 +19,7 @@ mod gateway;
 mod lane;
 mod ledger;
 mod message;
+mod mixing_load;
 pub mod opening;
 mod record;
 mod requests;
@@ -61,13 +62,16 @@ use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Time};
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the entry reads from the member's other modules.
-#[derive(Debug)]
+#[derive(derive_more::Debug)]
 pub struct View<'a> {
     pub epoch_keys: &'a BTreeMap<Epoch, Arc<EpochKeys>>,
     pub filter: &'a EpochHashes,
     /// Set while a group lacks a quorum or disk space.
     pub unavailable: Option<RefusalReason>,
     pub reachable_members: MemberSet,
+    /// Returns the fraction of this group's layers that a batch has passed.
+    #[debug(skip)]
+    pub get_mixed_fraction: Box<dyn Fn(BatchNumber) -> f64 + 'a>,
     /// The highest batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     /// A recovering member of any group asks for batches.
@@ -105,6 +109,8 @@ pub struct Entry {
     admission: Admission,
     /// The number of further packets that the gateway may admit.
     own_headroom: u64,
+    /// The gateway admits only the packets of sources that have passed a health check already.
+    has_used_share: bool,
     timing: Timing,
     is_draining: bool,
     /// The highest epoch whose lanes were open before the cascade started to drain.
@@ -147,6 +153,7 @@ impl Entry {
             archive_uploader: ArchiveUploader::default(),
             admission: Admission::new(parameters.clone(), committee.member_count()),
             own_headroom: 0,
+            has_used_share: false,
             timing: Timing::new(context.now),
             is_draining: false,
             last_admitting_epoch: ledger.epoch,
@@ -277,10 +284,11 @@ impl Entry {
         let peers = view.reachable_members.intersection(context.other_members());
         self.poll_resends(context);
 
+        self.admission.mixing_load.sample_progress(context.now, &view.get_mixed_fraction);
         self.admission.handle_delivery(context.now, view.delivered_batch);
-        let unbatched_counts = context.committee().members().iter().map(|owner| {
-            self.epochs.values().map(|lanes| lanes.count_unbatched_packets(owner)).sum()
-        });
+        let count_unbatched_packets =
+            |owner| self.epochs.values().map(|lanes| lanes.count_unbatched_packets(owner)).sum();
+        let unbatched_counts = context.committee().members().iter().map(count_unbatched_packets);
         let active_lane_count = context.committee().quorum_size().max(peers.len() + 1);
         let own_lane = context.own_index().index();
         let mut headroom =
@@ -289,6 +297,8 @@ impl Entry {
             headroom.fill(0);
         }
         self.own_headroom = headroom[own_lane];
+        let own_count = count_unbatched_packets(context.own_index());
+        self.has_used_share = self.admission.has_used_share(own_count, active_lane_count, own_lane);
 
         for lanes in self.epochs.values_mut() {
             lanes.poll_blocks(context, &mut headroom, peers);

@@ -105,7 +105,9 @@ impl Entry {
         status.epoch = self.ledger.epoch;
         status.is_abstaining |= self.is_abstaining();
         status.submission_epoch = view.epoch_keys.contains_key(&epoch).then_some(epoch);
-        status.refusal = self.check_admission(now, view, epoch).err().map(build_refusal);
+        let reason = self.check_admission(now, view, epoch).err();
+        status.refusal =
+            reason.or(self.has_used_share.then_some(RefusalReason::Overloaded)).map(build_refusal);
         status.is_drained = self.is_drained(now);
         status.epoch_keys =
             view.epoch_keys.iter().map(|(&e, keys)| (e, Arc::clone(keys))).collect();

@@ -61,11 +61,13 @@ pub fn build_entry_view<'a>(
     let reachable_members = health.select_members(context.own_group(), |_| true);
     let abstaining_members =
         health.select_members(context.own_group(), |state| state.is_abstaining);
+    let fault_count = context.committee().fault_count();
     entry::View {
         epoch_keys: keys.epoch_keys(),
         filter: &mixer.history.hashes,
         unavailable: health.cascade().unavailable.clone(),
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
+        get_mixed_fraction: Box::new(move |batch| mixer.get_mixed_fraction(batch, fault_count)),
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
         is_batch_requested: health.cascade().is_batch_requested,

@@ -55,6 +55,8 @@ pub struct Environment<'a> {
     pub health: &'a mut Health,
     pub transfers: &'a mut Transfers,
     pub plan: &'a Plan,
+    /// The member computes layers of some batch.
+    pub is_busy: bool,
 }
 
 #[derive(Debug)]
@@ -67,7 +69,7 @@ pub struct Batch {
     pub secrets: Option<Arc<Vec<Option<LayerSecret>>>>,
     /// Indexed by step; entry 0 is unused.
     steps: Vec<Step>,
-    is_peeling: bool,
+    pub is_peeling: bool,
     stall: StallDetector,
     /// The plan has failed: the member computes whatever it is asked for, from trusted inputs only.
     is_on_demand: bool,
@@ -272,6 +274,11 @@ impl Batch {
         self.send_attestations(environment.context);
     }
 
+    /// Returns the fraction of the layers whose output f+1 members have attested.
+    pub fn get_mixed_fraction(&self, fault_count: usize) -> f64 {
+        self.find_highest_step(fault_count + 1) as f64 / self.last_step() as f64
+    }
+
     /// Every exit member stores the output, so those that do not compute it fetch it.
     pub fn fetch_output(&mut self, environment: &mut Environment) {
         let last_step = self.last_step();
@@ -288,7 +295,7 @@ impl Batch {
     }
 
     fn find_offenders(&mut self, environment: &mut Environment, frontier: usize, is_oldest: bool) {
-        let Environment { context, health, plan, .. } = environment;
+        let Environment { context, health, plan, is_busy, .. } = environment;
         for step in &self.steps {
             for member in step.tally.get_liars().difference(self.penalized).iter() {
                 self.penalized.insert(member);
@@ -307,7 +314,9 @@ impl Batch {
         if self.input_byte_count == 0 {
             return;
         }
-        let next_stop = plan.iter_stops().find(|&step| step > frontier);
+        // Only idle time counts against a worker. A busy member could not take over its work, and
+        // excluding the slowest members of an overloaded group would lower its capacity.
+        let next_stop = plan.iter_stops().find(|&step| step > frontier).filter(|_| !*is_busy);
         let awaited = next_stop.map_or(MemberSet::EMPTY, |step| {
             let attesters = self.steps[step].tally.get_attesters();
             let workers = plan.get_workers(step - 1);
@@ -363,7 +372,7 @@ impl Batch {
     }
 
     fn fetch_step(&mut self, environment: &mut Environment, step: usize) {
-        let Environment { context, health, transfers, plan } = environment;
+        let Environment { context, health, transfers, plan, .. } = environment;
         let tally = &self.steps[step].tally;
         let senders = plan.get_senders(step, context.own_index());
         let workers = plan.get_workers(step - 1);

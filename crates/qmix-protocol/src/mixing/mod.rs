@@ -218,6 +218,14 @@ impl Mixer {
         Some(MixResult { summary, hashes_digest, bucket_root })
     }
 
+    /// Returns the fraction of the layers that the group has computed for `batch`.
+    pub fn get_mixed_fraction(&self, batch: BatchNumber, fault_count: usize) -> f64 {
+        if batch <= self.retired_batch {
+            return 1.0;
+        }
+        self.slots.get(&batch).map_or(0.0, |slot| slot.batch.get_mixed_fraction(fault_count))
+    }
+
     pub fn get_output_sources(&self, context: &Context) -> MemberSet {
         self.plan.1.get_workers(context.committee().layout.layer_count() - 1)
     }
@@ -255,7 +263,9 @@ impl Mixer {
         self.slots.retain(|_, slot| {
             slot.retire_time.is_none_or(|time| !context.is_due(time + OUTPUT_RETENTION))
         });
-        let mut environment = Environment { context, health, transfers, plan: &self.plan.1 };
+        let is_busy = self.slots.values().any(|slot| slot.batch.is_peeling);
+        let mut environment =
+            Environment { context, health, transfers, plan: &self.plan.1, is_busy };
         // Only the oldest batch's plan times out. If two batches in a row stall, the plan is bad, and each
         // batch behind them would wait for its own timeout in turn.
         let mut is_plan_failing = false;

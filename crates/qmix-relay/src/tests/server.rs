@@ -29,7 +29,7 @@ fn serve_router(router: Router, limits: ServerLimits) -> RelayDescriptor {
     let identity = IdentitySecret::generate(&mut rand::rng());
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let acceptor = TlsIdentity::new(&identity).unwrap().build_public_acceptor();
+    let acceptor = TlsIdentity::new(&identity).unwrap().build_public_acceptor(|| false);
     tokio::spawn(
         Server { acceptor, router, limits, metrics: Arc::default() }.serve_clients(listener),
     );

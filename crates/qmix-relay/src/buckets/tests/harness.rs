@@ -191,7 +191,7 @@ impl Group {
             let member = Arc::new(Member::default());
             let path = format!("/v1/cascades/{CASCADE}/buckets/{{operation}}");
             let server = Server {
-                acceptor: TlsIdentity::new(secret).unwrap().build_public_acceptor(),
+                acceptor: TlsIdentity::new(secret).unwrap().build_public_acceptor(|| false),
                 router: Router::new().route(&path, post(serve_request)).with_state(member.clone()),
                 limits: ServerLimits::new(20_000),
                 metrics: Arc::default(),
