@@ -187,6 +187,13 @@ pub struct Job {
     pub function: Box<JobFunction>,
 }
 
+impl Job {
+    /// The priority of a job that does not wait for layers, whose priority is their batch's number.
+    pub const URGENT: u64 = 0;
+    /// The priority of a job that no batch waits for. It does not wait for layers either.
+    pub const BACKGROUND: u64 = u64::MAX;
+}
+
 impl fmt::Debug for Job {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Job(priority {})", self.priority)

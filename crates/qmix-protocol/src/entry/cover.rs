@@ -14,7 +14,7 @@ use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::committee::SignatureSet;
 use crate::context::Context;
-use crate::driver::{self, Action};
+use crate::driver::{self, Action, Job};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet};
 
 /// Cover is certified for the open batch and for this many later ones.
@@ -213,7 +213,7 @@ impl Covers {
         let (key, seed) = (CoverKey(context.rng.random()), context.rng.random());
         let (committee, packet_count) = (context.committee().clone(), self.packet_count);
         let bucket_count = context.config.directory.bucket_count;
-        context.run_job(0, move |_| {
+        context.run_job(Job::URGENT, move |_| {
             let packets = build_cover_packets(
                 &committee,
                 slot.epoch,

@@ -7,7 +7,7 @@ use super::JobOutput;
 use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
-use crate::driver::{Action, DiskState};
+use crate::driver::{Action, DiskState, Job};
 use crate::filter::{EpochHashes, OpenEpoch, ReplayFilter};
 use crate::ids::{BatchNumber, Epoch, Time};
 use crate::ledger::Ledger;
@@ -157,7 +157,7 @@ impl History {
                 && self.archiving.insert(epoch)
             {
                 let filter = open.filter.clone();
-                context.run_job(u64::MAX, move |_| {
+                context.run_job(Job::BACKGROUND, move |_| {
                     JobOutput::Archived { epoch, hashes: filter.build_archive() }.into()
                 });
             }

@@ -20,7 +20,7 @@ pub use plan::Plan;
 use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
-use crate::driver::{Action, DiskState};
+use crate::driver::{Action, DiskState, Job};
 use crate::filter::FilteredBatch;
 use crate::health::Health;
 use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Time};
@@ -302,7 +302,7 @@ impl Slot {
             && let Some(input) = self.unfiltered_input.take()
         {
             let (batch, packet_length) = (position.number, get_input_length(context, 0));
-            context.run_job(0, move |_| {
+            context.run_job(Job::URGENT, move |_| {
                 let result = filter.filter_batch(batch, &input, packet_length);
                 JobOutput::Filtered { batch, result }.into()
             });
@@ -322,7 +322,7 @@ impl Slot {
             self.exit_output = Some(ExitOutput::default());
             context.actions.push(Action::StoreOutput { batch, output: output.clone() });
             let output = output.clone();
-            context.run_job(0, move |_| {
+            context.run_job(Job::URGENT, move |_| {
                 JobOutput::Indexed { batch, bucket_root: compute_bucket_root(&output) }.into()
             });
         }

@@ -4,6 +4,7 @@
 //! needs no parallelism never waits for that pool.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -14,10 +15,16 @@ use super::InputQueue;
 use crate::scope::Scope;
 use crate::storage::BlobStore;
 
-/// Jobs that run by priority. The second one fills the cores during the first one's serial parts.
-const PRIORITY_SLOT_COUNT: usize = 2;
-/// Further slots for jobs that are more urgent than all those in priority slots.
-const URGENT_SLOT_COUNT: usize = 2;
+/// The jobs of each class that run at once. The second one fills the cores during the first one's
+/// serial parts. More would take time from the oldest batch.
+const SLOT_COUNT: usize = 2;
+/// The priorities of each class. Each has its own slots, so that none starves.
+const CLASSES: [RangeInclusive<u64>; 3] = [
+    Job::URGENT..=Job::URGENT,
+    Job::URGENT + 1..=Job::BACKGROUND - 1,
+    Job::BACKGROUND..=Job::BACKGROUND,
+];
+const BATCH_CLASS_INDEX: usize = 1;
 
 pub struct JobScheduler {
     pub scope: Scope,
@@ -31,35 +38,7 @@ pub struct JobState {
     /// By priority and sequence number.
     waiting: BTreeMap<(u64, u64), Job>,
     next_sequence_number: u64,
-    running: Vec<Slot>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Slot {
-    Priority(u64),
-    /// One slot takes the job that has waited longest, so that no job starves.
-    Oldest,
-}
-
-impl JobState {
-    fn take_startable_job(&mut self) -> Option<(Slot, Job)> {
-        let &first_key = self.waiting.keys().next()?;
-        let priorities = self.running.iter().filter_map(|slot| match slot {
-            Slot::Priority(priority) => Some(*priority),
-            Slot::Oldest => None,
-        });
-        let is_urgent = priorities.clone().all(|priority| first_key.0 < priority);
-        let slot_count = PRIORITY_SLOT_COUNT + if is_urgent { URGENT_SLOT_COUNT } else { 0 };
-        let (slot, key) = if priorities.count() < slot_count {
-            (Slot::Priority(first_key.0), first_key)
-        } else if !self.running.contains(&Slot::Oldest) {
-            (Slot::Oldest, *self.waiting.keys().min_by_key(|key| key.1)?)
-        } else {
-            return None;
-        };
-        self.running.push(slot);
-        Some((slot, self.waiting.remove(&key)?))
-    }
+    running_counts: [usize; CLASSES.len()],
 }
 
 impl JobScheduler {
@@ -74,20 +53,28 @@ impl JobScheduler {
     }
 
     fn start_jobs(self: &Arc<Self>, state: &mut JobState) {
-        while !self.scope.is_cancelled()
-            && let Some((slot, job)) = state.take_startable_job()
-        {
-            let scheduler = self.clone();
-            self.scope.spawn_blocking(move || scheduler.run_job(slot, job));
+        for (class_index, priorities) in CLASSES.iter().enumerate() {
+            let slot_count = match class_index {
+                BATCH_CLASS_INDEX => SLOT_COUNT.min(rayon::current_num_threads()),
+                _ => SLOT_COUNT,
+            };
+            let keys = (*priorities.start(), 0)..=(*priorities.end(), u64::MAX);
+            while !self.scope.is_cancelled()
+                && state.running_counts[class_index] < slot_count
+                && let Some((_, job)) = state.waiting.extract_if(keys.clone(), |_, _| true).next()
+            {
+                state.running_counts[class_index] += 1;
+                let scheduler = self.clone();
+                self.scope.spawn_blocking(move || scheduler.run_job(class_index, job));
+            }
         }
     }
 
-    fn run_job(self: Arc<Self>, slot: Slot, job: Job) {
+    fn run_job(self: Arc<Self>, class_index: usize, job: Job) {
         let output = (job.function)(&self.blobs.create_reader());
         self.inputs.push_local(Input::JobFinished(output));
         let mut state = self.state.lock();
-        let index = state.running.iter().position(|&other| other == slot);
-        state.running.swap_remove(index.expect("take_startable_job added the slot"));
+        state.running_counts[class_index] -= 1;
         self.start_jobs(&mut state);
     }
 }

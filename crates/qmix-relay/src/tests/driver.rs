@@ -98,7 +98,7 @@ async fn store_does_not_overtake_a_deferred_delete() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn jobs_start_by_priority_and_the_oldest_does_not_starve() {
+async fn jobs_start_by_priority_and_background_jobs_do_not_starve() {
     let network = Network::new();
     let (_relay, probe) = network.start_relay(0).await;
     let started = Arc::new(Mutex::new(Vec::new()));
@@ -110,14 +110,14 @@ async fn jobs_start_by_priority_and_the_oldest_does_not_starve() {
             barrier.1.wait_while(&mut barrier.0.lock(), |is_released| !*is_released);
         })
     };
-    probe.queue_poll([99, 7, 6, 5, 4].map(build_blocked_job));
-    probe.queue_poll([build_blocked_job(0)]);
+    probe.queue_poll([Job::BACKGROUND, 7, 6, 5, 4].map(build_blocked_job));
+    probe.queue_poll([build_blocked_job(Job::URGENT)]);
     wait_until("four jobs", || started.lock().len() == 4).await;
     let mut first_jobs = started.lock().clone();
     *barrier.0.lock() = true;
     barrier.1.notify_all();
     first_jobs.sort_unstable();
-    assert_eq!(first_jobs, [0, 4, 5, 99]);
+    assert_eq!(first_jobs, [Job::URGENT, 4, 5, Job::BACKGROUND]);
     let count_outputs = || probe.count_inputs(|input| matches!(input, Input::JobFinished(_)));
     wait_until("all jobs", || count_outputs() == 6).await;
 }
