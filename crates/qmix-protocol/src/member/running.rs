@@ -67,6 +67,7 @@ pub fn build_entry_view<'a>(
         filter: &mixer.history.hashes,
         unavailable: health.cascade().unavailable.clone(),
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
+        is_mixer_busy: mixer.is_busy(),
         get_mixed_fraction: Box::new(move |batch| mixer.get_mixed_fraction(batch, fault_count)),
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,

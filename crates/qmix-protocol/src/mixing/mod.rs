@@ -218,6 +218,11 @@ impl Mixer {
         Some(MixResult { summary, hashes_digest, bucket_root })
     }
 
+    /// Returns whether the member is computing layers.
+    pub fn is_busy(&self) -> bool {
+        self.slots.values().any(|slot| slot.batch.is_peeling)
+    }
+
     /// Returns the fraction of the layers that the group has computed for `batch`.
     pub fn get_mixed_fraction(&self, batch: BatchNumber, fault_count: usize) -> f64 {
         if batch <= self.retired_batch {
@@ -263,7 +268,7 @@ impl Mixer {
         self.slots.retain(|_, slot| {
             slot.retire_time.is_none_or(|time| !context.is_due(time + OUTPUT_RETENTION))
         });
-        let is_busy = self.slots.values().any(|slot| slot.batch.is_peeling);
+        let is_busy = self.is_busy();
         let mut environment =
             Environment { context, health, transfers, plan: &self.plan.1, is_busy };
         // Only the oldest batch's plan times out. If two batches in a row stall, the plan is bad, and each
