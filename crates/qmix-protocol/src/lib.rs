@@ -23,6 +23,7 @@ pub mod mailbox;
 pub mod member;
 pub mod message;
 pub mod mixing;
+mod moving_average;
 mod rate_limit;
 pub mod recovery;
 pub mod report;

@@ -24,6 +24,8 @@ const QUEUE_GROWTH: Duration = Duration::from_millis(400);
 const PROJECTED_LATENCY: Duration = Duration::from_secs(21);
 /// The limit stays in force for this long after the last sign of congestion.
 const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(5);
+/// Batches stay large for this long after a queue, since the cover of small ones would restore it.
+const LARGE_BATCH_HOLD_TIME: Duration = Duration::from_secs(30);
 /// Deliveries are remembered for this long.
 const SAMPLE_WINDOW: Duration = Duration::from_secs(20);
 /// A short stall lowers the limit no further than to the directory's cap divided by this.
@@ -68,7 +70,8 @@ struct Delivery {
 
 #[derive(Debug)]
 pub(super) struct Admission {
-    pub mixing_load: MixingLoad,
+    mixing_load: MixingLoad,
+    is_saturated: bool,
     parameters: Parameters,
     batches: VecDeque<UndeliveredBatch>,
     /// The packets of each lane in `batches`.
@@ -76,6 +79,7 @@ pub(super) struct Admission {
     deliveries: VecDeque<Delivery>,
     /// The drain rate limits the backlog until this time.
     congested_until: Time,
+    large_batches_until: Time,
     has_floor: bool,
     /// The backlog of all lanes that would drain in time.
     backlog_limit: u64,
@@ -85,12 +89,14 @@ impl Admission {
     pub fn new(parameters: Parameters, member_count: usize) -> Self {
         Self {
             mixing_load: MixingLoad::default(),
+            is_saturated: false,
             backlog_limit: parameters.max_undelivered_packet_count.into(),
             parameters,
             batches: VecDeque::new(),
             lane_packet_counts: vec![0; member_count],
             deliveries: VecDeque::new(),
             congested_until: Time::default(),
+            large_batches_until: Time::default(),
             has_floor: true,
         }
     }
@@ -113,6 +119,24 @@ impl Admission {
         self.batches.push_back(batch);
     }
 
+    /// `get_progress` returns the fraction of the entry group's work on a batch that is done.
+    pub fn handle_progress(
+        &mut self,
+        now: Time,
+        is_saturated: bool,
+        get_progress: impl Fn(BatchNumber) -> f64,
+    ) {
+        self.is_saturated = is_saturated;
+        self.mixing_load.sample_progress(now, get_progress);
+        if self.has_queued_batches() {
+            self.large_batches_until = now + LARGE_BATCH_HOLD_TIME;
+        }
+    }
+
+    fn estimate_unbatched_limit(&self) -> Option<u64> {
+        self.mixing_load.estimate_unbatched_limit().filter(|_| self.is_saturated)
+    }
+
     /// Records that the exit group has certified every batch up to `delivered_batch`.
     pub fn handle_delivery(&mut self, now: Time, delivered_batch: BatchNumber) {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.number <= delivered_batch) {
@@ -126,7 +150,12 @@ impl Admission {
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
-        now < self.congested_until || self.mixing_load.estimate_unbatched_limit().is_some()
+        now < self.congested_until.max(self.large_batches_until)
+    }
+
+    /// Returns whether a further batch would wait for the entry group's processors or links.
+    pub fn has_queued_batches(&self) -> bool {
+        self.estimate_unbatched_limit().is_some()
     }
 
     pub fn is_pipeline_full(&self) -> bool {
@@ -144,7 +173,7 @@ impl Admission {
         let drain_rate = rates.fold(slowest.drain_rate, f64::max);
         self.has_floor =
             slowest.latency < if self.has_floor { FLOOR_REMOVAL_LATENCY } else { HIGH_LATENCY };
-        let floor = if self.has_floor { cap / FLOOR_DIVISOR } else { 0 };
+        let floor = if self.has_floor && !self.is_saturated { cap / FLOOR_DIVISOR } else { 0 };
         let limit = ((drain_rate * TARGET_DRAIN_TIME.as_secs_f64()) as u64).clamp(floor, cap);
 
         let earlier_latencies = (self.deliveries.iter().rev())
@@ -168,7 +197,7 @@ impl Admission {
     /// Returns each lane's equal share of the backlog that would drain in time.
     fn compute_share(&self, active_lane_count: usize) -> u64 {
         let batched_count: u64 = self.lane_packet_counts.iter().sum();
-        let mixing_limit = self.mixing_load.estimate_unbatched_limit();
+        let mixing_limit = self.estimate_unbatched_limit();
         let limit =
             self.backlog_limit.min(mixing_limit.map_or(u64::MAX, |limit| batched_count + limit));
         (limit / active_lane_count as u64).max(self.parameters.min_batch_size.into())

@@ -69,11 +69,11 @@ pub struct View<'a> {
     /// Set while a group lacks a quorum or disk space.
     pub unavailable: Option<RefusalReason>,
     pub reachable_members: MemberSet,
-    /// The member is computing layers.
-    pub is_mixer_busy: bool,
-    /// Returns the fraction of this group's layers that a batch has passed.
+    /// The processors or links of some group are saturated.
+    pub is_saturated: bool,
+    /// Returns the fraction of this group's work on a batch that is done.
     #[debug(skip)]
-    pub get_mixed_fraction: Box<dyn Fn(BatchNumber) -> f64 + 'a>,
+    pub get_progress: Box<dyn Fn(BatchNumber) -> f64 + 'a>,
     /// The highest batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     /// A recovering member of any group asks for batches.
@@ -286,7 +286,7 @@ impl Entry {
         let peers = view.reachable_members.intersection(context.other_members());
         self.poll_resends(context);
 
-        self.admission.mixing_load.poll(context.now, view.is_mixer_busy, &view.get_mixed_fraction);
+        self.admission.handle_progress(context.now, view.is_saturated, &view.get_progress);
         self.admission.handle_delivery(context.now, view.delivered_batch);
         let count_unbatched_packets =
             |owner| self.epochs.values().map(|lanes| lanes.count_unbatched_packets(owner)).sum();

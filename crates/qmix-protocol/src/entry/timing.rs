@@ -35,6 +35,8 @@ pub(super) struct Demand {
     pub is_batch_requested: bool,
     /// Batches queue in the cascade.
     pub is_congested: bool,
+    /// The next batch would wait in the entry group, so a few packets can wait for more.
+    pub has_queued_batches: bool,
     pub is_epoch_end_requested: bool,
     pub is_draining: bool,
     /// The cascade accepted packets for this epoch at some time.
@@ -149,9 +151,13 @@ impl Timing {
         // Under congestion, larger batches leave less of the capacity to cover.
         let threshold = if demand.is_congested { 4 * min_batch_size } else { min_batch_size / 2 };
         let has_many_packets = demand.waiting_packet_count > threshold;
+        let is_worthwhile =
+            !demand.has_queued_batches || demand.waiting_packet_count > min_batch_size;
         context.is_due(self.last_report_at + min_interval)
             && (has_many_packets
-                || self.waiting_since.is_some_and(|since| context.is_due(since + max_wait))
+                || self
+                    .waiting_since
+                    .is_some_and(|since| is_worthwhile && context.is_due(since + max_wait))
                 || (demand.has_next_epoch_keys && self.is_epoch_end_due(context, demand))
                 || (demand.is_batch_requested && context.is_due(self.last_report_at + max_wait)))
     }

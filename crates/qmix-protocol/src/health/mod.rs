@@ -1,6 +1,7 @@
 //! Heartbeats, and what a member concludes from them. Safety never depends on this module.
 
 mod penalties;
+mod saturation;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use penalties::{Offense, Rank};
+pub use saturation::Saturation;
 
 use crate::api::{MemberStatus, RefusalReason};
 use crate::committee::Committee;
@@ -40,6 +42,8 @@ pub struct OwnState {
     /// It lacks keys or hashes, and cannot mix.
     pub is_lagging: bool,
     pub is_disk_low: bool,
+    /// It computes or downloads nearly all the time.
+    pub is_saturated: bool,
     /// The batches that its group has accepted and it has not decided.
     pub undecided_batch_count: u8,
     /// The members that its plan assigns to the last layer.
@@ -55,6 +59,8 @@ pub struct CascadeHealth {
     /// The last batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     pub is_batch_requested: bool,
+    /// f+1 members of a group state [`OwnState::is_saturated`].
+    pub is_saturated: bool,
     /// The highest [`OwnState::undecided_batch_count`] of a group.
     pub undecided_batch_count: u8,
 }
@@ -342,7 +348,9 @@ impl Health {
 
     fn evaluate_cascade(&self, context: &Context) -> CascadeHealth {
         let mut own_group = self.iter_heartbeats(context, context.own_group());
+        let saturation_claims = own_group.clone().map(|heartbeat| heartbeat.state.is_saturated);
         let mut health = CascadeHealth {
+            is_saturated: select_vouched(context.committee(), saturation_claims),
             unavailable: self.evaluate_group(context, context.committee()),
             delivered_batch: self.own.state.retired_batch,
             undecided_batch_count: self.own.state.undecided_batch_count,
@@ -359,6 +367,8 @@ impl Health {
             let undecided_counts = views.clone().map(|view| view.undecided_batch_count);
             health.undecided_batch_count =
                 health.undecided_batch_count.max(select_vouched(downstream, undecided_counts));
+            health.is_saturated |=
+                select_vouched(downstream, views.clone().map(|view| view.is_saturated));
             health.is_batch_requested |=
                 select_vouched(downstream, views.map(|view| view.is_batch_requested));
         }

@@ -12,7 +12,7 @@ use crate::entry::opening::EpochOpening;
 use crate::entry::{self, Entry};
 use crate::forgers::Forgers;
 use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, Certifier, Checkpoint};
-use crate::health::{Health, Offense, OwnState};
+use crate::health::{Health, Offense, OwnState, Saturation};
 use crate::ids::{BatchNumber, MemberSet, Peer, Time};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
@@ -42,6 +42,7 @@ pub struct RunningMember {
     pub health: Health,
     /// The peers whose handoff messages are ignored.
     pub forgers: Forgers,
+    saturation: Saturation,
     pub resynchronization_requests: BTreeSet<Peer>,
     pub next_resynchronizations: BTreeMap<Peer, Time>,
     /// The positions of decided entry batches whose packets are not complete yet.
@@ -67,8 +68,8 @@ pub fn build_entry_view<'a>(
         filter: &mixer.history.hashes,
         unavailable: health.cascade().unavailable.clone(),
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
-        is_mixer_busy: mixer.is_busy(),
-        get_mixed_fraction: Box::new(move |batch| mixer.get_mixed_fraction(batch, fault_count)),
+        is_saturated: health.cascade().is_saturated,
+        get_progress: Box::new(move |batch| mixer.get_progress(batch, fault_count)),
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
         is_batch_requested: health.cascade().is_batch_requested,
@@ -112,6 +113,7 @@ impl RunningMember {
             transfers: Transfers::default(),
             health: Health::default(),
             forgers: Forgers::default(),
+            saturation: Saturation::default(),
             resynchronization_requests: BTreeSet::new(),
             next_resynchronizations: BTreeMap::new(),
             entry_positions: BTreeMap::new(),
@@ -216,12 +218,18 @@ impl RunningMember {
 
     pub fn poll(&mut self, context: &mut Context, is_disk_low: bool) {
         let retired_batch = self.certifier.retired_batch();
+        let has_download_queue = self.transfers.has_download_queue(context.now);
         let state = OwnState {
             retired_batch,
             is_abstaining: self.is_abstaining(),
             is_lagging: self.mixer.is_lagging()
                 || self.entry_positions.len() > MAX_INCOMPLETE_BATCH_COUNT,
             is_disk_low,
+            is_saturated: self.saturation.poll(
+                context.now,
+                self.mixer.is_busy(),
+                has_download_queue,
+            ),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             timeout_percent: self.transfers.get_timeout_percent(),
             output_sources: self.mixer.get_output_sources(context),

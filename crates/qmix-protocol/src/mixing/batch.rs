@@ -9,7 +9,7 @@ use qmix_crypto::{LayerSecret, peel_layers};
 
 use super::attestation::{Attestation, Attestations, StepSummary, Tally};
 use super::plan::Plan;
-use super::stall::StallDetector;
+use super::stall::{StallDetector, compute_delay_weight};
 use super::{JobOutput, get_input_length};
 use crate::blob::{Blob, CHUNK_PACKET_COUNT};
 use crate::context::Context;
@@ -55,7 +55,7 @@ pub struct Environment<'a> {
     pub health: &'a mut Health,
     pub transfers: &'a mut Transfers,
     pub plan: &'a Plan,
-    /// The member computes layers of some batch.
+    /// The member computes layers of some batch, or this group or a later one is saturated.
     pub is_busy: bool,
 }
 
@@ -314,9 +314,7 @@ impl Batch {
         if self.input_byte_count == 0 {
             return;
         }
-        // Only idle time counts against a worker. A busy member could not take over its work, and
-        // excluding the slowest members of an overloaded group would lower its capacity.
-        let next_stop = plan.iter_stops().find(|&step| step > frontier).filter(|_| !*is_busy);
+        let next_stop = plan.iter_stops().find(|&step| step > frontier);
         let awaited = next_stop.map_or(MemberSet::EMPTY, |step| {
             let attesters = self.steps[step].tally.get_attesters();
             let workers = plan.get_workers(step - 1);
@@ -327,8 +325,9 @@ impl Batch {
         if self.is_peeling || !is_oldest {
             self.stall.restart();
         }
+        let weight = compute_delay_weight(self.input_byte_count, is_oldest, *is_busy);
         let verdict =
-            self.stall.poll(context, frontier, awaited, self.input_byte_count, is_oldest, health);
+            self.stall.poll(context, frontier, awaited, self.input_byte_count, weight, health);
         for member in verdict.late_members.difference(self.penalized).iter() {
             self.penalized.insert(member);
             health.penalize(context, member, Offense::Stalled);

@@ -33,6 +33,8 @@ use batch::{Batch, Environment};
 pub const BATCH_WINDOW: u64 = 32;
 /// Time for which a retired batch's output stays available to slower members.
 const OUTPUT_RETENTION: Duration = Duration::from_secs(3);
+/// The layers are this much of a group's work on a batch, and the handoff is the rest.
+const LAYER_WORK_FRACTION: f64 = 0.6;
 
 #[derive(Debug)]
 pub enum JobOutput {
@@ -223,12 +225,13 @@ impl Mixer {
         self.slots.values().any(|slot| slot.batch.is_peeling)
     }
 
-    /// Returns the fraction of the layers that the group has computed for `batch`.
-    pub fn get_mixed_fraction(&self, batch: BatchNumber, fault_count: usize) -> f64 {
+    /// Returns the fraction of the group's work on `batch` that is done.
+    pub fn get_progress(&self, batch: BatchNumber, fault_count: usize) -> f64 {
         if batch <= self.retired_batch {
             return 1.0;
         }
-        self.slots.get(&batch).map_or(0.0, |slot| slot.batch.get_mixed_fraction(fault_count))
+        let slot = self.slots.get(&batch);
+        slot.map_or(0.0, |slot| LAYER_WORK_FRACTION * slot.batch.get_mixed_fraction(fault_count))
     }
 
     pub fn get_output_sources(&self, context: &Context) -> MemberSet {
@@ -268,7 +271,7 @@ impl Mixer {
         self.slots.retain(|_, slot| {
             slot.retire_time.is_none_or(|time| !context.is_due(time + OUTPUT_RETENTION))
         });
-        let is_busy = self.is_busy();
+        let is_busy = self.is_busy() || health.cascade().is_saturated;
         let mut environment =
             Environment { context, health, transfers, plan: &self.plan.1, is_busy };
         // Only the oldest batch's plan times out. If two batches in a row stall, the plan is bad, and each

@@ -13,6 +13,9 @@ const ALLOWANCE_PER_MEGABYTE: Duration = Duration::from_millis(45);
 /// Behind an earlier batch, the waiting time of a larger batch counts only in proportion. Near the
 /// capacity honest workers lag, and a plan without them has more transfers.
 const MAX_FULLY_TIMED_BYTES: f64 = 20e6;
+/// The waiting time counts this much while the member is busy. It could not take over the work,
+/// and a saturated group would lose capacity by excluding its slowest members.
+const BUSY_WEIGHT: f64 = 0.25;
 /// Heartbeats cause polls more often, so a longer gap is a pause of this member.
 const MAX_POLL_GAP: Duration = Duration::from_millis(500);
 const MAX_CLEARING_PLAN_COUNT: usize = 2;
@@ -32,6 +35,12 @@ pub struct StallDetector {
     /// The time for which the batch has waited for each member.
     delays: [Duration; 8],
     new_plan_count: usize,
+}
+
+/// Returns the fraction of a batch's waiting time that counts against the awaited workers.
+pub fn compute_delay_weight(byte_count: usize, is_oldest: bool, is_busy: bool) -> f64 {
+    let max_weight = if is_busy { BUSY_WEIGHT } else { 1.0 };
+    if is_oldest { max_weight } else { (MAX_FULLY_TIMED_BYTES / byte_count as f64).min(max_weight) }
 }
 
 impl StallDetector {
@@ -56,15 +65,13 @@ impl StallDetector {
         frontier: usize,
         awaited: MemberSet,
         byte_count: usize,
-        is_oldest: bool,
+        weight: f64,
         health: &Health,
     ) -> Verdict {
         let now = context.now;
         let allowance = BASE_ALLOWANCE + ALLOWANCE_PER_MEGABYTE * (byte_count / 1_000_000) as u32;
         let allowance = scale_timeout(allowance, health.timeout_percent());
         let worker_allowance = allowance * health.get_allowance_factor(context.committee());
-        let weight =
-            if is_oldest { 1.0 } else { (MAX_FULLY_TIMED_BYTES / byte_count as f64).min(1.0) };
         for member in std::mem::replace(&mut self.awaited, awaited).iter() {
             self.delays[member.index()] +=
                 now.since(self.last_poll_time).min(MAX_POLL_GAP).mul_f64(weight);

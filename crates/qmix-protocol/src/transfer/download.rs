@@ -158,6 +158,11 @@ impl Download {
         source.received_indexes.insert(index)
     }
 
+    /// Returns when the first source sent its manifest.
+    pub fn get_start_time(&self) -> Option<Time> {
+        self.sources.values().filter_map(|source| source.claim_time).min()
+    }
+
     fn get_incomplete_stripes(&self) -> u32 {
         self.assembly.as_ref().map_or(ALL_STRIPES, Assembly::get_incomplete_stripes)
     }

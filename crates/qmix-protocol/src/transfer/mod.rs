@@ -22,7 +22,7 @@ pub use download::FetchPlan;
 use crate::blob::{Blob, CHUNK_PACKET_COUNT, Manifest};
 use crate::context::Context;
 use crate::health::Health;
-use crate::ids::{BatchNumber, GroupIndex, Peer};
+use crate::ids::{BatchNumber, GroupIndex, Peer, Time};
 use download::Download;
 use sources::SourceRecords;
 use upload::Uploads;
@@ -33,6 +33,9 @@ const ALL_STRIPES: u32 = (1 << STRIPE_COUNT) - 1;
 /// A source that makes no progress for this long, while it has the object, loses its stripes. It
 /// exceeds the round trip for which a connection in slow start is silent.
 const HEDGE_DELAY: Duration = Duration::from_millis(800);
+/// Downloads count as queued if this many have started, and one of them this long ago.
+const MIN_QUEUED_DOWNLOAD_COUNT: usize = 3;
+const MIN_QUEUED_DOWNLOAD_TIME: Duration = Duration::from_millis(2500);
 /// Holds a chunk of hashes, or of packets for the longest cascade. A download buffers a number of
 /// chunks that it cannot verify yet, so this bounds the memory that a faulty source can occupy.
 const MAX_TRANSFER_CHUNK_BYTES: usize = CHUNK_PACKET_COUNT * 5120;
@@ -166,6 +169,18 @@ impl Transfers {
         download.cancel(context);
         self.downloads.remove(&object);
         Some(blob)
+    }
+
+    /// Returns whether downloads overlap because the links are slow. A hedge ends the delay that a
+    /// faulty source causes sooner than that.
+    pub fn has_download_queue(&self, now: Time) -> bool {
+        let durations = self
+            .downloads
+            .values()
+            .filter_map(|download| download.get_start_time())
+            .map(|time| now.since(time));
+        durations.clone().count() >= MIN_QUEUED_DOWNLOAD_COUNT
+            && durations.max() >= Some(MIN_QUEUED_DOWNLOAD_TIME)
     }
 
     /// Returns the length of this member's timeouts, in percent of their base value.

@@ -124,8 +124,8 @@ macro_rules! build_view {
             reachable_members: ((0..).map(MemberIndex).zip(&$group.nodes))
                 .filter_map(|(member, node)| node.is_running.then_some(member))
                 .collect(),
-            is_mixer_busy: false,
-            get_mixed_fraction: Box::new(|_| 1.0),
+            is_saturated: false,
+            get_progress: Box::new(|_| 1.0),
             delivered_batch: $group.retired_batch,
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,

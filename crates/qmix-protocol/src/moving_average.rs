@@ -1,0 +1,18 @@
+//! An exponential moving average over intervals of any length.
+
+use std::time::Duration;
+
+const TIME_CONSTANT: Duration = Duration::from_millis(2500);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MovingAverage {
+    pub value: f64,
+}
+
+impl MovingAverage {
+    /// Records that the quantity was `sample` for `duration`.
+    pub fn add_sample(&mut self, sample: f64, duration: Duration) {
+        let decay = (-duration.div_duration_f64(TIME_CONSTANT)).exp();
+        self.value = sample + (self.value - sample) * decay;
+    }
+}
