@@ -135,7 +135,7 @@ impl Gateway {
         for member in members.iter() {
             let pushed_height = self.pushed_heights.entry(member).or_default();
             let first_height = lane.get_certified_tip().height.max(*pushed_height) + 1;
-            for height in first_height..=lane.acknowledged.height {
+            for height in lane.iter_held_heights(first_height..=lane.acknowledged.height) {
                 let is_acknowledged = self
                     .acknowledgements
                     .get(&height)

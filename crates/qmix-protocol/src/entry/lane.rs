@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use qmix_crypto::Digest;
@@ -123,6 +124,11 @@ impl Lane {
     /// Returns the number of packets up to `tip` that are not in a batch yet.
     pub fn count_unbatched_packets(&self, tip: LaneTip) -> u64 {
         tip.total_packet_count.saturating_sub(self.decided.total_packet_count)
+    }
+
+    pub fn iter_held_heights(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
+        let heights = self.blocks.range(range.start()..).map(|(&height, _)| height);
+        heights.take_while(move |height| range.contains(height))
     }
 
     pub fn get_block(&self, height: u64) -> Option<&Block> {
