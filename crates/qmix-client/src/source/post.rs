@@ -54,30 +54,30 @@ impl Exchange<'_> {
             .max(attempt_time + timing.post_hedge_delay / 2);
         loop {
             let (member, result) = tokio::select! {
-                            biased;
-                            Some(answer) = attempts.next() => answer,
-                            () = sleep_until(attempt_time), if !queue.is_empty() && closed_count <= fault_count => {
-                                if let Some(member) = queue.pop_front() {
-                                    let attempt = self.post_to_member(member, connection.take());
-                                    let attempt = timeout(timing.request_timeout, attempt);
-                                    attempts.push(async move { (member, attempt.await) });
-                                }
-                                attempt_count += 1;
-                                attempt_time = Instant::now() + timing.post_hedge_delay;
-                                if attempt_count + route.suspects.len() <= fault_count {
-                                    attempt_time = attempt_time.min(budget_time);
-                                } else if attempts.len() > fault_count {
-                                    // One of the pending posts is at an honest member, so the group is slow.
-                                    attempt_time += 2 * timing.post_hedge_delay;
-                                }
-                                // The query opens a connection to every member, which adds to an overload.
-            if attempt_count > committee.member_count() {
-                                    inclusion_trigger.notify_one();
-                                }
-                                continue;
-                            }
-                            else => return std::future::pending().await,
-                        };
+                biased;
+                Some(answer) = attempts.next() => answer,
+                () = sleep_until(attempt_time), if !queue.is_empty() && closed_count <= fault_count => {
+                    if let Some(member) = queue.pop_front() {
+                        let attempt = self.post_to_member(member, connection.take());
+                        let attempt = timeout(timing.request_timeout, attempt);
+                        attempts.push(async move { (member, attempt.await) });
+                    }
+                    attempt_count += 1;
+                    attempt_time = Instant::now() + timing.post_hedge_delay;
+                    if attempt_count + route.suspects.len() <= fault_count {
+                        attempt_time = attempt_time.min(budget_time);
+                    } else if attempts.len() > fault_count {
+                        // One of the pending posts is at an honest member, so the group is slow.
+                        attempt_time += 2 * timing.post_hedge_delay;
+                    }
+                    // The query opens a connection to every member, which adds to an overload.
+                    if attempt_count > committee.member_count() {
+                        inclusion_trigger.notify_one();
+                    }
+                    continue;
+                }
+                else => return std::future::pending().await,
+            };
             let failure = match result {
                 Ok(Ok(receipt)) => return receipt,
                 Ok(Err(failure)) => failure,

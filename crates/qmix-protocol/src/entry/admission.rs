@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::mixing_load::MixingLoad;
 use crate::directory::Parameters;
+use crate::health::select_vouched;
 use crate::ids::{BatchNumber, Time};
 
 /// Under overload the backlog settles where a packet takes this long from admission to exit.
@@ -26,6 +27,8 @@ const PROJECTED_LATENCY: Duration = Duration::from_secs(21);
 const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(5);
 /// Batches stay large for this long after a queue, since the cover of small ones would restore it.
 const LARGE_BATCH_HOLD_TIME: Duration = Duration::from_secs(30);
+/// A lower limit applies to health checks at once, and to packets after this time.
+const POST_GRACE: Duration = Duration::from_secs(2);
 /// Deliveries are remembered for this long.
 const SAMPLE_WINDOW: Duration = Duration::from_secs(20);
 /// A short stall lowers the limit no further than to the directory's cap divided by this.
@@ -83,6 +86,8 @@ pub(super) struct Admission {
     has_floor: bool,
     /// The backlog of all lanes that would drain in time.
     backlog_limit: u64,
+    /// The descending maxima of `backlog_limit` within [`POST_GRACE`], with their times.
+    recent_limits: VecDeque<(Time, u64)>,
 }
 
 impl Admission {
@@ -91,6 +96,7 @@ impl Admission {
             mixing_load: MixingLoad::default(),
             is_saturated: false,
             backlog_limit: parameters.max_undelivered_packet_count.into(),
+            recent_limits: VecDeque::new(),
             parameters,
             batches: VecDeque::new(),
             lane_packet_counts: vec![0; member_count],
@@ -146,7 +152,13 @@ impl Admission {
         }
         let is_expired = |item: &mut Delivery| now.since(item.delivered_at) > SAMPLE_WINDOW;
         while self.deliveries.pop_front_if(is_expired).is_some() {}
-        self.backlog_limit = self.estimate_backlog_limit(now);
+        let batched_count: u64 = self.lane_packet_counts.iter().sum();
+        let mixing_limit = self.estimate_unbatched_limit().map(|limit| batched_count + limit);
+        let limit = self.estimate_backlog_limit(now).min(mixing_limit.unwrap_or(u64::MAX));
+        self.recent_limits
+            .retain(|&(time, earlier)| earlier > limit && now.since(time) < POST_GRACE);
+        self.recent_limits.push_back((now, limit));
+        self.backlog_limit = limit;
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
@@ -194,12 +206,8 @@ impl Admission {
         if is_congested || was_congested { limit } else { cap }
     }
 
-    /// Returns each lane's equal share of the backlog that would drain in time.
-    fn compute_share(&self, active_lane_count: usize) -> u64 {
-        let batched_count: u64 = self.lane_packet_counts.iter().sum();
-        let mixing_limit = self.estimate_unbatched_limit();
-        let limit =
-            self.backlog_limit.min(mixing_limit.map_or(u64::MAX, |limit| batched_count + limit));
+    /// Returns each lane's equal share of `limit`.
+    fn compute_share(&self, limit: u64, active_lane_count: usize) -> u64 {
         (limit / active_lane_count as u64).max(self.parameters.min_batch_size.into())
     }
 
@@ -211,7 +219,8 @@ impl Admission {
         active_lane_count: usize,
         lane: usize,
     ) -> bool {
-        self.lane_packet_counts[lane] + unbatched_count >= self.compute_share(active_lane_count)
+        self.lane_packet_counts[lane] + unbatched_count
+            >= self.compute_share(self.backlog_limit, active_lane_count)
     }
 
     /// Returns the number of further packets that each lane may take. `unbatched_counts` has the
@@ -235,7 +244,8 @@ impl Admission {
             .map(|(left, right)| left + right)
             .collect();
         let min_limit = self.parameters.min_batch_size.into();
-        let backlog_limit = (self.compute_share(active_lane_count) * 6 / 5)
+        let recent_limit = self.recent_limits.front().map_or(self.backlog_limit, |item| item.1);
+        let backlog_limit = (self.compute_share(recent_limit, active_lane_count) * 6 / 5)
             .min(select_honest_count(&backlogs) + cap / IMBALANCE_DIVISOR);
         // A large batch is slow, and delays all later ones.
         let unbatched_limit =
@@ -254,7 +264,5 @@ impl Admission {
 
 /// Returns the (f+1)-th largest of the counts of 3f+1 lanes.
 fn select_honest_count(counts: &[u64]) -> u64 {
-    let mut counts = counts.to_vec();
-    counts.sort_unstable_by(|left, right| right.cmp(left));
-    counts[(counts.len() - 1) / 3]
+    select_vouched((counts.len() - 1) / 3, counts.iter().copied())
 }

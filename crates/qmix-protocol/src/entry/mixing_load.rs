@@ -12,7 +12,7 @@ use crate::moving_average::MovingAverage;
 /// Batches count as queued while one has been in the group for this long.
 const MIN_QUEUED_AGE: Duration = Duration::from_secs(7);
 /// The admitted work may last for this long at the measured rate.
-const MAX_WORK_TIME: Duration = Duration::from_secs(9);
+const MAX_WORK_TIME: Duration = Duration::from_secs(8);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]

@@ -44,13 +44,12 @@ pub(super) struct Retrieval {
 impl Retrieval {
     /// Returns whether `member` is below its rate limit, and if so charges it `byte_count`.
     fn try_charge(&mut self, now: Time, member: MemberIndex, byte_count: usize) -> bool {
-        let limit = self.served.entry(member).or_default();
-        let is_available = limit.is_available(now, SERVED_BURST);
-        if is_available {
-            let seconds = byte_count.max(MIN_SERVED_BYTES) as f64 / SERVED_BYTES_PER_SECOND;
-            limit.consume(now, Duration::from_secs_f64(seconds));
-        }
-        is_available
+        let seconds = byte_count.max(MIN_SERVED_BYTES) as f64 / SERVED_BYTES_PER_SECOND;
+        self.served.entry(member).or_default().try_consume(
+            now,
+            Duration::from_secs_f64(seconds),
+            SERVED_BURST,
+        )
     }
 
     fn try_charge_blob(

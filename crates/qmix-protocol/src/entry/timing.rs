@@ -125,9 +125,12 @@ impl Timing {
             demand.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));
         if self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT)
             && !self.is_ending_early
-            && self.early_ends.is_available(context.now, epoch_duration * (EARLY_END_BURST - 1))
+            && self.early_ends.try_consume(
+                context.now,
+                epoch_duration,
+                epoch_duration * (EARLY_END_BURST - 1),
+            )
         {
-            self.early_ends.consume(context.now, epoch_duration);
             self.is_ending_early = true;
         }
         (self.is_ending_early && demand.is_epoch_end_requested)

@@ -103,10 +103,10 @@ pub struct Health {
 }
 
 /// Returns the (f+1)-th highest value, which an honest member reached or exceeded.
-fn select_vouched<T: Ord + Default>(committee: &Committee, values: impl Iterator<Item = T>) -> T {
+pub fn select_vouched<T: Ord + Default>(fault_count: usize, values: impl Iterator<Item = T>) -> T {
     let mut values: Vec<T> = values.collect();
     values.sort_unstable();
-    values.into_iter().nth_back(committee.fault_count()).unwrap_or_default()
+    values.into_iter().nth_back(fault_count).unwrap_or_default()
 }
 
 impl Health {
@@ -290,8 +290,9 @@ impl Health {
         for member in committee.members().iter() {
             let ranks = self.iter_ranks(context, committee, member);
             let suspicions = ranks.clone().filter(|rank| rank.is_suspicion());
-            latest_suspicion = latest_suspicion.max(select_vouched(committee, suspicions));
-            let rank = select_vouched(committee, ranks);
+            latest_suspicion =
+                latest_suspicion.max(select_vouched(committee.fault_count(), suspicions));
+            let rank = select_vouched(committee.fault_count(), ranks);
             if rank == Rank::UNABLE {
                 self.penalties.withdraw_delay_penalty(context.now, member);
             }
@@ -316,8 +317,9 @@ impl Health {
         context: &Context,
         committee: &Committee,
     ) -> Option<MemberIndex> {
-        let get_rank =
-            |member| select_vouched(committee, self.iter_ranks(context, committee, member));
+        let get_rank = |member| {
+            select_vouched(committee.fault_count(), self.iter_ranks(context, committee, member))
+        };
         let members = committee.members().iter();
         // With f members down, the others are honest.
         let down_members = members.clone().filter(|&member| get_rank(member) == Rank::UNABLE);
@@ -350,7 +352,7 @@ impl Health {
         let mut own_group = self.iter_heartbeats(context, context.own_group());
         let saturation_claims = own_group.clone().map(|heartbeat| heartbeat.state.is_saturated);
         let mut health = CascadeHealth {
-            is_saturated: select_vouched(context.committee(), saturation_claims),
+            is_saturated: select_vouched(context.committee().fault_count(), saturation_claims),
             unavailable: self.evaluate_group(context, context.committee()),
             delivered_batch: self.own.state.retired_batch,
             undecided_batch_count: self.own.state.undecided_batch_count,
@@ -362,15 +364,19 @@ impl Health {
             health.unavailable = (health.unavailable)
                 .or_else(|| self.evaluate_group(context, downstream))
                 .or_else(|| reasons.nth(downstream.fault_count()));
-            let delivered = select_vouched(downstream, views.clone().map(|v| v.delivered_batch));
+            let delivered =
+                select_vouched(downstream.fault_count(), views.clone().map(|v| v.delivered_batch));
             health.delivered_batch = delivered.max(self.own.cascade.delivered_batch);
             let undecided_counts = views.clone().map(|view| view.undecided_batch_count);
-            health.undecided_batch_count =
-                health.undecided_batch_count.max(select_vouched(downstream, undecided_counts));
-            health.is_saturated |=
-                select_vouched(downstream, views.clone().map(|view| view.is_saturated));
+            health.undecided_batch_count = health
+                .undecided_batch_count
+                .max(select_vouched(downstream.fault_count(), undecided_counts));
+            health.is_saturated |= select_vouched(
+                downstream.fault_count(),
+                views.clone().map(|view| view.is_saturated),
+            );
             health.is_batch_requested |=
-                select_vouched(downstream, views.map(|view| view.is_batch_requested));
+                select_vouched(downstream.fault_count(), views.map(|view| view.is_batch_requested));
         }
         health
     }

@@ -322,7 +322,7 @@ impl Batch {
             let is_computable = !workers.intersection(attesters).is_empty();
             if is_computable { workers.difference(attesters) } else { MemberSet::EMPTY }
         });
-        if self.is_peeling || !is_oldest {
+        if self.is_peeling || !is_oldest || health.cascade().is_saturated {
             self.stall.restart();
         }
         let weight = compute_delay_weight(self.input_byte_count, is_oldest, *is_busy);

@@ -68,6 +68,8 @@ fn simulate_stalled_cascade(
             if lane < flooder_count {
                 admitted[lane] = headroom;
             } else {
+                let is_refusing = admission.has_used_share(unbatched[lane], LANE_COUNT, lane);
+                let headroom = if is_refusing { 0 } else { headroom };
                 admitted[lane] = offered_count.min(headroom);
                 outcome.refused_count += offered_count.saturating_sub(headroom);
             }
