@@ -25,8 +25,6 @@ const QUEUE_GROWTH: Duration = Duration::from_millis(400);
 const PROJECTED_LATENCY: Duration = Duration::from_secs(21);
 /// The limit stays in force for this long after the last sign of congestion.
 const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(5);
-/// Batches stay large for this long after a queue, since the cover of small ones would restore it.
-const LARGE_BATCH_HOLD_TIME: Duration = Duration::from_secs(30);
 /// A lower limit applies to health checks at once, and to packets after this time.
 const POST_GRACE: Duration = Duration::from_secs(2);
 /// Deliveries are remembered for this long.
@@ -73,8 +71,7 @@ struct Delivery {
 
 #[derive(Debug)]
 pub(super) struct Admission {
-    mixing_load: MixingLoad,
-    is_saturated: bool,
+    pub mixing_load: MixingLoad,
     parameters: Parameters,
     batches: VecDeque<UndeliveredBatch>,
     /// The packets of each lane in `batches`.
@@ -82,7 +79,6 @@ pub(super) struct Admission {
     deliveries: VecDeque<Delivery>,
     /// The drain rate limits the backlog until this time.
     congested_until: Time,
-    large_batches_until: Time,
     has_floor: bool,
     /// The backlog of all lanes that would drain in time.
     backlog_limit: u64,
@@ -94,7 +90,6 @@ impl Admission {
     pub fn new(parameters: Parameters, member_count: usize) -> Self {
         Self {
             mixing_load: MixingLoad::default(),
-            is_saturated: false,
             backlog_limit: parameters.max_undelivered_packet_count.into(),
             recent_limits: VecDeque::new(),
             parameters,
@@ -102,7 +97,6 @@ impl Admission {
             lane_packet_counts: vec![0; member_count],
             deliveries: VecDeque::new(),
             congested_until: Time::default(),
-            large_batches_until: Time::default(),
             has_floor: true,
         }
     }
@@ -125,24 +119,6 @@ impl Admission {
         self.batches.push_back(batch);
     }
 
-    /// `get_progress` returns the fraction of the entry group's work on a batch that is done.
-    pub fn handle_progress(
-        &mut self,
-        now: Time,
-        is_saturated: bool,
-        get_progress: impl Fn(BatchNumber) -> f64,
-    ) {
-        self.is_saturated = is_saturated;
-        self.mixing_load.sample_progress(now, get_progress);
-        if self.has_queued_batches() {
-            self.large_batches_until = now + LARGE_BATCH_HOLD_TIME;
-        }
-    }
-
-    fn estimate_unbatched_limit(&self) -> Option<u64> {
-        self.mixing_load.estimate_unbatched_limit().filter(|_| self.is_saturated)
-    }
-
     /// Records that the exit group has certified every batch up to `delivered_batch`.
     pub fn handle_delivery(&mut self, now: Time, delivered_batch: BatchNumber) {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.number <= delivered_batch) {
@@ -153,7 +129,8 @@ impl Admission {
         let is_expired = |item: &mut Delivery| now.since(item.delivered_at) > SAMPLE_WINDOW;
         while self.deliveries.pop_front_if(is_expired).is_some() {}
         let batched_count: u64 = self.lane_packet_counts.iter().sum();
-        let mixing_limit = self.estimate_unbatched_limit().map(|limit| batched_count + limit);
+        let mixing_limit =
+            self.mixing_load.estimate_unbatched_limit().map(|limit| batched_count + limit);
         let limit = self.estimate_backlog_limit(now).min(mixing_limit.unwrap_or(u64::MAX));
         self.recent_limits
             .retain(|&(time, earlier)| earlier > limit && now.since(time) < POST_GRACE);
@@ -162,12 +139,7 @@ impl Admission {
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
-        now < self.congested_until.max(self.large_batches_until)
-    }
-
-    /// Returns whether a further batch would wait for the entry group's processors or links.
-    pub fn has_queued_batches(&self) -> bool {
-        self.estimate_unbatched_limit().is_some()
+        now < self.congested_until || self.mixing_load.is_overloaded()
     }
 
     pub fn is_pipeline_full(&self) -> bool {
@@ -185,7 +157,8 @@ impl Admission {
         let drain_rate = rates.fold(slowest.drain_rate, f64::max);
         self.has_floor =
             slowest.latency < if self.has_floor { FLOOR_REMOVAL_LATENCY } else { HIGH_LATENCY };
-        let floor = if self.has_floor && !self.is_saturated { cap / FLOOR_DIVISOR } else { 0 };
+        let may_be_stall = self.has_floor && !self.mixing_load.has_later_bottleneck();
+        let floor = if may_be_stall { cap / FLOOR_DIVISOR } else { 0 };
         let limit = ((drain_rate * TARGET_DRAIN_TIME.as_secs_f64()) as u64).clamp(floor, cap);
 
         let earlier_latencies = (self.deliveries.iter().rev())

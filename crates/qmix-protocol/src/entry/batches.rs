@@ -51,7 +51,7 @@ impl Entry {
             is_last_batch: open.is_last_of_epoch,
             has_next_epoch_keys: view.epoch_keys.contains_key(&open.epoch.next()),
             is_batch_requested: view.is_batch_requested,
-            has_queued_batches: self.admission.has_queued_batches(),
+            has_queued_batches: self.admission.mixing_load.has_queue(),
             is_congested: self.admission.is_congested(context.now),
             is_epoch_end_requested: view.is_epoch_end_requested,
             is_draining: self.is_draining || is_deactivated,

@@ -9,10 +9,15 @@ use std::time::Duration;
 use crate::ids::{BatchNumber, Time};
 use crate::moving_average::MovingAverage;
 
-/// Batches count as queued while one has been in the group for this long.
+/// Batches count as queued while one has been in the group for this long, and a resource is
+/// saturated. The measured rate is then the capacity.
 const MIN_QUEUED_AGE: Duration = Duration::from_secs(7);
 /// The admitted work may last for this long at the measured rate.
-const MAX_WORK_TIME: Duration = Duration::from_secs(8);
+const MAX_WORK_TIME: Duration = Duration::from_secs(9);
+/// An overload outlasts a queue by this multiple of its duration, up to `MAX_HOLD_TIME`. Without a
+/// limit, the next burst would restore the queue at once.
+const HOLD_FACTOR: u32 = 3;
+const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
@@ -30,6 +35,11 @@ pub(super) struct MixingLoad {
     sampled_at: Time,
     /// In packets per second.
     rate: MovingAverage,
+    /// The average of `rate` while batches were queued.
+    capacity: MovingAverage,
+    is_saturated: bool,
+    has_queue: bool,
+    overloaded_until: Time,
 }
 
 impl MixingLoad {
@@ -41,7 +51,12 @@ impl MixingLoad {
     }
 
     /// `get_progress` returns the fraction of the group's work on a batch that is done.
-    pub fn sample_progress(&mut self, now: Time, get_progress: impl Fn(BatchNumber) -> f64) {
+    pub fn sample_progress(
+        &mut self,
+        now: Time,
+        is_saturated: bool,
+        get_progress: impl Fn(BatchNumber) -> f64,
+    ) {
         let elapsed = now.since(self.sampled_at);
         if elapsed < SAMPLE_INTERVAL {
             return;
@@ -55,15 +70,35 @@ impl MixingLoad {
         });
         self.rate.add_sample(work / elapsed.as_secs_f64(), elapsed);
         self.sampled_at = now;
+        let age = self.batches.front().map(|batch| now.since(batch.decided_at));
+        self.is_saturated = is_saturated;
+        self.has_queue = is_saturated && age >= Some(MIN_QUEUED_AGE);
+        if self.has_queue {
+            self.capacity.add_sample(self.rate.value, elapsed);
+            let hold_time = self.overloaded_until.since(now) + elapsed * (1 + HOLD_FACTOR);
+            self.overloaded_until = now + hold_time.min(MAX_HOLD_TIME);
+        }
     }
 
-    /// Returns a limit on the packets that are in no batch yet, if batches are queued. It takes the
-    /// measured rate for the capacity, which holds only while the cascade is saturated.
+    /// Returns whether a further batch would wait for the group's processors or links.
+    pub fn has_queue(&self) -> bool {
+        self.has_queue
+    }
+
+    /// Returns whether the cascade is saturated although the entry group keeps up.
+    pub fn has_later_bottleneck(&self) -> bool {
+        self.is_saturated && !self.is_overloaded()
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.sampled_at < self.overloaded_until
+    }
+
+    /// Returns the limit on the packets that are in no batch yet, during an overload.
     pub fn estimate_unbatched_limit(&self) -> Option<u64> {
-        let age = self.sampled_at.since(self.batches.front()?.decided_at);
         let remaining_work: f64 =
             self.batches.iter().map(|batch| batch.packet_count * (1.0 - batch.progress)).sum();
-        let limit = self.rate.value * MAX_WORK_TIME.as_secs_f64() - remaining_work;
-        (age >= MIN_QUEUED_AGE).then_some(limit as u64)
+        let max_work = self.rate.value.max(self.capacity.value) * MAX_WORK_TIME.as_secs_f64();
+        self.is_overloaded().then_some((max_work - remaining_work) as u64)
     }
 }

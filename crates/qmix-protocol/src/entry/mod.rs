@@ -286,7 +286,11 @@ impl Entry {
         let peers = view.reachable_members.intersection(context.other_members());
         self.poll_resends(context);
 
-        self.admission.handle_progress(context.now, view.is_saturated, &view.get_progress);
+        self.admission.mixing_load.sample_progress(
+            context.now,
+            view.is_saturated,
+            &view.get_progress,
+        );
         self.admission.handle_delivery(context.now, view.delivered_batch);
         let count_unbatched_packets =
             |owner| self.epochs.values().map(|lanes| lanes.count_unbatched_packets(owner)).sum();
