@@ -27,6 +27,8 @@ const PROJECTED_LATENCY: Duration = Duration::from_secs(21);
 const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(5);
 /// A lower limit applies to health checks at once, and to packets after this time.
 const POST_GRACE: Duration = Duration::from_secs(2);
+/// Under congestion, at least this part of a batch is not the relays' cover.
+const MIN_SOURCE_FRACTION: f64 = 0.65;
 /// Deliveries are remembered for this long.
 const SAMPLE_WINDOW: Duration = Duration::from_secs(20);
 /// A short stall lowers the limit no further than to the directory's cap divided by this.
@@ -154,7 +156,9 @@ impl Admission {
         let samples = self.deliveries.back().copied().into_iter().chain(oldest);
         let Some(slowest) = samples.max_by_key(|sample| sample.latency) else { return cap };
         let rates = self.deliveries.iter().map(|delivery| delivery.drain_rate);
-        let drain_rate = rates.fold(slowest.drain_rate, f64::max);
+        let entry_rate =
+            self.mixing_load.estimate_capacity().map(|rate| rate * MIN_SOURCE_FRACTION);
+        let drain_rate = rates.chain(entry_rate).fold(slowest.drain_rate, f64::max);
         self.has_floor =
             slowest.latency < if self.has_floor { FLOOR_REMOVAL_LATENCY } else { HIGH_LATENCY };
         let may_be_stall = self.has_floor && !self.mixing_load.has_later_bottleneck();

@@ -94,11 +94,15 @@ impl MixingLoad {
         self.sampled_at < self.overloaded_until
     }
 
+    /// Returns the group's capacity in packets per second, during an overload.
+    pub fn estimate_capacity(&self) -> Option<f64> {
+        self.is_overloaded().then(|| self.rate.value.max(self.capacity.value))
+    }
+
     /// Returns the limit on the packets that are in no batch yet, during an overload.
     pub fn estimate_unbatched_limit(&self) -> Option<u64> {
         let remaining_work: f64 =
             self.batches.iter().map(|batch| batch.packet_count * (1.0 - batch.progress)).sum();
-        let max_work = self.rate.value.max(self.capacity.value) * MAX_WORK_TIME.as_secs_f64();
-        self.is_overloaded().then_some((max_work - remaining_work) as u64)
+        Some((self.estimate_capacity()? * MAX_WORK_TIME.as_secs_f64() - remaining_work) as u64)
     }
 }
