@@ -6,7 +6,7 @@ use crate::ids::Time;
 use crate::moving_average::MovingAverage;
 
 /// The processor is saturated if the member computes layers for more than this part of the time.
-const MAX_UTILIZATION: f64 = 0.8;
+const MAX_UTILIZATION: f64 = 0.7;
 /// Saturation lasts for this long after its last sign.
 const HOLD_TIME: Duration = Duration::from_secs(5);
 

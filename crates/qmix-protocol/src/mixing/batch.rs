@@ -55,8 +55,6 @@ pub struct Environment<'a> {
     pub health: &'a mut Health,
     pub transfers: &'a mut Transfers,
     pub plan: &'a Plan,
-    /// The member computes layers of some batch, or this group or a later one is saturated.
-    pub is_busy: bool,
 }
 
 #[derive(Debug)]
@@ -295,7 +293,7 @@ impl Batch {
     }
 
     fn find_offenders(&mut self, environment: &mut Environment, frontier: usize, is_oldest: bool) {
-        let Environment { context, health, plan, is_busy, .. } = environment;
+        let Environment { context, health, plan, .. } = environment;
         for step in &self.steps {
             for member in step.tally.get_liars().difference(self.penalized).iter() {
                 self.penalized.insert(member);
@@ -322,10 +320,11 @@ impl Batch {
             let is_computable = !workers.intersection(attesters).is_empty();
             if is_computable { workers.difference(attesters) } else { MemberSet::EMPTY }
         });
-        if self.is_peeling || !is_oldest || health.cascade().is_saturated {
+        let is_saturated = health.cascade().is_saturated;
+        if self.is_peeling || !is_oldest || is_saturated {
             self.stall.restart();
         }
-        let weight = compute_delay_weight(self.input_byte_count, is_oldest, *is_busy);
+        let weight = compute_delay_weight(self.input_byte_count, is_oldest, is_saturated);
         let verdict =
             self.stall.poll(context, frontier, awaited, self.input_byte_count, weight, health);
         for member in verdict.late_members.difference(self.penalized).iter() {
@@ -371,7 +370,7 @@ impl Batch {
     }
 
     fn fetch_step(&mut self, environment: &mut Environment, step: usize) {
-        let Environment { context, health, transfers, plan, .. } = environment;
+        let Environment { context, health, transfers, plan } = environment;
         let tally = &self.steps[step].tally;
         let senders = plan.get_senders(step, context.own_index());
         let workers = plan.get_workers(step - 1);

@@ -271,9 +271,7 @@ impl Mixer {
         self.slots.retain(|_, slot| {
             slot.retire_time.is_none_or(|time| !context.is_due(time + OUTPUT_RETENTION))
         });
-        let is_busy = self.is_busy() || health.cascade().is_saturated;
-        let mut environment =
-            Environment { context, health, transfers, plan: &self.plan.1, is_busy };
+        let mut environment = Environment { context, health, transfers, plan: &self.plan.1 };
         // Only the oldest batch's plan times out. If two batches in a row stall, the plan is bad, and each
         // batch behind them would wait for its own timeout in turn.
         let mut is_plan_failing = false;

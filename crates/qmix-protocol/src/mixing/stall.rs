@@ -13,9 +13,9 @@ const ALLOWANCE_PER_MEGABYTE: Duration = Duration::from_millis(45);
 /// Behind an earlier batch, the waiting time of a larger batch counts only in proportion. Near the
 /// capacity honest workers lag, and a plan without them has more transfers.
 const MAX_FULLY_TIMED_BYTES: f64 = 20e6;
-/// The waiting time counts this much while the member is busy. It could not take over the work,
-/// and a saturated group would lose capacity by excluding its slowest members.
-const BUSY_WEIGHT: f64 = 0.25;
+/// The waiting time counts this much under saturation. Honest workers then have queues, and excluding
+/// the slowest would lower the capacity further.
+const SATURATED_WEIGHT: f64 = 0.25;
 /// Heartbeats cause polls more often, so a longer gap is a pause of this member.
 const MAX_POLL_GAP: Duration = Duration::from_millis(500);
 const MAX_CLEARING_PLAN_COUNT: usize = 2;
@@ -38,8 +38,8 @@ pub struct StallDetector {
 }
 
 /// Returns the fraction of a batch's waiting time that counts against the awaited workers.
-pub fn compute_delay_weight(byte_count: usize, is_oldest: bool, is_busy: bool) -> f64 {
-    let max_weight = if is_busy { BUSY_WEIGHT } else { 1.0 };
+pub fn compute_delay_weight(byte_count: usize, is_oldest: bool, is_saturated: bool) -> f64 {
+    let max_weight = if is_saturated { SATURATED_WEIGHT } else { 1.0 };
     if is_oldest { max_weight } else { (MAX_FULLY_TIMED_BYTES / byte_count as f64).min(max_weight) }
 }
 
