@@ -123,4 +123,4 @@ A first run showed batches of 5 to 24 after an activation. That was the harness:
 
 A source on a concealed version can get a receipt for a retired mailbox, whose entries the relays delete. Relays cannot
 keep them, because retirement exists to free the space of a newsroom that is gone. So refusing new tips and deleting old
-ones have to be two versions, which needs a third mailbox state in the directory.
+ones have to be two versions, which is why a mailbox is closed before it is retired.

@@ -10,7 +10,8 @@ from pathlib import Path
 from .encoding import Reader, hash_bytes
 from .signatures import verify_bls, verify_ed25519
 
-FILE_HEADER = b"QMIXDIR\x01"
+FILE_HEADERS = (b"QMIXDIR\x01", b"QMIXDIR\x02")
+FILE_HEADER_BYTES = 8
 MAX_DIRECTORY_BYTES = 16 << 20
 PARAMETER_BYTES = 40
 DOWNLOAD_TIMEOUT_SECONDS = 30
@@ -65,7 +66,7 @@ class Mailbox:
     bucket: int
     sealing_key: bytes
     added_version: int
-    is_retired: bool
+    is_open: bool
 
 
 @dataclass(frozen=True)
@@ -114,13 +115,13 @@ def decode_directory(data: bytes, authorities: Authorities) -> Directory:
     """Requires signatures by the threshold of authorities."""
     network, keys, threshold = authorities.network, authorities.keys, authorities.threshold
     reader = Reader(data)
-    if reader.read_bytes(len(FILE_HEADER)) != FILE_HEADER or reader.read_bytes(32) != network:
-        raise ValueError(f"the file is not a format 1 directory of network {network.hex()}")
+    if reader.read_bytes(FILE_HEADER_BYTES) not in FILE_HEADERS or reader.read_bytes(32) != network:
+        raise ValueError(f"the file is not a format 1 or 2 directory of network {network.hex()}")
     version = reader.read_integer(8)
     cascades = reader.read_list(lambda: read_cascade(reader, network))
     bucket_count = reader.read_integer(4)
     mailboxes = reader.read_list(lambda: read_mailbox(reader))
-    digest = hash_bytes("qmix/directory", data[len(FILE_HEADER) : reader.offset])
+    digest = hash_bytes("qmix/directory", data[FILE_HEADER_BYTES : reader.offset])
     signatures = dict(reader.read_list(lambda: (reader.read_bytes(32), reader.read_bytes(64))))
     reader.check_end()
     count = sum(verify_ed25519(key, digest, signatures[key]) for key in keys & signatures.keys())
@@ -150,4 +151,4 @@ def read_relay(reader: Reader) -> Relay:
 def read_mailbox(reader: Reader) -> Mailbox:
     name, bucket = reader.read_string(), reader.read_integer(4)
     sealing_key, _acknowledgement_key = reader.read_bytes(32), reader.read_bytes(32)
-    return Mailbox(name, bucket, sealing_key, reader.read_integer(8), reader.read_integer(1) != 0)
+    return Mailbox(name, bucket, sealing_key, reader.read_integer(8), reader.read_integer(1) == 0)

@@ -4,7 +4,7 @@ use qmix_crypto::{Digest, IdentitySecret, LayerLayout, MAX_CHUNK_BYTES, MailboxP
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{
     Authorities, AuthorityKey, Cascade, CascadeState, Directory, DirectoryError, Mailbox,
-    Parameters, RelayDescriptor, SignedDirectory,
+    MailboxState, Parameters, RelayDescriptor, SignedDirectory,
 };
 use qmix_protocol::entry::CoverKey;
 use qmix_protocol::ids::BucketIndex;
@@ -28,7 +28,7 @@ fn build_directory() -> Directory {
         sealing_key: MailboxPublicKey([index; 32]),
         acknowledgement_key: [index + 100; 32],
         added_version: 1,
-        is_retired: index == 1,
+        state: if index == 1 { MailboxState::Retired } else { MailboxState::Open },
     };
     let cascade = Cascade {
         id: CascadeId(3),
@@ -76,6 +76,22 @@ fn directory_needs_the_threshold_of_pinned_keys() {
 }
 
 #[test]
+fn sample_of_format_version_2_has_a_closed_mailbox_that_cannot_reopen() {
+    let (mut directory, secret) = (build_directory(), IdentitySecret::from_seed([200; 32]));
+    directory.mailboxes[0].state = MailboxState::Closed;
+    let (network, keys) = (directory.network, vec![AuthorityKey::from(&secret)]);
+    let mut signed = SignedDirectory::new(directory.clone());
+    signed.sign(&secret).unwrap();
+    let sample = std::fs::read("tests/samples/directory-v2.bin").unwrap();
+    assert!(sample == signed.encode() && sample.starts_with(b"QMIXDIR\x02"));
+    let authorities = Authorities { network, keys, threshold: 1 };
+    assert_eq!(SignedDirectory::decode(&sample).unwrap().verify(&authorities).unwrap(), directory);
+
+    let error = directory.validate_successor(&Directory { version: 6, ..build_directory() });
+    assert!(error.unwrap_err().to_string().contains("was closed"));
+}
+
+#[test]
 fn authority_refuses_to_sign_an_invalid_directory() {
     let cases: [Case; 9] = [
         (
@@ -119,7 +135,7 @@ fn successor_keeps_members_parameters_and_mailboxes() {
     successor.cascades.push(Cascade { id: CascadeId(4), ..known.cascades[0].clone() });
     successor.cascades[0].state = CascadeState::Draining;
     successor.cascades[0].groups[0][0].peer_address = "moved.example.org:7000".into();
-    successor.mailboxes[0].is_retired = true;
+    successor.mailboxes[0].state = MailboxState::Retired;
     assert_eq!(known.validate_successor(&known), Ok(()));
     assert_eq!(known.validate_successor(&successor), Ok(()));
 
@@ -132,7 +148,7 @@ fn successor_keeps_members_parameters_and_mailboxes() {
         (|new| new.bucket_count = 2, "bucket_count decreased"),
         (|new| new.mailboxes[0].bucket = BucketIndex(2), "bucket of mailbox"),
         (|new| new.mailboxes[0].sealing_key.0[0] ^= 1, "keys of mailbox"),
-        (|new| new.mailboxes[1].is_retired = false, "was retired"),
+        (|new| new.mailboxes[1].state = MailboxState::Open, "was retired"),
         (|new| new.mailboxes.truncate(1), "removed"),
     ];
     for (change, expected) in cases {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qmix_protocol::CascadeId;
 use qmix_protocol::committee::Committee;
-use qmix_protocol::directory::{Directory, Mailbox, RelayDescriptor};
+use qmix_protocol::directory::{Directory, Mailbox, MailboxState, RelayDescriptor};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -104,7 +104,7 @@ impl DirectoryView {
     pub fn find_mailbox(&self, name: &str) -> Result<&Mailbox, InputError> {
         let mailboxes = &self.directory.mailboxes;
         match self.mailbox_indexes.get(name).map(|&index| &mailboxes[index]) {
-            Some(mailbox) if !mailbox.is_retired => Ok(mailbox),
+            Some(mailbox) if mailbox.state == MailboxState::Open => Ok(mailbox),
             Some(_) => Err(InputError::RetiredMailbox { name: name.into() }),
             None => Err(InputError::UnknownMailbox {
                 name: name.into(),

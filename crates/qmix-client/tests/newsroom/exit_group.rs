@@ -17,7 +17,9 @@ use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
 use qmix_protocol::certificate::{BatchPosition, BatchStatement};
 use qmix_protocol::committee::{Certificate, MultiSignature, Signer};
 use qmix_protocol::context::encode;
-use qmix_protocol::directory::{Cascade, CascadeState, Directory, Mailbox, RelayDescriptor};
+use qmix_protocol::directory::{
+    Cascade, CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor,
+};
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{Acknowledgement, BucketTable, Page, ReadQuery, ReadReply};
 use qmix_protocol::{BatchNumber, CascadeId, Epoch, MemberSet};
@@ -161,7 +163,7 @@ impl MockExitGroup {
             sealing_key: get_key().get_public().sealing_key,
             acknowledgement_key: get_key().get_public().acknowledgement_key,
             added_version: 1,
-            is_retired: false,
+            state: MailboxState::Open,
         };
         let directory = Directory {
             network: CONTEXT.network,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qmix_client::source::{InputError, RefusalError, SendError, Timing, Tip};
 use qmix_protocol::api::RefusalReason;
-use qmix_protocol::directory::{CascadeState, Directory};
+use qmix_protocol::directory::{CascadeState, Directory, MailboxState};
 
 use crate::mock::{Behavior, MockNetwork, TEXT, TIMEOUT, UNHEDGED, create_tip};
 
@@ -90,10 +90,20 @@ async fn only_active_cascades_are_chosen() {
 }
 
 #[tokio::test]
+async fn closed_mailbox_is_an_input_error() {
+    let network = MockNetwork::start(&[]).await;
+    let mut directory = Directory { version: 2, ..network.directory.clone() };
+    directory.mailboxes[0].state = MailboxState::Closed;
+    network.publish_directory(directory);
+    let error = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, SendError::Input(InputError::RetiredMailbox { .. })), "{error}");
+}
+
+#[tokio::test]
 async fn unknown_or_retired_mailbox_is_an_input_error_and_sends_only_cover() {
     let network = MockNetwork::start(&[]).await;
     let mut directory = Directory { version: 2, ..network.directory.clone() };
-    directory.mailboxes[0].is_retired = true;
+    directory.mailboxes[0].state = MailboxState::Retired;
     network.publish_directory(directory);
     let source = network.open_source().await;
     let error = source.send(Tip::new("nobody", TEXT).unwrap(), TIMEOUT).await.unwrap_err();

@@ -75,8 +75,17 @@ pub struct Mailbox {
     pub acknowledgement_key: [u8; 32],
     /// The directory version that first listed the mailbox.
     pub added_version: u64,
-    /// Sources refuse a retired mailbox, and it no longer holds back deletion.
-    pub is_retired: bool,
+    pub state: MailboxState,
+}
+
+/// A mailbox never returns to `Open`, and never leaves `Retired`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MailboxState {
+    Open,
+    /// Sources refuse it, and it no longer holds back deletion.
+    Retired,
+    /// Sources refuse it, but relays keep the tips of sources that have an older version.
+    Closed,
 }
 
 impl Directory {

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{Digest, IdentitySecret, Signature, hash_value};
 use serde::{Deserialize, Serialize};
 
-use super::{Directory, DirectoryError};
+use super::{Directory, DirectoryError, MailboxState};
 use crate::context::encode;
 
 /// Upper bound on the length of a directory file.
@@ -16,7 +16,8 @@ pub const MAX_DIRECTORY_BYTES: usize = 16 << 20;
 const MAX_AUTHORITY_COUNT: usize = 64;
 
 const MAGIC: &[u8] = b"QMIXDIR";
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds [`MailboxState::Closed`]. A file without it keeps version 1, for older readers.
+const FORMAT_VERSION: u8 = 2;
 
 /// An authority's Ed25519 public key. Its text form is hexadecimal.
 #[derive(
@@ -90,7 +91,7 @@ impl SignedDirectory {
             return Err(DirectoryError::TooLarge);
         }
         match bytes.strip_prefix(MAGIC) {
-            Some([FORMAT_VERSION, body @ ..]) => {
+            Some([1..=FORMAT_VERSION, body @ ..]) => {
                 borsh::from_slice(body).map_err(|error| DirectoryError::Damaged(error.to_string()))
             }
             Some(&[version, ..]) => {
@@ -102,12 +103,15 @@ impl SignedDirectory {
 
     /// Returns the unverified network and version from the first 48 or more bytes of a file.
     pub fn peek_version(prefix: &[u8]) -> Option<(Digest, u64)> {
-        let mut body = prefix.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
-        BorshDeserialize::deserialize(&mut body).ok()
+        let [1..=FORMAT_VERSION, body @ ..] = prefix.strip_prefix(MAGIC)? else { return None };
+        BorshDeserialize::deserialize(&mut &*body).ok()
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        [MAGIC, &[FORMAT_VERSION], &encode(self)].concat()
+        let mut states = self.directory.mailboxes.iter().map(|mailbox| mailbox.state);
+        let version =
+            if states.any(|state| state == MailboxState::Closed) { FORMAT_VERSION } else { 1 };
+        [MAGIC, &[version], &encode(self)].concat()
     }
 
     /// Returns the content without checking any signature, for an authority to review.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qmix_crypto::{LayerLayout, PublicIdentity};
 use rayon::prelude::*;
 
-use super::{Cascade, Directory, DirectoryError, Parameters, RelayDescriptor};
+use super::{Cascade, Directory, DirectoryError, MailboxState, Parameters, RelayDescriptor};
 
 const MAX_NAME_CHARACTERS: usize = 100;
 const MAX_GROUP_COUNT: usize = 8;
@@ -255,7 +255,15 @@ impl Directory {
                 mailbox.added_version == known.added_version,
                 "added_version of mailbox {name:?} changed"
             );
-            require!(mailbox.is_retired || !known.is_retired, "mailbox {name:?} was retired");
+            match known.state {
+                MailboxState::Open => {}
+                MailboxState::Closed => {
+                    require!(mailbox.state != MailboxState::Open, "mailbox {name:?} was closed")
+                }
+                MailboxState::Retired => {
+                    require!(mailbox.state == known.state, "mailbox {name:?} was retired")
+                }
+            }
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
-use qmix_protocol::directory::Directory;
+use qmix_protocol::directory::{Directory, MailboxState};
 use qmix_protocol::mailbox::SyncPosition;
 use tokio::time::sleep;
 
@@ -70,7 +70,9 @@ impl BucketStore {
         if table.directory_version != directory.version {
             table.apply_directory(directory);
         }
-        for mailbox in directory.mailboxes.iter().filter(|mailbox| !mailbox.is_retired) {
+        for mailbox in
+            directory.mailboxes.iter().filter(|mailbox| mailbox.state != MailboxState::Retired)
+        {
             if let Some(batch) = acknowledged.get_mut(mailbox.bucket.index()) {
                 *batch = table.get_batch(&mailbox.acknowledgement_key).min(*batch);
             }

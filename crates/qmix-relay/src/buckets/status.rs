@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use anyhow::Result;
 use qmix_protocol::BatchNumber;
+use qmix_protocol::directory::MailboxState;
 use qmix_protocol::ids::BucketIndex;
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +53,7 @@ impl BucketStore {
         let floors = self.lock_state().floors.clone();
         let table = self.lock_acknowledgements();
         let mut lagging_mailboxes: Vec<_> = (directory.mailboxes.iter())
-            .filter(|mailbox| !mailbox.is_retired)
+            .filter(|mailbox| mailbox.state != MailboxState::Retired)
             .filter_map(|mailbox| {
                 let usage = usage.get(&mailbox.bucket)?;
                 let acknowledged_batch = table.get_batch(&mailbox.acknowledgement_key);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result, ensure};
-use qmix_protocol::directory::{Directory, Mailbox};
+use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 
 use super::Newsroom;
 use super::buckets::{Bucket, assign_buckets};
@@ -17,7 +17,8 @@ pub fn add_mailboxes(
     bucket_size: NonZeroUsize,
 ) -> Result<()> {
     let mut buckets = vec![Bucket::default(); directory.bucket_count as usize];
-    for mailbox in directory.mailboxes.iter().filter(|mailbox| !mailbox.is_retired) {
+    for mailbox in directory.mailboxes.iter().filter(|mailbox| mailbox.state == MailboxState::Open)
+    {
         buckets.get_mut(mailbox.bucket.index()).context("the draft is damaged")?.mailbox_count += 1;
     }
     let listed: BTreeMap<_, _> =
@@ -33,7 +34,7 @@ pub fn add_mailboxes(
             "mailbox {:?} is listed with another key; retire it and add the new key under a new name",
             mailbox.name
         );
-        if !mailbox.is_retired {
+        if mailbox.state == MailboxState::Open {
             buckets[mailbox.bucket.index()].popularities.extend(newsroom.popularity);
         }
     }
@@ -47,14 +48,14 @@ pub fn add_mailboxes(
             sealing_key: newsroom.key.sealing_key,
             acknowledgement_key: newsroom.key.acknowledgement_key,
             added_version: directory.version,
-            is_retired: false,
+            state: MailboxState::Open,
         }
     }));
     Ok(())
 }
 
-pub fn retire_mailbox(directory: &mut Directory, name: &str) -> Result<()> {
+pub fn set_mailbox_state(directory: &mut Directory, name: &str, state: MailboxState) -> Result<()> {
     let mailbox = directory.mailboxes.iter_mut().find(|mailbox| mailbox.name == name);
-    mailbox.with_context(|| format!("the directory has no mailbox {name:?}"))?.is_retired = true;
+    mailbox.with_context(|| format!("the directory has no mailbox {name:?}"))?.state = state;
     Ok(())
 }

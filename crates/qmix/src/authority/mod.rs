@@ -16,7 +16,7 @@ pub use cascades::{
 };
 pub use descriptor::{read_descriptor, write_descriptor};
 pub use drain::check_cascade_is_empty;
-pub use mailboxes::{add_mailboxes, retire_mailbox};
+pub use mailboxes::{add_mailboxes, set_mailbox_state};
 pub use newsroom_list::{Newsroom, normalize_name, parse_newsroom_list, read_newsroom_list};
 pub use summary::{describe_directory, list_changes};
 pub use workspace::{Draft, Workspace, read_signed_directory};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use qmix_client::newsroom::NewsroomPublicKey;
 use qmix_protocol::directory::{
-    Cascade, CascadeState, Directory, Mailbox, Parameters, RelayDescriptor,
+    Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters, RelayDescriptor,
 };
 
 /// Returns one line for each cascade, group, relay and mailbox.
@@ -46,7 +46,8 @@ pub fn list_changes(published: Option<&Directory>, draft: &Directory) -> Vec<Str
         match listed.get(&mailbox.name) {
             None => lines.push(format!("add {}", describe_mailbox(mailbox))),
             Some(known) if *known != mailbox => {
-                lines.push(format!("retire mailbox {:?}", mailbox.name))
+                let verb = if mailbox.state == MailboxState::Closed { "close" } else { "retire" };
+                lines.push(format!("{verb} mailbox {:?}", mailbox.name))
             }
             Some(_) => {}
         }
@@ -101,6 +102,10 @@ fn describe_mailbox(mailbox: &Mailbox) -> String {
         sealing_key: mailbox.sealing_key,
         acknowledgement_key: mailbox.acknowledgement_key,
     };
-    let state = if mailbox.is_retired { " (retired)" } else { "" };
+    let state = match mailbox.state {
+        MailboxState::Open => "",
+        MailboxState::Closed => " (closed)",
+        MailboxState::Retired => " (retired)",
+    };
     format!("mailbox {:?}{state} bucket {} {key}", mailbox.name, mailbox.bucket)
 }

@@ -13,8 +13,8 @@ use qmix_client::files::write_public_file;
 use qmix_client::newsroom::NewsroomKey;
 use qmix_crypto::{Digest, IdentitySecret, hash_value};
 use qmix_protocol::directory::{
-    Authorities, Cascade, CascadeState, Directory, Mailbox, Parameters, RelayDescriptor,
-    SignedDirectory,
+    Authorities, Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters,
+    RelayDescriptor, SignedDirectory,
 };
 use qmix_protocol::ids::{BucketIndex, CascadeId};
 use qmix_relay::RelayConfig;
@@ -154,7 +154,7 @@ impl NetworkSpec {
                 sealing_key: public_key.sealing_key,
                 acknowledgement_key: public_key.acknowledgement_key,
                 added_version: 0,
-                is_retired: false,
+                state: MailboxState::Open,
             }
         };
         Directory {

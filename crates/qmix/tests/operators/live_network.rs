@@ -258,6 +258,9 @@ fn every_operation_under_load_refuses_and_loses_no_tip() {
         }
         assert_eq!(network.send_tip(2, "before retirement".into()), 0);
         network.assert_delivered(&[2]);
+        operators.assert_authority_fails("mailbox retire newsroom-2", "may still get tips");
+        network.publish(&["mailbox close newsroom-2"]);
+        assert_eq!(network.send_tip(2, "after closing".into()), 2);
         network.publish(&[
             &format!("mailbox add newsroom-3 {}", operators.create_newsroom(3)),
             "mailbox retire newsroom-2",

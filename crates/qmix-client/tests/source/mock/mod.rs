@@ -17,8 +17,8 @@ use qmix_protocol::api::EpochKeys;
 use qmix_protocol::certificate::EpochKeysStatement;
 use qmix_protocol::committee::{Certificate, Committee, MultiSignature, Signer, Statement};
 use qmix_protocol::directory::{
-    Authorities, Cascade, CascadeState, Directory, Mailbox, Parameters, RelayDescriptor,
-    SignedDirectory,
+    Authorities, Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters,
+    RelayDescriptor, SignedDirectory,
 };
 use qmix_protocol::ids::{BucketIndex, CascadeId, Epoch, MemberIndex, MemberSet};
 use tempfile::TempDir;
@@ -160,7 +160,7 @@ impl MockNetwork {
             bucket: BucketIndex(2),
             sealing_key: mailbox_secret.get_public(),
             acknowledgement_key: [1; 32],
-            is_retired: false,
+            state: MailboxState::Open,
             added_version: 1,
         };
         let root = TempDir::new().unwrap();
@@ -221,7 +221,7 @@ impl MockNetwork {
             sealing_key: MailboxSecret::from_bytes([5; 32]).get_public(),
             acknowledgement_key: [2; 32],
             added_version: 2,
-            is_retired: false,
+            state: MailboxState::Open,
         });
         directory
     }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 
 use axum::http::StatusCode;
 use qmix_protocol::context::encode;
+use qmix_protocol::directory::MailboxState;
 use qmix_protocol::{BatchNumber, CascadeId};
 
 use super::harness::{
@@ -49,13 +50,29 @@ async fn absent_mailbox_keeps_only_its_bucket_across_restarts() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn closed_mailbox_gets_the_tip_of_a_source_with_an_older_version() {
+    // In the control, the mailbox is retired at once.
+    for (state, expected_count) in [(MailboxState::Closed, 1), (MailboxState::Retired, 0)] {
+        let mut group = Group::start(2);
+        group.change_client_directory(|directory| directory.mailboxes[1].state = state);
+        group.update_store_directory();
+        group.add_batch(&[(0, 1), (1, 1)]);
+        group.fetch_and_acknowledge(0).await;
+        group.wait_until_settled(ALL_MEMBERS).await;
+        let newsroom = group.start_newsroom(1);
+        assert_eq!(newsroom.follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
+        assert_eq!(newsroom.inbox.count_tips().unwrap().total, expected_count);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn retired_mailbox_holds_nothing_back() {
     let mut group = Group::start(2);
     group.add_batch(&[(0, 1), (1, 1)]);
     group.fetch_and_acknowledge(0).await;
     group.wait_until_settled(ALL_MEMBERS).await;
     assert!(group.get_store(0).get_status().stored_bytes > 0);
-    group.change_client_directory(|directory| directory.mailboxes[1].is_retired = true);
+    group.change_client_directory(|directory| directory.mailboxes[1].state = MailboxState::Retired);
     group.update_store_directory();
     group.wait_until_empty(ALL_MEMBERS).await;
 }

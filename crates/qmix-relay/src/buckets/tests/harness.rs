@@ -20,7 +20,9 @@ use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
 use qmix_protocol::certificate::{BatchCertificate, BatchPosition, BatchStatement};
 use qmix_protocol::committee::{Certificate, MultiSignature, Signer};
 use qmix_protocol::context::{MemberConfig, encode};
-use qmix_protocol::directory::{Cascade, CascadeState, Directory, Mailbox, RelayDescriptor};
+use qmix_protocol::directory::{
+    Cascade, CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor,
+};
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{ReadQuery, ReadReply, compute_bucket_root};
 use qmix_protocol::{BatchNumber, CascadeId, Epoch, MemberIndex, MemberSet};
@@ -162,7 +164,7 @@ pub fn build_mailbox(mailbox: usize, added_version: u64) -> Mailbox {
         sealing_key: key.sealing_key,
         acknowledgement_key: key.acknowledgement_key,
         added_version,
-        is_retired: false,
+        state: MailboxState::Open,
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use qmix_client::files::read_toml;
 use qmix_client::newsroom::NewsroomPublicKey;
 use qmix_protocol::CascadeId;
-use qmix_protocol::directory::{CascadeState, Parameters};
+use qmix_protocol::directory::{CascadeState, MailboxState, Parameters};
 use rayon::prelude::*;
 
 use crate::authority::{
@@ -31,7 +31,7 @@ pub enum Command {
         #[command(flatten)]
         cascades: CascadeArguments,
     },
-    /// Add or retire mailboxes in the draft
+    /// Add, close or retire mailboxes in the draft
     #[command(subcommand)]
     Mailbox(MailboxCommand),
     /// Add, activate, drain or remove a cascade in the draft
@@ -82,8 +82,15 @@ pub enum MailboxCommand {
         #[command(flatten)]
         buckets: BucketArguments,
     },
-    /// Close a mailbox for good; relays then delete the tips that it has not fetched
-    Retire { name: String },
+    /// Make sources refuse a mailbox for good; relays still keep its tips
+    Close { name: String },
+    /// Let relays delete the tips that a closed mailbox has not fetched
+    Retire {
+        name: String,
+        /// Retire an open mailbox, and lose the tips of sources that have an older version
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -131,10 +138,12 @@ impl Command {
         match self {
             Self::Build { newsrooms, buckets, cascades } => {
                 cascades.add_cascades(&mut draft, CascadeState::Active)?;
-                advice
-                    .extend(MailboxCommand::Import { file: newsrooms, buckets }.apply(&mut draft)?);
+                advice.extend(
+                    MailboxCommand::Import { file: newsrooms, buckets }
+                        .apply(workspace, &mut draft)?,
+                );
             }
-            Self::Mailbox(command) => advice.extend(command.apply(&mut draft)?),
+            Self::Mailbox(command) => advice.extend(command.apply(workspace, &mut draft)?),
             Self::Cascade(command) => command.apply(workspace, &mut draft).await?,
             Self::Member(command) => advice.extend(command.apply(&mut draft)?),
         }
@@ -165,7 +174,7 @@ impl CascadeArguments {
 
 impl MailboxCommand {
     /// Returns a warning, if there is one.
-    fn apply(self, draft: &mut Draft) -> Result<Option<String>> {
+    fn apply(self, workspace: &Workspace, draft: &mut Draft) -> Result<Option<String>> {
         let directory = &mut draft.directory;
         match self {
             Self::Add { name, public_key, like } => {
@@ -178,8 +187,9 @@ impl MailboxCommand {
                 let key: NewsroomPublicKey =
                     public_key.parse().context("the public key is invalid")?;
                 let find_bucket = |name: String| {
-                    let mailbox =
-                        directory.get_mailbox(&name).filter(|mailbox| !mailbox.is_retired);
+                    let mailbox = directory
+                        .get_mailbox(&name)
+                        .filter(|mailbox| mailbox.state == MailboxState::Open);
                     mailbox
                         .map(|mailbox| mailbox.bucket)
                         .with_context(|| format!("--like {name:?} is not an open mailbox"))
@@ -202,7 +212,18 @@ impl MailboxCommand {
                     return Ok(Some(UNRANKED_WARNING.into()));
                 }
             }
-            Self::Retire { name } => authority::retire_mailbox(directory, &name)?,
+            Self::Close { name } => {
+                authority::set_mailbox_state(directory, &name, MailboxState::Closed)?
+            }
+            Self::Retire { name, force } => {
+                let published =
+                    workspace.published.as_ref().and_then(|item| item.get_mailbox(&name));
+                ensure!(
+                    force || published.is_none_or(|mailbox| mailbox.state != MailboxState::Open),
+                    "mailbox {name:?} may still get tips; publish `mailbox close` first, or pass --force to lose them"
+                );
+                authority::set_mailbox_state(directory, &name, MailboxState::Retired)?;
+            }
         }
         Ok(None)
     }

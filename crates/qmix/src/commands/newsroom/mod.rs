@@ -13,6 +13,7 @@ use qmix_client::config::ClientConfig;
 use qmix_client::newsroom::{
     ExitNetwork, Follower, Inbox, NewsroomError, NewsroomKey, find_mailbox,
 };
+use qmix_protocol::directory::MailboxState;
 
 use crate::exit::{ExitStatus, WithExitStatus};
 use format::{TipFormat, TipWriter};
@@ -138,8 +139,8 @@ impl MailboxArguments {
         let network = ExitNetwork::open(&config).await?;
         let directory = network.get_directory();
         let mailbox = find_mailbox(&directory, &key).with_exit_status(ExitStatus::BadInput)?;
-        if mailbox.is_retired {
-            eprintln!("warning: mailbox {:?} is retired and gets no new tips", mailbox.name);
+        if mailbox.state != MailboxState::Open {
+            eprintln!("warning: mailbox {:?} is closed, so sources refuse it", mailbox.name);
         }
         let inbox = Inbox::open(&self.store).with_exit_status(ExitStatus::BadInput)?;
         Ok(OpenMailbox { name: mailbox.name.clone(), network, key, inbox })

@@ -9,6 +9,7 @@ use axum::routing::{delete, get};
 use axum::{Json, Router};
 use qmix_client::source::{DEFAULT_SLOT_INTERVAL, Scheduler, SendError, Source, Tip, TipState};
 use qmix_crypto::TipId;
+use qmix_protocol::directory::MailboxState;
 use qmix_relay::process::wait_for_shutdown;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -93,7 +94,8 @@ impl ServeArguments {
 /// The page filters the whole list itself, so typing a name causes no request.
 async fn list_mailboxes(State(state): State<Arc<PageState>>) -> Json<Vec<String>> {
     let directory = state.source.get_directory();
-    let mailboxes = directory.mailboxes.iter().filter(|mailbox| !mailbox.is_retired);
+    let mailboxes =
+        directory.mailboxes.iter().filter(|mailbox| mailbox.state == MailboxState::Open);
     Json(mailboxes.map(|mailbox| mailbox.name.clone()).collect())
 }
 
