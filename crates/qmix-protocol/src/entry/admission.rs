@@ -156,8 +156,11 @@ impl Admission {
         let samples = self.deliveries.back().copied().into_iter().chain(oldest);
         let Some(slowest) = samples.max_by_key(|sample| sample.latency) else { return cap };
         let rates = self.deliveries.iter().map(|delivery| delivery.drain_rate);
-        let entry_rate =
-            self.mixing_load.estimate_capacity().map(|rate| rate * MIN_SOURCE_FRACTION);
+        // Later groups that are not saturated can presumably carry what the entry can.
+        let entry_rate = (slowest.latency < MAX_LATENCY
+            && !self.mixing_load.has_later_bottleneck()
+            || self.mixing_load.is_overloaded())
+        .then(|| self.mixing_load.estimate_capacity() * MIN_SOURCE_FRACTION);
         let drain_rate = rates.chain(entry_rate).fold(slowest.drain_rate, f64::max);
         self.has_floor =
             slowest.latency < if self.has_floor { FLOOR_REMOVAL_LATENCY } else { HIGH_LATENCY };

@@ -18,6 +18,8 @@ const MAX_WORK_TIME: Duration = Duration::from_secs(9);
 /// limit, the next burst would restore the queue at once.
 const HOLD_FACTOR: u32 = 3;
 const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
+/// The time constant with which the peak rate decays, so that a stall lowers it only slowly.
+const PEAK_DECAY_TIME: Duration = Duration::from_secs(60);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
@@ -35,7 +37,7 @@ pub(super) struct MixingLoad {
     sampled_at: Time,
     /// In packets per second.
     rate: MovingAverage,
-    /// The average of `rate` while batches were queued.
+    /// The average of `rate` while batches were queued, or its peak if there is no overload.
     capacity: MovingAverage,
     is_saturated: bool,
     has_queue: bool,
@@ -77,6 +79,9 @@ impl MixingLoad {
             self.capacity.add_sample(self.rate.value, elapsed);
             let hold_time = self.overloaded_until.since(now) + elapsed * (1 + HOLD_FACTOR);
             self.overloaded_until = now + hold_time.min(MAX_HOLD_TIME);
+        } else if !self.is_overloaded() {
+            let decay = (-elapsed.div_duration_f64(PEAK_DECAY_TIME)).exp();
+            self.capacity.value = self.rate.value.max(self.capacity.value * decay);
         }
     }
 
@@ -94,15 +99,16 @@ impl MixingLoad {
         self.sampled_at < self.overloaded_until
     }
 
-    /// Returns the group's capacity in packets per second, during an overload.
-    pub fn estimate_capacity(&self) -> Option<f64> {
-        self.is_overloaded().then(|| self.rate.value.max(self.capacity.value))
+    /// Returns the packets per second that the group has shown it can carry.
+    pub fn estimate_capacity(&self) -> f64 {
+        self.rate.value.max(self.capacity.value)
     }
 
     /// Returns the limit on the packets that are in no batch yet, during an overload.
     pub fn estimate_unbatched_limit(&self) -> Option<u64> {
         let remaining_work: f64 =
             self.batches.iter().map(|batch| batch.packet_count * (1.0 - batch.progress)).sum();
-        Some((self.estimate_capacity()? * MAX_WORK_TIME.as_secs_f64() - remaining_work) as u64)
+        let max_work = self.estimate_capacity() * MAX_WORK_TIME.as_secs_f64();
+        self.is_overloaded().then_some((max_work - remaining_work) as u64)
     }
 }
