@@ -4,7 +4,6 @@
 //! parameter, so a seeded generator makes a run reproducible.
 
 mod bls;
-mod buffer_pool;
 mod chunk;
 mod coin;
 mod digest;

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use rayon::prelude::*;
 
-use crate::buffer_pool::{self, PooledBuffer};
 use crate::layer_cipher::derive_layer_cipher;
 use crate::layout::{ELEMENT_BYTES, TAG_BYTES};
 use crate::secret::run_and_erase_stack;
@@ -41,7 +40,6 @@ pub fn peel_layers(
     );
     let packets: Vec<&[u8]> =
         inputs.iter().flat_map(|input| input.chunks_exact(packet_length)).collect();
-    buffer_pool::set_batch_size(packets.len() * packet_length);
     let is_parallel = packets.len() > BLOCK_POINT_COUNT;
     let blocks = map_chunks(&packets, BLOCK_POINT_COUNT, is_parallel, |block| {
         PeeledBlock::new(secrets, block, packet_length)
@@ -60,11 +58,11 @@ pub fn peel_layers(
 
     let packet_length = packet_length.saturating_sub(count_removed_bytes(secrets));
     let chunks = map_chunks(&outputs, chunk_packet_count, is_parallel, |chunk_outputs| {
-        let mut buffer = PooledBuffer::with_capacity(chunk_outputs.len() * packet_length);
+        let mut buffer = Vec::with_capacity(chunk_outputs.len() * packet_length);
         for (_, packet) in chunk_outputs {
-            buffer.0.extend_from_slice(packet);
+            buffer.extend_from_slice(packet);
         }
-        Chunk::new(Bytes::from_owner(buffer))
+        Chunk::new(buffer.into())
     });
     // The addresses of the sorted packets give the permutation.
     erase_items(&mut outputs, (0, &[]));
@@ -86,7 +84,7 @@ pub fn peel_packet(secret: &LayerSecret, packet: &[u8]) -> Option<Vec<u8>> {
 
 /// A few packets, peeled in place through all layers while they are in the processor's cache.
 struct PeeledBlock {
-    buffer: PooledBuffer,
+    buffer: Vec<u8>,
     /// Offset in `buffer` of each output that was authentic at every layer.
     output_offsets: Vec<usize>,
     output_length: usize,
@@ -95,14 +93,14 @@ struct PeeledBlock {
 impl PeeledBlock {
     fn new(secrets: &[LayerSecret], packets: &[&[u8]], packet_length: usize) -> Self {
         let mut block = Self {
-            buffer: PooledBuffer::with_capacity(packets.len() * packet_length),
+            buffer: Vec::with_capacity(packets.len() * packet_length),
             output_offsets: Vec::with_capacity(packets.len()),
             output_length: packet_length,
         };
         if packet_length >= ELEMENT_BYTES + secrets.len() * TAG_BYTES {
             for packet in packets {
-                block.output_offsets.push(block.buffer.0.len());
-                block.buffer.0.extend_from_slice(packet);
+                block.output_offsets.push(block.buffer.len());
+                block.buffer.extend_from_slice(packet);
             }
             run_and_erase_stack(|| block.peel_in_place(secrets));
         }
@@ -113,7 +111,7 @@ impl PeeledBlock {
         let (Some(first_secret), Some(last_secret)) = (secrets.first(), secrets.last()) else {
             return;
         };
-        let (buffer, offsets) = (&mut self.buffer.0, &self.output_offsets);
+        let (buffer, offsets) = (&mut self.buffer, &self.output_offsets);
         let elements: Vec<Point> =
             offsets.iter().map(|&offset| read_point(&buffer[offset..])).collect();
         let multiplication_count = 2 * secrets.len() - usize::from(last_secret.is_last);
@@ -153,15 +151,15 @@ impl PeeledBlock {
     }
 
     fn get_outputs(&self) -> impl Iterator<Item = &[u8]> {
-        self.output_offsets.iter().map(|&offset| &self.buffer.0[offset..][..self.output_length])
+        self.output_offsets.iter().map(|&offset| &self.buffer[offset..][..self.output_length])
     }
 }
 
 impl Drop for PeeledBlock {
-    /// The outputs are still in input order, so a pooled buffer would outlive the epoch's keys as a
+    /// The outputs are still in input order, so a freed buffer could outlive the epoch's keys as a
     /// record of the permutation.
     fn drop(&mut self) {
-        erase_items(&mut self.buffer.0, 0);
+        erase_items(&mut self.buffer, 0);
     }
 }
 

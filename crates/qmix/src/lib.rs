@@ -11,7 +11,7 @@ pub mod exit;
 pub mod web;
 
 /// jemalloc reuses large buffers between batches, and a background thread returns memory that has
-/// been unused for 10 s. See `journal/relay-runtime.md`.
+/// been unused for 10 s. `.cargo/config.toml` has its options. See `journal/relay-runtime.md`.
 ///
 /// The wrapper erases memory when it is freed. Secrets pass through buffers that `zeroize` cannot
 /// reach, in the TLS library for one, and those copies open closed epochs. See `journal/tracing.md`.

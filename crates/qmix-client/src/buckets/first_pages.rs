@@ -30,12 +30,18 @@ pub(super) struct FirstPages {
     requested_end: u64,
     /// The limit on `requests`.
     window_size: usize,
+    max_window_size: usize,
     /// The number of batches that is likely to fit in one reply.
     range_length: u64,
 }
 
 impl FirstPages {
-    pub fn new(fetcher: Arc<Fetcher>, batches: RangeInclusive<BatchNumber>) -> Self {
+    /// The replies to parallel requests total at most about `buffer_bytes`.
+    pub fn new(
+        fetcher: Arc<Fetcher>,
+        batches: RangeInclusive<BatchNumber>,
+        buffer_bytes: usize,
+    ) -> Self {
         Self {
             fetcher,
             next_batch: batches.start().0,
@@ -43,6 +49,7 @@ impl FirstPages {
             requests: VecDeque::new(),
             requested_end: 0,
             window_size: 1,
+            max_window_size: (buffer_bytes / TARGET_REPLY_BYTES).clamp(1, MAX_WINDOW_SIZE),
             range_length: MAX_READ_BATCH_COUNT.into(),
         }
     }
@@ -74,7 +81,7 @@ impl FirstPages {
                     pages.len() * TARGET_REPLY_BYTES * 3 / 4 / count_entry_bytes(pages).max(1);
                 self.range_length = (length as u64).clamp(1, MAX_READ_BATCH_COUNT.into());
                 self.window_size = match latency < TARGET_LATENCY && self.is_behind() {
-                    true => MAX_WINDOW_SIZE.min(self.window_size + 1),
+                    true => self.max_window_size.min(self.window_size + 1),
                     false => self.window_size.div_ceil(2),
                 };
             }

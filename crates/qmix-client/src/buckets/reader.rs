@@ -22,8 +22,6 @@ use super::ExitGroup;
 use super::fetcher::{BucketEvent, Fetcher, TARGET_LATENCY};
 use super::first_pages::FirstPages;
 
-/// Limit on the bytes that are requested or downloaded, and not consumed yet.
-const BUFFER_BYTES: usize = 128 << 20;
 /// Memory of a page apart from its entries.
 const PAGE_OVERHEAD_BYTES: usize = 2048;
 /// A chunk takes no further page once its entries have this size.
@@ -54,23 +52,26 @@ pub struct BucketReader {
 
 impl BucketReader {
     /// Starts to read `batches` of `bucket` from `members`, which must not be empty.
+    /// `buffer_bytes` limits the pages that are not consumed yet, and must exceed one reply.
     pub fn start(
         group: Arc<ExitGroup>,
         members: MemberSet,
         bucket: BucketIndex,
         batches: RangeInclusive<BatchNumber>,
+        buffer_bytes: usize,
     ) -> Self {
         let completed_batch = batches.start().previous().unwrap_or_default();
         let (slots, receiver) = mpsc::unbounded_channel::<Slot>();
         let scheduler = Scheduler {
             fetcher: Arc::new(Fetcher::new(group, bucket, members)),
             slots,
-            buffer: Arc::new(Semaphore::new(BUFFER_BYTES)),
+            buffer: Arc::new(Semaphore::new(buffer_bytes)),
             concurrency: Arc::new(ConcurrencyLimit::new()),
             page_tasks: JoinSet::new(),
         };
+        let first_pages = FirstPages::new(scheduler.fetcher.clone(), batches, buffer_bytes);
         let mut task = JoinSet::new();
-        task.spawn(scheduler.run(batches));
+        task.spawn(scheduler.run(first_pages));
         let events = stream::unfold(receiver, |mut receiver| async move {
             let (event, _permit) = receiver.recv().await?;
             Some((event.await.ok()?, receiver))
@@ -121,8 +122,7 @@ struct Scheduler {
 }
 
 impl Scheduler {
-    async fn run(mut self, batches: RangeInclusive<BatchNumber>) {
-        let mut first_pages = FirstPages::new(self.fetcher.clone(), batches);
+    async fn run(mut self, mut first_pages: FirstPages) {
         while let Some(event) = first_pages.read_event().await {
             let BucketEvent::Pages(pages) = event else {
                 drop(self.reserve_slot(0).await.send(event));

@@ -18,6 +18,8 @@ use crate::buckets::{BucketReader, ExitGroup};
 
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(4);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
+/// Limit on the bytes that are requested or downloaded, and not consumed yet.
+const BUFFER_BYTES: usize = 128 << 20;
 /// Draining the spool resumes this long after the last full chunk.
 const DRAIN_PAUSE_DURATION: Duration = Duration::from_secs(2);
 /// A subscription that is at most this far behind never pauses draining, which would delay new tips.
@@ -52,7 +54,8 @@ impl Subscription {
         let (cascade, members) = (self.group.committee.cascade, self.group.committee.members());
         let mut previous_batch = self.cursor.borrow().stored_batch;
         let batches = previous_batch.next()..=BatchNumber(u64::MAX);
-        let mut reader = BucketReader::start(self.group.clone(), members, self.bucket, batches);
+        let mut reader =
+            BucketReader::start(self.group.clone(), members, self.bucket, batches, BUFFER_BYTES);
         let get_entries = |page: &VerifiedPage| {
             (page.page().certificate.statement.position.epoch, page.page().entries.clone())
         };

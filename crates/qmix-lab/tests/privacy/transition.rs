@@ -28,7 +28,7 @@ async fn count_senders(network: &Network, cascade: u32) -> Vec<(usize, usize)> {
     let committee = description.build_committees(directory.network).unwrap().remove(0);
     let group = Arc::new(ExitGroup::new(committee.clone(), &description.groups[0], None));
     let (bucket, batches) = (directory.mailboxes[0].bucket, BatchNumber(1)..=BatchNumber(u64::MAX));
-    let mut reader = BucketReader::start(group, committee.members(), bucket, batches);
+    let mut reader = BucketReader::start(group, committee.members(), bucket, batches, 128 << 20);
     let mut counts = Vec::new();
     while let Ok(Some(chunk)) = timeout(BATCH_TIMEOUT, reader.read_chunk()).await {
         for page in chunk.pages {

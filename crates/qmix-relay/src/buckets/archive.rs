@@ -18,7 +18,6 @@ use qmix_protocol::context::encode;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{MAX_READ_BATCH_COUNT, MAX_REPLY_BYTES, Page, TARGET_REPLY_BYTES};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::BucketStore;
@@ -29,7 +28,6 @@ use super::state::BucketRange;
 const FORMAT_VERSION: u32 = 1;
 const S3_SCHEME: &str = "s3://";
 const CONCURRENT_REQUEST_COUNT: usize = 16;
-const CONCURRENT_DOWNLOAD_COUNT: usize = 64;
 /// Limits on the work for one bucket in one round, so that a flooded bucket delays no other.
 const ROUND_RECORD_COUNT: usize = 4096;
 const ROUND_OBJECT_COUNT: usize = 256;
@@ -64,8 +62,6 @@ pub(super) struct Archive {
     objects: Box<dyn ObjectStore>,
     prefix: String,
     quota_bytes: u64,
-    /// Anyone can cause a download, and each holds a whole object in memory.
-    download_slots: Semaphore,
 }
 
 impl Archive {
@@ -96,8 +92,7 @@ impl Archive {
         };
         let (network, cascade) = (signer.committee.network, signer.committee.cascade);
         let prefix = format!("{prefix}/{network:.16}/cascade-{cascade}/member-{}", signer.index);
-        let download_slots = Semaphore::new(CONCURRENT_DOWNLOAD_COUNT);
-        Ok(Self { objects, prefix, quota_bytes: config.bucket_quota_bytes, download_slots })
+        Ok(Self { objects, prefix, quota_bytes: config.bucket_quota_bytes })
     }
 
     fn get_path(&self, object: &Record) -> ObjectPath {
@@ -107,7 +102,6 @@ impl Archive {
     }
 
     pub async fn download_object(&self, object: &Record) -> Result<Vec<Page>> {
-        let _slot = self.download_slots.acquire().await?;
         let download = self.objects.get(&self.get_path(object)).await?;
         let size = download.meta.size;
         ensure!(

@@ -23,6 +23,7 @@ mod status;
 mod sync;
 #[cfg(test)]
 mod tests;
+mod thread_pool;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -48,8 +49,12 @@ use archive::Archive;
 use backlog::Backlog;
 use outputs::{OutputDirectory, OutputFile};
 use state::State;
+use thread_pool::ThreadPool;
 
-const CONCURRENT_READ_COUNT: usize = 8;
+const READ_THREAD_COUNT: usize = 8;
+const ACKNOWLEDGEMENT_THREAD_COUNT: usize = 2;
+const BACKGROUND_THREAD_COUNT: usize = 4;
+const CONCURRENT_ARCHIVE_READ_COUNT: usize = 16;
 
 /// Periods and sizes of the background work.
 #[derive(Clone, Copy, Debug)]
@@ -86,8 +91,13 @@ pub struct BucketStore {
     latest_certificate: watch::Sender<Option<Arc<BatchCertificate>>>,
     /// A read waits for a batch above this one, and is answered at once otherwise.
     served_batch: watch::Sender<BatchNumber>,
-    /// Each batch wakes all waiting readers, and each running read occupies a thread.
-    read_slots: Semaphore,
+    /// Separate pools, so that no kind of work waits in the queue of another.
+    read_threads: ThreadPool,
+    acknowledgement_threads: ThreadPool,
+    background_threads: ThreadPool,
+    /// A read keeps its slot from its first archived object to its last, so that waiting reads hold
+    /// no partial replies.
+    archive_read_slots: Semaphore,
 }
 
 impl BucketStore {
@@ -136,7 +146,10 @@ impl BucketStore {
             state: Mutex::new(State::new(snapshot.floors)),
             acknowledgements: Mutex::new(acknowledgements),
             latest_certificate: watch::Sender::default(),
-            read_slots: Semaphore::new(CONCURRENT_READ_COUNT),
+            read_threads: ThreadPool::new("bucket-read", READ_THREAD_COUNT)?,
+            acknowledgement_threads: ThreadPool::new("bucket-ack", ACKNOWLEDGEMENT_THREAD_COUNT)?,
+            background_threads: ThreadPool::new("bucket-store", BACKGROUND_THREAD_COUNT)?,
+            archive_read_slots: Semaphore::new(CONCURRENT_ARCHIVE_READ_COUNT),
             served_batch: watch::Sender::default(),
         };
         for output in store.outputs.load_files()? {
@@ -212,13 +225,21 @@ impl BucketStore {
         self.acknowledgements.lock().expect("no code panics under the lock")
     }
 
-    /// Runs `operation` on Tokio's threads for blocking calls.
+    /// Runs `operation` on a background thread.
     async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         operation: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.run_in_pool(&self.background_threads, operation).await
+    }
+
+    async fn run_in_pool<T: Send + 'static>(
+        self: &Arc<Self>,
+        pool: &ThreadPool,
+        operation: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let store = self.clone();
-        tokio::task::spawn_blocking(move || operation(&store)).await?
+        pool.run_operation(move || operation(&store)).await
     }
 
     /// Sets or clears the alarm of a background `task`, and logs a new one.

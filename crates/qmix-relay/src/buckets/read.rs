@@ -54,12 +54,15 @@ impl BucketStore {
             }
         }
         let mut reply = Reply { query, pages: Vec::new(), byte_count: 0 };
+        let mut archive_slot = None;
         loop {
-            let slot = self.read_slots.acquire().await?;
             let object;
-            (reply, object) = self.run_blocking(|store| store.read_local(reply)).await?;
-            drop(slot);
+            (reply, object) =
+                self.run_in_pool(&self.read_threads, |store| store.read_local(reply)).await?;
             let Some(object) = object else { break };
+            if archive_slot.is_none() {
+                archive_slot = Some(self.archive_read_slots.acquire().await?);
+            }
             let page_count = reply.pages.len();
             for page in self.read_object(&object).await {
                 if reply.get_next_batch() == Some(page.get_batch()) {

@@ -15,6 +15,8 @@ use super::BucketStore;
 use super::state::BucketRange;
 
 const CONCURRENT_BUCKET_COUNT: usize = 8;
+/// Limit on the pages of one bucket that wait for the database, which is slower than the peers.
+const BUFFER_BYTES: usize = 8 << 20;
 /// A download that makes no progress for this long is retried in the next round.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Exceeds the number of pages of any bucket in one batch.
@@ -131,7 +133,8 @@ impl BucketStore {
     async fn download_range(self: &Arc<Self>, range: BucketRange) -> Result<()> {
         let BucketRange { bucket, first_batch, last_batch } = range;
         let batches = first_batch..=last_batch;
-        let mut reader = BucketReader::start(self.group.clone(), self.peers, bucket, batches);
+        let mut reader =
+            BucketReader::start(self.group.clone(), self.peers, bucket, batches, BUFFER_BYTES);
         let describe_stall =
             || format!("no member serves batches {first_batch} to {last_batch} of bucket {bucket}");
         while let Some(chunk) =

@@ -57,7 +57,7 @@ impl BucketStore {
                 let acknowledgements: Vec<Acknowledgement> = decode_request(body)?;
                 let accept =
                     move |store: &Self| Ok(store.accept_acknowledgements(&acknowledgements));
-                match self.run_blocking(accept).await {
+                match self.run_in_pool(&self.acknowledgement_threads, accept).await {
                     Ok(true) => Ok(Vec::new()),
                     _ => Err((StatusCode::BAD_REQUEST, "a signature is invalid".into())),
                 }
