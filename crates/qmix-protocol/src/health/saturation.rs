@@ -30,3 +30,30 @@ impl Saturation {
         now < self.saturated_until
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the result of each poll in 30 s. `get_inputs` takes the index of a step of 0.1 s.
+    fn poll_steps(get_inputs: impl Fn(u64) -> (bool, bool)) -> Vec<bool> {
+        let mut saturation = Saturation::default();
+        let poll_step = |step| {
+            let (is_computing, has_download_queue) = get_inputs(step);
+            saturation.poll(Time(Duration::from_millis(100 * step)), is_computing, has_download_queue)
+        };
+        (0..300).map(poll_step).collect()
+    }
+
+    #[test]
+    fn only_sustained_computing_saturates() {
+        assert!(!poll_steps(|step| (step % 20 < 10, false)).contains(&true));
+        assert!(!poll_steps(|step| (step % 20 < 18, false))[50..].contains(&false));
+    }
+
+    #[test]
+    fn download_queue_saturates_for_the_hold_time() {
+        let results = poll_steps(|step| (false, step == 10));
+        assert_eq!([9, 10, 59, 60].map(|step| results[step]), [false, true, true, false]);
+    }
+}
