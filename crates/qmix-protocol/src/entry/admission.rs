@@ -16,6 +16,8 @@ const MAX_LATENCY: Duration = Duration::from_secs(24);
 const FLOOR_REMOVAL_LATENCY: Duration = Duration::from_secs(22);
 /// Congestion ends, and the floor returns, below this latency.
 const HIGH_LATENCY: Duration = Duration::from_secs(18);
+/// From this latency on, batches are larger, before anything is refused.
+const SLOW_LATENCY: Duration = Duration::from_secs(15);
 /// Batches queue if one takes this much longer than a recent one of at least 3/4 of its size.
 const QUEUEING_DELAY: Duration = Duration::from_millis(2500);
 /// During a ramp the drain rate is far below the load, so a limit after each stall would refuse much
@@ -81,6 +83,7 @@ pub(super) struct Admission {
     deliveries: VecDeque<Delivery>,
     /// The drain rate limits the backlog until this time.
     congested_until: Time,
+    slow_until: Time,
     has_floor: bool,
     /// The backlog of all lanes that would drain in time.
     backlog_limit: u64,
@@ -99,6 +102,7 @@ impl Admission {
             lane_packet_counts: vec![0; member_count],
             deliveries: VecDeque::new(),
             congested_until: Time::default(),
+            slow_until: Time::default(),
             has_floor: true,
         }
     }
@@ -140,8 +144,9 @@ impl Admission {
         self.backlog_limit = limit;
     }
 
+    /// Returns whether the cascade is short of capacity, of which larger batches spend less on cover.
     pub fn is_congested(&self, now: Time) -> bool {
-        now < self.congested_until || self.mixing_load.is_overloaded()
+        now < self.congested_until.max(self.slow_until) || self.mixing_load.is_overloaded()
     }
 
     pub fn is_pipeline_full(&self) -> bool {
@@ -155,6 +160,9 @@ impl Admission {
         let oldest = self.batches.front().and_then(|batch| batch.measure_delivery(now));
         let samples = self.deliveries.back().copied().into_iter().chain(oldest);
         let Some(slowest) = samples.max_by_key(|sample| sample.latency) else { return cap };
+        if slowest.latency >= SLOW_LATENCY {
+            self.slow_until = now + SAMPLE_WINDOW;
+        }
         let rates = self.deliveries.iter().map(|delivery| delivery.drain_rate);
         // Later groups that are not saturated can presumably carry what the entry can.
         let entry_rate = (slowest.latency < MAX_LATENCY

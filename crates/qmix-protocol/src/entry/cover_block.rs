@@ -72,6 +72,7 @@ impl CoverKey {
 
     pub fn encrypt(&self, mut packets: Vec<u8>) -> Chunk {
         let (cipher, nonce) = self.build_cipher();
+        packets.reserve_exact(cipher.algorithm().tag_len());
         (cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut packets))
             .expect("a cover block is below the length limit of AES-GCM");
         Chunk::new(packets.into())

@@ -40,7 +40,11 @@ mod tests {
         let mut saturation = Saturation::default();
         let poll_step = |step| {
             let (is_computing, has_download_queue) = get_inputs(step);
-            saturation.poll(Time(Duration::from_millis(100 * step)), is_computing, has_download_queue)
+            saturation.poll(
+                Time(Duration::from_millis(100 * step)),
+                is_computing,
+                has_download_queue,
+            )
         };
         (0..300).map(poll_step).collect()
     }

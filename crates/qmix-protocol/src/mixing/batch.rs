@@ -9,7 +9,7 @@ use qmix_crypto::{LayerSecret, peel_layers};
 
 use super::attestation::{Attestation, Attestations, StepSummary, Tally};
 use super::plan::Plan;
-use super::stall::{StallDetector, compute_delay_weight};
+use super::stall::{StallDetector, compute_allowance, compute_delay_weight};
 use super::{JobOutput, get_input_length};
 use crate::blob::{Blob, CHUNK_PACKET_COUNT};
 use crate::context::Context;
@@ -293,7 +293,7 @@ impl Batch {
     }
 
     fn find_offenders(&mut self, environment: &mut Environment, frontier: usize, is_oldest: bool) {
-        let Environment { context, health, plan, .. } = environment;
+        let Environment { context, health, transfers, plan } = environment;
         for step in &self.steps {
             for member in step.tally.get_liars().difference(self.penalized).iter() {
                 self.penalized.insert(member);
@@ -324,9 +324,9 @@ impl Batch {
         if self.is_peeling || !is_oldest || is_saturated {
             self.stall.restart();
         }
+        let allowance = compute_allowance(self.input_byte_count, health, transfers);
         let weight = compute_delay_weight(self.input_byte_count, is_oldest, is_saturated);
-        let verdict =
-            self.stall.poll(context, frontier, awaited, self.input_byte_count, weight, health);
+        let verdict = self.stall.poll(context, frontier, awaited, allowance, weight, health);
         for member in verdict.late_members.difference(self.penalized).iter() {
             self.penalized.insert(member);
             health.penalize(context, member, Offense::Stalled);

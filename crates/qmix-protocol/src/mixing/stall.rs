@@ -5,11 +5,14 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::health::Health;
 use crate::ids::{MemberSet, Time};
-use crate::transfer::scale_timeout;
+use crate::transfer::{Transfers, scale_timeout};
 
 /// Total time for which a batch may wait for one worker, besides `ALLOWANCE_PER_MEGABYTE`.
 const BASE_ALLOWANCE: Duration = Duration::from_millis(2500);
 const ALLOWANCE_PER_MEGABYTE: Duration = Duration::from_millis(45);
+/// On slow links the allowance is this many of the member's own downloads, since a worker waits for
+/// its inputs.
+const ALLOWED_DOWNLOAD_COUNT: u32 = 4;
 /// Behind an earlier batch, the waiting time of a larger batch counts only in proportion. Near the
 /// capacity honest workers lag, and a plan without them has more transfers.
 const MAX_FULLY_TIMED_BYTES: f64 = 20e6;
@@ -35,6 +38,13 @@ pub struct StallDetector {
     /// The time for which the batch has waited for each member.
     delays: [Duration; 8],
     new_plan_count: usize,
+}
+
+/// Returns the total time for which a batch of `byte_count` may wait for one worker.
+pub fn compute_allowance(byte_count: usize, health: &Health, transfers: &Transfers) -> Duration {
+    let allowance = BASE_ALLOWANCE + ALLOWANCE_PER_MEGABYTE * (byte_count / 1_000_000) as u32;
+    scale_timeout(allowance, health.timeout_percent())
+        .max(transfers.get_download_time() * ALLOWED_DOWNLOAD_COUNT)
 }
 
 /// Returns the fraction of a batch's waiting time that counts against the awaited workers.
@@ -64,13 +74,11 @@ impl StallDetector {
         context: &mut Context,
         frontier: usize,
         awaited: MemberSet,
-        byte_count: usize,
+        allowance: Duration,
         weight: f64,
         health: &Health,
     ) -> Verdict {
         let now = context.now;
-        let allowance = BASE_ALLOWANCE + ALLOWANCE_PER_MEGABYTE * (byte_count / 1_000_000) as u32;
-        let allowance = scale_timeout(allowance, health.timeout_percent());
         let worker_allowance = allowance * health.get_allowance_factor(context.committee());
         for member in std::mem::replace(&mut self.awaited, awaited).iter() {
             self.delays[member.index()] +=

@@ -163,6 +163,10 @@ impl Download {
         self.sources.values().filter_map(|source| source.claim_time).min()
     }
 
+    pub fn is_hedged(&self) -> bool {
+        self.sources.values().any(|source| source.hedge.is_some())
+    }
+
     fn get_incomplete_stripes(&self) -> u32 {
         self.assembly.as_ref().map_or(ALL_STRIPES, Assembly::get_incomplete_stripes)
     }
@@ -227,7 +231,9 @@ impl Download {
         let mut candidates = self.choose_sources(context, health, records, plan);
         let chunk_count =
             self.assembly.as_ref().map_or(records.last_chunk_count, Assembly::chunk_count);
+        // On slow links the copies would cost more time than a hedge.
         let is_redundant = !is_congested
+            && records.download_time < HEDGE_DELAY
             && chunk_count <= MAX_REDUNDANT_CHUNK_COUNT
             && (health.has_open_accusation() || !self.failed_sources.is_empty());
         if is_redundant {

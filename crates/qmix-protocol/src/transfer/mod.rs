@@ -166,6 +166,10 @@ impl Transfers {
     ) -> Option<Blob> {
         let download = self.downloads.entry(object).or_insert_with(|| Download::new(object));
         let blob = download.poll(context, health, &mut self.sources, plan)?;
+        if let Some(start_time) = download.get_start_time().filter(|_| !download.is_hedged()) {
+            self.sources.download_time =
+                (self.sources.download_time * 3 + context.now.since(start_time)) / 4;
+        }
         download.cancel(context);
         self.downloads.remove(&object);
         Some(blob)
@@ -181,6 +185,10 @@ impl Transfers {
             .map(|time| now.since(time));
         durations.clone().count() >= MIN_QUEUED_DOWNLOAD_COUNT
             && durations.max() >= Some(MIN_QUEUED_DOWNLOAD_TIME)
+    }
+
+    pub fn get_download_time(&self) -> Duration {
+        self.sources.download_time
     }
 
     /// Returns the length of this member's timeouts, in percent of their base value.

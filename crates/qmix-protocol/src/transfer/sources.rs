@@ -48,6 +48,8 @@ pub struct SourceRecords {
     /// The size of the last complete batch download, which estimates that of the next.
     pub last_chunk_count: usize,
     pub backoff: Backoff,
+    /// The moving average of the time that a download takes if it needs no hedge.
+    pub download_time: Duration,
 }
 
 impl SourceRecords {

@@ -4,6 +4,7 @@ mod driver;
 mod fixture;
 mod gossip;
 mod monitoring;
+mod overload;
 mod server;
 mod supervisor;
 mod timestamps;
