@@ -114,7 +114,7 @@ impl Source {
         outbox: &Outbox,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        let entry = outbox.create_entry(tip.id, self.get_directory().network)?;
+        let entry = outbox.create_entry(Some(tip.id), self.get_directory().network)?;
         self.submit(Submission::from_tip(tip), Some(&entry), stop).await
     }
 

@@ -1,7 +1,8 @@
 //! Packets without a receipt, kept on disk for later runs.
 //!
-//! An entry is `<tip id>.json`. While a process sends it, it holds a lock on `<tip id>.lock`, so
-//! two processes never replace one packet with two.
+//! An entry is `<name>.json`. While a process sends it, it holds a lock on `<name>.lock`, so two
+//! processes never replace one packet with two. The name is random: a file system may keep the name
+//! of a deleted file, and the newsroom knows the tip's identifier.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -22,6 +23,9 @@ use crate::files::{
 use crate::threads::run_blocking;
 
 const FORMAT_VERSION: u32 = 1;
+
+/// The bytes whose hexadecimal encoding is the stem of an entry's file names.
+type EntryName = [u8; 16];
 
 #[derive(Serialize, Deserialize)]
 struct EntryFile {
@@ -66,14 +70,13 @@ impl Outbox {
     /// Locks and returns the entries of `network` that no other process is sending. An unreadable
     /// entry is logged and left on disk.
     pub fn claim_entries(&self, network: Digest) -> Result<Vec<OutboxEntry>, FileError> {
-        let build_error = |cause| FileError::Read { path: self.path.clone(), cause };
         let mut entries = Vec::new();
-        for item in fs::read_dir(&self.path).map_err(build_error)? {
-            let path = item.map_err(build_error)?.path();
-            let Some(id) = parse_entry_name(&path) else { continue };
-            let Some(entry) = self.lock_entry(id, network)? else { continue };
+        for path in self.list_entry_paths()? {
+            let Some(entry) = self.lock_entry(&path, network)? else { continue };
             match read_entry_file(&path) {
-                Ok(Some(file)) if file.network == network => entries.push(entry),
+                Ok(Some(file)) if file.network == network => {
+                    entries.push(OutboxEntry { tip_id: file.submission.get_tip_id(), ..entry });
+                }
                 Ok(_) => {}
                 Err(error) => tracing::warn!("outbox: skipping an entry: {error}"),
             }
@@ -81,34 +84,44 @@ impl Outbox {
         Ok(entries)
     }
 
+    /// `tip_id` is `None` for cover. Fails if an entry holds the text of that tip.
     pub(super) fn create_entry(
         &self,
-        id: TipId,
+        tip_id: Option<TipId>,
         network: Digest,
     ) -> Result<OutboxEntry, FileError> {
-        let entry = self.lock_entry(id, network)?.filter(|entry| !entry.path.exists());
-        entry.ok_or_else(|| FileError::Exists { path: self.get_entry_path(id) })
+        let has_tip = |path: &PathBuf| matches!(read_entry_file(path), Ok(Some(file)) if file.submission.get_tip_id() == tip_id);
+        if tip_id.is_some()
+            && let Some(path) = self.list_entry_paths()?.into_iter().find(has_tip)
+        {
+            return Err(FileError::Exists { path });
+        }
+        let path = self.path.join(format!("{}.json", hex::encode(rand::random::<EntryName>())));
+        let entry = self.lock_entry(&path, network)?.ok_or(FileError::Exists { path })?;
+        Ok(OutboxEntry { tip_id, ..entry })
     }
 
-    fn get_entry_path(&self, id: TipId) -> PathBuf {
-        self.path.join(format!("{}.json", hex::encode(id.0)))
+    fn list_entry_paths(&self) -> Result<Vec<PathBuf>, FileError> {
+        let paths: io::Result<Vec<_>> =
+            fs::read_dir(&self.path).and_then(|items| items.map(|item| Ok(item?.path())).collect());
+        let paths = paths.map_err(|cause| FileError::Read { path: self.path.clone(), cause })?;
+        Ok(paths.into_iter().filter(|path| parse_entry_name(path).is_some()).collect())
     }
 
     /// Returns `None` if another holder has the lock.
-    fn lock_entry(&self, id: TipId, network: Digest) -> Result<Option<OutboxEntry>, FileError> {
-        let path = self.get_entry_path(id);
+    fn lock_entry(&self, path: &Path, network: Digest) -> Result<Option<OutboxEntry>, FileError> {
         let lock_path = path.with_extension("lock");
         let lock = EntryLock::acquire(&lock_path);
         let lock = lock.map_err(|cause| FileError::Write { path: lock_path, cause })?;
-        let keeps_text = self.keeps_text;
-        let build_entry = |lock| OutboxEntry { id, network, path, keeps_text, lock };
+        let (path, keeps_text) = (path.into(), self.keeps_text);
+        let build_entry = |lock| OutboxEntry { tip_id: None, network, path, keeps_text, lock };
         Ok(lock.map(|lock| build_entry(Arc::new(Mutex::new(lock)))))
     }
 }
 
-fn parse_entry_name(path: &Path) -> Option<TipId> {
+fn parse_entry_name(path: &Path) -> Option<EntryName> {
     let name = path.file_name()?.to_str()?.strip_suffix(".json")?;
-    hex::FromHex::from_hex(name).ok().map(TipId)
+    hex::FromHex::from_hex(name).ok()
 }
 
 /// An exclusive lock on a file, which is deleted on release.
@@ -142,7 +155,7 @@ impl Drop for EntryLock {
 /// The exclusive right to send one outbox entry.
 #[derive(Debug)]
 pub struct OutboxEntry {
-    id: TipId,
+    tip_id: Option<TipId>,
     network: Digest,
     path: PathBuf,
     keeps_text: bool,
@@ -151,8 +164,9 @@ pub struct OutboxEntry {
 }
 
 impl OutboxEntry {
-    pub fn id(&self) -> TipId {
-        self.id
+    /// Returns `None` for cover, and for an earlier run's packet whose text was not stored.
+    pub fn tip_id(&self) -> Option<TipId> {
+        self.tip_id
     }
 
     pub(super) fn read_submission(&self) -> Result<Submission, FileError> {

@@ -62,8 +62,16 @@ pub struct SchedulerStatus {
 }
 
 struct Job {
+    /// The tip's identifier, or a random one if `entry` has none.
+    id: TipId,
     submission: Submission,
     entry: OutboxEntry,
+}
+
+impl Job {
+    fn new(submission: Submission, entry: OutboxEntry) -> Self {
+        Self { id: entry.tip_id().unwrap_or_else(|| TipId(rand::random())), submission, entry }
+    }
 }
 
 #[derive(Default)]
@@ -86,8 +94,7 @@ impl State {
 
     fn add_job(&mut self, job: Job) {
         let has_packet = job.submission.packet.is_some();
-        let (id, state) =
-            (job.entry.id(), if has_packet { TipState::Pending } else { TipState::Queued });
+        let (id, state) = (job.id, if has_packet { TipState::Pending } else { TipState::Queued });
         match &job.submission.content {
             Some(Content::Cover) => {}
             Some(Content::Tip(tip)) => {
@@ -118,7 +125,7 @@ impl Scheduler {
     ) -> Result<Self, FileError> {
         let mut state = State::default();
         for entry in outbox.claim_entries(source.get_directory().network)? {
-            state.add_job(Job { submission: entry.read_submission()?, entry });
+            state.add_job(Job::new(entry.read_submission()?, entry));
         }
         Ok(Self { source, outbox, slot_interval, state: state.into(), tip_added: Notify::new() })
     }
@@ -127,8 +134,8 @@ impl Scheduler {
     pub fn enqueue_tip(&self, tip: Tip) -> Result<(), SendError> {
         let view = self.source.network.get_view();
         view.find_mailbox(&tip.mailbox)?;
-        let entry = self.outbox.create_entry(tip.id, view.directory.network)?;
-        self.lock_state().add_job(Job { submission: Submission::from_tip(tip), entry });
+        let entry = self.outbox.create_entry(Some(tip.id), view.directory.network)?;
+        self.lock_state().add_job(Job::new(Submission::from_tip(tip), entry));
         self.tip_added.notify_one();
         Ok(())
     }
@@ -137,7 +144,7 @@ impl Scheduler {
     pub async fn cancel_tip(&self, id: TipId) -> Result<bool, FileError> {
         let job = {
             let mut state = self.lock_state();
-            let index = state.queue.iter().position(|job| job.entry.id() == id);
+            let index = state.queue.iter().position(|job| job.id == id);
             let Some(job) = index.and_then(|index| state.queue.remove(index)) else {
                 return Ok(false);
             };
@@ -195,18 +202,15 @@ impl Scheduler {
         }
         let create_cover = || {
             let network = self.source.get_directory().network;
-            let entry = self.outbox.create_entry(TipId(rand::random()), network);
+            let entry = self.outbox.create_entry(None, network);
             let entry = entry.inspect_err(|error| tracing::warn!("outbox: {error}")).ok()?;
-            Some(Job {
-                submission: Submission { packet: None, content: Some(Content::Cover) },
-                entry,
-            })
+            Some(Job::new(Submission { packet: None, content: Some(Content::Cover) }, entry))
         };
         state.queue.pop_front().or_else(create_cover).into_iter().collect()
     }
 
     async fn run_job(&self, job: Job, stop: impl Future<Output = ()>) {
-        let (id, is_cover) = (job.entry.id(), job.submission.content == Some(Content::Cover));
+        let (id, is_cover) = (job.id, job.submission.content == Some(Content::Cover));
         self.lock_state().set_tip_state(id, TipState::Pending);
         let result = self.source.submit(job.submission.clone(), Some(&job.entry), stop).await;
         let mut state = self.lock_state();

@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
-use qmix_crypto::hash_packet;
+use qmix_crypto::{TipId, hash_packet};
 use qmix_protocol::api::{InclusionQuery, Receipt};
 use qmix_protocol::{CascadeId, Epoch};
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,13 @@ pub(super) struct Submission {
 impl Submission {
     pub fn from_tip(tip: Tip) -> Self {
         Self { packet: None, content: Some(Content::Tip(tip)) }
+    }
+
+    pub fn get_tip_id(&self) -> Option<TipId> {
+        match &self.content {
+            Some(Content::Tip(tip)) => Some(tip.id),
+            _ => None,
+        }
     }
 
     pub fn from_packet(packet: Packet) -> Self {

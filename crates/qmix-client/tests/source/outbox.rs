@@ -61,6 +61,33 @@ async fn later_run_posts_the_same_bytes() {
 }
 
 #[tokio::test]
+async fn tip_identifier_is_in_no_file_name_and_is_stored_only_with_the_text() {
+    for keeps_text in [true, false] {
+        let network = MockNetwork::start(&[]).await;
+        let outbox = network.open_outbox();
+        let outbox = if keeps_text { outbox } else { outbox.without_text() };
+        let (id, _) = leave_pending_tip(&network, &outbox).await;
+        let [entry] = outbox.claim_entries(network.directory.network).unwrap().try_into().unwrap();
+        assert_eq!(entry.tip_id(), keeps_text.then_some(id));
+        assert_eq!(network.read_outbox_files()[0].contains(&hex::encode(id.0)), keeps_text);
+        let items = std::fs::read_dir(outbox.path()).unwrap();
+        let names: Vec<_> = items.map(|item| item.unwrap().file_name()).collect();
+        assert_eq!(names.len(), 2, "expected the entry and its lock");
+        assert!(!format!("{names:?}").contains(&hex::encode(id.0)));
+    }
+}
+
+#[tokio::test]
+async fn pending_tip_gets_no_second_entry() {
+    let network = MockNetwork::start(&[]).await;
+    let (source, outbox) = (network.open_source().await, network.open_outbox());
+    let (id, _) = leave_pending_tip(&network, &outbox).await;
+    let result = source.send_with_outbox(create_tip().with_id(id), &outbox, sleep(TIMEOUT)).await;
+    assert!(matches!(result, Err(SendError::Outbox(_))), "{result:?}");
+    assert_eq!(network.count_distinct_packets(), 1);
+}
+
+#[tokio::test]
 async fn later_run_replaces_an_excluded_packet() {
     let network = MockNetwork::start(&[]).await;
     let (id, _) = leave_pending_tip(&network, &network.open_outbox()).await;

@@ -59,12 +59,12 @@ impl SendArguments {
         let mut earlier_tips = resume_entries(&source, &outbox, &stop)?;
         let id = tip.id();
         let result = show_progress(source.send_with_outbox(tip, &outbox, stop.cancelled())).await;
-        self.common.print_outcome(id, &result);
+        self.common.print_outcome(Some(id), &result);
         cancel_after(&stop, if result.is_ok() { RESUME_GRACE_PERIOD } else { Duration::ZERO });
         while let Some(task) = earlier_tips.join_next().await {
             let (id, result) = task?;
             let outcome = result.map_or_else(|error| error.to_string(), |_| "saved".into());
-            eprintln!("earlier tip {}: {outcome}", hex::encode(id.0));
+            eprintln!("earlier {}: {outcome}", describe_tip(id));
         }
         result.map(drop).or_else(|error| convert_error(error, &outbox))
     }
@@ -80,7 +80,7 @@ impl ResumeArguments {
             let (id, result) = task?;
             self.print_outcome(id, &result);
             let Err(error) = result else { continue };
-            eprintln!("tip {}: {error}", hex::encode(id.0));
+            eprintln!("{}: {error}", describe_tip(id));
             match error {
                 SendError::Excluded | SendError::Input(_) => failed_count += 1,
                 _ => pending_count += 1,
@@ -94,7 +94,7 @@ impl ResumeArguments {
         Ok(())
     }
 
-    fn print_outcome(&self, id: TipId, result: &Result<Saved, SendError>) {
+    fn print_outcome(&self, id: Option<TipId>, result: &Result<Saved, SendError>) {
         match result {
             Ok(saved) if self.json => {
                 println!("{}", json!({"tip_id": id, "receipt": describe_receipt(saved)}));
@@ -103,14 +103,19 @@ impl ResumeArguments {
                 println!("{}", json!({"tip_id": id, "receipt": null}));
             }
             Ok(saved) => println!(
-                "saved: tip {} has a receipt from {} members of cascade {}",
-                hex::encode(id.0),
+                "saved: {} has a receipt from {} members of cascade {}",
+                describe_tip(id),
                 saved.receipt.get_signers().len(),
                 saved.packet.cascade
             ),
             Err(_) => {}
         }
     }
+}
+
+/// `id` is `None` if the outbox held only the packet.
+fn describe_tip(id: Option<TipId>) -> String {
+    format!("tip {}", id.map_or("without stored text".into(), |id| hex::encode(id.0)))
 }
 
 fn describe_receipt(Saved { packet, receipt, .. }: &Saved) -> serde_json::Value {
@@ -208,15 +213,17 @@ fn cancel_after(stop: &CancellationToken, delay: Duration) {
     });
 }
 
+type ResumeOutcome = (Option<TipId>, Result<Saved, SendError>);
+
 fn resume_entries(
     source: &Source,
     outbox: &Outbox,
     stop: &CancellationToken,
-) -> anyhow::Result<JoinSet<(TipId, Result<Saved, SendError>)>> {
+) -> anyhow::Result<JoinSet<ResumeOutcome>> {
     let entries = outbox.claim_entries(source.get_directory().network);
     let tasks = entries.with_exit_status(ExitStatus::BadInput)?.into_iter().map(|entry| {
         let (source, stop) = (source.clone(), stop.clone());
-        async move { (entry.id(), source.resume(entry, stop.cancelled()).await) }
+        async move { (entry.tip_id(), source.resume(entry, stop.cancelled()).await) }
     });
     Ok(tasks.collect())
 }
