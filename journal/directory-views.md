@@ -117,7 +117,40 @@ A first run showed batches of 5 to 24 after an activation. That was the harness:
 |---|---|
 | A signed activation time | Rejected. Clocks may be an hour apart, so the split would last an hour instead of seconds, and the last batch would be as small. |
 | A source that was refused as inactive asks for f+1 votes | Not enough. The chance of using one of 2 cheating gateways falls only from 5/7 to 2/7. |
-| A member of an inactive cascade acknowledges no new block | Not built yet. Late packets would be excluded and rebuilt for an active cascade, which empties the last batch. The batch before it would still be cut short. |
+| A member of an inactive cascade acknowledges no new block | Built. Late packets are excluded and rebuilt for an active cascade, which empties the last batch. |
+| Stay active until the next regular batch, so that it is full | Rejected. Sources that get the version from the mirror leave anyway, and a cheating gateway gains up to 5 s. |
+
+The same measurement afterwards, with the late packets timed from the moment that all members refuse:
+
+| Change | Last two batches of the deactivated cascade | Late packets saved | Slowest receipt |
+|---|---|---|---|
+| One to two active | | | 2.1 to 2.2 s |
+| Switch | 16+0, 58+0, 18+0, 79+0 | 0 of 40 | 1.9 to 5.2 s |
+| Two to one | 28+0, 9+0, 4+0, 10+0 | 0 of 40 | 4.8 to 5.9 s |
+
+The batch before the last is still cut short. A certificate that a gateway withholds from before the deactivation
+still lands in the last batch (`entry/tests/drain.rs` shows it), because no member can tell that it has no receipt.
+
+Refusing was the small part. These were needed too:
+
+- A refused packet is pending until its epoch ends, which took 10 minutes in a standby cascade and for ever in a
+  draining one. So a post, a block or an inclusion query for the open epoch ends it. The query reaches all members
+  at once and is repeated, so nothing is stored. The client sends it at the first `Inactive`.
+- Answering `EpochClosed` instead was rejected. The client stops posting, so a reactivation would leave it pending.
+- Anyone can post, and 1,008 quick epochs would erase the week of packet hashes. So these ends share the rate limit
+  of recovering members. The first version charged only the members that were asked: posting to them in turn ended 6
+  epochs instead of 4. Now every member counts each early end.
+- The flagged report waits one round trip, or blocks acknowledged just before it would have the last batch to themselves.
+- The 60 s of grace for acknowledgements became a delay of `is_drained`, so that the cascade is not removed before
+  the exclusions are fetched. Waiting for the member's last active epoch to close was rejected: a member that got
+  the version late may wait for an epoch that the others never end.
+
+## Outbox file names
+
+An entry was named after its tip's identifier, which the newsroom has, and file systems keep deleted names. A hash
+of the identifier links just as well, and so does a keyed hash whose key is on the same disk. Names are now random, in
+the same format, so old outboxes open unchanged. The identifier is stored only with the text. The price is that
+`resume` cannot name a tip without text, and that the library detects a repeated identifier only if the text is stored.
 
 ## A concealed retirement
 

@@ -8,6 +8,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use qmix_protocol::CascadeId;
+use qmix_protocol::api::RefusalReason;
 use qmix_protocol::driver::Event;
 
 use crate::monitoring::{MemberDetails, RelayStatus};
@@ -23,7 +24,10 @@ const MEMBER_GAUGES: &[MemberGauge] = &[
     ("seed_generation", "The number of seedings", |m| Some(m.status.seed_generation)),
     ("catching_up", "1 while the member does not sign everything",
         |m| Some((m.status.is_recovering || m.status.is_abstaining).into())),
-    ("refusing", "1 while the gateway refuses packets", |m| Some(m.status.refusal.is_some().into())),
+    ("refusing", "1 while the gateway refuses packets for a reason other than Inactive", |m| {
+        let reason = m.status.refusal.as_ref().map(|refusal| &refusal.reason);
+        Some(reason.is_some_and(|reason| *reason != RefusalReason::Inactive).into())
+    }),
     ("alarms", "The number of active alarms", |m| Some(m.iter_alarms().count() as u64)),
     ("failed_links", "Peers without a connection", |m| Some(m.link_failures.len() as u64)),
     ("unreachable_members", "Silent members of the group",

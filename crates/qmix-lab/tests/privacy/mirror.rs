@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use qmix_client::connection::{Connection, ConnectionError};
 use qmix_client::directory::RELAY_FILE_PATH;
-use qmix_client::source::Packet;
+use qmix_client::source::{Packet, SendError};
 use qmix_protocol::directory::CascadeState::{Active, Standby};
 use qmix_protocol::directory::{Directory, SignedDirectory};
 use qmix_protocol::{CascadeId, Epoch};
@@ -23,11 +23,17 @@ async fn version_that_only_the_victim_has_does_not_move_it_to_an_empty_cascade()
     }
     assert!(network.has_opening_proof(0) && !network.has_opening_proof(1));
 
-    // The control posts to the active cascade of its own version, without the health check.
+    // A source that skips the health check gets a proof of exclusion.
     let member = network.relays[0].get_member(CascadeId(0)).unwrap();
     let bytes = vec![1; member.config.signer.committee.layout.get_packet_length(1)].into();
     let packet = Packet { cascade: CascadeId(1), epoch: Epoch(0), bytes };
-    network.open_source(VICTIM).await.post_packet(packet, TIMEOUT).await.unwrap();
+    let result = network.open_source(VICTIM).await.post_packet(packet, TIMEOUT).await;
+    assert!(matches!(result, Err(SendError::Excluded)), "{result:?}");
+
+    // In the control the members have the victim's version.
+    network.publish_version(3, &[Standby, Active], &[CASCADES[1]]);
+    network.wait_for_members(1, is_accepting).await;
+    assert_eq!(network.send_tip(VICTIM).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,7 +14,7 @@ use qmix_client::directory::RELAY_FILE_PATH;
 use qmix_client::files::write_public_file;
 use qmix_client::source::{Source, Tip};
 use qmix_protocol::CascadeId;
-use qmix_protocol::api::MemberStatus;
+use qmix_protocol::api::{MemberStatus, RefusalReason};
 use qmix_protocol::directory::CascadeState;
 use qmix_protocol::directory::{Directory, Parameters, SignedDirectory};
 use qmix_relay::hooks::RelayHooks;
@@ -104,7 +104,7 @@ impl Network {
             network.tasks.spawn(relay.run_until(std::future::pending()));
         }
         for cascade in 0..states.len() as u32 {
-            network.wait_for_members(cascade, is_accepting).await;
+            network.wait_for_members(cascade, is_ready).await;
         }
         network
     }
@@ -154,6 +154,12 @@ impl Network {
     pub fn has_opening_proof(&self, cascade: u32) -> bool {
         self.list_statuses(cascade).iter().any(|status| status.opening_proof.is_some())
     }
+}
+
+/// Returns whether the member accepts packets, or would if its cascade were active.
+fn is_ready(status: &MemberStatus) -> bool {
+    status.submission_epoch.is_some()
+        && status.refusal.as_ref().is_none_or(|refusal| refusal.reason == RefusalReason::Inactive)
 }
 
 pub fn is_accepting(status: &MemberStatus) -> bool {

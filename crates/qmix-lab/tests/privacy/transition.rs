@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use qmix_client::buckets::{BucketReader, ExitGroup};
-use qmix_client::source::{Packet, VerifiedEpoch};
+use qmix_client::source::{Packet, SendError, VerifiedEpoch};
 use qmix_crypto::{SealContext, TipId, open_entries, seal_tip, wrap_packets};
-use qmix_protocol::directory::CascadeState::{self, Active, Standby};
+use qmix_protocol::api::{Refusal, RefusalReason};
+use qmix_protocol::directory::CascadeState::{self, Active, Draining, Standby};
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::network::{CASCADES, Network, OTHER_SOURCES, TIMEOUT, VICTIM, wait_until};
+use crate::network::{CASCADES, Network, OTHER_SOURCES, TIMEOUT, VICTIM, is_accepting};
 
 const TIPS_PER_SECOND: u32 = 20;
 const DURATION_SECONDS: u32 = 30;
@@ -43,14 +44,45 @@ async fn count_senders(network: &Network, cascade: u32) -> Vec<(usize, usize)> {
     counts
 }
 
-/// Posts what a source builds if its gateway repeats an old health answer for `epoch`.
+/// Posts what a source builds if its gateway repeats an old health answer for `epoch`. Returns
+/// true if the packet is saved, and false if it is proven excluded.
 async fn post_victim_packet(network: &Network, epoch: &VerifiedEpoch) -> bool {
     let (mailbox, id) = (&network.directory.mailboxes[0], TipId(rand::random()));
     let (bucket, key) = (mailbox.bucket.0, &mailbox.sealing_key);
     let entry = seal_tip(&mut rand::rng(), &epoch.seal_context, bucket, key, id, VICTIM_BODY);
     let bytes = wrap_packets(&mut rand::rng(), &epoch.envelopes, &[entry.unwrap()]).remove(0);
     let packet = Packet { cascade: epoch.cascade, epoch: epoch.epoch, bytes: bytes.into() };
-    network.open_source(VICTIM).await.post_packet(packet, TIMEOUT).await.is_ok()
+    match network.open_source(VICTIM).await.post_packet(packet, TIMEOUT).await {
+        Ok(_) => true,
+        Err(SendError::Excluded) => false,
+        Err(error) => panic!("the packet is neither saved nor excluded: {error}"),
+    }
+}
+
+async fn wait_for_deactivation(network: &Network) {
+    let is_inactive = |refusal: &Refusal| refusal.reason == RefusalReason::Inactive;
+    network.wait_for_members(0, |status| status.refusal.as_ref().is_some_and(is_inactive)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_packet_is_excluded_from_a_deactivated_cascade() {
+    // In the control the other sources leave, but the members do not get the version.
+    for (state, has_gossip) in [(Standby, true), (Draining, true), (Standby, false)] {
+        let parameters = Parameters { min_batch_size: 10, ..Parameters::default() };
+        let network =
+            Network::start_with_parameters(&[Active, Standby], has_gossip, parameters).await;
+        let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
+        network.publish_version(2, &[state, Active], &[OTHER_SOURCES, CASCADES[1]]);
+        if has_gossip {
+            wait_for_deactivation(&network).await;
+        }
+        network.wait_for_members(1, is_accepting).await;
+        let results =
+            tokio::join!(post_victim_packet(&network, &epoch), network.send_tip(OTHER_SOURCES));
+        assert_eq!(results, (!has_gossip, 1));
+        let expected_counts: &[_] = if has_gossip { &[(0, 0), (0, 0)] } else { &[(0, 1)] };
+        assert_eq!(count_senders(&network, 0).await, expected_counts);
+    }
 }
 
 /// The mirror gives the new version to the relays of cascade 1 only, and to no source.
@@ -60,7 +92,9 @@ async fn run_transition(before: [CascadeState; 2], after: [CascadeState; 2]) {
     let epoch = &network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
     let send_tip = |network: Arc<Network>| async move {
         sleep(Duration::from_secs(DURATION_SECONDS.into()).mul_f64(rand::random())).await;
-        network.send_tip(OTHER_SOURCES).await
+        let start_time = Instant::now();
+        network.send_tip(OTHER_SOURCES).await;
+        start_time.elapsed()
     };
     let sources: JoinSet<_> =
         (0..TIPS_PER_SECOND * DURATION_SECONDS).map(|_| send_tip(network.clone())).collect();
@@ -71,16 +105,18 @@ async fn run_transition(before: [CascadeState; 2], after: [CascadeState; 2]) {
     let change_version = async {
         sleep(Duration::from_secs_f64(rand::random_range(8.0..13.0))).await;
         network.publish_version(2, &after, &[CASCADES[1]]);
-        wait_until(async || network.relays.iter().all(|item| item.get_directory().version == 2))
-            .await;
-        let delays = (0..10).filter(|_| after[0] != Active);
-        join_all(delays.map(post_late)).await.into_iter().flatten().max()
+        if after[0] == Active {
+            return None;
+        }
+        wait_for_deactivation(network).await;
+        join_all((0..10).map(post_late)).await.into_iter().flatten().max()
     };
-    let (_, last_saved_delay) = tokio::join!(sources.join_all(), change_version);
+    let (latencies, last_saved_delay) = tokio::join!(sources.join_all(), change_version);
+    let max_latency = latencies.into_iter().max().unwrap();
     let counts = join_all([0, 1].map(|cascade| count_senders(network, cascade))).await;
     println!(
         "{before:?} to {after:?}: (other, victim) tips by cascade and batch {counts:?}; \
-         latest saved victim packet after {last_saved_delay:?} s"
+         latest saved victim packet after {last_saved_delay:?} s; slowest receipt {max_latency:?}"
     );
 }
 

@@ -48,7 +48,7 @@ pub struct Cascade {
 pub enum CascadeState {
     /// Sources choose it for new packets.
     Active,
-    /// It keeps its keys current and accepts packets, but fails the health check of new ones.
+    /// It refuses new packets and keeps its keys current.
     Standby,
     /// It refuses new packets, closes its epoch and serves its buckets.
     Draining,

@@ -39,10 +39,6 @@ impl Entry {
     ) -> Option<EntryReport> {
         let open = self.get_open_position();
         let lanes = &self.get_open_lanes().lanes;
-        // With the epoch's opening proof, one gateway could keep sources in a standby cascade. So
-        // that epoch ends at once, as it does in a draining cascade.
-        let is_deactivated = Some(open.epoch) <= self.last_active_epoch
-            && !context.config.directory.is_cascade_active(context.committee().cascade);
         let demand = Demand {
             waiting_packet_count: self.count_waiting_packets(),
             epoch_packet_count: (lanes.iter().map(|lane| lane.get_certified_tip()))
@@ -54,12 +50,14 @@ impl Entry {
             has_queued_batches: self.admission.mixing_load.has_queue(),
             is_congested: self.admission.is_congested(context.now),
             is_epoch_end_requested: view.is_epoch_end_requested,
-            is_draining: self.is_draining || is_deactivated,
-            was_epoch_admitting: open.epoch <= self.last_admitting_epoch,
-            has_refused_blocks: self.is_draining && self.has_uncertified_blocks(),
+            is_draining: self.activity.is_draining(),
+            is_deactivated: self.activity.is_deactivated_in(open.epoch),
+            has_late_packets: self.has_late_packets(),
         };
         let is_due = other_report_count > context.committee().fault_count()
-            || (!self.admission.is_pipeline_full() && self.timing.is_report_due(context, &demand));
+            || (!self.admission.is_pipeline_full()
+                && context.is_due(self.activity.earliest_report_time)
+                && self.timing.is_report_due(context, &demand));
         let cover = is_due.then(|| self.covers.reveal_cover(context, open))??;
 
         let certificates = (self.get_open_lanes().lanes.iter())
@@ -72,6 +70,10 @@ impl Entry {
             && self.timing.is_epoch_end_due(context, &demand);
         self.timing.handle_report(context.now);
         if open.is_last_of_epoch {
+            // A source could otherwise multiply the rate limit by asking f+1 members at a time.
+            if !self.activity.is_active() && !demand.is_deactivated {
+                self.timing.reserve_early_end(context);
+            }
             self.get_or_create_epoch(context, open.epoch).seal(context);
             self.update_phases(context);
             self.epochs.values_mut().for_each(|lanes| lanes.poll_receipts(context));

@@ -45,6 +45,7 @@ use self::admission::Admission;
 use self::archive::{ArchiveDownloader, ArchiveUploader};
 use self::batches::DecidedBatch;
 use self::cover::Covers;
+use self::drain::Activity;
 use self::epoch::{EpochLanes, Phase};
 use self::lane::Lane;
 use self::record::{Key, Record};
@@ -114,13 +115,7 @@ pub struct Entry {
     /// The gateway admits only the packets of sources that have passed a health check already.
     has_used_share: bool,
     timing: Timing,
-    is_draining: bool,
-    /// The highest epoch whose lanes were open before the cascade started to drain.
-    last_admitting_epoch: Epoch,
-    /// While the cascade drains, the member acknowledges blocks until this time.
-    grace_period_end: Time,
-    /// The highest epoch whose lanes were open while the cascade was active.
-    last_active_epoch: Option<Epoch>,
+    activity: Activity,
     /// Members whose messages were too far ahead. They are asked to resend at the next decision.
     dropped_senders: MemberSet,
     /// Members that may have missed messages.
@@ -157,10 +152,7 @@ impl Entry {
             own_headroom: 0,
             has_used_share: false,
             timing: Timing::new(context.now),
-            is_draining: false,
-            last_admitting_epoch: ledger.epoch,
-            grace_period_end: Time::default(),
-            last_active_epoch: None,
+            activity: Activity::new(context),
             dropped_senders: MemberSet::EMPTY,
             resend_members: context.other_members(),
             next_resend_times: vec![Time::default(); committee.member_count()],
@@ -279,10 +271,7 @@ impl Entry {
 
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         let open = self.get_open_position();
-        self.update_drain_state(context);
-        if context.config.directory.is_cascade_active(context.committee().cascade) {
-            self.last_active_epoch = Some(self.last_admitting_epoch);
-        }
+        self.update_activity(context);
         let peers = view.reachable_members.intersection(context.other_members());
         self.poll_resends(context);
 
@@ -299,15 +288,14 @@ impl Entry {
         let own_lane = context.own_index().index();
         let mut headroom =
             self.admission.compute_headroom(unbatched_counts, active_lane_count, own_lane);
-        if self.has_stopped_acknowledging(context.now) {
-            headroom.fill(0);
-        }
         self.own_headroom = headroom[own_lane];
         let own_count = count_unbatched_packets(context.own_index());
         self.has_used_share = self.admission.has_used_share(own_count, active_lane_count, own_lane);
 
         for lanes in self.epochs.values_mut() {
-            lanes.poll_blocks(context, &mut headroom, peers);
+            if self.activity.is_active() {
+                lanes.poll_blocks(context, &mut headroom, peers);
+            }
             lanes.poll_receipts(context);
             lanes.gateway.expire_requests(context, view.unavailable.as_ref());
         }

@@ -60,6 +60,7 @@ impl Entry {
         if epoch < self.ledger.epoch || is_sealed {
             return Err(Box::new(SubmitResponse::EpochClosed));
         }
+        self.record_pending_packet(epoch);
         self.check_admission(context.now, view, epoch).map_err(refuse)?;
         self.own_headroom -= 1;
         let lanes = self.epochs.get_mut(&epoch).expect("check_admission found the epoch");
@@ -70,12 +71,15 @@ impl Entry {
     fn check_admission(&self, now: Time, view: &View, epoch: Epoch) -> Result<(), RefusalReason> {
         let lanes = (self.epochs.get(&epoch).filter(|lanes| lanes.phase > Phase::Upcoming))
             .ok_or(RefusalReason::UnknownEpoch { epoch })?;
-        if self.is_draining {
+        if self.activity.is_draining() {
             Err(RefusalReason::Inactive)
         } else if let Some(reason) = &view.unavailable {
             Err(reason.clone())
         } else if !lanes.is_acknowledging() || !view.epoch_keys.contains_key(&epoch) {
             Err(RefusalReason::NotReady)
+        } else if !self.activity.is_active() {
+            // The reasons above tell the authority that a standby cascade cannot be activated yet.
+            Err(RefusalReason::Inactive)
         } else if self.own_headroom == 0
             || self.admission.is_pipeline_full()
             || lanes.gateway.count_unbatched_packets(lanes.own_lane()) >= self.max_lane_backlog
@@ -122,7 +126,10 @@ impl Entry {
     ) {
         let response = match view.filter.find(query.epoch, &query.packet_hash) {
             Lookup::Unknown => InclusionResponse::Unknown,
-            Lookup::Pending => InclusionResponse::Pending,
+            Lookup::Pending => {
+                self.record_pending_packet(query.epoch);
+                InclusionResponse::Pending
+            }
             _ if self.inclusion_job_count >= MAX_INCLUSION_JOB_COUNT => InclusionResponse::Pending,
             lookup => {
                 self.inclusion_job_count += 1;

@@ -17,7 +17,8 @@ const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(550);
 const AGREEMENT_LAG_BATCH_COUNT: u8 = 3;
 const AGREEMENT_LAG_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_INTERVAL_FACTOR: f64 = 3.0;
-/// A recovering member may end this many epochs early at once, and one more per epoch duration.
+/// Recovering members and late packets may end this many epochs early at once, and one more per
+/// epoch duration. Without a limit, they could use up `retained_epoch_count` within hours.
 const EARLY_END_BURST: u32 = 4;
 /// A recovering member abstains for this many batches. It cannot use an epoch that opens sooner, so
 /// ending the epoch before they are decided would only use up the rate limit.
@@ -39,10 +40,10 @@ pub(super) struct Demand {
     pub has_queued_batches: bool,
     pub is_epoch_end_requested: bool,
     pub is_draining: bool,
-    /// The cascade accepted packets for this epoch at some time.
-    pub was_epoch_admitting: bool,
-    /// The cascade is draining, and sources need the end of the epoch to prove an exclusion.
-    pub has_refused_blocks: bool,
+    /// The cascade is inactive, but was active in this epoch, which may have an opening proof.
+    pub is_deactivated: bool,
+    /// The cascade is inactive, and some packet needs the end of the epoch.
+    pub has_late_packets: bool,
 }
 
 #[derive(Debug)]
@@ -112,28 +113,34 @@ impl Timing {
         self.batch_opened_at + ADVERTISEMENT_DELAY
     }
 
+    /// Counts the open epoch, at most once, toward the rate limit on early ends.
+    pub fn reserve_early_end(&mut self, context: &Context) {
+        let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
+        if !self.is_ending_early && context.now < self.epoch_opened_at + epoch_duration {
+            let burst = epoch_duration * (EARLY_END_BURST - 1);
+            self.is_ending_early = self.early_ends.try_consume(context.now, epoch_duration, burst);
+        }
+    }
+
     /// Returns whether the member has a reason to end the epoch.
     pub fn is_epoch_end_due(&mut self, context: &mut Context, demand: &Demand) -> bool {
         let Parameters { epoch_seconds, epoch_packet_count, .. } = context.config.parameters;
         let epoch_duration = Duration::from_secs(epoch_seconds.into());
+        if demand.is_deactivated {
+            return true;
+        }
         // A recovering member keeps requesting batches until it gets its epoch end.
-        let is_idle = !demand.is_batch_requested && !demand.has_refused_blocks;
-        if demand.is_draining && (demand.was_epoch_admitting || is_idle) {
-            return demand.was_epoch_admitting;
+        if demand.is_draining && !demand.is_batch_requested && !demand.has_late_packets {
+            return false;
         }
         self.requested_batch_count =
             demand.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));
-        if self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT)
-            && !self.is_ending_early
-            && self.early_ends.try_consume(
-                context.now,
-                epoch_duration,
-                epoch_duration * (EARLY_END_BURST - 1),
-            )
+        if demand.has_late_packets
+            || self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT)
         {
-            self.is_ending_early = true;
+            self.reserve_early_end(context);
         }
-        (self.is_ending_early && demand.is_epoch_end_requested)
+        (self.is_ending_early && (demand.has_late_packets || demand.is_epoch_end_requested))
             || demand.epoch_packet_count >= epoch_packet_count.into()
             || context.is_due(self.epoch_opened_at + epoch_duration)
     }

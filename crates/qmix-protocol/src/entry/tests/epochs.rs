@@ -1,15 +1,9 @@
-use std::sync::Arc;
 use std::time::Duration;
 
-use super::group::{Group, MEMBER_COUNT, build_parameters};
+use super::group::{Group, MEMBER_COUNT, build_parameters, build_short_epoch_parameters};
 use crate::api::{RefusalReason, SubmitResponse};
-use crate::directory::{Cascade, CascadeState, Parameters};
 use crate::entry::Message;
-use crate::ids::{CascadeId, Epoch, MemberSet};
-
-fn build_short_epoch_parameters() -> Parameters {
-    Parameters { epoch_seconds: 8, ..build_parameters() }
-}
+use crate::ids::{Epoch, MemberSet};
 
 #[test]
 fn idle_epoch_ends_after_two_batches() {
@@ -94,74 +88,4 @@ fn early_epoch_ends_are_rate_limited() {
     group.is_batch_requested = true;
     group.run_for_ms(120_000);
     assert_eq!(group.get_open_position().epoch, Epoch(4));
-}
-
-/// Gives member `index` a directory in which the cascade is draining.
-fn start_draining(group: &mut Group, index: usize) {
-    Arc::make_mut(&mut group.nodes[index].context.config.directory).cascades.push(Cascade {
-        id: CascadeId(0),
-        state: CascadeState::Draining,
-        parameters: build_parameters(),
-        groups: Vec::new(),
-    });
-}
-
-/// Returns whether every member but 0 has drained, which allows the cascade's removal.
-fn is_quorum_drained(group: &Group) -> bool {
-    (1..MEMBER_COUNT).all(|index| group.get_status(index).is_drained)
-}
-
-#[test]
-fn gateway_with_an_old_directory_saves_nothing_once_a_quorum_has_drained() {
-    let mut group = Group::new(7, build_short_epoch_parameters());
-    (1..MEMBER_COUNT).for_each(|index| start_draining(&mut group, index));
-    group.run_until(|group| group.get_open_position().epoch == Epoch(1));
-    let within_grace_period = group.submit_new_packet(0);
-    group.run_until(|group| group.is_saved(within_grace_period));
-    for is_restarted in [false, true] {
-        group.run_until(is_quorum_drained);
-        for index in (1..MEMBER_COUNT).filter(|_| is_restarted) {
-            group.crash_member(index);
-            group.restart_member(index);
-        }
-        let submission = group.submit_new_packet(0);
-        group.run_until(|group| group.get_response(submission).is_some());
-        assert_eq!(group.get_response(submission), Some(&SubmitResponse::EpochClosed));
-        group.verify_promises();
-        assert!(group.find_batches(submission).is_empty());
-    }
-}
-
-#[test]
-fn member_has_not_drained_while_a_gateway_withholds_a_certificate_of_the_open_epoch() {
-    let mut group = Group::new(8, build_short_epoch_parameters());
-    (1..MEMBER_COUNT).for_each(|index| start_draining(&mut group, index));
-    group.run_until(|group| group.get_open_position().epoch == Epoch(1));
-    group.link_filter =
-        Box::new(|_, _, message| !matches!(message, Message::RequestReceipts { .. }));
-    group.submit_new_packet(0);
-    group.run_for_ms(1000);
-    group.crash_member(0);
-    group.run_until(is_quorum_drained);
-    assert_eq!(group.get_open_position().epoch, Epoch(2));
-}
-
-#[test]
-fn draining_cascade_closes_its_epoch_and_stays_idle() {
-    let mut group = Group::new(6, build_short_epoch_parameters());
-    let saved = group.submit_new_packet(0);
-    group.run_step();
-    (0..MEMBER_COUNT).for_each(|index| start_draining(&mut group, index));
-    group.run_for_ms(60_000);
-    assert_eq!(group.get_status(0).refusal.unwrap().reason, RefusalReason::Inactive);
-    assert_eq!((group.get_open_position().epoch, group.decisions.len()), (Epoch(1), 2));
-    assert!(group.get_status(0).is_drained);
-
-    group.wipe_member(3);
-    group.restart_member(3);
-    group.is_batch_requested = true;
-    group.run_until(|group| !group.get_status(3).is_abstaining);
-    group.is_batch_requested = false;
-    group.verify_promises();
-    assert!(group.is_saved(saved));
 }

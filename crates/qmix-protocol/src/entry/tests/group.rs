@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::blob::{Blob, BlobId, Manifest};
 use crate::certificate::{BatchPosition, EpochKeysStatement};
 use crate::committee::{Certificate, Committee, MultiSignature, Signer};
 use crate::context::{Context, MemberConfig};
-use crate::directory::{Directory, Parameters};
+use crate::directory::{Cascade, CascadeState, Directory, Parameters};
 use crate::driver::{self, Action, BlobReader, DiskState, RequestId};
 use crate::entry::{Entry, EntryBatch, EntryLedger, Message, View};
 use crate::filter::EpochHashes;
@@ -102,6 +103,10 @@ pub fn build_parameters() -> Parameters {
     Parameters { min_batch_size: 4, max_batch_wait_ms: 3000, ..Parameters::default() }
 }
 
+pub fn build_short_epoch_parameters() -> Parameters {
+    Parameters { epoch_seconds: 8, ..build_parameters() }
+}
+
 fn build_epoch_keys(rng: &mut ChaCha20Rng, signer: &Signer, epoch: Epoch) -> Arc<EpochKeys> {
     let Committee { network, layout, .. } = *signer.committee;
     let context = LayerContext { network, cascade: 0, group: 0, epoch: epoch.0 };
@@ -143,7 +148,9 @@ impl Group {
         let network = Digest::default();
         let committee =
             Arc::new(Committee::new(network, CascadeId(0), GroupIndex(0), identities).unwrap());
-        let (cascades, mailboxes) = Default::default();
+        let (groups, mailboxes) = Default::default();
+        let (id, state) = (CascadeId(0), CascadeState::Active);
+        let cascades = vec![Cascade { id, state, parameters: parameters.clone(), groups }];
         let directory =
             Arc::new(Directory { network, version: 1, cascades, bucket_count: 2, mailboxes });
         let ledger = EntryLedger::new(MEMBER_COUNT);
@@ -211,6 +218,22 @@ impl Group {
         let mut status = MemberStatus::default();
         self.nodes[index].entry.update_status(self.now, &build_view!(self), &mut status);
         status
+    }
+
+    /// Gives the members at `indices` a directory in which the cascade has `state`.
+    pub fn set_cascade_state(&mut self, indices: Range<usize>, state: CascadeState) {
+        for node in &mut self.nodes[indices] {
+            Arc::make_mut(&mut node.context.config.directory).cascades[0].state = state;
+        }
+    }
+
+    /// Sends the inclusion query of `submission` to every member, and discards the responses.
+    pub fn query_inclusion(&mut self, submission: usize) {
+        let (view, query) = (build_view!(self), self.submissions[submission].query);
+        for Node { context, entry, .. } in &mut self.nodes {
+            let id = RequestId(submission as u64);
+            entry.handle_request(context, id, Request::QueryInclusion(query), &view);
+        }
     }
 
     pub fn generate_packet(&mut self) -> Bytes {
@@ -426,7 +449,7 @@ impl Group {
                         entry.handle_job(context, output);
                     }
                 }
-                Action::Emit(_) => {}
+                Action::Emit(_) | Action::Respond { response: Response::Inclusion(_), .. } => {}
                 other => panic!("unexpected action {other:?}"),
             }
         }

@@ -1,4 +1,5 @@
 mod admission;
+mod drain;
 mod epochs;
 mod faults;
 mod group;

@@ -129,7 +129,7 @@ impl Group<'_> {
 
     fn find_refusal(&self) -> Option<Problem> {
         let refusals = self.iter_details().filter_map(|details| details.status.refusal.as_ref());
-        // A draining cascade refuses packets by design.
+        // A standby or draining cascade refuses packets by design.
         let reasons = refusals.map(|refusal| &refusal.reason);
         let reasons: Vec<_> =
             reasons.filter(|&reason| *reason != RefusalReason::Inactive).collect();
