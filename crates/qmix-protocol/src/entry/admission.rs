@@ -164,11 +164,10 @@ impl Admission {
             self.slow_until = now + SAMPLE_WINDOW;
         }
         let rates = self.deliveries.iter().map(|delivery| delivery.drain_rate);
-        // Later groups that are not saturated can presumably carry what the entry can.
-        let entry_rate = (slowest.latency < MAX_LATENCY
-            && !self.mixing_load.has_later_bottleneck()
-            || self.mixing_load.is_overloaded())
-        .then(|| self.mixing_load.estimate_capacity() * MIN_SOURCE_FRACTION);
+        // Later groups can presumably carry what the entry can, unless they are saturated or late.
+        let confidence = FLOOR_REMOVAL_LATENCY.div_duration_f64(slowest.latency).min(1.0).powi(2);
+        let entry_rate = (!self.mixing_load.has_later_bottleneck())
+            .then(|| self.mixing_load.estimate_capacity() * MIN_SOURCE_FRACTION * confidence);
         let drain_rate = rates.chain(entry_rate).fold(slowest.drain_rate, f64::max);
         self.has_floor =
             slowest.latency < if self.has_floor { FLOOR_REMOVAL_LATENCY } else { HIGH_LATENCY };
