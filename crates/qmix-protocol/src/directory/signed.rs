@@ -91,8 +91,15 @@ impl SignedDirectory {
             return Err(DirectoryError::TooLarge);
         }
         match bytes.strip_prefix(MAGIC) {
-            Some([1..=FORMAT_VERSION, body @ ..]) => {
-                borsh::from_slice(body).map_err(|error| DirectoryError::Damaged(error.to_string()))
+            Some(&[version @ 1..=FORMAT_VERSION, ref body @ ..]) => {
+                let signed: Self = borsh::from_slice(body)
+                    .map_err(|error| DirectoryError::Damaged(error.to_string()))?;
+                if version != signed.get_format_version() {
+                    return Err(DirectoryError::Damaged(format!(
+                        "the content does not have format version {version}"
+                    )));
+                }
+                Ok(signed)
             }
             Some(&[version, ..]) => {
                 Err(DirectoryError::UnsupportedFormat { version, expected: FORMAT_VERSION })
@@ -108,10 +115,12 @@ impl SignedDirectory {
     }
 
     pub fn encode(&self) -> Vec<u8> {
+        [MAGIC, &[self.get_format_version()], &encode(self)].concat()
+    }
+
+    fn get_format_version(&self) -> u8 {
         let mut states = self.directory.mailboxes.iter().map(|mailbox| mailbox.state);
-        let version =
-            if states.any(|state| state == MailboxState::Closed) { FORMAT_VERSION } else { 1 };
-        [MAGIC, &[version], &encode(self)].concat()
+        if states.any(|state| state == MailboxState::Closed) { FORMAT_VERSION } else { 1 }
     }
 
     /// Returns the content without checking any signature, for an authority to review.

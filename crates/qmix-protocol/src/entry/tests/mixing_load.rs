@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::entry::mixing_load::MixingLoad;
+use crate::health::Saturation;
 use crate::ids::{BatchNumber, Time};
 
 const CAPACITY: f64 = 3_000.0;
@@ -12,6 +13,7 @@ const STEP: Duration = Duration::from_millis(250);
 #[derive(Default)]
 struct Group {
     load: MixingLoad,
+    saturation: Saturation,
     now: Time,
     /// The packets ahead of each batch, and its own.
     batches: Vec<(f64, f64)>,
@@ -39,7 +41,9 @@ impl Group {
                 self.admitted_count.min(self.finished_count + capacity * STEP.as_secs_f64());
             let wait_seconds = (self.admitted_count - self.finished_count) / CAPACITY;
             self.max_wait_seconds = self.max_wait_seconds.max(wait_seconds);
-            self.load.sample_progress(self.now, capacity > 0.0 && wait_seconds > 1.0, |number| {
+            let is_computing = capacity > 0.0 && wait_seconds > 0.0;
+            let is_saturated = self.saturation.poll(self.now, is_computing, false);
+            self.load.sample_progress(self.now, is_saturated, |number| {
                 let (ahead_count, packet_count) = self.batches[number.index()];
                 ((self.finished_count - ahead_count) / packet_count).clamp(0.0, 1.0)
             });
