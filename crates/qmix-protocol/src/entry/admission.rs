@@ -30,7 +30,7 @@ const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(5);
 /// A lower limit applies to health checks at once, and to packets after this time.
 const POST_GRACE: Duration = Duration::from_secs(2);
 /// Under congestion, at least this part of a batch is not the relays' cover.
-const MIN_SOURCE_FRACTION: f64 = 0.65;
+const MIN_SOURCE_FRACTION: f64 = 0.6;
 /// Deliveries are remembered for this long.
 const SAMPLE_WINDOW: Duration = Duration::from_secs(20);
 /// A short stall lowers the limit no further than to the directory's cap divided by this.
@@ -164,16 +164,18 @@ impl Admission {
             self.slow_until = now + SAMPLE_WINDOW;
         }
         let rates = self.deliveries.iter().map(|delivery| delivery.drain_rate);
-        // Later groups can presumably carry what the entry can, unless they are saturated or late.
-        let confidence = FLOOR_REMOVAL_LATENCY.div_duration_f64(slowest.latency).min(1.0).powi(2);
+        // Later groups can presumably carry what the entry can, unless they are saturated.
         let entry_rate = (!self.mixing_load.has_later_bottleneck())
-            .then(|| self.mixing_load.estimate_capacity() * MIN_SOURCE_FRACTION * confidence);
+            .then(|| self.mixing_load.estimate_capacity() * MIN_SOURCE_FRACTION);
         let drain_rate = rates.chain(entry_rate).fold(slowest.drain_rate, f64::max);
         self.has_floor =
             slowest.latency < if self.has_floor { FLOOR_REMOVAL_LATENCY } else { HIGH_LATENCY };
         let may_be_stall = self.has_floor && !self.mixing_load.has_later_bottleneck();
         let floor = if may_be_stall { cap / FLOOR_DIVISOR } else { 0 };
-        let limit = ((drain_rate * TARGET_DRAIN_TIME.as_secs_f64()) as u64).clamp(floor, cap);
+        // These rates are maxima. A high latency shows that they overestimate the capacity.
+        let correction = FLOOR_REMOVAL_LATENCY.div_duration_f64(slowest.latency).min(1.0);
+        let limit =
+            ((drain_rate * correction * TARGET_DRAIN_TIME.as_secs_f64()) as u64).clamp(floor, cap);
 
         let earlier_latencies = (self.deliveries.iter().rev())
             .filter(|earlier| earlier.delivered_at < slowest.delivered_at)
