@@ -53,10 +53,4 @@ it with 25,690 refusals.
 
 This was not run between machines again.
 
-## Open: gateways that run out of CPU
-
-Refusing costs a TLS handshake, and a refused source opens f+1 connections per cascade. Where the entry's
-CPU is the limit, refusals then starve mixing and the cascade stays down until the load falls
-(`worldwide.md`). Sources now give up after three overloaded cascades, and ask for inclusion only after
-trying every member. That was not enough on one-core machines. Not tried: serving clients on threads of
-lower priority, or accepting fewer connections while refusing.
+`overload.md` continues this with real relays, and removes the need for a fitted cap.

@@ -1,0 +1,53 @@
+# Keeping the throughput at twice the capacity
+
+## Problem
+
+One-core relays between machines collapsed at 440 tips/s (`worldwide.md`), and slow links gave 51 s under the
+default cap. The queueing model of `admission-control.md` showed neither. `cores_per_group` reproduces the
+collapse on one machine. Traces of each batch then showed four causes:
+
+1. Refusals took about two thirds of an entry core: three TLS handshakes per refused tip.
+2. The first evidence came after 25 s, and the floor of 62,500 packets was a minute of work.
+3. Honest members with a queue were left out of the plan. Five members carry far less than seven, and a new
+   plan repeats work.
+4. Batches stayed small, so up to half of the capacity went to cover.
+
+## Steps
+
+Single runs of 120 s with default parameters, on a machine with other work and stolen CPU time. Rows are
+cumulative. Each cell has the tips/s that arrived in the second half, and the slowest tip from its receipt.
+
+| Change | 3 cores per group, 2,400 offered | 200 Mbit/s, 2,200 offered |
+|---|---|---|
+| None | 786, 87 s | |
+| Refusal by TLS alert; blame only while idle; a limit of 12 s at the entry's peak rate (timed together) | 1,060, 48 s | |
+| At most two layer jobs, one on one core | 989, 42 s | |
+| A limit of 8 s of the member's own computing | 1,711, 33 s | 773, 51 s |
+| The limit only while f+1 members compute or download 80% of the time | | 585, 46 s |
+| Saturation from download queues; blame at a quarter speed for the whole group; large batches held | | 1,389, 29 s |
+
+Later steps, at 200 Mbit/s:
+
+| Change | Offered | Before | After |
+|---|---|---|---|
+| The limit outlasts the queue | 3,000, then 2,800 | 1,189, 35 s | 1,213, 31 s |
+| A worker's allowance is at least four downloads | 1,250 | 78% saved | 89% |
+| Large batches from a latency of 15 s; no redundant requests on slow links (timed together) | 1,250 | 89% saved | 100% |
+
+At 400 Mbit/s the cascade now delivered 3,755 tips/s of 4,600. I had estimated its capacity at 1,500.
+
+## Wrong guesses
+
+- The peak rate overestimates the capacity by a factor of two, because the entry mixes faster while it refuses.
+- "A download is under way" would hold nearly always on long links, at any load. Three at once is a queue.
+- Slowing the blame clock whenever a member computes gave flooders longer stalls, so it now needs saturation.
+- The third largest delay does not tell slow links from cheaters: it was about 0.5 s in both.
+- `flood.toml` saved 98% and 93% on two intermediate commits. After a stall the exit's drain rate was below the
+  load. With the entry's peak rate as further evidence it saved 100% twice.
+- That evidence let the latency of `overload.toml` creep to 33 s. Shrinking the limit with the square of the
+  latency emptied the model's pipeline, and the next burst took 42 s. The first power does not.
+
+## Not tried
+
+Serving clients on threads of lower priority. A gateway's share of a saturated core is already near its need,
+and handshakes would wait behind every burst of mixing.
