@@ -88,3 +88,44 @@ week in the few seconds between a post and its receipt. Only the second option c
 
 - A member that was down while an epoch closed never got its hashes (`simulator.md`).
 - A tip could be saved between the check of `cascade remove` and the publication (`member-replacement.md`).
+
+## Check of 9eb1f1b
+
+Another model that wrote none of the code read `234f9f1..9eb1f1b` and ran the release build on 4 cores of a busy
+machine, with data on tmpfs. Each figure is one run, and no failed check was repeated.
+
+| Black-box seed | Saved (after resume) | Refused | Wrong results | Receipt to inbox, median and maximum | Exit code |
+|---|---|---|---|---|---|
+| 7411 | 1,104 (110) | 511 | 0 | 12.2 s, 18.1 s | **2** |
+| 90217 | 1,047 (121) | 517 | 0 | 11.9 s, 18.4 s | 0 |
+
+With seed 7411, 2 of the 37 tips that started while 3 entry members were paused were saved and delivered, not
+refused. The likely cause is in the check: it counts tips that start up to 5 s before an outage ends, and a health
+check waits for 7.5 s. That was inferred. In a separate pause without an end, 60 of 60 tips were refused, 16 of them
+at that timeout. The 19 tests of `tests/python_client` and `tests/promise_check` pass.
+
+`newsroom fetch` got SIGKILL 1,139 times under load: with and without `--wait`, and with two processes on one
+inbox. 826 kills left segments in the spool, and 80 a temporary file. The inboxes had all 1,586 saved tips once
+each. `fetch` printed none twice, and 118 not at all. A new inbox showed that the relays had deleted the batches.
+
+| Finding, open at 9eb1f1b | Evidence |
+|---|---|
+| Two faulty workers can make honest members report saturation, which slows their own blame by a factor of 4 | 3 groups in virtual time, with 25 ms links and free computing. Two members of each withhold attestations and chunks, answer requests with a false manifest, and claim saturation. For four pairs, decision to exit took 14.2, 26.8, 29.4 and **33.7 s**; with `is_saturated` cleared in all heartbeats, 11.9, 11.8, 14.6 and 15.3 s. |
+| The heartbeat gained two fields, and the protocol is still `qmix-peer/1` | An upgraded relay stayed down in a group of the older build, and logged no error. The third upgrade stopped the cascade. |
+| `fetch` acknowledges an earlier run's segments after checking only their headers | One flipped bit in each of 2 unacknowledged segments lost 5 of 7 tips that the relays still held |
+| One damaged tip fails each `search_tips` that includes it, and so the inbox page's list | Read |
+| Any inclusion query for its open epoch gives a draining cascade two more batches, which delays `cascade remove` | Read |
+
+Reading found no deadlock in the bucket store's pools, no permanent refusal in admission control, and no loss in the
+backlog's replacement, `mailbox close` or inactive cascades.
+
+| Changed test | Verdict |
+|---|---|
+| `entry/tests/admission.rs` | **Weaker.** Its sources now stop at `has_used_share`, so none uses the extra 20% or `POST_GRACE`. The old file fails on the new code, with 30.53 s at 3,000 packets/s. |
+| `overload.toml`, `min_throughput` | Stricter in load, duration, cap and throughput. Looser in the sources' timeout, now 30 s instead of 6 s, without `max_end_to_end_seconds`. Read, not run. |
+| Job scheduler | Weaker, as the design is: only a background job is now safe from starvation, not the oldest job of any priority |
+| Three drain tests | Two are as strict. `draining_cascade_closes_its_epoch_and_stays_idle` no longer has a packet in flight; a new test covers that for `Standby` only. |
+| First test of `privacy/mirror.rs` | Stricter: it adds an exclusion, and still has a control |
+| `fuzz.rs` merged into `tests/formats` | As strict: the same assertions and counts, with another random stream. `mutated_configurations_fail_with_their_path` covers the dropped part. |
+| `findings_about_others_need_three_of_seven_members` | As strict: the notice needs 3 members, and is absent with 2 |
+| cabcfab | The slow-down test keeps its assertion and adds the interval's limit. The stop rule only keeps relays up for longer, and changes no deadline of the checker. |
