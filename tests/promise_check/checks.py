@@ -7,6 +7,7 @@ from .history import EXIT_PENDING, EXIT_REFUSED, EXIT_SAVED, Delivery, History, 
 MIN_BATCH_SIZE = 1000
 DELIVERY_BOUND_SECONDS = 30.0
 DETECTION_BOUND_SECONDS = 5.0
+HEALTH_CHECK_BOUND_SECONDS = 8.0
 
 
 def describe_tip(submission: Submission) -> str:
@@ -91,7 +92,7 @@ def list_outage_submissions(history: History) -> list[tuple[str, list[Submission
                 for submission in history.submissions
                 if outage.start_time + DETECTION_BOUND_SECONDS
                 < submission.start_time
-                < outage.end_time - DETECTION_BOUND_SECONDS
+                < outage.end_time - HEALTH_CHECK_BOUND_SECONDS
             ],
         )
         for outage in history.outages

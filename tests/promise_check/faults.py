@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from .history import History, Outage
 from .network import Network, Relay, wait_until
 
-OUTAGE_SECONDS = 14
+OUTAGE_SECONDS = 17
 RECOVERY_TIMEOUT_SECONDS = 300
 
 

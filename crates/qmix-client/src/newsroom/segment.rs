@@ -29,7 +29,7 @@ pub(super) struct Segment {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Header {
+struct Header {
     magic: [u8; 8],
     version: i32,
     /// Encrypts the rest of this file only, so overwriting the header erases the file.

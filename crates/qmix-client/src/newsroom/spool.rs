@@ -14,7 +14,7 @@ use std::sync::mpsc::sync_channel;
 use qmix_crypto::{Digest, TipId, hash_value};
 use qmix_protocol::{BatchNumber, CascadeId};
 
-use super::segment::{DecodeError, FORMAT_VERSION, HEADER_BYTES, Header, Segment, SegmentRange};
+use super::segment::{DecodeError, FORMAT_VERSION, HEADER_BYTES, Segment, SegmentRange};
 use super::{Inbox, NewsroomError, NewsroomKey};
 use crate::files::{create_directory, get_parent_directory, sync_directory, write_secret_file};
 
@@ -106,13 +106,16 @@ impl Spool {
 
     /// Returns the batch of each cascade up to which the spool or the inbox has every tip.
     pub fn read_cursors(&self) -> Result<BTreeMap<CascadeId, BatchNumber>, NewsroomError> {
-        // The batches of an unreadable segment are downloaded again, and draining reports it.
-        let read_range = |path: PathBuf| {
-            let mut bytes = [0; HEADER_BYTES];
-            File::open(path).ok()?.read_exact(&mut bytes).ok()?;
-            Some(Header::decode(&bytes).ok()?.range)
-        };
-        let ranges: Vec<_> = self.list_segments()?.into_iter().filter_map(read_range).collect();
+        let mut ranges = Vec::new();
+        for path in self.list_segments()? {
+            match ignore_missing_file(fs::read(&path), &path)?.map(Segment::decode) {
+                Some(Ok(segment)) => ranges.push(segment.range),
+                None | Some(Err(DecodeError::Erased)) => {}
+                // A batch can span segments, so all later ones are downloaded again too. Draining
+                // reports the error.
+                Some(Err(_)) => break,
+            }
+        }
         let mut cursors = self.inbox.list_cursors()?;
         for range in ranges {
             let cursor = cursors.entry(range.cascade).or_default();

@@ -99,6 +99,16 @@ async fn damaged_segment_is_reported_and_downloaded_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn damaged_segment_is_downloaded_again_before_it_is_acknowledged() {
+    let (group, workspace) = spool_three_batches().await;
+    flip_bit(&workspace.list_spool_files()[1], 500);
+    group.run_follower(Follower::start_download, &workspace.inbox).await;
+    drain_spool(&get_key(), &workspace.inbox).unwrap_err();
+    drain_spool(&get_key(), &workspace.inbox).unwrap();
+    assert_eq!(workspace.count_tips(), 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn segment_of_an_unknown_version_is_refused_and_kept() {
     let (_group, workspace) = spool_three_batches().await;
     let paths = workspace.list_spool_files();

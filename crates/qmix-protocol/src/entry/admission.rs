@@ -27,7 +27,7 @@ const QUEUE_GROWTH: Duration = Duration::from_millis(400);
 const PROJECTED_LATENCY: Duration = Duration::from_secs(21);
 /// The limit stays in force for this long after the last sign of congestion.
 const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(5);
-/// A lower limit applies to health checks at once, and to packets after this time.
+/// A lower mixing limit applies to health checks at once, and to packets after this time.
 const POST_GRACE: Duration = Duration::from_secs(2);
 /// Under congestion, at least this part of a batch is not the relays' cover.
 const MIN_SOURCE_FRACTION: f64 = 0.6;
@@ -87,8 +87,8 @@ pub(super) struct Admission {
     has_floor: bool,
     /// The backlog of all lanes that would drain in time.
     backlog_limit: u64,
-    /// The descending maxima of `backlog_limit` within [`POST_GRACE`], with their times.
-    recent_limits: VecDeque<(Time, u64)>,
+    /// The descending maxima of the backlog that `mixing_load` allowed within [`POST_GRACE`].
+    mixing_limits: VecDeque<(Time, u64)>,
 }
 
 impl Admission {
@@ -96,7 +96,7 @@ impl Admission {
         Self {
             mixing_load: MixingLoad::default(),
             backlog_limit: parameters.max_undelivered_packet_count.into(),
-            recent_limits: VecDeque::new(),
+            mixing_limits: VecDeque::new(),
             parameters,
             batches: VecDeque::new(),
             lane_packet_counts: vec![0; member_count],
@@ -137,11 +137,11 @@ impl Admission {
         let batched_count: u64 = self.lane_packet_counts.iter().sum();
         let mixing_limit =
             self.mixing_load.estimate_unbatched_limit().map(|limit| batched_count + limit);
-        let limit = self.estimate_backlog_limit(now).min(mixing_limit.unwrap_or(u64::MAX));
-        self.recent_limits
+        let limit = mixing_limit.unwrap_or(self.parameters.max_undelivered_packet_count.into());
+        self.mixing_limits
             .retain(|&(time, earlier)| earlier > limit && now.since(time) < POST_GRACE);
-        self.recent_limits.push_back((now, limit));
-        self.backlog_limit = limit;
+        self.mixing_limits.push_back((now, limit));
+        self.backlog_limit = self.estimate_backlog_limit(now);
     }
 
     /// Returns whether the cascade is short of capacity, of which larger batches spend less on cover.
@@ -208,14 +208,16 @@ impl Admission {
         active_lane_count: usize,
         lane: usize,
     ) -> bool {
+        let mixing_limit = self.mixing_limits.back().map_or(u64::MAX, |item| item.1);
+        let limit = mixing_limit.min(self.backlog_limit * 19 / 20);
         self.lane_packet_counts[lane] + unbatched_count
-            >= self.compute_share(self.backlog_limit, active_lane_count)
+            >= self.compute_share(limit, active_lane_count)
     }
 
     /// Returns the number of further packets that each lane may take. `unbatched_counts` has the
     /// admitted packets of each lane that are in no batch yet.
     ///
-    /// Each of `active_lane_count` lanes gets 20% more than its share. Sources spread over the gateways
+    /// Each of `active_lane_count` lanes gets an equal share. Sources spread over the gateways
     /// evenly, so a lane is also held close to the (f+1)-th largest, which no flood can raise.
     /// Other lanes than `own_lane` get 25% more, so that the gateway refuses before a peer defers.
     pub fn compute_headroom(
@@ -233,8 +235,9 @@ impl Admission {
             .map(|(left, right)| left + right)
             .collect();
         let min_limit = self.parameters.min_batch_size.into();
-        let recent_limit = self.recent_limits.front().map_or(self.backlog_limit, |item| item.1);
-        let backlog_limit = (self.compute_share(recent_limit, active_lane_count) * 6 / 5)
+        let mixing_limit = self.mixing_limits.front().map_or(u64::MAX, |item| item.1 * 6 / 5);
+        let backlog_limit = self
+            .compute_share(self.backlog_limit.min(mixing_limit), active_lane_count)
             .min(select_honest_count(&backlogs) + cap / IMBALANCE_DIVISOR);
         // A large batch is slow, and delays all later ones.
         let unbatched_limit =

@@ -321,7 +321,7 @@ impl Batch {
             if is_computable { workers.difference(attesters) } else { MemberSet::EMPTY }
         });
         let is_saturated = health.cascade().is_saturated;
-        if self.is_peeling || !is_oldest || is_saturated {
+        if self.is_peeling || !is_oldest {
             self.stall.restart();
         }
         let allowance = compute_allowance(self.input_byte_count, health, transfers);

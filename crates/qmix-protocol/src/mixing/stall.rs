@@ -94,7 +94,8 @@ impl StallDetector {
         let (_, progress_time) = *self.progress.get_or_insert((frontier, now));
         Verdict {
             late_members,
-            is_stalled: context.is_due(progress_time + allowance + worker_allowance),
+            is_stalled: context
+                .is_due(progress_time + (allowance + worker_allowance).div_f64(weight)),
         }
     }
 }

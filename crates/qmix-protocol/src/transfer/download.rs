@@ -158,13 +158,24 @@ impl Download {
         source.received_indexes.insert(index)
     }
 
-    /// Returns when the first source sent its manifest.
-    pub fn get_start_time(&self) -> Option<Time> {
-        self.sources.values().filter_map(|source| source.claim_time).min()
+    /// Returns how long the download has waited for a source that has the trusted object and is
+    /// busy sending. A false manifest, a refusal or silence does not count.
+    pub fn measure_queue_time(&self, now: Time, records: &SourceRecords) -> Option<Duration> {
+        let (_, trusted_time) = self.trusted?;
+        let busy_sources = self.sources.iter().filter(|&(&peer, source)| {
+            source.stripes != 0 && now.since(records.get_progress_time(peer)) < HEDGE_DELAY
+        });
+        let claim_time = busy_sources.filter_map(|(_, source)| source.claim_time).min()?;
+        Some(now.since(claim_time.max(trusted_time)))
     }
 
-    pub fn is_hedged(&self) -> bool {
-        self.sources.values().any(|source| source.hedge.is_some())
+    /// Returns the duration of a finished download in which no source failed. Slow sources can make
+    /// it at most twice that of the fastest.
+    fn measure_duration(&self, now: Time) -> Option<Duration> {
+        let start_time = self.trusted.map_or(now, |(_, time)| time);
+        let fastest = self.first_finish_time.unwrap_or(now).since(start_time);
+        (self.failed_sources.is_empty() && self.round_count == 0)
+            .then(|| now.since(start_time).min(2 * fastest))
     }
 
     fn get_incomplete_stripes(&self) -> u32 {
@@ -209,6 +220,9 @@ impl Download {
             let duration = self.trusted.map(|(_, time)| context.now.since(time));
             if duration.unwrap_or_default() < scale_timeout(HEDGE_DELAY, timeout_percent) {
                 records.backoff.handle_fast_download(context.now);
+            }
+            if let Some(duration) = self.measure_duration(context.now) {
+                records.download_time = (records.download_time * 3 + duration) / 4;
             }
             self.judge_hedged_sources(context.now, records, is_congested);
             let blob = self.assembly.take()?.into_blob();

@@ -166,23 +166,15 @@ impl Transfers {
     ) -> Option<Blob> {
         let download = self.downloads.entry(object).or_insert_with(|| Download::new(object));
         let blob = download.poll(context, health, &mut self.sources, plan)?;
-        if let Some(start_time) = download.get_start_time().filter(|_| !download.is_hedged()) {
-            self.sources.download_time =
-                (self.sources.download_time * 3 + context.now.since(start_time)) / 4;
-        }
         download.cancel(context);
         self.downloads.remove(&object);
         Some(blob)
     }
 
-    /// Returns whether downloads overlap because the links are slow. A hedge ends the delay that a
-    /// faulty source causes sooner than that.
+    /// Returns whether downloads overlap because the links are slow.
     pub fn has_download_queue(&self, now: Time) -> bool {
-        let durations = self
-            .downloads
-            .values()
-            .filter_map(|download| download.get_start_time())
-            .map(|time| now.since(time));
+        let durations = (self.downloads.values())
+            .filter_map(|download| download.measure_queue_time(now, &self.sources));
         durations.clone().count() >= MIN_QUEUED_DOWNLOAD_COUNT
             && durations.max() >= Some(MIN_QUEUED_DOWNLOAD_TIME)
     }

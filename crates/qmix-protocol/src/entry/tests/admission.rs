@@ -36,13 +36,39 @@ fn simulate_cascade(
     simulate_stalled_cascade(capacity, base_latency_seconds, flooder_count, 0.0..0.0, get_rate)
 }
 
-/// The server starts no batch during `stall_seconds`.
+/// The server starts no batch during `stall_seconds`. Returns the worst results of sources that
+/// obey health checks and of sources that post regardless.
 fn simulate_stalled_cascade(
     capacity: f64,
     base_latency_seconds: f64,
     flooder_count: usize,
     stall_seconds: Range<f64>,
     get_rate: impl Fn(f64) -> f64,
+) -> Outcome {
+    let [checked, unchecked] = [true, false].map(|has_health_checks| {
+        simulate_sources(
+            capacity,
+            base_latency_seconds,
+            flooder_count,
+            &stall_seconds,
+            &get_rate,
+            has_health_checks,
+        )
+    });
+    Outcome {
+        refused_count: checked.refused_count.max(unchecked.refused_count),
+        throughput: checked.throughput.min(unchecked.throughput),
+        max_latency_seconds: checked.max_latency_seconds.max(unchecked.max_latency_seconds),
+    }
+}
+
+fn simulate_sources(
+    capacity: f64,
+    base_latency_seconds: f64,
+    flooder_count: usize,
+    stall_seconds: &Range<f64>,
+    get_rate: impl Fn(f64) -> f64,
+    has_health_checks: bool,
 ) -> Outcome {
     let mut parameters = Parameters::default();
     if (capacity, base_latency_seconds) == SLOW_FEEDBACK_CASCADE {
@@ -68,7 +94,8 @@ fn simulate_stalled_cascade(
             if lane < flooder_count {
                 admitted[lane] = headroom;
             } else {
-                let is_refusing = admission.has_used_share(unbatched[lane], LANE_COUNT, lane);
+                let is_refusing = has_health_checks
+                    && admission.has_used_share(unbatched[lane], LANE_COUNT, lane);
                 let headroom = if is_refusing { 0 } else { headroom };
                 admitted[lane] = offered_count.min(headroom);
                 outcome.refused_count += offered_count.saturating_sub(headroom);

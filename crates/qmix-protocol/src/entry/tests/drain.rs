@@ -93,7 +93,8 @@ fn cheating_gateway_gets_no_packet_into_any_epoch_of_an_inactive_cascade() {
 
 #[test]
 fn packets_in_flight_at_the_deactivation_share_one_batch_or_are_excluded() {
-    for step_count in (200..240).step_by(8) {
+    let step_counts = (200..240).step_by(8);
+    for (step_count, state) in step_counts.flat_map(|count| [(count, Standby), (count, Draining)]) {
         let parameters = Parameters { min_batch_size: 200, ..build_parameters() };
         let mut group = Group::new(10, parameters);
         for step in 0..step_count {
@@ -102,7 +103,7 @@ fn packets_in_flight_at_the_deactivation_share_one_batch_or_are_excluded() {
             }
             group.run_step();
         }
-        group.set_cascade_state(0..MEMBER_COUNT, Standby);
+        group.set_cascade_state(0..MEMBER_COUNT, state);
         group.verify_promises();
         let (saved, excluded): (Vec<_>, Vec<_>) =
             (0..group.submissions.len()).partition(|&index| group.is_saved(index));

@@ -1,0 +1,108 @@
+//! Cheaters that start downloads and never finish them, so that honest members seem saturated.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use qmix::devnet::NetworkSpec;
+use qmix_crypto::{Digest, LayerLayout, hash_packet};
+use qmix_protocol::api::Request;
+use qmix_protocol::blob::Blob;
+use qmix_protocol::committee::Signer;
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::Parameters;
+use qmix_protocol::driver::{DiskState, RequestId, StateMachine};
+use qmix_protocol::member::Member;
+use qmix_protocol::{Action, GroupIndex, Input, MemberIndex, Message, Peer, Time, transfer};
+use rayon::prelude::*;
+
+use crate::node::Node;
+
+const STEPS_PER_SECOND: u64 = 40;
+
+fn build_cascade() -> Vec<Node> {
+    let spec = NetworkSpec {
+        seed: Digest([1; 32]),
+        cascade_count: 1,
+        group_count: 3,
+        group_size: 7,
+        mailbox_count: 1,
+        parameters: Parameters { min_batch_size: 1, ..Parameters::default() },
+        links: None,
+        bucket_quota_bytes: None,
+    };
+    let directory = Arc::new(spec.build_directory(&spec.assign_loopback_addresses(1)));
+    let committees = directory.cascades[0].build_committees(directory.network).unwrap();
+    let nodes = spec.list_relays().into_iter().map(|relay| {
+        let signer = Signer {
+            committee: committees[usize::from(relay.group)].clone(),
+            index: MemberIndex(relay.member),
+            secret: spec.derive_identity(relay).into(),
+        };
+        let config = MemberConfig {
+            signer,
+            committees: committees.clone(),
+            parameters: spec.parameters.clone(),
+            directory: directory.clone(),
+        };
+        let seed = [relay.member + 7 * relay.group; 32];
+        let member = Member::new(config.clone(), DiskState::default(), seed, Time::default());
+        Node { config, member: member.unwrap(), disk: Default::default(), inputs: Vec::new() }
+    });
+    nodes.collect()
+}
+
+/// From 8 s on, `cheaters` of each group attest nothing and answer requests with a false manifest.
+fn run_attack(cheaters: [usize; 2]) {
+    let mut nodes = build_cascade();
+    let gateway = (0..7).find(|index| !cheaters.contains(index)).unwrap();
+    let mut now = Time::default();
+    for step in 0..40 * STEPS_PER_SECOND {
+        now = Time(Duration::from_millis(1000 * step / STEPS_PER_SECOND));
+        let is_cheating = |index| step >= 8 * STEPS_PER_SECOND && cheaters.contains(&(index % 7));
+        let outputs: Vec<_> = nodes.iter_mut().map(|node| node.run_step(now)).collect();
+        for (sender, actions) in outputs.into_iter().enumerate() {
+            let from =
+                Peer { group: GroupIndex(sender as u8 / 7), member: MemberIndex(sender as u8 % 7) };
+            for action in actions {
+                let Action::Send { to, mut message } = action else { continue };
+                let receiver = 7 * to.group.index() + to.member.index();
+                match &mut message {
+                    Message::Heartbeat(heartbeat) if is_cheating(sender) => {
+                        heartbeat.state.is_saturated = true
+                    }
+                    Message::Heartbeat(heartbeat) => {
+                        assert!(!heartbeat.cascade.is_saturated, "{cheaters:?} at {now:?}")
+                    }
+                    Message::Attestations(_) | Message::Transfer(_) if is_cheating(sender) => {
+                        continue;
+                    }
+                    &mut Message::Transfer(transfer::Message::Request { object, .. })
+                        if is_cheating(receiver) =>
+                    {
+                        let manifest = Blob::split(vec![1, 2].into(), 1).get_manifest();
+                        let message = transfer::Message::Manifest { object, manifest }.into();
+                        nodes[sender].inputs.push(Input::Message { from: to, message });
+                    }
+                    _ => {}
+                }
+                nodes[receiver].inputs.push(Input::Message { from, message });
+            }
+        }
+        if step % 16 == 0
+            && let Some(epoch) = nodes[gateway].member.get_status(now).submission_epoch
+        {
+            let mut packet = vec![1; LayerLayout::new(2).unwrap().get_packet_length(3)];
+            packet[..8].copy_from_slice(&step.to_le_bytes());
+            let request =
+                Request::Submit { epoch, packet_hash: hash_packet(&packet), packet: packet.into() };
+            nodes[gateway].inputs.push(Input::Request { id: RequestId(step), request });
+        }
+    }
+    let delivered_batch = nodes[14 + gateway].member.get_status(now).retired_batch;
+    assert!(delivered_batch.0 >= 15, "{cheaters:?}: {delivered_batch}");
+}
+
+#[test]
+fn false_manifests_do_not_make_a_group_report_saturation() {
+    [[1, 6], [3, 4], [0, 2], [2, 5]].into_par_iter().for_each(run_attack);
+}
