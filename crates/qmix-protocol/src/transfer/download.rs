@@ -158,14 +158,12 @@ impl Download {
         source.received_indexes.insert(index)
     }
 
-    /// Returns how long the download has waited for a source that has the trusted object and is
-    /// busy sending. A false manifest, a refusal or silence does not count.
-    pub fn measure_queue_time(&self, now: Time, records: &SourceRecords) -> Option<Duration> {
-        let (_, trusted_time) = self.trusted?;
-        let busy_sources = self.sources.iter().filter(|&(&peer, source)| {
-            source.stripes != 0 && now.since(records.get_progress_time(peer)) < HEDGE_DELAY
-        });
-        let claim_time = busy_sources.filter_map(|(_, source)| source.claim_time).min()?;
+    /// Returns how long a source has offered the trusted object. Hedges keep that time short if only
+    /// faulty sources are slow. They do not run before the digest is trusted.
+    pub fn measure_queue_time(&self, now: Time) -> Option<Duration> {
+        let (digest, trusted_time) = self.trusted?;
+        let holders = self.sources.values().filter(|source| source.claimed_digest == Some(digest));
+        let claim_time = holders.filter_map(|source| source.claim_time).min()?;
         Some(now.since(claim_time.max(trusted_time)))
     }
 

@@ -173,8 +173,8 @@ impl Transfers {
 
     /// Returns whether downloads overlap because the links are slow.
     pub fn has_download_queue(&self, now: Time) -> bool {
-        let durations = (self.downloads.values())
-            .filter_map(|download| download.measure_queue_time(now, &self.sources));
+        let durations =
+            (self.downloads.values()).filter_map(|download| download.measure_queue_time(now));
         durations.clone().count() >= MIN_QUEUED_DOWNLOAD_COUNT
             && durations.max() >= Some(MIN_QUEUED_DOWNLOAD_TIME)
     }
