@@ -158,19 +158,26 @@ impl Download {
         source.received_indexes.insert(index)
     }
 
+    pub fn has_manifest(&self) -> bool {
+        self.assembly.is_some()
+    }
+
     /// Returns how long a source has offered the trusted object. Hedges keep that time short if only
     /// faulty sources are slow. They do not run before the digest is trusted.
     pub fn measure_queue_time(&self, now: Time) -> Option<Duration> {
-        let (digest, trusted_time) = self.trusted?;
+        Some(now.since(self.find_claim_time(self.trusted?.0)?))
+    }
+
+    /// Returns when the first source sent a manifest with `digest`.
+    fn find_claim_time(&self, digest: Digest) -> Option<Time> {
         let holders = self.sources.values().filter(|source| source.claimed_digest == Some(digest));
-        let claim_time = holders.filter_map(|source| source.claim_time).min()?;
-        Some(now.since(claim_time.max(trusted_time)))
+        holders.filter_map(|source| source.claim_time).min()
     }
 
     /// Returns the duration of a finished download in which no source failed. Slow sources can make
     /// it at most twice that of the fastest.
     fn measure_duration(&self, now: Time) -> Option<Duration> {
-        let start_time = self.trusted.map_or(now, |(_, time)| time);
+        let start_time = self.find_claim_time(self.assembly.as_ref()?.digest)?;
         let fastest = self.first_finish_time.unwrap_or(now).since(start_time);
         (self.failed_sources.is_empty() && self.round_count == 0)
             .then(|| now.since(start_time).min(2 * fastest))

@@ -175,7 +175,8 @@ impl Transfers {
     pub fn has_download_queue(&self, now: Time) -> bool {
         let durations =
             (self.downloads.values()).filter_map(|download| download.measure_queue_time(now));
-        durations.clone().count() >= MIN_QUEUED_DOWNLOAD_COUNT
+        self.downloads.values().filter(|download| download.has_manifest()).count()
+            >= MIN_QUEUED_DOWNLOAD_COUNT
             && durations.max() >= Some(MIN_QUEUED_DOWNLOAD_TIME)
     }
 
