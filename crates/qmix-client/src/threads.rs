@@ -1,5 +1,11 @@
 //! Work that must not run on an async thread.
 
+use tokio::sync::Semaphore;
+
+/// A rayon thread that waits inside one computation starts the next on the same stack. Without a
+/// limit, hundreds of newsrooms in one process overflow it.
+static COMPUTATION_PERMITS: Semaphore = Semaphore::const_new(32);
+
 /// Runs `function` on Tokio's threads for blocking calls, and propagates its panic.
 pub(crate) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> T + Send + 'static,
@@ -16,6 +22,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 pub(crate) async fn run_computation<T: Send + 'static>(
     function: impl FnOnce() -> T + Send + 'static,
 ) -> T {
+    let _permit = COMPUTATION_PERMITS.acquire().await.expect("the semaphore is never closed");
     let (sender, receiver) = tokio::sync::oneshot::channel();
     rayon::spawn(move || drop(sender.send(function())));
     receiver.await.expect("a panic on the rayon pool aborts the process")

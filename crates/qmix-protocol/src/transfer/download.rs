@@ -162,22 +162,26 @@ impl Download {
         self.assembly.is_some()
     }
 
-    /// Returns how long a source has offered the trusted object. Hedges keep that time short if only
-    /// faulty sources are slow. They do not run before the digest is trusted.
+    /// Returns how long a source that has the trusted object has owed its part. Hedges keep that
+    /// time short if only faulty sources are slow.
     pub fn measure_queue_time(&self, now: Time) -> Option<Duration> {
-        Some(now.since(self.find_claim_time(self.trusted?.0)?))
+        let unfinished = (self.iter_holders(self.trusted?.0))
+            .filter(|source| source.stripes != 0 || source.hedge.is_some());
+        unfinished
+            .filter_map(|source| Some(now.since(source.claim_time?.max(source.request_time))))
+            .max()
     }
 
-    /// Returns when the first source sent a manifest with `digest`.
-    fn find_claim_time(&self, digest: Digest) -> Option<Time> {
-        let holders = self.sources.values().filter(|source| source.claimed_digest == Some(digest));
-        holders.filter_map(|source| source.claim_time).min()
+    /// Iterates over the sources whose manifest has `digest`.
+    fn iter_holders(&self, digest: Digest) -> impl Iterator<Item = &Source> {
+        self.sources.values().filter(move |source| source.claimed_digest == Some(digest))
     }
 
     /// Returns the duration of a finished download in which no source failed. Slow sources can make
     /// it at most twice that of the fastest.
     fn measure_duration(&self, now: Time) -> Option<Duration> {
-        let start_time = self.find_claim_time(self.assembly.as_ref()?.digest)?;
+        let holders = self.iter_holders(self.assembly.as_ref()?.digest);
+        let start_time = holders.filter_map(|source| source.claim_time).min()?;
         let fastest = self.first_finish_time.unwrap_or(now).since(start_time);
         (self.failed_sources.is_empty() && self.round_count == 0)
             .then(|| now.since(start_time).min(2 * fastest))
