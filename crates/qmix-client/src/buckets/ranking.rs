@@ -14,6 +14,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 /// The first striped requests open connections and transfer full pages. A hedge would close the
 /// connection that loses, and so keep every connection cold.
 const ASSUMED_STRIPED_LATENCY: Duration = Duration::from_secs(3);
+/// A reader that has been following stripes only a burst of batches, whose tips have a deadline.
+const ASSUMED_BURST_LATENCY: Duration = Duration::from_secs(1);
 const LATENCY_SAMPLE_COUNT: usize = 15;
 
 #[derive(Debug)]
@@ -96,7 +98,11 @@ impl Ranking {
     pub fn get_hedge_delay(&self, is_striped: bool) -> Duration {
         let mut latencies: Vec<_> =
             self.latencies[usize::from(is_striped)].iter().copied().collect();
-        let assumed_latency = if is_striped { ASSUMED_STRIPED_LATENCY } else { Duration::ZERO };
+        let assumed_latency = match is_striped {
+            false => Duration::ZERO,
+            true if self.latencies[0].len() == LATENCY_SAMPLE_COUNT => ASSUMED_BURST_LATENCY,
+            true => ASSUMED_STRIPED_LATENCY,
+        };
         latencies.resize(latencies.len().max(2 * self.fault_count + 1), assumed_latency);
         latencies.sort();
         MIN_HEDGE_DELAY + latencies[latencies.len() / 2] * 3 / 2
