@@ -11,7 +11,7 @@ use crate::moving_average::MovingAverage;
 
 /// Batches count as queued while one has been in the group for this long, and a resource is
 /// saturated. The measured rate is then the capacity.
-const MIN_QUEUED_AGE: Duration = Duration::from_secs(6);
+const MIN_QUEUED_AGE: Duration = Duration::from_secs(7);
 /// The admitted work may last for this long at the measured rate.
 const MAX_WORK_TIME: Duration = Duration::from_secs(8);
 /// An overload outlasts a queue by this multiple of its duration, up to `MAX_HOLD_TIME`. Without a

@@ -35,7 +35,7 @@ const ALL_STRIPES: u32 = (1 << STRIPE_COUNT) - 1;
 const HEDGE_DELAY: Duration = Duration::from_millis(800);
 /// Downloads count as queued if this many have started, and one of them this long ago.
 const MIN_QUEUED_DOWNLOAD_COUNT: usize = 3;
-const MIN_QUEUED_DOWNLOAD_TIME: Duration = Duration::from_secs(2);
+const MIN_QUEUED_DOWNLOAD_TIME: Duration = Duration::from_millis(2500);
 /// Holds a chunk of hashes, or of packets for the longest cascade. A download buffers a number of
 /// chunks that it cannot verify yet, so this bounds the memory that a faulty source can occupy.
 const MAX_TRANSFER_CHUNK_BYTES: usize = CHUNK_PACKET_COUNT * 5120;
