@@ -47,6 +47,27 @@ At 400 Mbit/s the cascade now delivered 3,755 tips/s of 4,600. I had estimated i
 - That evidence let the latency of `overload.toml` creep to 33 s. Shrinking the limit with the square of the
   latency emptied the model's pipeline, and the next burst took 42 s. The first power does not.
 
+## After the independent check
+
+`overload.toml` failed at 9eb1f1b (33.3 s) and passed once, at cbff8cf (1,816 tips/s, 28.2 s). The check then showed that
+false manifests feign saturation, and that slack on the exit's limit hid a failure of the model. Each row is one run:
+
+| A download counts toward a queue if | Saved | Slowest | Attack |
+|---|---|---|---|
+| It is trusted, and its source is sending | 35% | 51 s | Fails |
+| It is trusted | 36% | 63 s | Fails |
+| It has a manifest; the old one must be trusted | 44% | 34 s | Works briefly |
+| The same, timed from the trust | 44% | 45 s | Fails |
+| The same, timed per source that owes data (machine oversubscribed) | 45% | 33 s | |
+| And thresholds of 5 s and 2 s (oversubscribed; then not) | 52%; 41% | 33 s; 34 s | Fails |
+| Any download for admission, a trusted one for blame (chosen) | 47% | 33 s | Not timed again |
+
+Steps stream ahead of their attestations, so most downloads are never trusted while they last. `flood.toml` failed with
+the lower thresholds (87% saved) and without them (90%).
+
+Still open: the first 13 s admit 36,000 tips, which leaves no margin. The exit's limit then acts on that old latency, and
+starves the entry for about 12 s. Pacing the admitted rate would avoid both bursts and gaps.
+
 ## Not tried
 
 Serving clients on threads of lower priority. A gateway's share of a saturated core is already near its need,
