@@ -129,3 +129,40 @@ backlog's replacement, `mailbox close` or inactive cascades.
 | `fuzz.rs` merged into `tests/formats` | As strict: the same assertions and counts, with another random stream. `mutated_configurations_fail_with_their_path` covers the dropped part. |
 | `findings_about_others_need_three_of_seven_members` | As strict: the notice needs 3 members, and is absent with 2 |
 | cabcfab | The slow-down test keeps its assertion and adds the interval's limit. The stop rule only keeps relays up for longer, and changes no deadline of the checker. |
+
+## Check of b04e8a6
+
+A checker that wrote none of the code read `996a3df..b04e8a6` and ran the black-box check once, with seed 7411, on the
+supplied release binary (SHA-256 `6c72b8e4…`): 5 cores, tmpfs, load average 133. It compiled nothing and ran no Rust test.
+
+The exit code was **0**. All 1,138 saved tips (117 after resume) had valid receipts and arrived once, unaltered. None of the
+603 refused tips arrived. The 25 batches had at least 1,757 packets. Receipt to inbox took 10.9 s in the median and at most
+17.0 s, over the 383 tips that no outage affected. All 165 tips in the four outages' windows were refused. The run has
+no cheaters and no overload, so every verdict below comes from reading unless it says otherwise.
+
+| Finding at 9eb1f1b | Verdict |
+|---|---|
+| False saturation | **Partly fixed.** A false manifest no longer slows the blame, but see the first two items below. The 33.7 s case was not timed again. |
+| Peer protocol version | Fixed: `qmix-peer/2`, also in the binary. A cascade must upgrade together, as documented. |
+| Acknowledgement of damaged segments | Fixed: `read_cursors` authenticates each segment, and stops at the first damaged one |
+| A damaged tip fails `search_tips` | **Open**; the code is unchanged |
+| Inclusion queries delay `cascade remove` | **Open**; the code is unchanged |
+
+No new way to lose, repeat, alter or trace a tip turned up, and no deadlock, including in `COMPUTATION_PERMITS`. These were not reproduced:
+
+- Cheaters can probably still cause `Proven`. `measure_queue_time` ignores `FetchPlan::grace`, and `FORWARDING_GRACE` equals its
+  2.5 s threshold. A forwarder (batches of 8,000 packets or more) can send true manifests for three downloads and no chunks.
+  With two false claims, one honest member completes f+1.
+- `Apparent`, which cheaters can feign, also delays saved tips. Once a batch is 7 s old it sets `has_queued_batches`, and up to
+  1,000 saved packets then wait beyond `max_batch_wait_ms`.
+- Where `compute_share` returns its minimum, health checks and posts now have the same limit, so more tips can stay pending.
+- Older than this diff: a segment that is missing or has a zeroed header leaves no gap if it completes no batch. The next
+  segment then advances the cursor past its tips.
+
+| Changed test | Verdict |
+|---|---|
+| `entry/tests/admission.rs`, against 234f9f1 | Stricter: the same assertions on the worse of the old sources and those that obey health checks |
+| `entry/tests/drain.rs` | Stricter: packets in flight now cover `Draining` too |
+| `tests/promise_check` | As strict: the window is still 5 to 9 s after the failure. But **`test_tip_posted_during_an_outage_is_detected` now fails** (run), because its outage still lasts 14 s. `.ci/run` includes it. |
+| `overload.toml` | Stricter, with the 6 s timeout restored. It **failed** in the lead's run `h3-overload`: 10,249 late tips, at most 32.8 s, and 1,222 of the required 1,350 tips/s. |
+| `false_manifests.rs`, against e89fb55 | **Weaker.** It forbade any saturation, and now allows `Apparent`. No assertion on refusals or latency replaces that. |
