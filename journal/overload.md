@@ -58,9 +58,9 @@ false manifests feign saturation, and that slack on the exit's limit hid a failu
 | It is trusted | 36% | 63 s | Fails |
 | It has a manifest; the old one must be trusted | 44% | 34 s | Works briefly |
 | The same, timed from the trust | 44% | 45 s | Fails |
-| The same, timed per source that owes data (machine oversubscribed) | 45% | 33 s | |
+| The same, timed per source that owes data (chosen; machine oversubscribed) | 45% | 33 s | |
 | And thresholds of 5 s and 2 s (oversubscribed; then not) | 52%; 41% | 33 s; 34 s | Fails |
-| Any download for admission, a trusted one for blame (chosen) | 47% | 33 s | Not timed again |
+| Any download for admission, a trusted one for blame (aa834f1; reverted) | 47% | 33 s | Can limit admission |
 
 Steps stream ahead of their attestations, so most downloads are never trusted while they last. `flood.toml` failed with
 the lower thresholds (87% saved) and without them (90%).

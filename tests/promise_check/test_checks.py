@@ -59,5 +59,5 @@ def test_only_an_outage_within_the_bound_excuses_a_late_tip() -> None:
 
 def test_tip_posted_during_an_outage_is_detected() -> None:
     history = build_history(DELIVERY)
-    history.outages = [Outage("kill", 0, 14, 16)]
+    history.outages = [Outage("kill", 0, 17, 19)]
     assert find_missed_bounds(history) == ["kill: 1 of 1 tips were not refused"]

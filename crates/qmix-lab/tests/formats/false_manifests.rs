@@ -11,7 +11,6 @@ use qmix_protocol::committee::Signer;
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::driver::{DiskState, RequestId, StateMachine};
-use qmix_protocol::health::SaturationLevel::Proven;
 use qmix_protocol::member::Member;
 use qmix_protocol::{Action, GroupIndex, Input, MemberIndex, Message, Peer, Time, transfer};
 use rayon::prelude::*;
@@ -69,10 +68,10 @@ fn run_attack(cheaters: [usize; 2]) {
                 let receiver = 7 * to.group.index() + to.member.index();
                 match &mut message {
                     Message::Heartbeat(heartbeat) if is_cheating(sender) => {
-                        heartbeat.state.saturation = Proven
+                        heartbeat.state.is_saturated = true
                     }
                     Message::Heartbeat(heartbeat) => {
-                        assert!(heartbeat.cascade.saturation < Proven, "{cheaters:?} at {now:?}")
+                        assert!(!heartbeat.cascade.is_saturated, "{cheaters:?} at {now:?}")
                     }
                     Message::Attestations(_) | Message::Transfer(_) if is_cheating(sender) => {
                         continue;
@@ -104,6 +103,6 @@ fn run_attack(cheaters: [usize; 2]) {
 }
 
 #[test]
-fn false_manifests_do_not_prove_saturation() {
+fn false_manifests_do_not_make_a_group_report_saturation() {
     [[1, 6], [3, 4], [0, 2], [2, 5]].into_par_iter().for_each(run_attack);
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use penalties::{Offense, Rank};
-pub use saturation::{Saturation, SaturationLevel};
+pub use saturation::Saturation;
 
 use crate::api::{MemberStatus, RefusalReason};
 use crate::committee::Committee;
@@ -42,8 +42,8 @@ pub struct OwnState {
     /// It lacks keys or hashes, and cannot mix.
     pub is_lagging: bool,
     pub is_disk_low: bool,
-    /// Whether it computes or downloads nearly all the time.
-    pub saturation: SaturationLevel,
+    /// It computes or downloads nearly all the time.
+    pub is_saturated: bool,
     /// The batches that its group has accepted and it has not decided.
     pub undecided_batch_count: u8,
     /// The members that its plan assigns to the last layer.
@@ -59,8 +59,8 @@ pub struct CascadeHealth {
     /// The last batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     pub is_batch_requested: bool,
-    /// The highest [`OwnState::saturation`] that f+1 members of a group state.
-    pub saturation: SaturationLevel,
+    /// f+1 members of a group state [`OwnState::is_saturated`].
+    pub is_saturated: bool,
     /// The highest [`OwnState::undecided_batch_count`] of a group.
     pub undecided_batch_count: u8,
 }
@@ -350,9 +350,9 @@ impl Health {
 
     fn evaluate_cascade(&self, context: &Context) -> CascadeHealth {
         let mut own_group = self.iter_heartbeats(context, context.own_group());
-        let saturation_claims = own_group.clone().map(|heartbeat| heartbeat.state.saturation);
+        let saturation_claims = own_group.clone().map(|heartbeat| heartbeat.state.is_saturated);
         let mut health = CascadeHealth {
-            saturation: select_vouched(context.committee().fault_count(), saturation_claims),
+            is_saturated: select_vouched(context.committee().fault_count(), saturation_claims),
             unavailable: self.evaluate_group(context, context.committee()),
             delivered_batch: self.own.state.retired_batch,
             undecided_batch_count: self.own.state.undecided_batch_count,
@@ -371,9 +371,10 @@ impl Health {
             health.undecided_batch_count = health
                 .undecided_batch_count
                 .max(select_vouched(downstream.fault_count(), undecided_counts));
-            let levels = views.clone().map(|view| view.saturation);
-            health.saturation =
-                health.saturation.max(select_vouched(downstream.fault_count(), levels));
+            health.is_saturated |= select_vouched(
+                downstream.fault_count(),
+                views.clone().map(|view| view.is_saturated),
+            );
             health.is_batch_requested |=
                 select_vouched(downstream.fault_count(), views.map(|view| view.is_batch_requested));
         }

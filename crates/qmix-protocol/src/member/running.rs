@@ -12,7 +12,7 @@ use crate::entry::opening::EpochOpening;
 use crate::entry::{self, Entry};
 use crate::forgers::Forgers;
 use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, Certifier, Checkpoint};
-use crate::health::{Health, Offense, OwnState, Saturation, SaturationLevel};
+use crate::health::{Health, Offense, OwnState, Saturation};
 use crate::ids::{BatchNumber, MemberSet, Peer, Time};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
@@ -68,7 +68,7 @@ pub fn build_entry_view<'a>(
         filter: &mixer.history.hashes,
         unavailable: health.cascade().unavailable.clone(),
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
-        is_saturated: health.cascade().saturation >= SaturationLevel::Apparent,
+        is_saturated: health.cascade().is_saturated,
         get_progress: Box::new(move |batch| mixer.get_progress(batch, fault_count)),
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
@@ -218,14 +218,18 @@ impl RunningMember {
 
     pub fn poll(&mut self, context: &mut Context, is_disk_low: bool) {
         let retired_batch = self.certifier.retired_batch();
-        let link_level = self.transfers.assess_saturation(context.now);
+        let has_download_queue = self.transfers.has_download_queue(context.now);
         let state = OwnState {
             retired_batch,
             is_abstaining: self.is_abstaining(),
             is_lagging: self.mixer.is_lagging()
                 || self.entry_positions.len() > MAX_INCOMPLETE_BATCH_COUNT,
             is_disk_low,
-            saturation: self.saturation.poll(context.now, self.mixer.is_busy(), link_level),
+            is_saturated: self.saturation.poll(
+                context.now,
+                self.mixer.is_busy(),
+                has_download_queue,
+            ),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             timeout_percent: self.transfers.get_timeout_percent(),
             output_sources: self.mixer.get_output_sources(context),

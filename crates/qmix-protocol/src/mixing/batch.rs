@@ -13,7 +13,7 @@ use super::stall::{StallDetector, compute_allowance, compute_delay_weight};
 use super::{JobOutput, get_input_length};
 use crate::blob::{Blob, CHUNK_PACKET_COUNT};
 use crate::context::Context;
-use crate::health::{Health, Offense, SaturationLevel};
+use crate::health::{Health, Offense};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Time};
 use crate::transfer::{FetchPlan, ObjectId, ObjectKind, Transfers};
 
@@ -320,7 +320,7 @@ impl Batch {
             let is_computable = !workers.intersection(attesters).is_empty();
             if is_computable { workers.difference(attesters) } else { MemberSet::EMPTY }
         });
-        let is_saturated = health.cascade().saturation == SaturationLevel::Proven;
+        let is_saturated = health.cascade().is_saturated;
         if self.is_peeling || !is_oldest {
             self.stall.restart();
         }

@@ -158,9 +158,8 @@ impl Download {
         source.received_indexes.insert(index)
     }
 
-    /// Returns when the first source sent a manifest.
-    pub fn get_start_time(&self) -> Option<Time> {
-        self.sources.values().filter_map(|source| source.claim_time).min()
+    pub fn has_manifest(&self) -> bool {
+        self.assembly.is_some()
     }
 
     /// Returns how long a source that has the trusted object has owed its part. Hedges keep that

@@ -21,7 +21,7 @@ pub use download::FetchPlan;
 
 use crate::blob::{Blob, CHUNK_PACKET_COUNT, Manifest};
 use crate::context::Context;
-use crate::health::{Health, SaturationLevel};
+use crate::health::Health;
 use crate::ids::{BatchNumber, GroupIndex, Peer, Time};
 use download::Download;
 use sources::SourceRecords;
@@ -172,23 +172,12 @@ impl Transfers {
     }
 
     /// Returns whether downloads overlap because the links are slow.
-    pub fn assess_saturation(&self, now: Time) -> SaturationLevel {
-        let is_long = |duration| duration >= MIN_QUEUED_DOWNLOAD_TIME;
-        let mut start_times = self.downloads.values().filter_map(Download::get_start_time);
-        if start_times.clone().count() < MIN_QUEUED_DOWNLOAD_COUNT
-            || !start_times.any(|time| is_long(now.since(time)))
-        {
-            SaturationLevel::None
-        } else if self
-            .downloads
-            .values()
-            .filter_map(|item| item.measure_queue_time(now))
-            .any(is_long)
-        {
-            SaturationLevel::Proven
-        } else {
-            SaturationLevel::Apparent
-        }
+    pub fn has_download_queue(&self, now: Time) -> bool {
+        let durations =
+            (self.downloads.values()).filter_map(|download| download.measure_queue_time(now));
+        self.downloads.values().filter(|download| download.has_manifest()).count()
+            >= MIN_QUEUED_DOWNLOAD_COUNT
+            && durations.max() >= Some(MIN_QUEUED_DOWNLOAD_TIME)
     }
 
     pub fn get_download_time(&self) -> Duration {
