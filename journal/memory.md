@@ -79,3 +79,9 @@ Neither send queues to paused peers nor writes that wait for a full disk made a 
 
 Entry members now have the highest peaks. When two members return, the group certifies nothing for up to 7.5 s, and the
 batches in flight add over 100 MiB. The response budget still allows 1 GiB for clients that do not read.
+
+## The full soak
+
+At 9eb1f1b the peak was 416 MiB, but the run failed. When the offline newsrooms returned, nested rayon jobs overflowed a
+client's stack, so 65,629 tips counted as lost. One tip took 30.3 s, probably after two hedges of 6 s against members
+with full disks. With a limit on nested jobs and a hedge of 3 s, the run at 0b5145b passed with 361 MiB.

@@ -69,8 +69,9 @@ def test_arrival_search_read_state_and_deletion_by_keyboard(
         expect(counts).to_have_text("4 tips, 4 unread")
         expect(page.locator(".tip-row:focus")).to_have_count(1)
         assert "WA-2291" not in page.content()
-        for path in devnet.path.glob("newsroom-12.inbox*"):
-            assert b"WA-2291" not in path.read_bytes()
+        for pattern in ["newsroom-12.inbox*", "newsroom-12.inbox*/*"]:
+            for path in filter(Path.is_file, devnet.path.glob(pattern)):
+                assert b"WA-2291" not in path.read_bytes()
 
         page.keyboard.press("Enter")
         page.keyboard.press("Escape")

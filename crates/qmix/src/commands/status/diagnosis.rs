@@ -136,7 +136,11 @@ impl Group<'_> {
         let count_equal = |reason| reasons.iter().filter(|&other| other == reason).count();
         let reason = reasons.iter().max_by_key(|&reason| count_equal(reason))?;
         let text = format!("{} gateways refuse new tips: {reason}", reasons.len());
-        (reasons.len() > self.fault_count()).then(|| Problem::new(Refusing, text))
+        // A gateway that has just started does not see the later groups yet. Until it does, the
+        // restart of another one would make f+1 refusals.
+        let lacks_quorum =
+            reasons.iter().any(|reason| matches!(reason, RefusalReason::NoQuorum { .. }));
+        (lacks_quorum || reasons.len() > self.fault_count()).then(|| Problem::new(Refusing, text))
     }
 
     fn find_lagging_mailboxes(&self) -> Vec<Problem> {
