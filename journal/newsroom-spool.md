@@ -46,5 +46,26 @@ for the write in progress.
 ## Damage in the inbox
 
 The inbox already had a hash of each tip's identifier and text, to discard repeats. Reads now look that hash up, which
-needs no new format and covers existing inboxes. It does not cover the hour of arrival, the read state, the cursors or a
+needs no new format and covers existing inboxes. It does not cover the hour of arrival, the read state or a
 missing row. The committed sample has no hashes, so a file without any is not verified.
+
+## Lost segments
+
+Version 1 named a segment's range in whole batches. A segment in the middle of a batch had an empty range, so its
+loss left no gap, and the cursor passed it. Deleting or zeroing a segment of a batch of 34 pages reproduced that.
+Truncation was already detected.
+
+| Option | Outcome |
+|---|---|
+| Require consecutive sequence numbers in the file names | Rejected on paper. Processes and cascades share the numbers, and drained segments leave no trace. |
+| Keep a batch's segments until it is complete | Rejected on paper. The spool would have to hold a whole batch, which has no size limit. |
+| Count pages in segments and in the inbox's cursors | Chosen. Certificates fix the pages, so the ranges of different runs and processes fit together. |
+
+The last segment has no successor that would show a gap. So a follower also compares the inbox's cursors with its own
+after each drain. A segment of version 1 keeps the old rule, since nothing in it can prove more.
+
+Acknowledging only what the inbox has would make every lost segment recoverable, but the acknowledgements would then
+show the inbox's pace. They still follow the spool, which is fsynced on the inbox's disk.
+
+The cursor table changed anyway, so each row also got a checksum. Opening an inbox of version 1 converts the table in one
+transaction, and has to trust its values.

@@ -235,5 +235,7 @@ fn samples_of_format_version_1_open() {
     for name in ["sample.inbox", "restored"] {
         let listing = workspace.run_successfully(&format!("list --store {name}"));
         assert!(listing.contains("  | A sample tip.\n"), "{listing}");
+        let inbox = Inbox::open(&workspace.get_path(name)).unwrap();
+        assert_eq!(inbox.get_cursor(CascadeId(0)).unwrap(), BatchNumber(7));
     }
 }

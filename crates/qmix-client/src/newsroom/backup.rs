@@ -80,7 +80,7 @@ pub fn restore_backup(
 fn read_key(backup: &Connection, path: &Path) -> Result<NewsroomKey, NewsroomError> {
     let to_error = NewsroomError::for_database(path);
     match read_format(backup).map_err(&to_error)? {
-        (BACKUP_APPLICATION_ID, FORMAT_VERSION) => {}
+        (BACKUP_APPLICATION_ID, 1..=FORMAT_VERSION) => {}
         (BACKUP_APPLICATION_ID, version) => {
             let (path, expected) = (path.into(), FORMAT_VERSION);
             return Err(NewsroomError::FormatVersion { path, version, expected });

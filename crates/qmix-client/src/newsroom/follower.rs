@@ -290,7 +290,7 @@ impl Supervisor {
                         sink: self.sink.clone(),
                         write_lock: Default::default(),
                         cursor: watch::Sender::new(Cursor {
-                            stored_batch: self.sink.get_start_cursor(id),
+                            stored_batch: self.sink.get_start_cursor(id).completed_batch,
                             skipped_batch: None,
                         }),
                     });

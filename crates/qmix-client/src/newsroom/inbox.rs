@@ -1,6 +1,5 @@
 //! A newsroom's tips and cursors, in one SQLite database.
 
-use std::collections::BTreeMap;
 use std::fs::OpenOptions;
 use std::ops::RangeBounds;
 use std::os::unix::fs::OpenOptionsExt;
@@ -13,18 +12,19 @@ use qmix_protocol::{BatchNumber, CascadeId};
 use rusqlite::{Connection, OptionalExtension, Row, TransactionBehavior, ffi, params};
 
 use super::NewsroomError;
+use super::cursor_table::{self, Cursors};
+use super::position::{BucketPosition, PageRange};
 
 /// The database header's `application_id`: "qmxi".
 pub(super) const APPLICATION_ID: i32 = 0x716d_7869;
-/// The database header's `user_version`.
-pub(super) const FORMAT_VERSION: i32 = 1;
+/// The database header's `user_version`. Opening an inbox of version 1 converts it.
+pub(super) const FORMAT_VERSION: i32 = 2;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// An exact arrival time would tell whoever seizes the inbox which batch held the tip, and with
 /// that which few connections can have sent it.
 const ARRIVAL_RESOLUTION_SECONDS: u64 = 3600;
 const SCHEMA: &str = "
     CREATE TABLE owner (network BLOB NOT NULL, sealing_key BLOB NOT NULL);
-    CREATE TABLE cursors (cascade INTEGER PRIMARY KEY, batch INTEGER NOT NULL);
     CREATE TABLE tip_digests (digest BLOB PRIMARY KEY) WITHOUT ROWID;
     CREATE TABLE tips (
         sequence INTEGER PRIMARY KEY AUTOINCREMENT,
@@ -115,7 +115,11 @@ impl Inbox {
                 connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
             if !transaction.prepare("SELECT 1 FROM sqlite_schema")?.exists([])? {
                 transaction.execute_batch(SCHEMA)?;
+                transaction.execute_batch(cursor_table::SCHEMA)?;
                 transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
+                transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+            } else if read_format(&transaction)? == (APPLICATION_ID, 1) {
+                cursor_table::migrate_from_version_1(&transaction)?;
                 transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
             }
             let format = read_format(&transaction)?;
@@ -200,16 +204,36 @@ impl Inbox {
 
     /// Returns the batch up to which the inbox has every tip from `cascade`.
     pub fn get_cursor(&self, cascade: CascadeId) -> Result<BatchNumber, NewsroomError> {
-        let sql = "SELECT coalesce(max(batch), 0) FROM cursors WHERE cascade = ?1";
-        self.run(|connection| connection.query_row(sql, [cascade.0], |row| row.get(0)))
-            .map(BatchNumber)
+        let cursor = self.run(|connection| cursor_table::read_cursor(connection, cascade))?;
+        Ok(cursor.completed_batch)
     }
 
-    pub(super) fn list_cursors(&self) -> Result<BTreeMap<CascadeId, BatchNumber>, NewsroomError> {
-        let read_cursor = |row: &Row| Ok((CascadeId(row.get(0)?), BatchNumber(row.get(1)?)));
-        self.run(|connection| {
-            connection.prepare("SELECT * FROM cursors")?.query_map([], read_cursor)?.collect()
-        })
+    /// Call this after draining a spool that had every tip of `cascade` up to `spooled_batch`. It
+    /// fails if the inbox has not received them all.
+    pub fn verify_cursor(
+        &self,
+        cascade: CascadeId,
+        spooled_batch: BatchNumber,
+    ) -> Result<(), NewsroomError> {
+        let stored_batch = self.get_cursor(cascade)?;
+        if stored_batch < spooled_batch {
+            let (path, batch) = (self.path.to_path_buf(), stored_batch.next());
+            return Err(NewsroomError::MissingSegment { path, cascade, batch });
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_cursors(&self) -> Result<Cursors, NewsroomError> {
+        let (cursors, damaged_count) =
+            self.run(|connection| cursor_table::read_cursors(connection))?;
+        if damaged_count > 0 {
+            tracing::warn!(
+                "the checksum fails for {damaged_count} of the cursors in {}; downloading all that \
+                 the relays of those cascades still have",
+                self.path.display()
+            );
+        }
+        Ok(cursors)
     }
 
     /// Makes the next follower download every batch that the relays still have.
@@ -223,6 +247,16 @@ impl Inbox {
         &self,
         cascade: CascadeId,
         batch: BatchNumber,
+        tips: &[(TipId, Vec<u8>)],
+    ) -> Result<usize, NewsroomError> {
+        let (start, end) = (BucketPosition::default(), BucketPosition::after_batch(batch));
+        self.store_range(PageRange { cascade, start, end }, tips)
+    }
+
+    /// Like [`Inbox::store_tips`], but the cursor advances only if it has reached `range.start`.
+    pub(super) fn store_range(
+        &self,
+        range: PageRange,
         tips: &[(TipId, Vec<u8>)],
     ) -> Result<usize, NewsroomError> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -241,9 +275,8 @@ impl Inbox {
                     new_count += insert_tip.execute(params![tip.0.0, received_at, tip.1])?;
                 }
             }
-            let sql = "INSERT INTO cursors VALUES (?1, ?2)
-                       ON CONFLICT DO UPDATE SET batch = max(batch, excluded.batch)";
-            connection.prepare_cached(sql)?.execute(params![cascade.0, batch.0])?;
+            let cursor = cursor_table::read_cursor(connection, range.cascade)?;
+            cursor_table::write_cursor(connection, range.cascade, range.advance_cursor(cursor))?;
             Ok(new_count)
         })
     }

@@ -42,10 +42,12 @@
 //! ```
 
 mod backup;
+mod cursor_table;
 mod follower;
 mod inbox;
 mod key;
 mod network;
+mod position;
 mod segment;
 mod sink;
 mod spool;
@@ -55,6 +57,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::{BatchNumber, CascadeId};
 
 pub use backup::{restore_backup, write_backup};
 pub use follower::{CascadeProgress, Follower, FollowerMonitor, find_mailbox};
@@ -84,7 +87,7 @@ pub enum NewsroomError {
     Database { path: PathBuf, cause: rusqlite::Error },
     #[error("{path} is a database, but not an inbox")]
     NotAnInbox { path: PathBuf },
-    #[error("{path} has format version {version}; this program reads version {expected}")]
+    #[error("{path} has format version {version}; this program reads versions up to {expected}")]
     FormatVersion { path: PathBuf, version: i32, expected: i32 },
     #[error("the inbox {path} belongs to another key or network")]
     WrongOwner { path: PathBuf },
@@ -95,6 +98,11 @@ pub enum NewsroomError {
          them, and are lost otherwise"
     )]
     DamagedSegment { path: PathBuf },
+    #[error(
+        "the spool of {path} has lost a part of batch {batch} of cascade {cascade}; its tips are \
+         downloaded again if the relays still have them, and are lost otherwise"
+    )]
+    MissingSegment { path: PathBuf, cascade: CascadeId, batch: BatchNumber },
     #[error("the tip is deleted, but another process that reads {path} delays its erasure")]
     ErasureBlocked { path: PathBuf },
 }

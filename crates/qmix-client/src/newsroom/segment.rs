@@ -8,58 +8,68 @@ use qmix_protocol::{BatchNumber, CascadeId, Epoch};
 use rayon::prelude::*;
 
 use super::NewsroomKey;
+use super::position::{BucketPosition, PageRange};
 
 const MAGIC: [u8; 8] = *b"qmix-seg";
-pub(super) const FORMAT_VERSION: i32 = 1;
-/// Length of an encoded [`Header`] and its checksum.
-pub(super) const HEADER_BYTES: usize = 96;
+pub(super) const FORMAT_VERSION: i32 = 2;
+/// Erasure overwrites this many bytes, which include the file key in every format version.
+pub(super) const ERASED_PREFIX_BYTES: usize = 96;
 
-/// The cursor of `cascade` before and after a segment. They are equal if it completes no batch.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct SegmentRange {
-    pub cascade: CascadeId,
-    pub previous_batch: BatchNumber,
-    pub completed_batch: BatchNumber,
-}
+/// The range in format version 1: a cascade, and the last completed batch before and after.
+type BatchRange = (CascadeId, BatchNumber, BatchNumber);
 
 pub(super) struct Segment {
-    pub range: SegmentRange,
+    pub range: PageRange,
     /// The entries of each page.
     pub pages: Vec<(Epoch, Bytes)>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Header {
+struct Header<Range = PageRange> {
     magic: [u8; 8],
     version: i32,
     /// Encrypts the rest of this file only, so overwriting the header erases the file.
     file_key: [u8; 32],
-    pub range: SegmentRange,
+    range: Range,
 }
 
 pub(super) enum DecodeError {
-    /// The header consists of zeros.
+    /// The file starts with zeros.
     Erased,
     UnknownVersion(i32),
     Damaged,
 }
 
-impl Header {
-    /// Decodes the header at the start of `bytes`.
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.starts_with(&[0; HEADER_BYTES]) {
-            return Err(DecodeError::Erased);
-        }
+impl<Range: BorshSerialize + BorshDeserialize> Header<Range> {
+    /// Reads a header and its checksum from the start of `bytes`.
+    fn read_verified(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
         let (header, checksum) =
-            <(Self, Digest)>::deserialize(&mut &*bytes).map_err(|_| DecodeError::Damaged)?;
-        if header.magic == MAGIC && header.version != FORMAT_VERSION {
-            return Err(DecodeError::UnknownVersion(header.version));
-        }
+            <(Self, Digest)>::deserialize(bytes).map_err(|_| DecodeError::Damaged)?;
         (header.compute_checksum() == checksum).then_some(header).ok_or(DecodeError::Damaged)
     }
 
     fn compute_checksum(&self) -> Digest {
         hash_value("qmix/segment-header", self)
+    }
+}
+
+impl Header {
+    /// Reads a header of any supported version from the start of `bytes`.
+    fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
+        if bytes.starts_with(&[0; ERASED_PREFIX_BYTES]) {
+            return Err(DecodeError::Erased);
+        }
+        match <([u8; 8], i32)>::deserialize(&mut &**bytes) {
+            Ok((MAGIC, FORMAT_VERSION)) => Self::read_verified(bytes),
+            Ok((MAGIC, 1)) => {
+                let Header { magic, version, file_key, range: (cascade, start, end) } =
+                    Header::<BatchRange>::read_verified(bytes)?;
+                let [start, end] = [start, end].map(BucketPosition::after_batch);
+                Ok(Self { magic, version, file_key, range: PageRange { cascade, start, end } })
+            }
+            Ok((MAGIC, version)) => Err(DecodeError::UnknownVersion(version)),
+            _ => Err(DecodeError::Damaged),
+        }
     }
 
     fn build_cipher(&self) -> (LessSafeKey, Nonce) {
@@ -72,20 +82,24 @@ impl Segment {
     pub fn encode(&self) -> Vec<u8> {
         let (file_key, range) = (rand::random(), self.range);
         let header = Header { magic: MAGIC, version: FORMAT_VERSION, file_key, range };
-        let content = (&header, header.compute_checksum(), &self.pages);
+        let prefix = (&header, header.compute_checksum());
+        let offset = borsh::object_length(&prefix).expect("a header has no list");
+        let content = (prefix, &self.pages);
         let length = borsh::object_length(&content).expect("a segment is far below 4 GiB");
         let mut bytes = Vec::with_capacity(length + AES_256_GCM.tag_len());
         content.serialize(&mut bytes).expect("writing to a vector succeeds");
         let (key, nonce) = header.build_cipher();
-        let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut bytes[HEADER_BYTES..]);
+        let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut bytes[offset..]);
         bytes.extend(tag.expect("a segment is far below the AES-GCM length limit").as_ref());
         bytes
     }
 
     pub fn decode(mut bytes: Vec<u8>) -> Result<Self, DecodeError> {
-        let header = Header::decode(&bytes)?;
+        let mut ciphertext = bytes.as_slice();
+        let header = Header::decode(&mut ciphertext)?;
+        let offset = bytes.len() - ciphertext.len();
         let (key, nonce) = header.build_cipher();
-        let plaintext = key.open_in_place(nonce, Aad::empty(), &mut bytes[HEADER_BYTES..]);
+        let plaintext = key.open_in_place(nonce, Aad::empty(), &mut bytes[offset..]);
         let pages = plaintext.ok().and_then(|plaintext| borsh::from_slice(plaintext).ok());
         Ok(Self { range: header.range, pages: pages.ok_or(DecodeError::Damaged)? })
     }

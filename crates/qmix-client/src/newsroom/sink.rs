@@ -1,12 +1,13 @@
 //! Where the subscriptions of a follower store what they download.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use qmix_crypto::Digest;
-use qmix_protocol::{BatchNumber, CascadeId};
+use qmix_protocol::CascadeId;
 use tokio::sync::{Notify, watch};
 
+use super::cursor_table::Cursors;
+use super::position::BucketPosition;
 use super::segment::Segment;
 use super::spool::Spool;
 use super::{Inbox, NewsroomError, NewsroomKey};
@@ -25,7 +26,9 @@ pub(super) struct Sink {
     /// The spool of the only recipient. Without it, tips go straight to the inboxes.
     spool: Option<Arc<Spool>>,
     /// The cursors of each recipient when the follower started.
-    start_cursors: Vec<BTreeMap<CascadeId, BatchNumber>>,
+    start_cursors: Vec<Cursors>,
+    /// The cursors that the inbox must reach when the spool is drained.
+    spooled_cursors: Mutex<Cursors>,
     /// Grows with each appended segment. 1 stands for the segments of earlier runs.
     pub spooled_count: watch::Sender<u64>,
     /// Draining pauses while this has a receiver.
@@ -42,9 +45,11 @@ impl Sink {
             Some(spool) => spool.read_cursors(),
             None => recipient.inbox.list_cursors(),
         };
+        let start_cursors = recipients.iter().map(read_cursors).collect::<Result<Vec<_>, _>>()?;
         Ok(Self {
             network,
-            start_cursors: recipients.iter().map(read_cursors).collect::<Result<_, _>>()?,
+            spooled_cursors: Mutex::new(start_cursors[0].clone()),
+            start_cursors,
             recipients,
             spool: spool.map(Arc::new),
             spooled_count: watch::Sender::new(1),
@@ -52,9 +57,13 @@ impl Sink {
         })
     }
 
-    pub fn get_start_cursor(&self, cascade: CascadeId) -> BatchNumber {
+    pub fn get_start_cursor(&self, cascade: CascadeId) -> BucketPosition {
         let cursors = self.start_cursors.iter().map(|cursors| cursors.get(&cascade).copied());
         cursors.min().flatten().unwrap_or_default()
+    }
+
+    fn lock_spooled_cursors(&self) -> MutexGuard<'_, Cursors> {
+        self.spooled_cursors.lock().expect("no holder panics")
     }
 
     /// Returns once the tips of `segment` are durable.
@@ -66,6 +75,7 @@ impl Sink {
                 self.recipients[0].arrival.notify_one();
             }
             spool.append_segment(&segment)?;
+            self.lock_spooled_cursors().insert(segment.range.cascade, segment.range.end);
             self.spooled_count.send_modify(|count| *count += 1);
             Ok(())
         })
@@ -80,7 +90,7 @@ impl Sink {
         .await;
         run_blocking(move || {
             for (recipient, tips) in self.recipients.iter().zip(tip_lists) {
-                if recipient.inbox.store_tips(range.cascade, range.completed_batch, &tips)? > 0 {
+                if recipient.inbox.store_range(range, &tips)? > 0 {
                     recipient.arrival.notify_one();
                 }
             }
@@ -108,11 +118,8 @@ impl Sink {
             self.drain_pauses.closed().await;
             let count = *spooled_count.borrow_and_update();
             let (sink, spool, token) = (self.clone(), spool.clone(), Arc::downgrade(&token));
-            let should_continue = move || {
-                sink.recipients[0].arrival.notify_one();
-                sink.drain_pauses.is_closed() && token.strong_count() > 0
-            };
-            if run_blocking(move || spool.drain_segments(should_continue)).await? {
+            let drain = move || sink.drain_and_verify(&spool, || token.strong_count() > 0);
+            if run_blocking(drain).await? {
                 // Another process may have drained the last segments.
                 self.recipients[0].arrival.notify_one();
                 drained_count.send_replace(count);
@@ -120,12 +127,34 @@ impl Sink {
             }
         }
     }
+
+    /// Returns false if a pause or `should_continue` interrupted the drain. Fails if a segment was
+    /// lost, so that the follower stops acknowledging and the next one downloads it again.
+    fn drain_and_verify(
+        &self,
+        spool: &Spool,
+        should_continue: impl Fn() -> bool,
+    ) -> Result<bool, NewsroomError> {
+        let expected_cursors = self.lock_spooled_cursors().clone();
+        let Recipient { inbox, arrival, .. } = &self.recipients[0];
+        let is_drained = spool.drain_segments(|| {
+            arrival.notify_one();
+            self.drain_pauses.is_closed() && should_continue()
+        })?;
+        if is_drained {
+            for (cascade, cursor) in expected_cursors {
+                inbox.verify_cursor(cascade, cursor.completed_batch)?;
+            }
+        }
+        Ok(is_drained)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::newsroom::segment::SegmentRange;
+    use crate::newsroom::position::PageRange;
+    use qmix_protocol::BatchNumber;
 
     #[tokio::test]
     async fn spool_holds_one_segment_while_disk_space_is_low() {
@@ -139,12 +168,17 @@ mod tests {
             let sink = Arc::new(Sink::new(Digest::default(), recipients, Some(spool)).unwrap());
             for previous_batch in (0..3).map(BatchNumber) {
                 let (cascade, completed_batch) = (CascadeId(0), previous_batch.next());
-                let range = SegmentRange { cascade, previous_batch, completed_batch };
+                let [start, end] =
+                    [previous_batch, completed_batch].map(BucketPosition::after_batch);
+                let range = PageRange { cascade, start, end };
                 sink.clone().store_segment(Segment { range, pages: Vec::new() }).await.unwrap();
             }
             let spool = sink.spool.as_ref().unwrap();
             assert_eq!(spool.list_segments().unwrap().len(), expected_count);
-            assert_eq!(spool.read_cursors().unwrap()[&CascadeId(0)], BatchNumber(3));
+            assert_eq!(
+                spool.read_cursors().unwrap()[&CascadeId(0)].completed_batch,
+                BatchNumber(3)
+            );
         }
     }
 }

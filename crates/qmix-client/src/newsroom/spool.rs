@@ -3,7 +3,6 @@
 //! Storing a tip takes longer than discarding another mailbox's entry. Appending a segment takes the
 //! same work for both, so requests and acknowledgements wait for the spool and not for the inbox.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -12,9 +11,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::sync_channel;
 
 use qmix_crypto::{Digest, TipId, hash_value};
-use qmix_protocol::{BatchNumber, CascadeId};
 
-use super::segment::{DecodeError, FORMAT_VERSION, HEADER_BYTES, Segment, SegmentRange};
+use super::cursor_table::Cursors;
+use super::position::PageRange;
+use super::segment::{DecodeError, ERASED_PREFIX_BYTES, FORMAT_VERSION, Segment};
 use super::{Inbox, NewsroomError, NewsroomKey};
 use crate::files::{create_directory, get_parent_directory, sync_directory, write_secret_file};
 
@@ -33,7 +33,7 @@ pub fn drain_spool(key: &NewsroomKey, inbox: &Inbox) -> Result<(), NewsroomError
 struct OpenedSegment {
     file: File,
     path: PathBuf,
-    content: Result<(SegmentRange, Tips), DecodeError>,
+    content: Result<(PageRange, Tips), DecodeError>,
 }
 
 type Tips = Vec<(TipId, Vec<u8>)>;
@@ -104,8 +104,8 @@ impl Spool {
             .map(Option::unwrap_or_default)
     }
 
-    /// Returns the batch of each cascade up to which the spool or the inbox has every tip.
-    pub fn read_cursors(&self) -> Result<BTreeMap<CascadeId, BatchNumber>, NewsroomError> {
+    /// Returns the position of each cascade up to which the spool or the inbox has every tip.
+    pub fn read_cursors(&self) -> Result<Cursors, NewsroomError> {
         let mut ranges = Vec::new();
         for path in self.list_segments()? {
             match ignore_missing_file(fs::read(&path), &path)?.map(Segment::decode) {
@@ -117,9 +117,14 @@ impl Spool {
             }
         }
         let mut cursors = self.inbox.list_cursors()?;
-        for range in ranges {
+        for range in &ranges {
             let cursor = cursors.entry(range.cascade).or_default();
-            *cursor = advance_cursor(*cursor, range);
+            *cursor = range.advance_cursor(*cursor);
+        }
+        if let Some(range) = ranges.iter().find(|range| range.start > cursors[&range.cascade]) {
+            let (path, cascade) = (self.inbox.path().into(), range.cascade);
+            let batch = cursors[&cascade].completed_batch.next();
+            tracing::warn!("{}", NewsroomError::MissingSegment { path, cascade, batch });
         }
         Ok(cursors)
     }
@@ -190,10 +195,7 @@ impl Spool {
     fn commit_segment(&self, segment: &OpenedSegment) -> Result<(), NewsroomError> {
         let path = &segment.path;
         match &segment.content {
-            Ok((range, tips)) => {
-                let cursor = advance_cursor(self.inbox.get_cursor(range.cascade)?, *range);
-                self.inbox.store_tips(range.cascade, cursor, tips).map(drop)
-            }
+            Ok((range, tips)) => self.inbox.store_range(*range, tips).map(drop),
             Err(DecodeError::Erased) => Ok(()),
             &Err(DecodeError::UnknownVersion(version)) => {
                 let (path, expected) = (path.into(), FORMAT_VERSION);
@@ -209,15 +211,10 @@ impl Spool {
     }
 }
 
-/// A cursor never passes a gap, which a lost segment or a restored backup leaves.
-fn advance_cursor(cursor: BatchNumber, range: SegmentRange) -> BatchNumber {
-    if range.previous_batch <= cursor { cursor.max(range.completed_batch) } else { cursor }
-}
-
 /// With the mailbox key, the free blocks of a file that was only removed would show deleted tips
 /// and their batches.
 fn erase_file(file: &File, path: &Path) -> io::Result<()> {
-    file.write_all_at(&[0; HEADER_BYTES], 0)?;
+    file.write_all_at(&[0; ERASED_PREFIX_BYTES], 0)?;
     file.sync_data()?;
     fs::remove_file(path)
 }

@@ -6,15 +6,16 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::VerifiedPage;
-use qmix_protocol::{BatchNumber, MemberIndex};
+use qmix_protocol::{BatchNumber, CascadeId, MemberIndex};
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
 
 use super::NewsroomError;
-use super::segment::{Segment, SegmentRange};
+use super::position::{BucketPosition, PageRange};
+use super::segment::Segment;
 use super::sink::Sink;
-use crate::buckets::{BucketReader, ExitGroup};
+use crate::buckets::{BucketChunk, BucketReader, ExitGroup};
 
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(4);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -52,13 +53,10 @@ impl Subscription {
 
     async fn store_bucket(&self) -> Result<(), NewsroomError> {
         let (cascade, members) = (self.group.committee.cascade, self.group.committee.members());
-        let mut previous_batch = self.cursor.borrow().stored_batch;
-        let batches = previous_batch.next()..=BatchNumber(u64::MAX);
+        let mut position = self.sink.get_start_cursor(cascade);
+        let batches = position.completed_batch.next()..=BatchNumber(u64::MAX);
         let mut reader =
             BucketReader::start(self.group.clone(), members, self.bucket, batches, BUFFER_BYTES);
-        let get_entries = |page: &VerifiedPage| {
-            (page.page().certificate.statement.position.epoch, page.page().entries.clone())
-        };
         // While this computer limits a download, draining would slow it by an amount that depends
         // on the tips. While the network does, the reader's buffer absorbs that.
         let (mut drain_pause, mut pause_end) = (None, Instant::now() + DRAIN_PAUSE_DURATION);
@@ -80,11 +78,10 @@ impl Subscription {
             drain_pause = (lag_batch_count > MAX_CURRENT_LAG_BATCH_COUNT
                 && Instant::now() < pause_end)
                 .then(|| self.sink.pause_draining());
-            let range = SegmentRange { cascade, previous_batch, completed_batch };
-            let pages = chunk.pages.iter().map(get_entries).collect();
+            let segment = build_segment(cascade, position, &chunk);
+            position = segment.range.end;
             let _guard = self.write_lock.lock().await;
-            self.sink.clone().store_segment(Segment { range, pages }).await?;
-            previous_batch = completed_batch;
+            self.sink.clone().store_segment(segment).await?;
             self.cursor.send_modify(|cursor| {
                 cursor.stored_batch = completed_batch;
                 cursor.skipped_batch = cursor.skipped_batch.max(chunk.skipped_batch);
@@ -143,5 +140,21 @@ impl Subscription {
             let request = group.post::<()>(member, "acknowledge", &acknowledgements);
             timeout(ACKNOWLEDGEMENT_TIMEOUT, request).await.ok()?.ok().map(|()| batch)
         }
+    }
+}
+
+/// Returns the part of `chunk` that follows `start`. A download begins with a whole batch, of which
+/// an earlier follower may have stored some pages.
+fn build_segment(cascade: CascadeId, start: BucketPosition, chunk: &BucketChunk) -> Segment {
+    let get_entries = |page: &VerifiedPage| {
+        (page.page().certificate.statement.position.epoch, page.page().entries.clone())
+    };
+    let batch_end = BucketPosition::after_batch(chunk.completed_batch);
+    let end =
+        chunk.pages.iter().map(BucketPosition::after_page).fold(start.max(batch_end), Ord::max);
+    let new_pages = chunk.pages.iter().filter(|page| BucketPosition::after_page(page) > start);
+    Segment {
+        range: PageRange { cascade, start, end },
+        pages: new_pages.map(get_entries).collect(),
     }
 }

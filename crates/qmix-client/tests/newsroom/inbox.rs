@@ -1,8 +1,10 @@
-//! An inbox acknowledges only what survives a power loss.
+//! An inbox acknowledges only what it has stored and what survives a power loss.
 
-use qmix_client::newsroom::Inbox;
+use qmix_client::newsroom::{Follower, Inbox};
 use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
+
+use crate::exit_group::{CASCADE, MockExitGroup, Workspace, build_entries};
 
 #[test]
 fn opening_moves_earlier_commits_out_of_the_log() {
@@ -23,4 +25,22 @@ fn opening_moves_earlier_commits_out_of_the_log() {
 #[test]
 fn sqlite_has_the_fix_for_concurrent_log_resets() {
     assert!(rusqlite::version_number() >= 3_051_003, "SQLite {}", rusqlite::version());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_cursor_skips_no_tip() {
+    let entry_lists = [(); 3].map(|()| build_entries(5, 2));
+    for assignment in ["batch = 3", "batch = 1025", "batch = -1", "batch = 'a'", "page_count = 1"] {
+        let workspace = Workspace::new();
+        let group = MockExitGroup::start(&entry_lists[..1]).await;
+        group.run_follower(Follower::start, &workspace.inbox).await;
+        let connection = rusqlite::Connection::open(workspace.inbox.path()).unwrap();
+        connection.execute(&format!("UPDATE cursors SET {assignment}"), []).unwrap();
+
+        let group = MockExitGroup::start(&entry_lists).await;
+        group.run_follower(Follower::start, &workspace.inbox).await;
+        let acknowledged_batch = group.observations.borrow().acknowledged_batch;
+        assert_eq!((workspace.count_tips(), acknowledged_batch), (6, 3), "{assignment}");
+        assert_eq!(workspace.inbox.get_cursor(CASCADE).unwrap(), BatchNumber(3));
+    }
 }

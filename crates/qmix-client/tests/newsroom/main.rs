@@ -4,5 +4,6 @@ mod exit_group;
 #[path = "../source/mock/https.rs"]
 mod https;
 mod inbox;
+mod lost_segments;
 mod spool;
 mod timing;

@@ -8,7 +8,8 @@ use qmix_protocol::BatchNumber;
 
 use crate::exit_group::{CASCADE, MockExitGroup, Workspace, build_entries, get_key};
 
-const SAMPLE_DIRECTORY: &str = "tests/newsroom/samples/spool-v1";
+/// The sample of the current format version.
+const SAMPLE_DIRECTORY: &str = "tests/newsroom/samples/spool-v2";
 
 /// Returns a workspace whose spool has one segment for each of 3 batches of 2 tips.
 async fn spool_three_batches() -> (MockExitGroup, Workspace) {
@@ -114,7 +115,7 @@ async fn segment_of_an_unknown_version_is_refused_and_kept() {
     let paths = workspace.list_spool_files();
     flip_bit(&paths[0], 9);
     let error = drain_spool(&get_key(), &workspace.inbox).unwrap_err();
-    assert!(matches!(error, NewsroomError::FormatVersion { version: 257, .. }), "{error}");
+    assert!(matches!(error, NewsroomError::FormatVersion { version: 258, .. }), "{error}");
     assert_eq!(workspace.list_spool_files(), paths);
 }
 
@@ -131,13 +132,22 @@ fn copy_files(source_directory: &Path, target_directory: &Path) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn sample_of_format_version_1_opens() {
+async fn check_sample(sample_directory: &str) {
     let workspace = Workspace::new();
-    copy_files(SAMPLE_DIRECTORY.as_ref(), &workspace.get_spool_directory());
+    copy_files(sample_directory.as_ref(), &workspace.get_spool_directory());
     MockExitGroup::start(&[]).await.run_follower(Follower::start, &workspace.inbox).await;
     assert_eq!(workspace.count_tips(), 1);
     assert_eq!(workspace.inbox.get_cursor(CASCADE).unwrap(), BatchNumber(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sample_of_format_version_1_opens() {
+    check_sample("tests/newsroom/samples/spool-v1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sample_of_format_version_2_opens() {
+    check_sample(SAMPLE_DIRECTORY).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -94,7 +94,8 @@ impl Arguments {
         printer.print_new_tips()?;
         let (stalled_cascades, progress) = result?;
         drain_result?;
-        for CascadeProgress { cascade, skipped_batch, .. } in progress {
+        for CascadeProgress { cascade, stored_batch, skipped_batch, .. } in progress {
+            mailbox.inbox.verify_cursor(cascade, stored_batch)?;
             if let Some(batch) = skipped_batch {
                 eprintln!(
                     "note: cascade {cascade} had deleted the batches up to {batch}. They are older \
