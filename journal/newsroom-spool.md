@@ -69,3 +69,29 @@ show the inbox's pace. They still follow the spool, which is fsynced on the inbo
 
 The cursor table changed anyway, so each row also got a checksum. Opening an inbox of version 1 converts the table in one
 transaction, and has to trust its values.
+
+## A small disk
+
+With under 1 GiB free, each append first drained the spool, which restored the leak of the control.
+
+| Option | Outcome |
+|---|---|
+| Stop when the disk is nearly full | Rejected on paper. The difference between two runs' volumes is the size of the first one's tips. |
+| Wait while the spool's real size exceeds a limit | Rejected on paper. That size depends on the inbox's pace. |
+| Disconnect `serve` after each capacity's worth, for a fixed time | Rejected on paper. It would interrupt a newsroom that is current. |
+| Pace by a model of the spool that drains at a fixed rate, with a capacity that is a power of two | Chosen. `fetch` has no drain while it is connected, so it stops at the capacity. |
+
+Seconds until the request for the last of 200 batches of 1,000 entries: the median and range of 5 runs on 5 cores, at
+load averages of up to 90. The free space is a limit in the test, not a real disk of that size.
+
+| Own entries | Control, which waits for the inbox | `serve` with 900 MiB free | `serve` with 70 GiB free |
+|---|---|---|---|
+| None | 0.54 (0.53–0.62) | 7.08 (7.00–7.81) | 0.95 (0.41–1.27) |
+| An eighth | 0.82 (0.80–0.90) | 7.06 (7.06–7.88) | 0.86 (0.38–1.12) |
+| All | 4.34 (4.12–4.74) | 7.10 (6.94–7.61) | 1.05 (0.43–1.13) |
+
+The model drains at 8 MiB/s, about a sixth of the rate measured above for a bucket of own tips (200,000 in 8.8 s). The
+price is that `serve` sustains at most 4,000 entries a second once the excess has reached the capacity. An inbox that is
+slower than the model can use up the slack of two more capacities, and the download then fails, which relays can see.
+
+What remains is that tips use disk space: each halving of the free space halves the next run's capacity.

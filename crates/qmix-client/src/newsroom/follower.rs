@@ -55,6 +55,7 @@ impl Follower {
 
     /// Like [`Follower::start`], but leaves the entries in the spool, so nothing that the process
     /// does depends on its tips. Disconnect, and then call [`drain_spool`](super::drain_spool).
+    /// It stops with [`NewsroomError::SpoolFull`] at an eighth to a quarter of the free disk space.
     pub fn start_download(
         network: &ExitNetwork,
         key: NewsroomKey,
@@ -91,7 +92,8 @@ impl Follower {
             Opening::BeforeAcknowledgement => None,
             _ => Spool::open(&recipients[0].key, &recipients[0].inbox)?,
         };
-        let sink = Arc::new(Sink::new(directory.network, recipients, spool)?);
+        let has_drain_task = opening == Opening::InBackground;
+        let sink = Arc::new(Sink::new(directory.network, recipients, spool, has_drain_task)?);
         let (sender, subscriptions) = watch::channel(Subscriptions::new());
         let mut supervisor = Supervisor {
             network: network.clone(),
@@ -104,7 +106,7 @@ impl Follower {
         supervisor.update_subscriptions();
         let (mut tasks, (sender, drained_count)) = (JoinSet::new(), watch::channel(0));
         tasks.spawn(supervisor.run());
-        if opening == Opening::InBackground {
+        if has_drain_task {
             tasks.spawn(sink.clone().drain_continuously(sender));
         }
         let spooled_count = sink.spooled_count.subscribe();

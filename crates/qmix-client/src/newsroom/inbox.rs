@@ -69,6 +69,7 @@ pub struct Inbox {
     connection: Arc<Mutex<Connection>>,
     path: Arc<Path>,
     spool_directory: Option<Arc<Path>>,
+    pub(super) max_available_bytes: u64,
 }
 
 impl Inbox {
@@ -106,6 +107,7 @@ impl Inbox {
             connection: Arc::new(Mutex::new(connection)),
             path: path.into(),
             spool_directory: None,
+            max_available_bytes: u64::MAX,
         };
         let format = inbox.run(|connection| {
             connection.busy_timeout(BUSY_TIMEOUT)?;
@@ -147,6 +149,11 @@ impl Inbox {
             )
         })?;
         Ok(inbox)
+    }
+
+    /// Makes followers size the spool as if the disk had at most `max_available_bytes` free.
+    pub fn with_max_available_bytes(self, max_available_bytes: u64) -> Self {
+        Self { max_available_bytes, ..self }
     }
 
     pub fn path(&self) -> &Path {

@@ -51,6 +51,7 @@ mod position;
 mod segment;
 mod sink;
 mod spool;
+mod spool_model;
 mod subscription;
 
 use std::io;
@@ -103,6 +104,18 @@ pub enum NewsroomError {
          downloaded again if the relays still have them, and are lost otherwise"
     )]
     MissingSegment { path: PathBuf, cascade: CascadeId, batch: BatchNumber },
+    #[error(
+        "the free disk space limits one download into {path} to {} MiB; the relays keep the rest \
+         for the next scheduled run, and more free space raises the limit",
+        capacity_bytes >> 20
+    )]
+    SpoolFull { path: PathBuf, capacity_bytes: u64 },
+    #[error(
+        "the disk of {path} has {} MiB free, and the download needs {} MiB; the relays keep the rest",
+        free_bytes >> 20,
+        required_bytes >> 20
+    )]
+    DiskLow { path: PathBuf, free_bytes: u64, required_bytes: u64 },
     #[error("the tip is deleted, but another process that reads {path} delays its erasure")]
     ErasureBlocked { path: PathBuf },
 }

@@ -79,6 +79,10 @@ impl Header {
 }
 
 impl Segment {
+    pub fn count_entry_bytes(&self) -> u64 {
+        self.pages.iter().map(|(_, entries)| entries.len() as u64).sum()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let (file_key, range) = (rand::random(), self.range);
         let header = Header { magic: MAGIC, version: FORMAT_VERSION, file_key, range };

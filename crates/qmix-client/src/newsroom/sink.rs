@@ -1,15 +1,18 @@
 //! Where the subscriptions of a follower store what they download.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use qmix_crypto::Digest;
 use qmix_protocol::CascadeId;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use super::cursor_table::Cursors;
 use super::position::BucketPosition;
 use super::segment::Segment;
 use super::spool::Spool;
+use super::spool_model::{DrainState, SpoolModel};
 use super::{Inbox, NewsroomError, NewsroomKey};
 use crate::threads::{run_blocking, run_computation};
 
@@ -25,6 +28,9 @@ pub(super) struct Sink {
     pub recipients: Vec<Recipient>,
     /// The spool of the only recipient. Without it, tips go straight to the inboxes.
     spool: Option<Arc<Spool>>,
+    spool_model: Mutex<SpoolModel>,
+    /// Whether [`Sink::drain_continuously`] runs.
+    has_drain_task: bool,
     /// The cursors of each recipient when the follower started.
     start_cursors: Vec<Cursors>,
     /// The cursors that the inbox must reach when the spool is drained.
@@ -40,18 +46,22 @@ impl Sink {
         network: Digest,
         recipients: Vec<Recipient>,
         spool: Option<Spool>,
+        has_drain_task: bool,
     ) -> Result<Self, NewsroomError> {
         let read_cursors = |recipient: &Recipient| match &spool {
             Some(spool) => spool.read_cursors(),
             None => recipient.inbox.list_cursors(),
         };
         let start_cursors = recipients.iter().map(read_cursors).collect::<Result<Vec<_>, _>>()?;
+        let capacity_bytes = spool.as_ref().map_or(0, |spool| spool.capacity_bytes);
         Ok(Self {
             network,
             spooled_cursors: Mutex::new(start_cursors[0].clone()),
             start_cursors,
             recipients,
             spool: spool.map(Arc::new),
+            spool_model: Mutex::new(SpoolModel::new(capacity_bytes, Instant::now())),
+            has_drain_task,
             spooled_count: watch::Sender::new(1),
             drain_pauses: watch::Sender::default(),
         })
@@ -66,14 +76,24 @@ impl Sink {
         self.spooled_cursors.lock().expect("no holder panics")
     }
 
+    /// Returns the time for which the caller must wait, without pausing the drain, before it stores
+    /// `segment`. The result does not depend on the tips.
+    pub fn reserve_space(&self, segment: &Segment) -> Result<Duration, NewsroomError> {
+        let Some(spool) = &self.spool else { return Ok(Duration::ZERO) };
+        let state = match (self.has_drain_task, self.drain_pauses.is_closed()) {
+            (false, _) => DrainState::Disabled,
+            (true, false) => DrainState::Paused,
+            (true, true) => DrainState::Running,
+        };
+        let mut model = self.spool_model.lock().expect("no holder panics");
+        let delay = model.reserve_bytes(segment.count_entry_bytes(), state, Instant::now());
+        delay.ok_or_else(|| spool.build_full_error())
+    }
+
     /// Returns once the tips of `segment` are durable.
     pub async fn store_segment(self: Arc<Self>, segment: Segment) -> Result<(), NewsroomError> {
         let Some(spool) = self.spool.clone() else { return self.store_directly(segment).await };
         run_blocking(move || {
-            if spool.is_disk_low() {
-                spool.drain_segments(|| true)?;
-                self.recipients[0].arrival.notify_one();
-            }
             spool.append_segment(&segment)?;
             self.lock_spooled_cursors().insert(segment.range.cascade, segment.range.end);
             self.spooled_count.send_modify(|count| *count += 1);
@@ -152,33 +172,36 @@ impl Sink {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::newsroom::position::PageRange;
     use qmix_protocol::BatchNumber;
 
+    use super::*;
+    use crate::newsroom::position::PageRange;
+
     #[tokio::test]
-    async fn spool_holds_one_segment_while_disk_space_is_low() {
-        for (min_free_bytes, expected_count) in [(0, 3), (u64::MAX, 1)] {
+    async fn spool_takes_no_segment_while_disk_space_is_low() {
+        for (capacity_bytes, expected_count) in [(0, 3), (u64::MAX, 0)] {
             let (root, key) = (tempfile::tempdir().unwrap(), NewsroomKey::generate());
             let inbox = Inbox::open(&root.path().join("inbox")).unwrap();
             inbox.bind_owner(Digest::default(), key.get_public().sealing_key).unwrap();
             let mut spool = Spool::open(&key, &inbox).unwrap().unwrap();
-            spool.min_free_bytes = min_free_bytes;
+            spool.capacity_bytes = capacity_bytes;
             let recipients = vec![Recipient { key, inbox, arrival: Notify::new() }];
-            let sink = Arc::new(Sink::new(Digest::default(), recipients, Some(spool)).unwrap());
+            let sink =
+                Arc::new(Sink::new(Digest::default(), recipients, Some(spool), false).unwrap());
             for previous_batch in (0..3).map(BatchNumber) {
-                let (cascade, completed_batch) = (CascadeId(0), previous_batch.next());
                 let [start, end] =
-                    [previous_batch, completed_batch].map(BucketPosition::after_batch);
-                let range = PageRange { cascade, start, end };
-                sink.clone().store_segment(Segment { range, pages: Vec::new() }).await.unwrap();
+                    [previous_batch, previous_batch.next()].map(BucketPosition::after_batch);
+                let range = PageRange { cascade: CascadeId(0), start, end };
+                let result = sink.clone().store_segment(Segment { range, pages: Vec::new() }).await;
+                assert_eq!(
+                    matches!(result, Err(NewsroomError::DiskLow { .. })),
+                    expected_count == 0
+                );
             }
             let spool = sink.spool.as_ref().unwrap();
             assert_eq!(spool.list_segments().unwrap().len(), expected_count);
-            assert_eq!(
-                spool.read_cursors().unwrap()[&CascadeId(0)].completed_batch,
-                BatchNumber(3)
-            );
+            let cursor = spool.read_cursors().unwrap().remove(&CascadeId(0)).unwrap_or_default();
+            assert_eq!(cursor.completed_batch.index(), expected_count);
         }
     }
 }

@@ -15,11 +15,10 @@ use qmix_crypto::{Digest, TipId, hash_value};
 use super::cursor_table::Cursors;
 use super::position::PageRange;
 use super::segment::{DecodeError, ERASED_PREFIX_BYTES, FORMAT_VERSION, Segment};
+use super::spool_model::compute_capacity;
 use super::{Inbox, NewsroomError, NewsroomKey};
 use crate::files::{create_directory, get_parent_directory, sync_directory, write_secret_file};
 
-/// With less free space, the spool must be emptied before it grows, or its tips might not fit.
-const MIN_FREE_BYTES: u64 = 1 << 30;
 /// The prefix of a file that [`write_secret_file`] has not finished.
 const TEMPORARY_PREFIX: &str = ".tmp";
 
@@ -47,7 +46,7 @@ pub(super) struct Spool {
     /// Identifies the mailbox, since another one's inbox may have had the same path.
     name_prefix: String,
     next_sequence: AtomicU64,
-    pub min_free_bytes: u64,
+    pub capacity_bytes: u64,
 }
 
 impl Spool {
@@ -58,20 +57,24 @@ impl Spool {
             return Err(NewsroomError::WrongOwner { path: inbox.path().into() });
         }
         let Some(directory) = inbox.spool_directory() else { return Ok(None) };
-        let spool = Self {
+        let mut spool = Self {
             key: key.clone(),
             inbox: inbox.clone(),
             network,
             directory: directory.into(),
             name_prefix: hex::encode(&hash_value("qmix/spool-owner", &owner).0[..8]),
             next_sequence: AtomicU64::new(0),
-            min_free_bytes: MIN_FREE_BYTES,
+            capacity_bytes: 0,
         };
         ignore_missing_file(spool.recover_from_crash(), directory)?;
         let parse_sequence =
             |path: &PathBuf| path.file_name()?.to_str()?.split('-').nth(1)?.parse::<u64>().ok();
-        let last_sequence = spool.list_segments()?.iter().filter_map(parse_sequence).max();
+        let paths = spool.list_segments()?;
+        let last_sequence = paths.iter().filter_map(parse_sequence).max();
         spool.next_sequence.store(last_sequence.unwrap_or(0).saturating_add(1), Ordering::Relaxed);
+        let sizes = paths.iter().filter_map(|path| Some(path.metadata().ok()?.len()));
+        let available_bytes = sizes.fold(spool.measure_free_bytes(), u64::saturating_add);
+        spool.capacity_bytes = compute_capacity(available_bytes.min(inbox.max_available_bytes));
         Ok(Some(spool))
     }
 
@@ -129,13 +132,27 @@ impl Spool {
         Ok(cursors)
     }
 
-    pub fn is_disk_low(&self) -> bool {
-        rustix::fs::statvfs(get_parent_directory(&self.directory))
-            .is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < self.min_free_bytes)
+    /// Returns `u64::MAX` if the file system does not report its size.
+    fn measure_free_bytes(&self) -> u64 {
+        let disk = rustix::fs::statvfs(get_parent_directory(&self.directory)).ok();
+        disk.filter(|disk| disk.f_blocks > 0)
+            .map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
-    /// Writes `segment` durably.
+    pub fn build_full_error(&self) -> NewsroomError {
+        NewsroomError::SpoolFull {
+            path: self.directory.clone(),
+            capacity_bytes: self.capacity_bytes,
+        }
+    }
+
+    /// Writes `segment` durably. Fails before the disk is too full to drain the spool.
     pub fn append_segment(&self, segment: &Segment) -> Result<(), NewsroomError> {
+        let (free_bytes, required_bytes) = (self.measure_free_bytes(), self.capacity_bytes);
+        if free_bytes < required_bytes {
+            let path = self.directory.clone();
+            return Err(NewsroomError::DiskLow { path, free_bytes, required_bytes });
+        }
         // The lock keeps another process from taking the temporary file for that of a crash.
         let lock_directory = || {
             create_directory(&self.directory, 0o700)?;

@@ -9,7 +9,7 @@ use qmix_protocol::mailbox::VerifiedPage;
 use qmix_protocol::{BatchNumber, CascadeId, MemberIndex};
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout};
 
 use super::NewsroomError;
 use super::position::{BucketPosition, PageRange};
@@ -70,16 +70,21 @@ impl Subscription {
                 }
             };
             let Some(chunk) = chunk else { return Ok(()) };
+            let segment = build_segment(cascade, position, &chunk);
+            position = segment.range.end;
+            let delay = self.sink.reserve_space(&segment)?;
             if chunk.is_full {
                 pause_end = Instant::now() + DRAIN_PAUSE_DURATION;
             }
             let completed_batch = chunk.completed_batch;
             let lag_batch_count = self.group.get_latest_batch().0.saturating_sub(completed_batch.0);
             drain_pause = (lag_batch_count > MAX_CURRENT_LAG_BATCH_COUNT
+                && delay.is_zero()
                 && Instant::now() < pause_end)
                 .then(|| self.sink.pause_draining());
-            let segment = build_segment(cascade, position, &chunk);
-            position = segment.range.end;
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
             let _guard = self.write_lock.lock().await;
             self.sink.clone().store_segment(segment).await?;
             self.cursor.send_modify(|cursor| {

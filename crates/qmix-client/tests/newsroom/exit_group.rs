@@ -28,6 +28,7 @@ use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::https::HttpsServer;
 
@@ -188,6 +189,14 @@ impl MockExitGroup {
     }
 }
 
+pub async fn wait_for_error(mut follower: Follower) -> NewsroomError {
+    loop {
+        if let Err(error) = timeout(TIMEOUT, follower.next_tips()).await.unwrap() {
+            return error;
+        }
+    }
+}
+
 /// An inbox on disk.
 pub struct Workspace {
     pub inbox: Inbox,
@@ -198,6 +207,11 @@ impl Workspace {
     pub fn new() -> Self {
         let root = TempDir::new().unwrap();
         Self { inbox: Inbox::open(&root.path().join("inbox")).unwrap(), root }
+    }
+
+    pub fn with_available_bytes(available_bytes: u64) -> Self {
+        let Self { inbox, root } = Self::new();
+        Self { inbox: inbox.with_max_available_bytes(available_bytes), root }
     }
 
     pub fn count_tips(&self) -> u64 {

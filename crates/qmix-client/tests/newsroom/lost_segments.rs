@@ -6,9 +6,10 @@ use std::path::Path;
 use bytes::Bytes;
 use qmix_client::newsroom::{Follower, drain_spool};
 use qmix_protocol::BatchNumber;
-use tokio::time::timeout;
 
-use crate::exit_group::{CASCADE, MockExitGroup, TIMEOUT, Workspace, build_entries, get_key};
+use crate::exit_group::{
+    CASCADE, MockExitGroup, Workspace, build_entries, get_key, wait_for_error,
+};
 
 /// Each page has one tip. A segment has at most 16 pages, so the batch spans at least 3.
 const PAGE_COUNT: u64 = 34;
@@ -81,15 +82,10 @@ async fn restarted_follower_downloads_an_incomplete_batch_again() {
 async fn running_follower_reports_a_lost_segment() {
     let (group, workspace) = (MockExitGroup::start(&[build_large_batch()]).await, Workspace::new());
     group.run_follower(Follower::start_download, &workspace.inbox).await;
-    let mut follower = group.start_follower(Follower::start, &workspace.inbox);
+    let follower = group.start_follower(Follower::start, &workspace.inbox);
     fs::remove_file(&workspace.list_spool_files()[1]).unwrap();
-    let error = loop {
-        if let Err(error) = timeout(TIMEOUT, follower.next_tips()).await.unwrap() {
-            break error;
-        }
-    };
+    let error = wait_for_error(follower).await;
     assert!(error.to_string().contains("lost a part of batch 1"), "{error}");
-    drop(follower);
     group.run_follower(Follower::start, &workspace.inbox).await;
     assert_eq!(workspace.count_tips(), PAGE_COUNT);
 }

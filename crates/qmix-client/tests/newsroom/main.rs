@@ -5,5 +5,6 @@ mod exit_group;
 mod https;
 mod inbox;
 mod lost_segments;
+mod low_disk;
 mod spool;
 mod timing;

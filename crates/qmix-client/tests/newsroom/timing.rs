@@ -51,18 +51,21 @@ async fn stalled_inbox_delays_neither_downloads_nor_acknowledgements() {
 async fn measure_download_time_by_own_share() {
     const BATCH_COUNT: u64 = 200;
     const ENTRY_COUNT: usize = 1000;
-    let followers: [(_, StartFunction); 3] = [
-        ("without spool", START_WITHOUT_SPOOL),
-        ("serve", Follower::start),
-        ("fetch", Follower::start_download),
+    let followers: [(_, StartFunction, u64); 4] = [
+        ("without spool", START_WITHOUT_SPOOL, u64::MAX),
+        ("serve", Follower::start, u64::MAX),
+        ("fetch", Follower::start_download, u64::MAX),
+        ("serve with 900 MiB free", Follower::start, 900 << 20),
     ];
     let backlogs = [0, ENTRY_COUNT / 8, ENTRY_COUNT].map(|tip_count| {
         (tip_count, Vec::from_iter((0..BATCH_COUNT).map(|_| build_entries(ENTRY_COUNT, tip_count))))
     });
-    for (name, start) in followers {
+    for (name, start, available_bytes) in followers {
         for (tip_count, entry_lists) in std::iter::repeat_n(&backlogs, 5).flatten() {
-            let (mut group, workspace) =
-                (MockExitGroup::start(entry_lists).await, Workspace::new());
+            let (mut group, workspace) = (
+                MockExitGroup::start(entry_lists).await,
+                Workspace::with_available_bytes(available_bytes),
+            );
             // The last write of the previous follower may still be running.
             tokio::time::sleep(Duration::from_millis(500)).await;
             let start_time = Instant::now();
