@@ -95,3 +95,8 @@ price is that `serve` sustains at most 4,000 entries a second once the excess ha
 slower than the model can use up the slack of two more capacities, and the download then fails, which relays can see.
 
 What remains is that tips use disk space: each halving of the free space halves the next run's capacity.
+
+## Damaged tips in lists
+
+The page marks a damaged tip instead of hiding it: after one flipped bit the rest of the text is still there, and the
+relays have deleted their copy. Exports omit it, because their formats have no field for a warning.

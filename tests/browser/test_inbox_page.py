@@ -1,8 +1,10 @@
 """The inbox page, against a real network. Screenshots go to target/screenshots."""
 
 import csv
+import sqlite3
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 from playwright.sync_api import Page, expect
@@ -114,6 +116,35 @@ def test_hostile_tips_stay_text(
 
     listing = subprocess.check_output([BINARY, "newsroom", "list", *arguments[-2:]], text=True)
     assert f"  | {escaped}\n" in listing
+
+
+def test_damaged_tip_is_marked_and_hides_no_other_tip(
+    devnet: Devnet, start_server: StartServer, page: Page
+) -> None:
+    send_tips(devnet, "newsroom-15", [b"intact", b"original"])
+    devnet.wait_for_tips("newsroom-15", 2)
+    arguments = devnet.get_newsroom_arguments("newsroom-15")
+    with closing(sqlite3.connect(arguments[-1])) as connection, connection:
+        connection.execute("UPDATE tips SET body = ? WHERE body = ?", [b"altered", b"original"])
+    page.goto(start_server("newsroom", "serve", *arguments))
+    rows, notice = page.locator(".tip-row"), page.locator("#damage-notice")
+    expect(rows).to_have_count(2)
+    rows.filter(has_not_text="(damaged)").click()
+    expect(page.locator("#reader-text")).to_have_text("intact")
+    expect(notice).to_be_hidden()
+
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Export CSV").click()
+    with download.value.path().open(encoding="utf-8-sig", newline="") as file:
+        assert [row["text"] for row in csv.DictReader(file)] == ["intact"]
+    expect(page.locator("#export-notice")).to_contain_text("The last export is incomplete")
+
+    rows.filter(has_text="(damaged)").click()
+    expect(notice).to_be_visible()
+    page.screenshot(path=SCREENSHOTS / "inbox-damaged.png")
+    page.locator("#delete").click()
+    page.locator("#confirm-delete").click()
+    expect(rows).to_have_count(1)
 
 
 def test_other_sites_cannot_read_or_delete(

@@ -116,18 +116,38 @@ fn altered_tip_causes_an_error_and_hides_no_other_tip() {
         let offset = bytes.windows(original.len()).position(|window| window == original).unwrap();
         bytes[offset + 1] ^= 1;
         fs::write(workspace.get_path("inbox"), bytes).unwrap();
-
-        let output = workspace.run_command("list --store inbox");
-        assert_exit_code(&output, 1, "is damaged: tip 2");
-        let listing = String::from_utf8(output.stdout).unwrap();
-        let bodies = listing.lines().filter_map(|line| line.strip_prefix("  | "));
-        assert_eq!(Vec::from_iter(bodies), ["first", "third"]);
-        assert_exit_code(&workspace.run_command("export --store inbox --output csv"), 1, "tip 2");
-        let inbox = Inbox::open(&workspace.get_path("inbox")).unwrap();
-        for result in [inbox.list_tips(0, 3), inbox.search_tips(&Default::default(), 3)] {
-            assert!(matches!(result, Err(NewsroomError::DamagedTip { sequence: 2, .. })));
-        }
+        assert_only_second_tip_is_damaged(&workspace);
     }
+}
+
+#[test]
+fn tip_with_an_invalid_column_hides_no_other_tip() {
+    for assignment in
+        ["tip_id = x'02'", "body = 7", "received_at = -1", "received_at = 1 << 60", "is_read = 'a'"]
+    {
+        let workspace = Workspace::new(&[b"first", b"second", b"third"]);
+        let connection = rusqlite::Connection::open(workspace.get_path("inbox")).unwrap();
+        connection
+            .execute(&format!("UPDATE tips SET {assignment} WHERE sequence = 2"), [])
+            .unwrap();
+        assert_only_second_tip_is_damaged(&workspace);
+    }
+}
+
+fn assert_only_second_tip_is_damaged(workspace: &Workspace) {
+    let output = workspace.run_command("list --store inbox");
+    assert_exit_code(&output, 1, "is damaged: tip 2");
+    let listing = String::from_utf8(output.stdout).unwrap();
+    let bodies = listing.lines().filter_map(|line| line.strip_prefix("  | "));
+    assert_eq!(Vec::from_iter(bodies), ["first", "third"]);
+    assert_exit_code(&workspace.run_command("export --store inbox --output csv"), 1, "tip 2");
+    let table = fs::read_to_string(workspace.get_path("csv")).unwrap();
+    let cells = table.lines().filter_map(|row| row.split('"').nth(1));
+    assert_eq!(Vec::from_iter(cells), ["first", "third"]);
+    let inbox = Inbox::open(&workspace.get_path("inbox")).unwrap();
+    assert!(matches!(inbox.list_tips(0, 3), Err(NewsroomError::DamagedTip { sequence: 2, .. })));
+    let tips = inbox.search_tips(&Default::default(), 3).unwrap();
+    assert_eq!(Vec::from_iter(tips.iter().map(|tip| tip.is_damaged)), [false, true, false]);
 }
 
 #[test]

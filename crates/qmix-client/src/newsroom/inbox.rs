@@ -23,6 +23,8 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// An exact arrival time would tell whoever seizes the inbox which batch held the tip, and with
 /// that which few connections can have sent it.
 const ARRIVAL_RESOLUTION_SECONDS: u64 = 3600;
+/// The start of the year 9999. Later times cannot be formatted.
+const MAX_UNIX_SECONDS: u64 = 253_370_764_800;
 const SCHEMA: &str = "
     CREATE TABLE owner (network BLOB NOT NULL, sealing_key BLOB NOT NULL);
     CREATE TABLE tip_digests (digest BLOB PRIMARY KEY) WITHOUT ROWID;
@@ -46,6 +48,9 @@ pub struct StoredTip {
     pub received_at: u64,
     pub is_read: bool,
     pub body: Vec<u8>,
+    /// The stored row has changed, so any other field may be wrong. Only [`Inbox::search_tips`]
+    /// returns such tips.
+    pub is_damaged: bool,
 }
 
 /// Selects tips for [`Inbox::search_tips`].
@@ -290,40 +295,41 @@ impl Inbox {
 
     /// Returns the first `limit` tips whose sequence is above `after`, oldest first.
     pub fn list_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
-        let tips = self.list_unverified_tips(after, limit)?;
-        self.verify_tips(&tips).map(|()| tips)
+        let tips = self.list_marked_tips(after, limit)?;
+        let damaged_tips = tips.iter().filter(|tip| tip.is_damaged);
+        self.report_damage(damaged_tips.map(|tip| tip.sequence).collect()).map(|()| tips)
+    }
+
+    /// Fails unless `damaged_sequences` is empty.
+    fn report_damage(&self, damaged_sequences: Vec<u64>) -> Result<(), NewsroomError> {
+        let (path, damaged_count) = (self.path.to_path_buf(), damaged_sequences.len());
+        damaged_sequences.first().map_or(Ok(()), |&sequence| {
+            Err(NewsroomError::DamagedTip { path, sequence, damaged_count })
+        })
     }
 
     /// SQLite has no checksums, but the hash that discards repeats of a tip also reveals a change.
-    fn verify_tips(&self, tips: &[StoredTip]) -> Result<(), NewsroomError> {
-        let damaged_sequence = self.run(|connection| {
+    fn mark_damaged_tips(&self, mut tips: Vec<StoredTip>) -> Result<Vec<StoredTip>, NewsroomError> {
+        self.run(|connection| {
             let snapshot = connection.transaction()?;
             // Format version 1 also allows a file without any hash, which cannot be verified.
             let mut query = snapshot.prepare_cached(
                 "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)",
             )?;
-            for tip in tips {
-                if !query.exists([hash_tip(tip.tip_id, &tip.body)])? {
-                    return Ok(Some(tip.sequence));
-                }
+            for tip in &mut tips {
+                tip.is_damaged |= !query.exists([hash_tip(tip.tip_id, &tip.body)])?;
             }
-            Ok(None)
-        })?;
-        damaged_sequence.map_or(Ok(()), |sequence| {
-            Err(NewsroomError::DamagedTip { path: self.path.to_path_buf(), sequence })
+            Ok(tips)
         })
     }
 
-    fn list_unverified_tips(
-        &self,
-        after: u64,
-        limit: usize,
-    ) -> Result<Vec<StoredTip>, NewsroomError> {
+    fn list_marked_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
         let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence > ?1 ORDER BY sequence");
         self.run(|connection| {
             let read_row = |row: &Row| read_tip(row, after.saturating_add(1)..);
             connection.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect()
         })
+        .and_then(|tips| self.mark_damaged_tips(tips))
     }
 
     /// Calls `visit` with every tip, oldest first, without holding them all in memory. A damaged
@@ -332,15 +338,16 @@ impl Inbox {
         &self,
         mut visit: impl FnMut(&StoredTip) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (mut after, mut outcome) = (0, Ok(()));
+        let (mut after, mut damaged_sequences) = (0, Vec::new());
         loop {
-            let tips = self.list_unverified_tips(after, 1024)?;
-            let Some(last_tip) = tips.last() else { return Ok(outcome?) };
+            let tips = self.list_marked_tips(after, 1024)?;
+            let Some(last_tip) = tips.last() else {
+                return Ok(self.report_damage(damaged_sequences)?);
+            };
             after = last_tip.sequence;
-            let are_all_intact = self.verify_tips(&tips).is_ok();
             for tip in &tips {
-                if !are_all_intact && let Err(error) = self.verify_tips(std::slice::from_ref(tip)) {
-                    outcome = outcome.and(Err(error));
+                if tip.is_damaged {
+                    damaged_sequences.push(tip.sequence);
                 } else {
                     visit(tip)?;
                 }
@@ -348,8 +355,8 @@ impl Inbox {
         }
     }
 
-    /// Returns the first `limit` tips that match `filter`, newest first. It scans the tips, because
-    /// a search index would keep the words of deleted ones.
+    /// Returns the first `limit` tips that match `filter`, newest first, including damaged ones. It
+    /// scans the tips, because a search index would keep the words of deleted ones.
     pub fn search_tips(
         &self,
         filter: &TipFilter,
@@ -377,7 +384,7 @@ impl Inbox {
             before = last_tip.sequence;
             matches.extend(tips.into_iter().filter(is_match).take(limit - matches.len()));
         }
-        self.verify_tips(&matches).map(|()| matches)
+        self.mark_damaged_tips(matches)
     }
 
     /// Returns the highest sequence that any tip has had, or 0.
@@ -435,11 +442,16 @@ fn read_tip(row: &Row, queried_sequences: impl RangeBounds<u64>) -> rusqlite::Re
             Some(message),
         ));
     }
+    // Damage can change a column's type as well as its value.
+    let (tip_id, is_read) = (row.get(1).ok(), row.get(3).ok());
+    let received_at = row.get(2).ok().filter(|&seconds: &u64| seconds <= MAX_UNIX_SECONDS);
+    let body = row.get_ref(4)?.as_bytes().ok();
     Ok(StoredTip {
         sequence,
-        tip_id: TipId(row.get(1)?),
-        received_at: row.get(2)?,
-        is_read: row.get(3)?,
-        body: row.get(4)?,
+        tip_id: TipId(tip_id.unwrap_or_default()),
+        received_at: received_at.unwrap_or_default(),
+        is_read: is_read.unwrap_or_default(),
+        body: body.unwrap_or_default().into(),
+        is_damaged: tip_id.and(received_at).and(is_read).and(body).is_none(),
     })
 }

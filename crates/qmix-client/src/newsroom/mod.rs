@@ -92,8 +92,11 @@ pub enum NewsroomError {
     FormatVersion { path: PathBuf, version: i32, expected: i32 },
     #[error("the inbox {path} belongs to another key or network")]
     WrongOwner { path: PathBuf },
-    #[error("the inbox {path} is damaged: tip {sequence} does not match its hash")]
-    DamagedTip { path: PathBuf, sequence: u64 },
+    #[error(
+        "the inbox {path} is damaged: tip {sequence} has changed since it was stored (damaged tips: \
+         {damaged_count}); the inbox page shows what remains of each"
+    )]
+    DamagedTip { path: PathBuf, sequence: u64, damaged_count: usize },
     #[error(
         "the download {path} is damaged; its tips arrive in the next run if the relays still have \
          them, and are lost otherwise"

@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use qmix_client::files::{create_secret_file, persist_new_file};
 use qmix_client::newsroom::{Inbox, NewsroomKey, restore_backup, write_backup};
 
-use super::format::{TipFormat, TipWriter, describe_tip_count};
+use super::format::{TipFormat, describe_tip_count};
+use super::write_tips;
 use crate::exit::{ExitStatus, WithExitStatus};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,19 +31,15 @@ impl ExportArguments {
         let file = create_secret_file(&self.output).with_exit_status(ExitStatus::BadInput)?;
         let total_count = inbox.count_tips()?.total;
         let (mut report_progress, mut tip_count) = (build_progress_reporter(), 0);
-        let mut write_tips = || {
-            let mut writer = TipWriter::new(self.format, file.as_file())?;
-            inbox.visit_tips(|tip| {
-                tip_count += 1;
-                report_progress(tip_count as f64 / total_count.max(tip_count) as f64);
-                anyhow::Ok(writer.write_tip(tip)?)
-            })?;
-            anyhow::Ok(writer.flush()?)
+        let report_tip = || {
+            tip_count += 1;
+            report_progress(tip_count as f64 / total_count.max(tip_count) as f64);
         };
-        write_tips().with_context(|| format!("cannot export to {}", self.output.display()))?;
+        let damage = write_tips(&inbox, self.format, file.as_file(), report_tip)
+            .with_context(|| format!("cannot export to {}", self.output.display()))?;
         persist_new_file(file, &self.output)?;
         eprintln!("Wrote {} to {}.", describe_tip_count(tip_count), self.output.display());
-        Ok(())
+        damage.map_or(Ok(()), Err).context("the export is incomplete")
     }
 }
 

@@ -86,9 +86,9 @@ impl Arguments {
             Command::List { store, json } => {
                 let inbox = Inbox::open_existing(&store).with_exit_status(ExitStatus::BadInput)?;
                 let format = if json { TipFormat::Json } else { TipFormat::Text };
-                match write_tips(&inbox, format, io::stdout().lock()) {
+                match write_tips(&inbox, format, io::stdout().lock(), || ()) {
                     Err(error) if is_broken_pipe(&error) => Ok(()),
-                    result => result,
+                    result => result?.map_or(Ok(()), |damage| Err(damage.into())),
                 }
             }
         }
@@ -99,10 +99,24 @@ fn is_broken_pipe(error: &anyhow::Error) -> bool {
     error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
 }
 
-fn write_tips(inbox: &Inbox, format: TipFormat, output: impl Write) -> Result<()> {
+/// Writes every intact tip and calls `report_tip` for each. Returns the error that describes the
+/// damaged tips, if any were omitted.
+fn write_tips(
+    inbox: &Inbox,
+    format: TipFormat,
+    output: impl Write,
+    mut report_tip: impl FnMut(),
+) -> Result<Option<NewsroomError>> {
     let mut writer = TipWriter::new(format, output)?;
-    inbox.visit_tips(|tip| anyhow::Ok(writer.write_tip(tip)?))?;
-    Ok(writer.flush()?)
+    let result = inbox.visit_tips(|tip| {
+        report_tip();
+        anyhow::Ok(writer.write_tip(tip)?)
+    });
+    writer.flush()?;
+    match result.err().map(anyhow::Error::downcast).transpose()? {
+        damage @ (None | Some(NewsroomError::DamagedTip { .. })) => Ok(damage),
+        Some(error) => Err(error.into()),
+    }
 }
 
 /// The arguments of every command that follows a mailbox.

@@ -46,6 +46,8 @@ struct PageState {
     mailbox: OpenMailbox,
     /// The running follower, or the error that stopped the last one.
     monitor: watch::Sender<Result<FollowerMonitor, String>>,
+    /// Describes the damaged tips that the last export omitted.
+    export_warning: watch::Sender<Option<String>>,
 }
 
 impl Arguments {
@@ -54,7 +56,7 @@ impl Arguments {
         let server = PageServer::bind(&self.page).await?;
         let follower = mailbox.start_follower().with_exit_status(ExitStatus::BadInput)?;
         let monitor = watch::Sender::new(Ok(follower.get_monitor()));
-        let state = Arc::new(PageState { mailbox, monitor });
+        let state = Arc::new(PageState { mailbox, monitor, export_warning: Default::default() });
         let api = Router::new()
             .route("/api/status", get(get_status))
             .route("/api/tips", get(list_tips))
@@ -120,6 +122,7 @@ async fn get_status(State(state): State<Arc<PageState>>) -> ApiResult<Json<Value
         "is_reachable": progress.iter().all(|cascade| cascade.is_reachable),
         "has_skipped_batches": progress.iter().any(|cascade| cascade.skipped_batch.is_some()),
         "error": monitor.err(),
+        "export_warning": *state.export_warning.borrow(),
     })))
 }
 
@@ -142,6 +145,7 @@ async fn list_tips(
             "tip_id": tip.tip_id,
             "received_at": tip.received_at,
             "is_read": tip.is_read,
+            "is_damaged": tip.is_damaged,
             "byte_count": tip.body.len(),
             "text": decode_text(&tip.body),
         })
@@ -193,9 +197,12 @@ async fn export_tips(
 ) -> impl IntoResponse {
     let (sender, mut receiver) = mpsc::channel(4);
     tokio::task::spawn_blocking(move || {
-        if let Err(error) = write_tips(&state.mailbox.inbox, format, BodyWriter(sender.clone())) {
+        match write_tips(&state.mailbox.inbox, format, BodyWriter(sender.clone()), || ()) {
+            Ok(damage) => {
+                drop(state.export_warning.send_replace(damage.map(|error| error.to_string())))
+            }
             // An error aborts the download, which would otherwise look complete.
-            drop(sender.blocking_send(Err(io::Error::other(error))));
+            Err(error) => drop(sender.blocking_send(Err(io::Error::other(error)))),
         }
     });
     let (content_type, disposition) = match format {

@@ -43,6 +43,10 @@ function formatCount(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+function formatTitle(tip) {
+  return `Tip ${tip.sequence}${tip.is_damaged ? " (damaged)" : ""}`;
+}
+
 /** The inbox keeps only the start of the hour in which a tip arrived. */
 function formatHour(unixSeconds, dateStyle) {
   const format = new Intl.DateTimeFormat([], { dateStyle, timeStyle: "short" });
@@ -77,6 +81,7 @@ async function refreshStatus() {
   getElement("connection").className = `badge ${className}`;
   setNotice("network-notice", notice);
   if (!status) return;
+  setNotice("export-notice", status.export_warning ? `The last export is incomplete: ${status.export_warning}` : "");
   setText(getElement("mailbox"), status.mailbox);
   const unreadText = `${status.unread_count.toLocaleString("en")} unread`;
   setText(getElement("counts"), `${formatCount(status.total_count, "tip")}, ${unreadText}`);
@@ -130,7 +135,7 @@ function renderRows(tips) {
 function createRow(tip) {
   const item = getElement("row-template").content.firstElementChild.cloneNode(true);
   const button = item.firstElementChild;
-  item.querySelector(".tip-title").textContent = `Tip ${tip.sequence}`;
+  item.querySelector(".tip-title").textContent = formatTitle(tip);
   item.querySelector("time").textContent = formatHour(tip.received_at, "medium");
   item.querySelector(".preview").textContent = [...tip.text].slice(0, PREVIEW_LENGTH).join("");
   button.addEventListener("click", () => runAction(() => readTip(tip)));
@@ -160,7 +165,8 @@ function showTip(tip) {
   getElement("reader-text").textContent = tip?.text ?? "";
   updateTabStop();
   if (!tip) return;
-  getElement("reader-title").textContent = `Tip ${tip.sequence}`;
+  getElement("reader-title").textContent = formatTitle(tip);
+  getElement("damage-notice").hidden = !tip.is_damaged;
   getElement("reader-time").textContent = `Received ${formatHour(tip.received_at, "long")}`;
   getElement("reader-details").textContent = `ID ${tip.tip_id} · ${formatCount(tip.byte_count, "byte")}`;
   getElement("delete-title").textContent = `Delete tip ${tip.sequence}?`;
