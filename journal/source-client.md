@@ -64,3 +64,9 @@ when a run ends without a receipt. A crash therefore leaves a packet that can be
 
 Wrapping costs about 140 µs per packet in batches of 64, and 1.5 ms alone. Batching only when the thread pool is busy
 would keep all cores at the expensive rate first, so requests wait 30 ms for others instead.
+
+## Finding a repeated tip in the outbox
+
+`Outbox::create_entry` reads every entry. With entries of 10.9 KB in the page cache, that took 0.7 ms for 10 entries and
+46 ms (45 to 65) for 1,000: medians of 5 in the test profile. It stays, since a send takes longer than that over any
+long link, and an index on disk would be another file that holds tip identifiers.
