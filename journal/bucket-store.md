@@ -52,3 +52,9 @@ A relay stopped if `backlog.sqlite` did not open. Now any statement that reports
 the refill starts over. `PRAGMA quick_check` at the start was rejected on paper: it reads the whole backlog,
 and misses later damage. So was deleting the old file after the refill: with no honest peer in reach, a refill
 looks complete.
+
+## Orphaned archive objects
+
+The archive's index is in the backlog, so a lost backlog left its objects in the archive for ever. An object's name
+has its bucket and last batch, so an hourly listing now deletes those below the floor, without the index. Rebuilding the
+index from the listing was rejected on paper: the names lack the page counts, so it would have to download every object.

@@ -23,7 +23,7 @@ use tokio::time::sleep;
 use super::BucketStore;
 use super::backlog::Record;
 use super::read::Lookup;
-use super::state::BucketRange;
+use super::state::{BucketRange, Floors};
 
 const FORMAT_VERSION: u32 = 1;
 const S3_SCHEME: &str = "s3://";
@@ -121,11 +121,38 @@ impl Archive {
     }
 
     async fn delete_object(&self, object: Record) -> Result<()> {
-        match self.objects.delete(&self.get_path(&object)).await {
+        self.delete_path(&self.get_path(&object)).await
+    }
+
+    async fn delete_path(&self, path: &ObjectPath) -> Result<()> {
+        match self.objects.delete(path).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
     }
+
+    /// Lists this member's objects, and deletes those that end at or below their bucket's floor.
+    async fn delete_obsolete_objects(&self, floors: &Floors) -> Result<()> {
+        let prefix = ObjectPath::from(self.prefix.as_str());
+        let mut objects = self.objects.list(Some(&prefix));
+        while let Some(object) = objects.try_next().await? {
+            let name = object.location.as_ref().strip_prefix(prefix.as_ref());
+            if let Some((bucket, last_batch)) = name.and_then(parse_object_name)
+                && last_batch <= floors.get(bucket)
+            {
+                self.delete_path(&object.location).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the bucket and the last batch in the part of [`Archive::get_path`] after the prefix.
+fn parse_object_name(name: &str) -> Option<(BucketIndex, BatchNumber)> {
+    let (bucket, numbers) =
+        name.strip_prefix("/bucket-")?.strip_suffix(".pages")?.split_once('/')?;
+    let last_batch = numbers.split('-').nth(1)?;
+    Some((BucketIndex(bucket.parse().ok()?), BatchNumber(last_batch.parse().ok()?)))
 }
 
 impl BucketStore {
@@ -148,6 +175,19 @@ impl BucketStore {
         loop {
             sleep(self.limits.maintenance_interval).await;
             self.record_outcome("archiving", self.update_archive(archive).await);
+        }
+    }
+
+    /// Deletes the objects whose index was lost with a backlog, once no mailbox needs them.
+    pub(super) async fn run_orphan_scan_loop(&self) {
+        let Some(archive) = &self.archive else { return };
+        loop {
+            sleep(self.limits.orphan_scan_interval).await;
+            let floors = self.lock_state().floors.clone();
+            // This raises no alarm: nothing else needs the permission to list objects.
+            if let Err(error) = archive.delete_obsolete_objects(&floors).await {
+                tracing::warn!("cannot delete orphaned archive objects: {error:#}");
+            }
         }
     }
 

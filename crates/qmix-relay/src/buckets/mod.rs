@@ -64,6 +64,8 @@ struct Limits {
     /// A missing batch is fetched once it is one to two of these periods old. Until then it may
     /// still arrive, or be acknowledged.
     refill_interval: Duration,
+    /// Period of the search for archive objects that the backlog does not list.
+    orphan_scan_interval: Duration,
     /// An output file expires at this age, or earlier if the files exceed `max_output_bytes`.
     max_output_age: Duration,
     max_output_bytes: u64,
@@ -72,6 +74,7 @@ struct Limits {
 const LIMITS: Limits = Limits {
     maintenance_interval: Duration::from_secs(2),
     refill_interval: Duration::from_secs(10),
+    orphan_scan_interval: Duration::from_secs(3600),
     max_output_age: Duration::from_secs(30),
     max_output_bytes: 3 << 29,
 };
@@ -183,6 +186,7 @@ impl BucketStore {
         tokio::join!(
             self.run_maintenance_loop(),
             self.run_archive_loop(),
+            self.run_orphan_scan_loop(),
             self.run_refill_loop(),
             futures_util::future::join_all(sync_loops),
         );

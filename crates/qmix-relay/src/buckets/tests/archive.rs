@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::State;
@@ -87,6 +88,29 @@ async fn damaged_object_is_replaced_from_peers() {
     }
     group.fetch_and_acknowledge(0).await;
     group.wait_until_empty([0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn objects_of_a_lost_backlog_are_deleted_once_they_are_acknowledged() {
+    let mut group = start_with_archive(3);
+    group.add_batch(&[(0, 20), (2, 20)]);
+    group.wait_until_settled(ALL_MEMBERS).await;
+    group.wait_for_stores("the quota holds", ALL_MEMBERS, is_within_quota).await;
+    let archive = group.root.path().join("archive");
+    let has_object = |directory| {
+        list_files(&archive).iter().any(|path| path.parent().unwrap().ends_with(directory))
+    };
+    group.stop_store(0).await;
+    std::fs::remove_file(group.get_path(0).join("backlog.sqlite")).unwrap();
+    group.fetch_and_acknowledge(2).await;
+    assert!(has_object("member-0/bucket-1"));
+
+    group.limits.orphan_scan_interval = Duration::from_millis(100);
+    // With this quota, the member uploads no object again.
+    group.archive.as_mut().unwrap().bucket_quota_bytes = u64::MAX;
+    group.start_store(0);
+    wait_until("the acknowledged object is deleted", || !has_object("member-0/bucket-1")).await;
+    assert!(has_object("member-0/bucket-0"));
 }
 
 type Objects = Arc<Mutex<BTreeMap<String, Bytes>>>;

@@ -48,6 +48,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(90);
 pub const TEST_LIMITS: Limits = Limits {
     maintenance_interval: Duration::from_millis(100),
     refill_interval: Duration::from_millis(200),
+    orphan_scan_interval: Duration::from_secs(3600),
     max_output_age: Duration::from_millis(500),
     max_output_bytes: 1 << 30,
 };
