@@ -71,6 +71,22 @@ Restarting members from mutated records, as if the checksums matched, found an o
 loops over unchecked ranges of epochs and lane heights. 600 restarts found none of them; 9 of 14 seeds failed
 within 1,800. A member now checks its stored checkpoint and decisions against their certificates and votes.
 
+## Invalid records
+
+A record that passed its checksum but was invalid stopped its member until an operator emptied the data directory.
+
+| Option | Outcome |
+|---|---|
+| Discard the state at once, as after a failed checksum | Rejected on paper. The likely cause is a defect, which can affect all members at the same restart. They would erase every copy of the keys. |
+| Skip the one record | Rejected on paper. The watermark would still look current, so the member could sign a slot twice. |
+| Discard it only while 2f+1 other members report that they are signing | Chosen. It needs no operator within f faults, and at most f honest members can do it at once. |
+
+The member then takes the path of an empty disk, which makes it abstain. It asks `/v1/status` at each directory poll,
+so the peer protocol did not change.
+
+A frame with a valid checksum and an unknown table was treated as torn or corrupt, and dropped without that check. It
+now counts as an invalid record. Only the format version distinguishes a newer release's record from an invalid one.
+
 ## Threads for bucket reads
 
 In a 30-minute run with 4,000 newsrooms, the largest exit member grew from 540 to 750 MiB over the last 16

@@ -215,6 +215,9 @@ pub struct MemberStatus {
     pub member: MemberIndex,
     /// The start-up recovery check has not finished.
     pub is_recovering: bool,
+    /// The member stopped its recovery at an invalid record, and stays silent.
+    #[serde(skip)]
+    pub has_invalid_record: bool,
     /// The disk was old or empty, and the member does not sign everything yet.
     pub is_abstaining: bool,
     /// The first undecided batch.

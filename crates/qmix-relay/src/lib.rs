@@ -8,6 +8,7 @@ mod gossip;
 mod handle;
 pub mod hooks;
 pub mod identity_file;
+mod invalid_state;
 mod listener;
 mod metrics;
 pub mod monitoring;

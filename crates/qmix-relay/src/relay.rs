@@ -14,6 +14,7 @@ use crate::config::RelayConfig;
 use crate::gossip::{self, Gossip};
 use crate::hooks::RelayHooks;
 use crate::identity_file::read_identity_file;
+use crate::invalid_state::NoPeerQuorum;
 use crate::listener::bind_listener;
 use crate::process::{raise_file_limit, wait_for_shutdown};
 use crate::scope::Scope;
@@ -78,7 +79,11 @@ impl Relay {
             members,
         };
         let mut relay = Self { scope, handle, supervisor };
-        relay.supervisor.update_members().await?;
+        match relay.supervisor.update_members().await {
+            // The supervisor logs this error, and retries until the member can recover.
+            Err(error) if error.is::<NoPeerQuorum>() => {}
+            result => result?,
+        }
 
         let (scope, handle) = (&relay.scope, relay.handle.clone());
         let router = gateway::build_router()

@@ -19,6 +19,7 @@ use crate::buckets::BucketStore;
 use crate::config::RelayConfig;
 use crate::driver::{DriverParts, InputQueue, start_driver};
 use crate::gossip::Gossip;
+use crate::invalid_state::{check_peer_quorum, is_caused_by_invalid_state};
 use crate::scope::Scope;
 use crate::services::Services;
 use crate::storage::MemberStorage;
@@ -86,30 +87,74 @@ impl Supervisor {
         let directory = self.directory.borrow().clone();
         let running = self.members.borrow().clone();
         for (id, member) in running.iter().filter(|(id, _)| directory.get_cascade(**id).is_none()) {
-            self.members.send_modify(|members| drop(members.remove(id)));
-            member.scope.stop().await;
+            self.remove_member(*id, member).await;
             let path = self.services.disk.get_cascade_directory(*id);
             tracing::info!("cascade {id} was removed, so {} can be deleted", path.display());
         }
         let identity = self.identity.get_public();
         let mut result = Ok(());
-        for cascade in directory.cascades.iter().filter(|item| !running.contains_key(&item.id)) {
+        for cascade in &directory.cascades {
             let own_entry = list_members(cascade).find(|(_, relay)| relay.identity == identity);
             let Some((position, _)) = own_entry else { continue };
-            let (id, scope) = (cascade.id, self.scope.create_child());
-            match self.start_member(&scope, &directory, cascade, position).await {
-                Ok(member) => {
-                    self.members.send_modify(|members| drop(members.insert(id, member)));
-                    let Peer { group, member } = position;
-                    tracing::info!("running member {member} of group {group} in cascade {id}");
-                }
-                Err(error) => {
-                    scope.stop().await;
-                    result = Err(error.context(format!("cannot start the member of cascade {id}")));
-                }
+            if let Err(error) = self.update_member(&directory, cascade, position).await {
+                let id = cascade.id;
+                result = Err(error.context(format!("cannot start the member of cascade {id}")));
             }
         }
         result
+    }
+
+    /// Starts the member of `cascade` unless it runs. One whose stored state is invalid starts again
+    /// without that state, if its group can spare it.
+    async fn update_member(
+        &self,
+        directory: &Arc<Directory>,
+        cascade: &Cascade,
+        position: Peer,
+    ) -> Result<()> {
+        let running = self.members.borrow().get(&cascade.id).cloned();
+        let reason = match running.as_ref().map(|member| member.get_status()) {
+            Some(status) if status.has_invalid_record => status.alarms.join("; "),
+            Some(_) => return Ok(()),
+            None => match self.add_member(directory, cascade, position).await {
+                Err(error) if is_caused_by_invalid_state(&error) => format!("{error:#}"),
+                result => return result,
+            },
+        };
+        check_peer_quorum(directory, cascade, position).await.context(reason.clone())?;
+        tracing::error!("{reason}; discarding the records and secrets to recover from peers");
+        if let Some(member) = running {
+            self.remove_member(cascade.id, &member).await;
+        }
+        let path = self.services.disk.get_cascade_directory(cascade.id);
+        tokio::task::spawn_blocking(move || MemberStorage::discard_state(&path)).await??;
+        self.add_member(directory, cascade, position).await
+    }
+
+    async fn remove_member(&self, id: CascadeId, member: &MemberHandle) {
+        self.members.send_modify(|members| drop(members.remove(&id)));
+        member.scope.stop().await;
+    }
+
+    async fn add_member(
+        &self,
+        directory: &Arc<Directory>,
+        cascade: &Cascade,
+        position: Peer,
+    ) -> Result<()> {
+        let (id, scope) = (cascade.id, self.scope.create_child());
+        match self.start_member(&scope, directory, cascade, position).await {
+            Ok(member) => {
+                self.members.send_modify(|members| drop(members.insert(id, member)));
+                let Peer { group, member } = position;
+                tracing::info!("running member {member} of group {group} in cascade {id}");
+                Ok(())
+            }
+            Err(error) => {
+                scope.stop().await;
+                Err(error)
+            }
+        }
     }
 
     async fn start_member(

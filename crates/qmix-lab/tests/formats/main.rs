@@ -12,6 +12,7 @@ mod fuzz_pages;
 mod fuzz_peers;
 mod fuzz_restore;
 mod fuzz_routes;
+mod invalid_records;
 mod mutation;
 mod node;
 mod samples;

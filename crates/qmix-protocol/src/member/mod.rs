@@ -119,6 +119,7 @@ impl StateMachine for Member {
             status.refusal = Some(NOT_READY);
         }
         if let Phase::Failed(reason) = &self.phase {
+            status.has_invalid_record = true;
             status.alarms.push(reason.clone());
         }
         status

@@ -18,7 +18,8 @@ pub use disk::{Disk, DiskStatus};
 pub use record_log::{RecordChange, RecordLog};
 pub use secrets::SecretsFile;
 
-/// The version of every format in this module.
+/// The version of every format in this module. It must grow with each new kind of record too, or an
+/// older release would treat that record as invalid and discard the state.
 const FORMAT_VERSION: u32 = 1;
 /// The length of the magic number and the format version with which every file starts.
 const PREAMBLE_BYTES: usize = 12;
@@ -31,6 +32,8 @@ pub enum StorageError {
     UnsupportedVersion { path: PathBuf, version: u32 },
     #[error("{path} is corrupt at offset {offset}")]
     Corrupt { path: PathBuf, offset: usize },
+    #[error("the frame at offset {offset} of {path} passes its checksum but does not decode")]
+    InvalidFrame { path: PathBuf, offset: usize },
 }
 
 /// The files of one member.
@@ -52,14 +55,19 @@ impl MemberStorage {
                 tracing::error!(
                     "{error}; discarding the records and secrets to recover from peers"
                 );
-                // The log is replaced last, so a crash in between leaves no usable half.
-                RecordLog::invalidate(directory)?;
-                SecretsFile::discard(directory)?;
-                RecordLog::discard(directory)?;
+                Self::discard_state(directory)?;
                 Self::load(directory)
             }
             result => result,
         }
+    }
+
+    /// Renames the record log and erases the secrets. No member may be using `directory`.
+    pub(crate) fn discard_state(directory: &Path) -> io::Result<()> {
+        // The log is replaced last, so a crash in between leaves no usable half.
+        RecordLog::invalidate(directory)?;
+        SecretsFile::discard(directory)?;
+        RecordLog::discard(directory)
     }
 
     fn load(directory: &Path) -> Result<(Self, DiskState), StorageError> {

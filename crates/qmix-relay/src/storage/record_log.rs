@@ -137,9 +137,12 @@ impl LogFile {
             .split_first_chunk()
             .ok_or_else(|| build_error(PREAMBLE_BYTES))?;
         let (mut rest, mut last_frame_offset) = (frames, 0);
-        while let Some((changes, tail)) = decode_frame(rest, marker) {
-            apply_changes(records, changes);
+        while let Some((payload, tail)) = split_frame(rest, marker) {
             last_frame_offset = bytes.len() - rest.len();
+            let changes: Vec<RecordChange> = borsh::from_slice(payload).map_err(|_| {
+                StorageError::InvalidFrame { path: path.into(), offset: last_frame_offset }
+            })?;
+            apply_changes(records, changes);
             rest = tail;
         }
         let end_offset = bytes.len() - rest.len();
@@ -177,15 +180,12 @@ impl LogFile {
     }
 }
 
-/// Returns the changes of the frame at the start of `bytes`, and the bytes after it.
-fn decode_frame<'a>(bytes: &'a [u8], marker: &Marker) -> Option<(Vec<RecordChange>, &'a [u8])> {
+/// Returns the verified payload of the frame at the start of `bytes`, and the bytes after it.
+fn split_frame<'a>(bytes: &'a [u8], marker: &Marker) -> Option<(&'a [u8], &'a [u8])> {
     let (checksum, rest) = bytes.strip_prefix(marker)?.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    if hash_bytes(CHECKSUM_DOMAIN, payload).0 != *checksum {
-        return None;
-    }
-    Some((borsh::from_slice(payload).ok()?, rest))
+    (hash_bytes(CHECKSUM_DOMAIN, payload).0 == *checksum).then_some((payload, rest))
 }
 
 fn apply_changes(

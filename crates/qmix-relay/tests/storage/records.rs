@@ -1,6 +1,8 @@
 use std::fs;
 use std::time::UNIX_EPOCH;
 
+use qmix_crypto::hash_bytes;
+use qmix_protocol::context::encode;
 use qmix_protocol::driver::Secrets;
 use qmix_relay::storage::{MemberStorage, StorageError};
 use tempfile::TempDir;
@@ -57,6 +59,21 @@ fn newer_format_is_refused_and_left_unchanged() {
     fs::write(directory.path().join("records"), &log).unwrap();
     let error = MemberStorage::open(directory.path()).err().unwrap();
     assert!(matches!(error, StorageError::UnsupportedVersion { version: 2, .. }), "{error}");
+    assert_eq!(read_log(directory.path()), log);
+}
+
+#[test]
+fn frame_that_passes_its_checksum_but_does_not_decode_is_refused_and_left_unchanged() {
+    let directory = TempDir::new().unwrap();
+    let [_, mut log] = write_two_frames(&directory);
+    let marker: [u8; 8] = log[12..20].try_into().unwrap();
+    let mut payload = encode(&vec![build_change(4, Some(b"d"))]);
+    // The index of the table.
+    payload[4] = 0xff;
+    log.extend(encode(&(marker, hash_bytes("qmix v1 record frame", &payload), payload)));
+    fs::write(directory.path().join("records"), &log).unwrap();
+    let error = MemberStorage::open(directory.path()).err().unwrap();
+    assert!(error.to_string().contains("does not decode"), "{error}");
     assert_eq!(read_log(directory.path()), log);
 }
 

@@ -1,0 +1,151 @@
+//! A member whose records pass their checksums but are invalid recovers, unless its group needs them.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qmix::devnet::{NetworkSpec, RelayId, get_mailbox_name, wait_until_accepting};
+use qmix_client::config::ClientConfig;
+use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
+use qmix_client::source::{Source, Tip};
+use qmix_protocol::driver::{RecordKey, Table};
+use qmix_relay::hooks::DefaultHooks;
+use qmix_relay::storage::MemberStorage;
+use qmix_relay::{Relay, RelayConfig, RelayHandle};
+use tempfile::TempDir;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::samples::{TIMEOUT, build_spec};
+
+const MEMBER_COUNT: u8 = 4;
+/// Exceeds two of the intervals at which a relay retries its members.
+const OBSERVATION_DURATION: Duration = Duration::from_secs(5);
+
+struct RunningRelay {
+    handle: RelayHandle,
+    shutdown: oneshot::Sender<()>,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+impl RunningRelay {
+    fn is_running_member(&self) -> bool {
+        self.handle.get_status().members.iter().any(|member| !member.status.is_recovering)
+    }
+
+    async fn stop(self) {
+        drop((self.handle, self.shutdown));
+        self.task.await.unwrap().unwrap();
+    }
+}
+
+/// The files of a cascade of one group.
+struct Group {
+    spec: NetworkSpec,
+    root: TempDir,
+    client_config: ClientConfig,
+}
+
+impl Group {
+    /// Returns the group and its relays once it has saved one tip.
+    async fn start() -> (Self, Vec<RunningRelay>) {
+        let (spec, root) =
+            (NetworkSpec { group_count: 1, ..build_spec() }, TempDir::new().unwrap());
+        let addresses = spec.assign_loopback_addresses(spec.find_free_ports().unwrap());
+        let client_config = spec.write_files(root.path(), &addresses, &spec.list_relays()).unwrap();
+        let (group, mut relays) = (Self { spec, root, client_config }, Vec::new());
+        for member in 0..MEMBER_COUNT {
+            relays.push(group.start_relay(member).await.unwrap());
+        }
+        group.send_tip().await;
+        let has_secrets = |member| group.get_directory(member).join("secrets").exists();
+        wait_until(|| (0..MEMBER_COUNT).all(has_secrets)).await;
+        (group, relays)
+    }
+
+    fn get_directory(&self, member: u8) -> PathBuf {
+        get_relay_id(member).get_data_directory(self.root.path()).join("cascade-0")
+    }
+
+    async fn start_relay(&self, member: u8) -> anyhow::Result<RunningRelay> {
+        let config = RelayConfig::load(&get_relay_id(member).get_config_path(self.root.path()))?;
+        let relay = Relay::start(config, Arc::new(DefaultHooks)).await?;
+        let (handle, (shutdown, receiver)) = (relay.get_handle(), oneshot::channel());
+        let task = tokio::spawn(relay.run_until(async { receiver.await.unwrap_or_default() }));
+        Ok(RunningRelay { handle, shutdown, task })
+    }
+
+    async fn send_tip(&self) {
+        let source = Source::open(&self.client_config).await.unwrap();
+        wait_until_accepting(&source.get_directory()).await.unwrap();
+        source.send(Tip::new(get_mailbox_name(0), "tip").unwrap(), TIMEOUT).await.unwrap();
+    }
+
+    fn append_invalid_record(&self, member: u8, table: Table) {
+        let (mut storage, _) = MemberStorage::open(&self.get_directory(member)).unwrap();
+        let change = (RecordKey { table, key: vec![0xff] }, Some(vec![0xff].into()));
+        storage.records.append_changes(&[change]).unwrap();
+    }
+
+    fn read_state(&self, member: u8) -> [Vec<u8>; 2] {
+        ["records", "secrets"].map(|name| fs::read(self.get_directory(member).join(name)).unwrap())
+    }
+}
+
+fn get_relay_id(member: u8) -> RelayId {
+    RelayId { cascade: 0, group: 0, member }
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, poll).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_with_an_invalid_record_recovers_once_a_quorum_runs_without_it() {
+    // A member decodes the first table before its recovery check, and the second after it.
+    for table in [Table::Recovery, Table::Entry] {
+        let (group, mut relays) = Group::start().await;
+        for relay in relays.split_off(2) {
+            relay.stop().await;
+        }
+        group.append_invalid_record(3, table);
+        let invalid_state = group.read_state(3);
+        let relay = group.start_relay(3).await.unwrap();
+        sleep(OBSERVATION_DURATION).await;
+        assert!(!relay.is_running_member() && group.read_state(3) == invalid_state, "{table:?}");
+
+        relays.push(group.start_relay(2).await.unwrap());
+        wait_until(|| relay.is_running_member()).await;
+        assert!(relay.handle.get_status().members[0].status.is_abstaining, "{table:?}");
+        assert!(group.get_directory(3).join("records.corrupt").exists());
+
+        group.send_tip().await;
+        wait_until(|| !relay.handle.get_status().members[0].status.is_abstaining).await;
+        // Without member 0, the last tip needs the recovered member.
+        relays.remove(0).stop().await;
+        group.send_tip().await;
+        let network = ExitNetwork::open(&group.client_config).await.unwrap();
+        let (key, inbox) = (group.spec.derive_newsroom_key(0), Inbox::open_in_memory().unwrap());
+        let _follower = Follower::start(&network, key, inbox.clone()).unwrap();
+        wait_until(|| inbox.count_tips().unwrap().total == 3).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_of_a_newer_format_are_refused_although_a_quorum_runs() {
+    let (group, mut relays) = Group::start().await;
+    relays.remove(3).stop().await;
+    group.append_invalid_record(3, Table::Recovery);
+    let mut state = group.read_state(3);
+    state[0][8] = 2;
+    fs::write(group.get_directory(3).join("records"), &state[0]).unwrap();
+    let error = format!("{:#}", group.start_relay(3).await.err().unwrap());
+    assert!(error.contains("format version 2") && group.read_state(3) == state, "{error}");
+}
