@@ -99,7 +99,8 @@ impl Arguments {
             if let Some(batch) = skipped_batch {
                 eprintln!(
                     "note: cascade {cascade} had deleted the batches up to {batch}. They are older \
-                     than this mailbox, or another inbox with this key has received them."
+                     than this mailbox, another inbox with this key has received them, or this \
+                     inbox lost its record of them."
                 );
             }
         }

@@ -65,8 +65,8 @@ function describeConnection(status) {
     return ["Reconnecting", "warning", "Some relays are unreachable, so new tips may be late."];
   }
   const notice = status.has_skipped_batches
-    ? "The relays had already deleted some batches. They are older than this mailbox, or another " +
-      "inbox with this key has received them."
+    ? "The relays had already deleted some batches. They are older than this mailbox, another " +
+      "inbox with this key has received them, or this inbox lost its record of them."
     : "";
   if (status.remaining_batch_count > MAX_CURRENT_BATCH_COUNT) {
     return [`${status.remaining_batch_count.toLocaleString("en")} batches to go`, "warning", notice];
