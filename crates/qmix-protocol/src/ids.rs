@@ -157,6 +157,11 @@ impl MemberSet {
     pub fn iter(self) -> impl Iterator<Item = MemberIndex> + Clone {
         (0..8).map(MemberIndex).filter(move |&member| self.contains(member))
     }
+
+    /// Leaves out the empty set.
+    pub fn iter_subsets(self) -> impl Iterator<Item = Self> {
+        (1..=self.0).map(Self).filter(move |subset| subset.difference(self).is_empty())
+    }
 }
 
 impl FromIterator<MemberIndex> for MemberSet {

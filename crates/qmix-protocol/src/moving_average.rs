@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-const TIME_CONSTANT: Duration = Duration::from_millis(2500);
-
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MovingAverage {
     pub value: f64,
@@ -11,8 +9,8 @@ pub struct MovingAverage {
 
 impl MovingAverage {
     /// Records that the quantity was `sample` for `duration`.
-    pub fn add_sample(&mut self, sample: f64, duration: Duration) {
-        let decay = (-duration.div_duration_f64(TIME_CONSTANT)).exp();
+    pub fn add_sample(&mut self, sample: f64, duration: Duration, time_constant: Duration) {
+        let decay = (-duration.div_duration_f64(time_constant)).exp();
         self.value = sample + (self.value - sample) * decay;
     }
 }

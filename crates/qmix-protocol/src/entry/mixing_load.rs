@@ -12,14 +12,16 @@ use crate::moving_average::MovingAverage;
 /// Batches count as queued while one has been in the group for this long, and a resource is
 /// saturated. The measured rate is then the capacity.
 const MIN_QUEUED_AGE: Duration = Duration::from_secs(7);
-/// The admitted work may last for this long at the measured rate.
-const MAX_WORK_TIME: Duration = Duration::from_secs(8);
+/// At the measured capacity, the admitted packets must leave the group within this time.
+const MAX_RESIDENCE_TIME: Duration = Duration::from_secs(11);
 /// An overload outlasts a queue by this multiple of its duration, up to `MAX_HOLD_TIME`. Without a
 /// limit, the next burst would restore the queue at once.
 const HOLD_FACTOR: u32 = 3;
 const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
-/// The time constant with which the peak rate decays, so that a stall lowers it only slowly.
-const PEAK_DECAY_TIME: Duration = Duration::from_secs(60);
+/// The time constants of the rate, of the capacity while batches queue, and of its decay otherwise.
+const RATE_TIME_CONSTANT: Duration = Duration::from_millis(2500);
+const CAPACITY_TIME_CONSTANT: Duration = Duration::from_secs(5);
+const DECAY_TIME_CONSTANT: Duration = Duration::from_secs(60);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
@@ -70,18 +72,20 @@ impl MixingLoad {
             batch.progress = progress;
             progress < 1.0
         });
-        self.rate.add_sample(work / elapsed.as_secs_f64(), elapsed);
+        self.rate.add_sample(work / elapsed.as_secs_f64(), elapsed, RATE_TIME_CONSTANT);
         self.sampled_at = now;
         let age = self.batches.front().map(|batch| now.since(batch.decided_at));
         self.is_saturated = is_saturated;
         self.has_queue = is_saturated && age >= Some(MIN_QUEUED_AGE);
         if self.has_queue {
-            self.capacity.add_sample(self.rate.value, elapsed);
             let hold_time = self.overloaded_until.since(now) + elapsed * (1 + HOLD_FACTOR);
             self.overloaded_until = now + hold_time.min(MAX_HOLD_TIME);
-        } else if !self.is_overloaded() {
-            let decay = (-elapsed.div_duration_f64(PEAK_DECAY_TIME)).exp();
-            self.capacity.value = self.rate.value.max(self.capacity.value * decay);
+        }
+        if !self.is_overloaded() {
+            self.capacity.add_sample(0.0, elapsed, DECAY_TIME_CONSTANT);
+            self.capacity.value = self.rate.value.max(self.capacity.value);
+        } else if self.has_queue || self.rate.value > self.capacity.value {
+            self.capacity.add_sample(self.rate.value, elapsed, CAPACITY_TIME_CONSTANT);
         }
     }
 
@@ -101,14 +105,13 @@ impl MixingLoad {
 
     /// Returns the packets per second that the group has shown it can carry.
     pub fn estimate_capacity(&self) -> f64 {
-        self.rate.value.max(self.capacity.value)
+        self.capacity.value
     }
 
-    /// Returns the limit on the packets that are in no batch yet, during an overload.
+    /// Returns the limit on the packets that are in no batch yet, during saturation or an overload.
     pub fn estimate_unbatched_limit(&self) -> Option<u64> {
-        let remaining_work: f64 =
-            self.batches.iter().map(|batch| batch.packet_count * (1.0 - batch.progress)).sum();
-        let max_work = self.estimate_capacity() * MAX_WORK_TIME.as_secs_f64();
-        self.is_overloaded().then_some((max_work - remaining_work) as u64)
+        let batched_count: f64 = self.batches.iter().map(|batch| batch.packet_count).sum();
+        let max_count = self.estimate_capacity() * MAX_RESIDENCE_TIME.as_secs_f64();
+        (self.is_overloaded() || self.is_saturated).then_some((max_count - batched_count) as u64)
     }
 }

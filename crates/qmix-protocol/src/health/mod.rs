@@ -1,6 +1,7 @@
 //! Heartbeats, and what a member concludes from them. Safety never depends on this module.
 
 mod penalties;
+mod probation;
 mod saturation;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 use crate::rate_limit::RateLimit;
 use crate::transfer::CONGESTED_TIMEOUT_PERCENT;
 use penalties::Penalties;
+use probation::Probation;
+use saturation::is_group_saturated;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// A peer that is silent for this long gets no more work.
@@ -42,8 +45,12 @@ pub struct OwnState {
     /// It lacks keys or hashes, and cannot mix.
     pub is_lagging: bool,
     pub is_disk_low: bool,
-    /// It computes or downloads nearly all the time.
+    /// It has the input of a batch that is not retired.
+    pub is_mixing: bool,
+    /// It computes nearly all the time, or f+1 members of the previous group are slow sources.
     pub is_saturated: bool,
+    /// The members of its group from which it recently had a slow transfer.
+    pub slow_sources: MemberSet,
     /// The batches that its group has accepted and it has not decided.
     pub undecided_batch_count: u8,
     /// The members that its plan assigns to the last layer.
@@ -59,7 +66,7 @@ pub struct CascadeHealth {
     /// The last batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     pub is_batch_requested: bool,
-    /// f+1 members of a group state [`OwnState::is_saturated`].
+    /// A group has more saturated members and slow transfers than f faulty members can cause.
     pub is_saturated: bool,
     /// The highest [`OwnState::undecided_batch_count`] of a group.
     pub undecided_batch_count: u8,
@@ -96,6 +103,7 @@ pub struct Health {
     /// The members that f+1 others accuse or cannot reach.
     faulty: MemberSet,
     failure_limits: [RateLimit; 7],
+    probations: [Probation; 7],
     has_open_accusation: bool,
     timeout_percent: u16,
     /// A heartbeat or an offense has arrived since the last evaluation.
@@ -271,7 +279,14 @@ impl Health {
                 !health.is_reachable && !self.own.is_isolated || health.heartbeat.state.is_lagging
             })
         };
-        if is_unable { Rank::UNABLE } else { self.penalties.get_rank(context.now, member) }
+        let rank = self.penalties.get_rank(context.now, member);
+        if is_unable {
+            Rank::UNABLE
+        } else if self.probations[member.index()].is_active(context.now) {
+            rank.max(Rank::PROBATION)
+        } else {
+            rank
+        }
     }
 
     /// Returns the ranks that the members of `committee` give `member`.
@@ -295,13 +310,16 @@ impl Health {
             let rank = select_vouched(committee.fault_count(), ranks);
             if rank == Rank::UNABLE {
                 self.penalties.withdraw_delay_penalty(context.now, member);
+                self.probations[member.index()].handle_failure(context.now);
+            } else {
+                self.review_probation(context, member);
             }
             ranking.extend((rank > Rank::NONE).then_some((rank, member)));
         }
         self.penalties.latest_suspicion = latest_suspicion;
         ranking.sort_unstable();
-        let worst_first = ranking.iter().rev().map(|&(_, member)| member);
-        let previous_faulty = std::mem::replace(&mut self.faulty, worst_first.clone().collect());
+        let faulty = ranking.iter().filter(|item| item.0 > Rank::PROBATION).map(|item| item.1);
+        let previous_faulty = std::mem::replace(&mut self.faulty, faulty.collect());
         for member in self.faulty.difference(previous_faulty).iter() {
             let limit = &mut self.failure_limits[member.index()];
             let burst = TOLERATED_FAILURE_INTERVAL * (TOLERATED_FAILURE_COUNT - 1);
@@ -309,7 +327,22 @@ impl Health {
                 self.penalize(context, member, Offense::Flapped);
             }
         }
+        let worst_first = ranking.iter().rev().map(|&(_, member)| member);
         self.excluded = worst_first.take(committee.fault_count()).collect();
+    }
+
+    /// Ends the probation of `member` if it is in the plan anyway. After a first failure it also
+    /// ends if a new plan repeats no work, or if the cascade needs the capacity.
+    fn review_probation(&mut self, context: &Context, member: MemberIndex) {
+        let heartbeats = self.iter_heartbeats(context, context.own_group());
+        let claims = heartbeats.map(|heartbeat| heartbeat.state.is_mixing);
+        let is_idle = !select_vouched(context.committee().fault_count(), claims);
+        let probation = &mut self.probations[member.index()];
+        if !self.excluded.contains(member)
+            || probation.is_for_first_failure() && (is_idle || self.own.cascade.is_saturated)
+        {
+            probation.end_early(context.now);
+        }
     }
 
     fn find_open_accusation(
@@ -350,9 +383,13 @@ impl Health {
 
     fn evaluate_cascade(&self, context: &Context) -> CascadeHealth {
         let mut own_group = self.iter_heartbeats(context, context.own_group());
-        let saturation_claims = own_group.clone().map(|heartbeat| heartbeat.state.is_saturated);
+        let get_state = |member| match self.peers.get(&Peer { group: context.own_group(), member })
+        {
+            Some(health) => health.is_reachable.then_some(&health.heartbeat.state),
+            None => (member == context.own_index()).then_some(&self.own.state),
+        };
         let mut health = CascadeHealth {
-            is_saturated: select_vouched(context.committee().fault_count(), saturation_claims),
+            is_saturated: is_group_saturated(context.committee().fault_count(), get_state),
             unavailable: self.evaluate_group(context, context.committee()),
             delivered_batch: self.own.state.retired_batch,
             undecided_batch_count: self.own.state.undecided_batch_count,

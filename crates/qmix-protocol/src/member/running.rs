@@ -218,18 +218,21 @@ impl RunningMember {
 
     pub fn poll(&mut self, context: &mut Context, is_disk_low: bool) {
         let retired_batch = self.certifier.retired_batch();
-        let has_download_queue = self.transfers.has_download_queue(context.now);
+        let is_processor_saturated = self.saturation.poll(context.now, self.mixer.is_busy());
+        let slow_sources = self.transfers.iter_slow_sources(context.now);
+        self.saturation.record_slow_sources(context.now, slow_sources);
+        let is_handoff_slow = context.upstream().is_some_and(|upstream| {
+            self.saturation.get_slow_sources(upstream.group).len() > upstream.fault_count()
+        });
         let state = OwnState {
             retired_batch,
             is_abstaining: self.is_abstaining(),
             is_lagging: self.mixer.is_lagging()
                 || self.entry_positions.len() > MAX_INCOMPLETE_BATCH_COUNT,
             is_disk_low,
-            is_saturated: self.saturation.poll(
-                context.now,
-                self.mixer.is_busy(),
-                has_download_queue,
-            ),
+            is_mixing: self.mixer.has_open_batch(),
+            is_saturated: is_processor_saturated || is_handoff_slow,
+            slow_sources: self.saturation.get_slow_sources(context.own_group()),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             timeout_percent: self.transfers.get_timeout_percent(),
             output_sources: self.mixer.get_output_sources(context),

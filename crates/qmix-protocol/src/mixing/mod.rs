@@ -220,6 +220,11 @@ impl Mixer {
         Some(MixResult { summary, hashes_digest, bucket_root })
     }
 
+    /// Returns whether the member has the input of a batch that is not retired.
+    pub fn has_open_batch(&self) -> bool {
+        self.slots.range(self.retired_batch.next()..).any(|(_, slot)| slot.position.is_some())
+    }
+
     /// Returns whether the member is computing layers.
     pub fn is_busy(&self) -> bool {
         self.slots.values().any(|slot| slot.batch.is_peeling)

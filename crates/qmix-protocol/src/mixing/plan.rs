@@ -43,7 +43,7 @@ impl Plan {
         for layer in 0..committee.layout.layer_count() {
             let holders = committee.get_holders(layer).difference(excluded);
             let options =
-                iter_subsets(holders).filter(|workers| workers.len() > committee.fault_count());
+                holders.iter_subsets().filter(|workers| workers.len() > committee.fault_count());
             let extend = |workers: MemberSet| {
                 let costs = paths.iter().map(|(cost, path)| {
                     let joiner_count =
@@ -118,7 +118,7 @@ fn choose_senders(committee: &Committee, workers: &[MemberSet], link_load_cost: 
                 let finish_time = start_time + delay + share * LOAD_DURATION;
                 (TIME_COST * finish_time + load_cost, finish_time, senders)
             };
-            let options = iter_subsets(previous).map(evaluate);
+            let options = previous.iter_subsets().map(evaluate);
             let (_, finish_time, senders) = options.min().expect("a layer has workers");
             for from in senders.iter().map(MemberIndex::index) {
                 member_loads[from] += COPY_LOAD / senders.len();
@@ -129,9 +129,4 @@ fn choose_senders(committee: &Committee, workers: &[MemberSet], link_load_cost: 
         }
     }
     stops
-}
-
-/// Leaves out the empty set.
-fn iter_subsets(members: MemberSet) -> impl Iterator<Item = MemberSet> {
-    (1..=members.0).map(MemberSet).filter(move |subset| subset.difference(members).is_empty())
 }

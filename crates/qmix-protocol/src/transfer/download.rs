@@ -20,6 +20,9 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// A source gets this many hedge delays, plus its bytes at `MIN_BYTES_PER_SECOND`, to finish.
 const FINISH_DELAY_COUNT: u32 = 3;
 const MIN_BYTES_PER_SECOND: f64 = 8e6;
+/// A source counts as slow this long after its manifest, besides the time per MB of the object.
+const SLOW_TIME: Duration = Duration::from_millis(1200);
+const SLOW_TIME_PER_MEGABYTE: Duration = Duration::from_millis(25);
 /// An object of up to this many chunks, about 10 MB, may be requested whole from f+1 sources.
 const MAX_REDUNDANT_CHUNK_COUNT: usize = 48;
 /// Number of chunks that a source may send ahead of a manifest.
@@ -158,29 +161,24 @@ impl Download {
         source.received_indexes.insert(index)
     }
 
-    pub fn has_manifest(&self) -> bool {
-        self.assembly.is_some()
-    }
-
-    /// Returns how long a source that has the trusted object has owed its part. Hedges keep that
-    /// time short if only faulty sources are slow.
-    pub fn measure_queue_time(&self, now: Time) -> Option<Duration> {
-        let unfinished = (self.iter_holders(self.trusted?.0))
-            .filter(|source| source.stripes != 0 || source.hedge.is_some());
-        unfinished
-            .filter_map(|source| Some(now.since(source.claim_time?.max(source.request_time))))
-            .max()
-    }
-
-    /// Iterates over the sources whose manifest has `digest`.
-    fn iter_holders(&self, digest: Digest) -> impl Iterator<Item = &Source> {
-        self.sources.values().filter(move |source| source.claimed_digest == Some(digest))
+    /// Iterates over the sources that sent the manifest in use, and have owed their part for long.
+    pub fn iter_slow_sources(&self, now: Time) -> impl Iterator<Item = Peer> {
+        self.sources.iter().filter_map(move |(&peer, source)| {
+            let assembly = self.assembly.as_ref()?;
+            let duration = now.since(source.claim_time?.max(source.request_time));
+            let megabyte_count = (assembly.estimate_total_bytes() / 1_000_000) as u32;
+            (source.claimed_digest == Some(assembly.digest)
+                && (source.stripes != 0 || source.hedge.is_some())
+                && duration >= SLOW_TIME + SLOW_TIME_PER_MEGABYTE * megabyte_count)
+                .then_some(peer)
+        })
     }
 
     /// Returns the duration of a finished download in which no source failed. Slow sources can make
     /// it at most twice that of the fastest.
     fn measure_duration(&self, now: Time) -> Option<Duration> {
-        let holders = self.iter_holders(self.assembly.as_ref()?.digest);
+        let digest = Some(self.assembly.as_ref()?.digest);
+        let holders = self.sources.values().filter(|source| source.claimed_digest == digest);
         let start_time = holders.filter_map(|source| source.claim_time).min()?;
         let fastest = self.first_finish_time.unwrap_or(now).since(start_time);
         (self.failed_sources.is_empty() && self.round_count == 0)

@@ -33,9 +33,6 @@ const ALL_STRIPES: u32 = (1 << STRIPE_COUNT) - 1;
 /// A source that makes no progress for this long, while it has the object, loses its stripes. It
 /// exceeds the round trip for which a connection in slow start is silent.
 const HEDGE_DELAY: Duration = Duration::from_millis(800);
-/// Downloads count as queued if this many have started, and one of them this long ago.
-const MIN_QUEUED_DOWNLOAD_COUNT: usize = 3;
-const MIN_QUEUED_DOWNLOAD_TIME: Duration = Duration::from_millis(2500);
 /// Holds a chunk of hashes, or of packets for the longest cascade. A download buffers a number of
 /// chunks that it cannot verify yet, so this bounds the memory that a faulty source can occupy.
 const MAX_TRANSFER_CHUNK_BYTES: usize = CHUNK_PACKET_COUNT * 5120;
@@ -171,13 +168,9 @@ impl Transfers {
         Some(blob)
     }
 
-    /// Returns whether downloads overlap because the links are slow.
-    pub fn has_download_queue(&self, now: Time) -> bool {
-        let durations =
-            (self.downloads.values()).filter_map(|download| download.measure_queue_time(now));
-        self.downloads.values().filter(|download| download.has_manifest()).count()
-            >= MIN_QUEUED_DOWNLOAD_COUNT
-            && durations.max() >= Some(MIN_QUEUED_DOWNLOAD_TIME)
+    /// Iterates over the sources that have the data of a download, and are slow to deliver it.
+    pub fn iter_slow_sources(&self, now: Time) -> impl Iterator<Item = Peer> {
+        self.downloads.values().flat_map(move |download| download.iter_slow_sources(now))
     }
 
     pub fn get_download_time(&self) -> Duration {

@@ -42,7 +42,7 @@ impl Group {
             let wait_seconds = (self.admitted_count - self.finished_count) / CAPACITY;
             self.max_wait_seconds = self.max_wait_seconds.max(wait_seconds);
             let is_computing = capacity > 0.0 && wait_seconds > 0.0;
-            let is_saturated = self.saturation.poll(self.now, is_computing, false);
+            let is_saturated = self.saturation.poll(self.now, is_computing);
             self.load.sample_progress(self.now, is_saturated, |number| {
                 let (ahead_count, packet_count) = self.batches[number.index()];
                 ((self.finished_count - ahead_count) / packet_count).clamp(0.0, 1.0)
