@@ -34,17 +34,17 @@ impl Rank {
     pub const NONE: Self = Self(0);
     /// It was recently unable to mix.
     pub const PROBATION: Self = Self(1);
-    const LIAR: Self = Self(u32::MAX - 1);
+    const CHEATER: Self = Self(u32::MAX - 1);
     /// Unreachable or lagging.
     pub const UNABLE: Self = Self(u32::MAX);
 
     /// Returns whether it stands for an accusation without proof.
     pub fn is_suspicion(self) -> bool {
-        Self::PROBATION < self && self < Self::LIAR
+        Self::PROBATION < self && self < Self::CHEATER
     }
 
     pub fn is_accusation(self) -> bool {
-        self.is_suspicion() || self == Self::LIAR
+        self.is_suspicion() || self == Self::CHEATER
     }
 }
 
@@ -56,6 +56,7 @@ pub enum Offense {
     /// Other workers contradict it, and this member cannot tell yet who is right.
     Disputed,
     Withheld,
+    Flooded,
     Lied,
 }
 
@@ -87,6 +88,7 @@ impl Penalties {
                 Offense::Flapped => "it fails and returns repeatedly",
                 Offense::Disputed => "other workers attested another digest",
                 Offense::Withheld => "it did not deliver data that it had attested",
+                Offense::Flooded => "it repeats requests far above the rate limit",
                 Offense::Lied => "it attested a wrong digest",
             };
             context.emit(Event::Suspected { member, reason: reason.into() });
@@ -96,10 +98,10 @@ impl Penalties {
         let offense = active.map_or(offense, |active| active.offense.max(offense));
         let get_next_rank = |lead: u32| {
             let latest = self.latest_suspicion.max(Rank::PROBATION);
-            Rank(latest.0.saturating_add(1 + lead).min(Rank::LIAR.0 - 1))
+            Rank(latest.0.saturating_add(1 + lead).min(Rank::CHEATER.0 - 1))
         };
         let (rank, duration) = match (offense, previous) {
-            (Offense::Lied, _) => (Rank::LIAR, MAX_PENALTY),
+            (Offense::Lied | Offense::Flooded, _) => (Rank::CHEATER, MAX_PENALTY),
             (Offense::Withheld, _) => (get_next_rank(WITHHOLDING_LEAD), WITHHOLDING_PENALTY),
             (Offense::Disputed, _) => (get_next_rank(0), DISPUTE_PENALTY),
             (_, Some(previous)) if context.now < previous.end + MAX_PENALTY => {

@@ -377,7 +377,11 @@ impl RunningMember {
             }
             ObjectKind::Hashes => true,
         };
-        self.transfers.uploads.serve(context, get_releasable, is_expected);
+        for peer in self.transfers.uploads.serve(context, get_releasable, is_expected) {
+            if peer.group == own_group {
+                self.health.penalize(context, peer.member, Offense::Flooded);
+            }
+        }
     }
 
     pub fn update_status(&self, context: &Context, now: Time, status: &mut MemberStatus) {

@@ -185,6 +185,10 @@ impl Download {
             .then(|| now.since(start_time).min(2 * fastest))
     }
 
+    fn get_assigned_stripes(&self, peer: Peer) -> u32 {
+        self.sources.get(&peer).map_or(0, |source| source.stripes)
+    }
+
     fn get_incomplete_stripes(&self) -> u32 {
         self.assembly.as_ref().map_or(ALL_STRIPES, Assembly::get_incomplete_stripes)
     }
@@ -260,6 +264,11 @@ impl Download {
         if is_redundant {
             self.add_backup_sources(context, health, records, plan, &mut candidates);
         }
+        // Otherwise the sources that were known first would send the whole object.
+        let is_unbalanced = !is_redundant
+            && self.trusted.is_none()
+            && self.assembly.is_none()
+            && candidates.iter().any(|&peer| self.get_assigned_stripes(peer) == 0);
         for (&peer, source) in &mut self.sources {
             // A subscription that was not answered yet follows the choice of sources.
             let is_expected =
@@ -270,14 +279,15 @@ impl Download {
                     && source.claimed_digest.is_none()
                 || records.get_standing(peer, context.now) == Standing::Distrusted
                 || source.claimed_digest.is_none() && self.trusted.is_none();
-            if source.stripes != 0 && is_obsolete && !candidates.contains(&peer) {
+            if source.stripes != 0 && (is_unbalanced || is_obsolete && !candidates.contains(&peer))
+            {
                 source.stripes = 0;
                 context.send(peer, Message::Cancel { object: self.object });
             }
         }
         if is_redundant {
             for peer in candidates {
-                let assigned_stripes = self.sources.get(&peer).map_or(0, |source| source.stripes);
+                let assigned_stripes = self.get_assigned_stripes(peer);
                 self.assign_stripes(context, &[peer], incomplete_stripes & !assigned_stripes);
             }
             return None;
@@ -367,6 +377,10 @@ impl Download {
             let mut deadline = start + delay * FINISH_DELAY_COUNT + transfer_time;
             if let Some(finish_time) = self.first_finish_time.filter(|&time| time >= start) {
                 deadline = deadline.min(finish_time + delay * 2 + finish_time.since(start) * 2);
+            }
+            // A manifest does not queue behind chunks, so a source without one lacks the object.
+            if source.claim_time.is_none() {
+                deadline = start + delay;
             }
             if is_stalled || context.is_due(deadline) {
                 let (stripes, assembly) =

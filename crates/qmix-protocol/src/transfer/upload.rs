@@ -13,6 +13,9 @@ use crate::rate_limit::RateLimit;
 /// A peer gets the stripes of one whole object again in this time, after a burst of several objects.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(3);
 const REPEAT_BURST_COUNT: u32 = 5;
+/// An honest peer turns to other sources after a refusal. One that gets more refusals is flooding.
+const TOLERATED_REFUSAL_INTERVAL: Duration = Duration::from_millis(100);
+const TOLERATED_REFUSAL_BURST_COUNT: u32 = 50;
 /// Bound on the bitmap of a request; chunks beyond it count as not received.
 const MAX_BITMAP_BYTES: usize = 2048;
 
@@ -27,6 +30,7 @@ pub struct Uploads {
     pending: BTreeMap<(ObjectId, Peer), PendingRequest>,
     sent_stripes: BTreeMap<(ObjectId, Peer), u32>,
     repeat_limits: BTreeMap<Peer, RateLimit>,
+    refusal_limits: BTreeMap<Peer, RateLimit>,
 }
 
 impl Uploads {
@@ -55,13 +59,14 @@ impl Uploads {
     }
 
     /// Answers every request for which `get_releasable` returns the blob. Repeated requests, and
-    /// those that `is_expected` rejects, are rate-limited.
+    /// those that `is_expected` rejects, are rate-limited. Returns the peers that flood requests.
     pub fn serve<'a>(
         &mut self,
         context: &mut Context,
         get_releasable: impl Fn(ObjectId) -> Option<&'a Blob>,
         is_expected: impl Fn(ObjectId, Peer) -> bool,
-    ) {
+    ) -> Vec<Peer> {
+        let mut flooders = Vec::new();
         self.pending.retain(|&(object, peer), request| {
             let Some(blob) = get_releasable(object) else { return true };
             let sent_stripes = self.sent_stripes.get(&(object, peer)).copied();
@@ -74,6 +79,11 @@ impl Uploads {
                 let cost = REPEAT_INTERVAL * repeat_count.max(1) / STRIPE_COUNT as u32;
                 if !limit.try_consume(context.now, cost, REPEAT_INTERVAL * REPEAT_BURST_COUNT) {
                     context.send(peer, Message::Refusal { object });
+                    let limit = self.refusal_limits.entry(peer).or_default();
+                    let burst = TOLERATED_REFUSAL_INTERVAL * TOLERATED_REFUSAL_BURST_COUNT;
+                    if !limit.try_consume(context.now, TOLERATED_REFUSAL_INTERVAL, burst) {
+                        flooders.push(peer);
+                    }
                     return false;
                 }
             }
@@ -90,6 +100,7 @@ impl Uploads {
             }
             false
         });
+        flooders
     }
 
     /// Forgets the requests for batches up to `batch` whose object `is_retained` rejects.
