@@ -12,6 +12,7 @@ mod flood;
 mod forgery;
 mod replay;
 mod slow_leader;
+mod stall;
 mod tamper;
 mod withhold;
 mod wrapper;

@@ -11,7 +11,7 @@ use qmix_protocol::{Action, Input, Time};
 
 use super::adversary::{Adversary, Attack};
 use super::{
-    Controller, censor, equivocate, false_timeout, flood, lock, replay, slow_leader, tamper,
+    Controller, censor, equivocate, false_timeout, flood, lock, replay, slow_leader, stall, tamper,
     withhold,
 };
 use crate::scenario::FaultKind;
@@ -48,6 +48,7 @@ fn build_attack(kind: FaultKind, controller: &Arc<Controller>) -> Option<Box<dyn
         FaultKind::Censor => Box::new(censor::Censor::new(controller.clone())),
         FaultKind::Tamper => Box::<tamper::Tamper>::default(),
         FaultKind::Withhold => Box::<withhold::Withhold>::default(),
+        FaultKind::Stall => Box::<stall::Stall>::default(),
         FaultKind::Replay => Box::<replay::Replay>::default(),
         FaultKind::Flood => Box::<flood::Flood>::default(),
         _ => return None,

@@ -13,7 +13,7 @@ use crate::moving_average::MovingAverage;
 /// saturated. The measured rate is then the capacity.
 const MIN_QUEUED_AGE: Duration = Duration::from_secs(7);
 /// At the measured capacity, the admitted packets must leave the group within this time.
-const MAX_RESIDENCE_TIME: Duration = Duration::from_secs(11);
+const MAX_RESIDENCE_TIME: Duration = Duration::from_millis(12_500);
 /// An overload outlasts a queue by this multiple of its duration, up to `MAX_HOLD_TIME`. Without a
 /// limit, the next burst would restore the queue at once.
 const HOLD_FACTOR: u32 = 3;
