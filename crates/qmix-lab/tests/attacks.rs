@@ -30,6 +30,11 @@ fn first_batch_keeps_the_deadline_when_workers_withhold() {
 }
 
 #[test]
+fn first_batch_keeps_the_deadline_when_workers_stall_in_turn() {
+    verify_attack(FaultKind::Stall, SINGLE_TIP);
+}
+
+#[test]
 fn false_timeouts_cause_no_view_change() {
     assert_eq!(verify_attack(FaultKind::FalseTimeout, STEADY_TIPS).view_change_count, 0);
 }

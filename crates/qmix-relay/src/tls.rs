@@ -22,7 +22,7 @@ use zeroize::Zeroizing;
 use crate::overload::OverloadResolver;
 
 /// The ALPN name of the protocol between relays, with its version.
-const PEER_PROTOCOL: &[u8] = b"qmix-peer/2";
+const PEER_PROTOCOL: &[u8] = b"qmix-peer/3";
 
 /// A certificate for the relay's Ed25519 identity key.
 #[derive(Clone)]

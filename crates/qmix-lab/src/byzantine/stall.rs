@@ -8,9 +8,8 @@ use qmix_protocol::{BatchNumber, Input, MemberIndex, MemberSet, Message, Peer, T
 
 use super::adversary::{Adversary, Attack};
 
-/// In each cycle of batch numbers, the attack starts at the same one in every group.
-const CYCLE_BATCH_COUNT: u64 = 64;
-const FIRST_BATCH_INDEX: u64 = 12;
+/// The attack starts at a multiple of this batch number, so that it is the same in every group.
+const START_BATCH_INTERVAL: u64 = 12;
 /// Under the time for which a batch waits for one worker.
 const TOLERATED_DELAY: Duration = Duration::from_millis(2000);
 
@@ -18,6 +17,7 @@ const TOLERATED_DELAY: Duration = Duration::from_millis(2000);
 pub(super) struct Stall {
     /// The members that accuse the colluder that stalls first.
     accusers: MemberSet,
+    start_batch: Option<u64>,
     release_times: BTreeMap<BatchNumber, Time>,
 }
 
@@ -50,7 +50,8 @@ impl Attack for Stall {
             Message::Transfer(Manifest { object, .. } | Chunk { object, .. }) => object.batch,
             _ => return Some(message),
         };
-        if batch.0 % CYCLE_BATCH_COUNT < FIRST_BATCH_INDEX {
+        let start_batch = batch.0.saturating_sub(1).next_multiple_of(START_BATCH_INTERVAL);
+        if batch.0 < *self.start_batch.get_or_insert(start_batch) {
             Some(message)
         } else if adversary.own_index() == get_first_staller(adversary)
             || self.accusers.len() > adversary.signer().committee.fault_count()

@@ -33,7 +33,7 @@ fn build_certified_key(relay: RelayId) -> CertifiedKey {
 async fn send_bytes(relay: &RelayDescriptor, key: CertifiedKey, bytes: &[u8]) -> bool {
     let mut config = build_client_config(relay.identity.signing_key);
     config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(key));
-    config.alpn_protocols = vec![b"qmix-peer/2".into()];
+    config.alpn_protocols = vec![b"qmix-peer/3".into()];
     let stream = TcpStream::connect(&relay.peer_address).await.unwrap();
     stream.set_nodelay(true).unwrap();
     let (connector, mut reply) = (TlsConnector::from(Arc::new(config)), Vec::new());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qmix_protocol::mixing::Plan;
-use qmix_protocol::{Epoch, MemberIndex, MemberSet, Message};
+use qmix_protocol::{Epoch, MemberIndex, Message};
 
 use crate::group::{Group, Tip, find_repeated_entries};
 
@@ -68,7 +68,7 @@ fn copy_after_a_restart_of_every_member_is_dropped() {
 #[test]
 fn copy_after_a_rollback_of_two_workers_of_the_first_layer_is_dropped() {
     let mut group = Group::start();
-    let workers = Plan::new(&group.committee, MemberSet::EMPTY).get_workers(0).iter().take(2);
+    let workers = Plan::new(&group.committee, Default::default()).get_workers(0).iter().take(2);
     let snapshots: Vec<_> =
         workers.map(|member| (member, group.nodes[member.index()].disk.clone())).collect();
     let victim = save_victim(&mut group);

@@ -26,7 +26,7 @@ struct Outcome {
 fn run_attack(colluder_count: usize) -> Outcome {
     let mut group = Group::start();
     let victim = group.build_tip();
-    let plan = Plan::new(&group.committee, MemberSet::EMPTY);
+    let plan = Plan::new(&group.committee, Default::default());
     let step = plan.iter_stops().next().unwrap();
     let workers = plan.get_workers(step - 1);
     let joiner = plan.get_workers(step).difference(workers).iter().next().unwrap();

@@ -14,6 +14,9 @@ use crate::moving_average::MovingAverage;
 const MIN_QUEUED_AGE: Duration = Duration::from_secs(7);
 /// At the measured capacity, the admitted packets must leave the group within this time.
 const MAX_RESIDENCE_TIME: Duration = Duration::from_millis(12_500);
+/// During an overload, packets are admitted at most this much faster than the capacity. Bursts would
+/// queue in every group, and leave it idle in between.
+const PACING_FACTOR: f64 = 1.1;
 /// An overload outlasts a queue by this multiple of its duration, up to `MAX_HOLD_TIME`. Without a
 /// limit, the next burst would restore the queue at once.
 const HOLD_FACTOR: u32 = 3;
@@ -41,6 +44,7 @@ pub(super) struct MixingLoad {
     rate: MovingAverage,
     /// The average of `rate` while batches were queued, or its peak if there is no overload.
     capacity: MovingAverage,
+    unbatched_limit: f64,
     is_saturated: bool,
     has_queue: bool,
     overloaded_until: Time,
@@ -52,6 +56,7 @@ impl MixingLoad {
         let packet_count = packet_count as f64;
         let batch = UnfinishedBatch { number, decided_at: now, packet_count, progress: 0.0 };
         self.batches.push_back(batch);
+        self.unbatched_limit = (self.unbatched_limit - packet_count).max(0.0);
     }
 
     /// `get_progress` returns the fraction of the group's work on a batch that is done.
@@ -87,6 +92,16 @@ impl MixingLoad {
         } else if self.has_queue || self.rate.value > self.capacity.value {
             self.capacity.add_sample(self.rate.value, elapsed, CAPACITY_TIME_CONSTANT);
         }
+        self.update_unbatched_limit(elapsed);
+    }
+
+    fn update_unbatched_limit(&mut self, elapsed: Duration) {
+        let batched_count: f64 = self.batches.iter().map(|batch| batch.packet_count).sum();
+        let max_count = self.capacity.value * MAX_RESIDENCE_TIME.as_secs_f64();
+        let limit = (max_count - batched_count).max(0.0);
+        let paced_limit =
+            self.unbatched_limit + PACING_FACTOR * self.capacity.value * elapsed.as_secs_f64();
+        self.unbatched_limit = if self.is_overloaded() { limit.min(paced_limit) } else { limit };
     }
 
     /// Returns whether a further batch would wait for the group's processors or links.
@@ -110,8 +125,6 @@ impl MixingLoad {
 
     /// Returns the limit on the packets that are in no batch yet, during saturation or an overload.
     pub fn estimate_unbatched_limit(&self) -> Option<u64> {
-        let batched_count: f64 = self.batches.iter().map(|batch| batch.packet_count).sum();
-        let max_count = self.estimate_capacity() * MAX_RESIDENCE_TIME.as_secs_f64();
-        (self.is_overloaded() || self.is_saturated).then_some((max_count - batched_count) as u64)
+        (self.is_overloaded() || self.is_saturated).then_some(self.unbatched_limit as u64)
     }
 }

@@ -3,6 +3,7 @@
 mod penalties;
 mod probation;
 mod saturation;
+mod spare_workers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,11 +17,13 @@ use crate::api::{MemberStatus, RefusalReason};
 use crate::committee::Committee;
 use crate::context::Context;
 use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
+use crate::mixing::PlanOptions;
 use crate::rate_limit::RateLimit;
 use crate::transfer::CONGESTED_TIMEOUT_PERCENT;
 use penalties::Penalties;
 use probation::Probation;
 use saturation::is_group_saturated;
+use spare_workers::SpareWorkers;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// A peer that is silent for this long gets no more work.
@@ -35,6 +38,8 @@ const LAG_HOLD_DURATION: Duration = Duration::from_secs(10);
 /// can count more than once.
 const TOLERATED_FAILURE_COUNT: u32 = 4;
 const TOLERATED_FAILURE_INTERVAL: Duration = Duration::from_secs(6);
+/// Spare workers double the transfers, which a group cannot afford for larger batches.
+const MAX_SPARE_WORKER_MEGABYTE_COUNT: u16 = 32;
 
 /// What a member states about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,8 +50,8 @@ pub struct OwnState {
     /// It lacks keys or hashes, and cannot mix.
     pub is_lagging: bool,
     pub is_disk_low: bool,
-    /// It has the input of a batch that is not retired.
-    pub is_mixing: bool,
+    /// The size of its largest batch that is not retired, rounded up.
+    pub max_batch_megabyte_count: u16,
     /// It computes nearly all the time, or f+1 members of the previous group are slow sources.
     pub is_saturated: bool,
     /// The members of its group from which it recently had a slow transfer.
@@ -80,6 +85,7 @@ pub struct Heartbeat {
     pub ranks: [Rank; 7],
     /// The sender receives no heartbeats, so it counts as unreachable although its own arrive.
     pub is_isolated: bool,
+    pub requests_spare_workers: bool,
 }
 
 #[derive(Debug, Default)]
@@ -104,6 +110,8 @@ pub struct Health {
     faulty: MemberSet,
     failure_limits: [RateLimit; 7],
     probations: [Probation; 7],
+    spare_workers: SpareWorkers,
+    has_spare_workers: bool,
     has_open_accusation: bool,
     timeout_percent: u16,
     /// A heartbeat or an offense has arrived since the last evaluation.
@@ -156,9 +164,8 @@ impl Health {
         peers.map(|(peer, _)| peer.member).collect()
     }
 
-    /// Returns the members, at most f, that get no layers to compute.
-    pub fn excluded(&self) -> MemberSet {
-        self.excluded
+    pub fn get_plan_options(&self) -> PlanOptions {
+        PlanOptions { excluded: self.excluded, has_spare_workers: self.has_spare_workers }
     }
 
     /// Returns whether this group or the previous one has a member that is accused by too few others
@@ -232,6 +239,7 @@ impl Health {
         let has_recovered = self.own.cascade.unavailable.is_some() && cascade.unavailable.is_none();
         self.own.cascade = cascade;
         self.update_excluded(context);
+        self.update_spare_workers(context);
         self.has_open_accusation = (context.upstream().into_iter().chain([context.committee()]))
             .any(|committee| self.find_open_accusation(context, committee).is_some());
         if is_heartbeat_due
@@ -321,6 +329,9 @@ impl Health {
         let faulty = ranking.iter().filter(|item| item.0 > Rank::PROBATION).map(|item| item.1);
         let previous_faulty = std::mem::replace(&mut self.faulty, faulty.collect());
         for member in self.faulty.difference(previous_faulty).iter() {
+            if self.is_group_mixing(context) {
+                self.spare_workers.handle_fault(context.now);
+            }
             let limit = &mut self.failure_limits[member.index()];
             let burst = TOLERATED_FAILURE_INTERVAL * (TOLERATED_FAILURE_COUNT - 1);
             if !limit.try_consume(context.now, TOLERATED_FAILURE_INTERVAL, burst) {
@@ -331,12 +342,44 @@ impl Health {
         self.excluded = worst_first.take(committee.fault_count()).collect();
     }
 
+    /// Returns whether the heartbeats of f+1 members of `committee` satisfy `predicate`.
+    fn is_vouched(
+        &self,
+        context: &Context,
+        committee: &Committee,
+        predicate: impl Fn(&Heartbeat) -> bool,
+    ) -> bool {
+        let claims = self.iter_heartbeats(context, committee.group).map(predicate);
+        select_vouched(committee.fault_count(), claims)
+    }
+
+    fn is_group_mixing(&self, context: &Context) -> bool {
+        self.is_vouched(context, context.committee(), |item| {
+            item.state.max_batch_megabyte_count > 0
+        })
+    }
+
+    fn update_spare_workers(&mut self, context: &Context) {
+        // The batches that a fault has delayed arrive in a burst, whose saturation does not count.
+        if self.own.cascade.is_saturated && !self.own.requests_spare_workers
+            || self.own.state.max_batch_megabyte_count > MAX_SPARE_WORKER_MEGABYTE_COUNT
+        {
+            self.spare_workers.handle_high_load(context.now);
+        }
+        let has_request = |heartbeat: &Heartbeat| heartbeat.requests_spare_workers;
+        let is_requested_upstream =
+            context.upstream().is_some_and(|group| self.is_vouched(context, group, has_request));
+        self.own.requests_spare_workers =
+            self.spare_workers.is_requested(context.now, is_requested_upstream);
+        self.has_spare_workers = self.excluded.len() < context.committee().fault_count()
+            && (self.spare_workers.is_presumed(context.now)
+                || self.is_vouched(context, context.committee(), has_request));
+    }
+
     /// Ends the probation of `member` if it is in the plan anyway. After a first failure it also
     /// ends if a new plan repeats no work, or if the cascade needs the capacity.
     fn review_probation(&mut self, context: &Context, member: MemberIndex) {
-        let heartbeats = self.iter_heartbeats(context, context.own_group());
-        let claims = heartbeats.map(|heartbeat| heartbeat.state.is_mixing);
-        let is_idle = !select_vouched(context.committee().fault_count(), claims);
+        let is_idle = !self.is_group_mixing(context);
         let probation = &mut self.probations[member.index()];
         if !self.excluded.contains(member)
             || probation.is_for_first_failure() && (is_idle || self.own.cascade.is_saturated)

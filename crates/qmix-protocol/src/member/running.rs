@@ -230,7 +230,8 @@ impl RunningMember {
             is_lagging: self.mixer.is_lagging()
                 || self.entry_positions.len() > MAX_INCOMPLETE_BATCH_COUNT,
             is_disk_low,
-            is_mixing: self.mixer.has_open_batch(),
+            max_batch_megabyte_count: self.mixer.get_max_open_byte_count().div_ceil(1_000_000)
+                as u16,
             is_saturated: is_processor_saturated || is_handoff_slow,
             slow_sources: self.saturation.get_slow_sources(context.own_group()),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),

@@ -15,7 +15,7 @@ use qmix_crypto::Digest;
 pub use attestation::{Attestation, Attestations, StepSummary};
 pub use batch::StepData;
 pub use history::History;
-pub use plan::Plan;
+pub use plan::{Plan, PlanOptions};
 
 use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
@@ -86,8 +86,7 @@ pub struct Mixer {
     pub history: History,
     slots: BTreeMap<BatchNumber, Slot>,
     retired_batch: BatchNumber,
-    /// The excluded members, and the plan without them.
-    plan: (MemberSet, Plan),
+    plan: (PlanOptions, Plan),
     /// The highest batch that was in on-demand mode.
     last_on_demand_batch: Option<BatchNumber>,
 }
@@ -99,7 +98,7 @@ impl Mixer {
             slots: BTreeMap::new(),
             retired_batch: BatchNumber::default(),
             last_on_demand_batch: None,
-            plan: (MemberSet::EMPTY, Plan::new(context.committee(), MemberSet::EMPTY)),
+            plan: (PlanOptions::default(), Plan::new(context.committee(), PlanOptions::default())),
         }
     }
 
@@ -220,9 +219,10 @@ impl Mixer {
         Some(MixResult { summary, hashes_digest, bucket_root })
     }
 
-    /// Returns whether the member has the input of a batch that is not retired.
-    pub fn has_open_batch(&self) -> bool {
-        self.slots.range(self.retired_batch.next()..).any(|(_, slot)| slot.position.is_some())
+    /// Returns the input size of the largest batch that is not retired.
+    pub fn get_max_open_byte_count(&self) -> usize {
+        let slots = self.slots.range(self.retired_batch.next()..);
+        slots.map(|(_, slot)| slot.batch.input_byte_count).max().unwrap_or(0)
     }
 
     /// Returns whether the member is computing layers.
@@ -266,8 +266,9 @@ impl Mixer {
         keys: &Keys,
         first_uncertified_batch: BatchNumber,
     ) {
-        if self.plan.0 != health.excluded() {
-            self.plan = (health.excluded(), Plan::new(context.committee(), health.excluded()));
+        let options = health.get_plan_options();
+        if self.plan.0 != options {
+            self.plan = (options, Plan::new(context.committee(), options));
             self.slots
                 .values_mut()
                 .for_each(|slot| slot.batch.handle_new_plan(&self.plan.1, context.own_index()));

@@ -23,6 +23,14 @@ const LINK_LOAD_COST: usize = 5;
 /// Without f members, wider striping no longer relieves the busiest link, and only adds delay.
 const DEGRADED_LINK_LOAD_COST: usize = 2;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PlanOptions {
+    /// The members, at most f, that get no layers to compute.
+    pub excluded: MemberSet,
+    /// Each layer gets at least f+2 workers, which requires fewer than f excluded members.
+    pub has_spare_workers: bool,
+}
+
 /// The assignment of layers to members. Step `s` is the batch after `s` layers.
 ///
 /// Each layer gets at least f+1 holders; the others are on standby.
@@ -37,13 +45,15 @@ pub struct Plan {
 type Stops = BTreeMap<usize, BTreeMap<MemberIndex, MemberSet>>;
 
 impl Plan {
-    /// Minimizes the cost over all assignments that avoid `excluded`, which has at most f members.
-    pub fn new(committee: &Committee, excluded: MemberSet) -> Self {
+    /// Minimizes the cost over all assignments that satisfy `options`.
+    pub fn new(committee: &Committee, options: PlanOptions) -> Self {
+        let PlanOptions { excluded, has_spare_workers } = options;
+        let min_worker_count = committee.fault_count() + 1 + usize::from(has_spare_workers);
         let mut paths: Vec<(usize, Vec<MemberSet>)> = vec![(0, Vec::new())];
         for layer in 0..committee.layout.layer_count() {
             let holders = committee.get_holders(layer).difference(excluded);
             let options =
-                holders.iter_subsets().filter(|workers| workers.len() > committee.fault_count());
+                holders.iter_subsets().filter(|workers| workers.len() >= min_worker_count);
             let extend = |workers: MemberSet| {
                 let costs = paths.iter().map(|(cost, path)| {
                     let joiner_count =

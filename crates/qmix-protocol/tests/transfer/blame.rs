@@ -12,7 +12,7 @@ use crate::fixture::{GROUP, build_context, build_plan};
 
 #[test]
 fn wrong_chunk_ahead_of_the_manifest_is_blamed_on_its_sender() {
-    let (context, mut health) = (&mut build_context(), Health::default());
+    let (context, mut health) = (&mut build_context(4), Health::default());
     let [honest, faulty] = [1, 2].map(|index| Peer { group: GROUP, member: MemberIndex(index) });
     for peer in [honest, faulty] {
         health.handle_heartbeat(context.now, peer, Heartbeat::default());
@@ -34,7 +34,7 @@ fn wrong_chunk_ahead_of_the_manifest_is_blamed_on_its_sender() {
 
 #[test]
 fn feigned_crashes_withdraw_a_limited_number_of_penalties() {
-    let (context, mut health) = (&mut build_context(), Health::default());
+    let (context, mut health) = (&mut build_context(4), Health::default());
     let cheater = MemberIndex(3);
     let is_penalized_after_crash = |_| {
         health.penalize(context, cheater, Offense::Withheld);
@@ -55,4 +55,21 @@ fn feigned_crashes_withdraw_a_limited_number_of_penalties() {
     };
     let outcomes: Vec<_> = (0..8).map(is_penalized_after_crash).collect();
     assert_eq!(outcomes, [false, false, false, false, false, false, true, true]);
+}
+
+#[test]
+fn only_a_sustained_excess_of_requests_counts_as_flooding() {
+    let peer = Peer { group: GROUP, member: MemberIndex(1) };
+    let blob = Blob::split(vec![1, 2].into(), 1);
+    let object = ObjectId { batch: BatchNumber(1), kind: ObjectKind::Step(1) };
+    let is_flooding = |interval_ms| {
+        let (context, mut transfers) = (&mut build_context(4), Transfers::default());
+        (0..200).any(|_| {
+            context.now = context.now + Duration::from_millis(interval_ms);
+            let request = Message::Request { object, stripes: u32::MAX, received: Vec::new() };
+            transfers.handle_message(context, peer, request, |_, _| true);
+            transfers.uploads.serve(context, |_| Some(&blob), |_, _| true) == [peer]
+        })
+    };
+    assert_eq!([100, 10].map(is_flooding), [false, true]);
 }

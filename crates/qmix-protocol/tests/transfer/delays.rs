@@ -54,7 +54,7 @@ impl Receiver {
         let blob = Blob::split(Vec::from_iter(0..24).into(), 1);
         Self {
             behaviors,
-            context: build_context(),
+            context: build_context(4),
             health: Health::default(),
             transfers: Transfers::default(),
             plan: build_plan(&blob, &SOURCES),
@@ -167,4 +167,22 @@ fn refusals_of_a_subscription_do_not_lengthen_the_hedge_delay() {
     assert_eq!(receiver.run_download(Duration::from_secs(4)), None);
     receiver.plan = build_plan(&receiver.blob, &SOURCES);
     assert_eq!(receiver.run_download(Duration::from_secs(10)), Some(HEDGE_DELAY + ROUND_TRIP));
+}
+
+#[test]
+fn subscription_is_spread_over_a_source_that_becomes_known_later() {
+    let mut receiver = Receiver::new([SILENT; 2]);
+    receiver.plan = FetchPlan { digest: None, ..build_plan(&receiver.blob, &SOURCES[..1]) };
+    assert_eq!(receiver.run_download(HEDGE_DELAY), None);
+    let Receiver { context, health, transfers, blob, batch, .. } = &mut receiver;
+    let plan = FetchPlan { digest: None, ..build_plan(blob, &SOURCES) };
+    let object = ObjectId { batch: *batch, kind: ObjectKind::Step(1) };
+    for _ in 0..2 {
+        assert_eq!(transfers.fetch(context, health, object, &plan), None);
+    }
+    let requests = take_messages(context).into_iter().filter_map(|(peer, message)| match message {
+        Message::Request { stripes, .. } => Some((peer, stripes.count_ones())),
+        _ => None,
+    });
+    assert_eq!(requests.collect::<Vec<_>>(), SOURCES.map(|peer| (peer, 12)));
 }

@@ -1,4 +1,4 @@
-//! Member 0 of a group of 4.
+//! Member 0 of a group.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +13,9 @@ use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 
 pub const GROUP: GroupIndex = GroupIndex(0);
 
-pub fn build_context() -> Context {
-    let secrets: Vec<_> = (0..4).map(|index| IdentitySecret::from_seed([index; 32])).collect();
+pub fn build_context(member_count: u8) -> Context {
+    let secrets: Vec<_> =
+        (0..member_count).map(|index| IdentitySecret::from_seed([index; 32])).collect();
     let identities = secrets.iter().map(IdentitySecret::get_public).collect();
     let network = Digest::default();
     let committee = Arc::new(Committee::new(network, CascadeId(0), GROUP, identities).unwrap());

@@ -4,3 +4,4 @@ mod blame;
 mod delays;
 mod fixture;
 mod limits;
+mod plan_options;
