@@ -1,4 +1,4 @@
-//! Counts the senders of each batch while a version changes the set of active cascades.
+//! Counts the senders of each batch while the epoch or the set of active cascades changes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,13 +17,13 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::network::{CASCADES, Network, OTHER_SOURCES, TIMEOUT, VICTIM, is_accepting};
 
 const TIPS_PER_SECOND: u32 = 20;
-const DURATION_SECONDS: u32 = 30;
+const DURATION_SECONDS: u32 = 40;
 /// Exceeds the time for which a saved packet waits for its batch.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(8);
+const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
 const VICTIM_BODY: &[u8] = b"victim";
 
-/// Returns the number of other sources' tips and of the victim's in each batch of `cascade`.
-async fn count_senders(network: &Network, cascade: u32) -> Vec<(usize, usize)> {
+/// Returns the number of other sources' tips and of the victim's in `cascade`, by epoch and batch.
+async fn count_senders(network: &Network, cascade: u32) -> Vec<Vec<(usize, usize)>> {
     let (directory, key) = (&network.directory, network.spec.derive_newsroom_key(0));
     let description = &directory.cascades[cascade as usize];
     let committee = description.build_committees(directory.network).unwrap().remove(0);
@@ -38,7 +38,8 @@ async fn count_senders(network: &Network, cascade: u32) -> Vec<(usize, usize)> {
             let context = SealContext { network: directory.network, cascade, epoch };
             let tips = open_entries(key.sealing_secret(), &context, &page.page().entries);
             let victim_count = tips.iter().filter(|tip| tip.1 == VICTIM_BODY).count();
-            counts.push((tips.len() - victim_count, victim_count));
+            counts.resize(epoch as usize + 1, Vec::new());
+            counts[epoch as usize].push((tips.len() - victim_count, victim_count));
         }
     }
     counts
@@ -81,41 +82,53 @@ async fn late_packet_is_excluded_from_a_deactivated_cascade() {
             tokio::join!(post_victim_packet(&network, &epoch), network.send_tip(OTHER_SOURCES));
         assert_eq!(results, (!has_gossip, 1));
         let expected_counts: &[_] = if has_gossip { &[(0, 0), (0, 0)] } else { &[(0, 1)] };
-        assert_eq!(count_senders(&network, 0).await, expected_counts);
+        assert_eq!(count_senders(&network, 0).await.concat(), expected_counts);
     }
 }
 
-/// The mirror gives the new version to the relays of cascade 1 only, and to no source.
-async fn run_transition(before: [CascadeState; 2], after: [CascadeState; 2]) {
-    let network =
-        &Arc::new(Network::start_with_parameters(&before, true, Parameters::default()).await);
-    let epoch = &network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
+/// Sends tips from new sources at random times, and returns the longest time to a receipt.
+async fn generate_load(network: &Arc<Network>, duration_seconds: u32) -> Duration {
     let send_tip = |network: Arc<Network>| async move {
-        sleep(Duration::from_secs(DURATION_SECONDS.into()).mul_f64(rand::random())).await;
+        sleep(Duration::from_secs(duration_seconds.into()).mul_f64(rand::random())).await;
         let start_time = Instant::now();
         network.send_tip(OTHER_SOURCES).await;
         start_time.elapsed()
     };
     let sources: JoinSet<_> =
-        (0..TIPS_PER_SECOND * DURATION_SECONDS).map(|_| send_tip(network.clone())).collect();
+        (0..TIPS_PER_SECOND * duration_seconds).map(|_| send_tip(network.clone())).collect();
+    sources.join_all().await.into_iter().max().unwrap()
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Transition {
+    before: [CascadeState; 2],
+    after: [CascadeState; 2],
+    /// The mirror gives the new version to the sources too, and not only to the relays of cascade 1.
+    is_served_to_sources: bool,
+    epoch_seconds: u32,
+}
+
+async fn run_transition(transition: Transition) {
+    let Transition { before, after, is_served_to_sources, epoch_seconds } = transition;
+    let parameters = Parameters { epoch_seconds, ..Parameters::default() };
+    let network = &Arc::new(Network::start_with_parameters(&before, true, parameters).await);
+    let epoch = &network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
     let post_late = |delay_seconds| async move {
         sleep(Duration::from_secs(delay_seconds)).await;
         post_victim_packet(network, epoch).await.then_some(delay_seconds)
     };
     let change_version = async {
         sleep(Duration::from_secs_f64(rand::random_range(8.0..13.0))).await;
-        network.publish_version(2, &after, &[CASCADES[1]]);
-        if after[0] == Active {
-            return None;
-        }
-        wait_for_deactivation(network).await;
-        join_all((0..10).map(post_late)).await.into_iter().flatten().max()
+        let readers = &[CASCADES[1], OTHER_SOURCES][..=usize::from(is_served_to_sources)];
+        network.publish_version(2, &after, readers);
+        let late_count = if after[0] == Active { 0 } else { 20 };
+        join_all((0..late_count).map(post_late)).await.into_iter().flatten().max()
     };
-    let (latencies, last_saved_delay) = tokio::join!(sources.join_all(), change_version);
-    let max_latency = latencies.into_iter().max().unwrap();
+    let (max_latency, last_saved_delay) =
+        tokio::join!(generate_load(network, DURATION_SECONDS), change_version);
     let counts = join_all([0, 1].map(|cascade| count_senders(network, cascade))).await;
     println!(
-        "{before:?} to {after:?}: (other, victim) tips by cascade and batch {counts:?}; \
+        "{transition:?}: (other, victim) tips by cascade, epoch and batch {counts:?}; \
          latest saved victim packet after {last_saved_delay:?} s; slowest receipt {max_latency:?}"
     );
 }
@@ -125,12 +138,18 @@ async fn run_transition(before: [CascadeState; 2], after: [CascadeState; 2]) {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
 async fn measure_senders_per_batch_during_a_transition() {
-    let (first, second, both) = ([Active, Standby], [Standby, Active], [Active, Active]);
-    for (before, after) in [(first, both), (first, second), (both, second)] {
+    let (first, second, both) = ([Active, Standby], [Draining, Active], [Active, Active]);
+    for (before, after, is_served_to_sources, epoch_seconds) in [
+        (first, first, false, 23),
+        (first, both, false, 600),
+        (first, second, false, 600),
+        (both, second, false, 600),
+        (both, second, true, 600),
+    ] {
         // A network's ports are free until it has started.
         let run_trial = |index: u64| async move {
             sleep(Duration::from_secs(2 * index)).await;
-            run_transition(before, after).await
+            run_transition(Transition { before, after, is_served_to_sources, epoch_seconds }).await
         };
         join_all((0..4).map(run_trial)).await;
     }
