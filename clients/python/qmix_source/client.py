@@ -110,8 +110,8 @@ def fetch_newer_directory(directory: Directory, cascades: list[Cascade]) -> Dire
 def choose_offer(directory: Directory, accepts_proof: bool) -> Offer:
     """With accepts_proof, one member's opening proof replaces f+1 matching answers."""
     reason = "the directory has no cascade"
-    # The other cascades come last, for relays that do not have this directory version yet.
-    for cascade in sorted(shuffle_items(directory.cascades), key=lambda item: not item.is_active):
+    # Standby cascades come last, for relays that do not have this directory version yet.
+    for cascade in sorted(shuffle_items(directory.cascades), key=lambda item: item.is_standby):
         group = cascade.groups[0]
         votes: Counter[int] = Counter()
         failure_count = 0

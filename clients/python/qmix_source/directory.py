@@ -57,6 +57,7 @@ class Cascade:
     network: bytes
     id: int
     is_active: bool
+    is_standby: bool
     groups: list[Group]
 
 
@@ -139,7 +140,7 @@ def read_cascade(reader: Reader, network: bytes) -> Cascade:
         Group(network + struct.pack("<IB", cascade_id, index), members)
         for index, members in enumerate(member_lists)
     ]
-    return Cascade(network, cascade_id, state == 0, groups)
+    return Cascade(network, cascade_id, state == 0, state == 1, groups)
 
 
 def read_relay(reader: Reader) -> Relay:

@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use qmix_protocol::api::{Health, RefusalReason};
 use qmix_protocol::{Epoch, MemberIndex, MemberSet};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::network::CascadeView;
 use super::{MAX_RESPONSE_BYTES, RefusalError, Source, VerifiedEpoch};
@@ -130,6 +130,15 @@ impl Source {
             }
         }
         Err(summarize_failures(cascade, &failures))
+    }
+
+    /// Like [`Self::check_health`] with `Votes`, but gives up if one random member refuses or is slow,
+    /// because a draining cascade stays listed for days after it has closed.
+    pub(super) async fn check_draining_health(&self, cascade: &CascadeView) -> Option<Admission> {
+        let member = shuffle_members(cascade.entry_committee().members()).pop()?;
+        let request = self.request_offer(cascade, member);
+        timeout(self.timing.health_hedge_delay, request).await.ok()?.ok()?;
+        self.check_health(cascade, EpochEvidence::Votes).await.ok()
     }
 
     async fn request_offer(

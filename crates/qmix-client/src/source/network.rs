@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use qmix_protocol::CascadeId;
 use qmix_protocol::committee::Committee;
-use qmix_protocol::directory::{Directory, Mailbox, MailboxState, RelayDescriptor};
+use qmix_protocol::directory::{CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor};
+use rand::seq::IteratorRandom;
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -117,6 +118,14 @@ impl DirectoryView {
     pub fn partition_cascades(&self) -> (Vec<CascadeId>, Vec<CascadeId>) {
         let ids = self.directory.cascades.iter().map(|cascade| cascade.id);
         ids.partition(|&id| self.directory.is_cascade_active(id))
+    }
+
+    /// Draws one of the active and draining cascades, and returns it if it is draining.
+    pub fn draw_draining_cascade(&self) -> Option<&Arc<CascadeView>> {
+        let cascades = self.directory.cascades.iter();
+        let candidates = cascades.filter(|cascade| cascade.state != CascadeState::Standby);
+        let cascade = candidates.choose(&mut rand::rng())?;
+        (cascade.state == CascadeState::Draining).then(|| self.get_cascade(cascade.id))?
     }
 
     /// Returns `None` if the cascade is not listed or has an invalid member key.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use qmix_protocol::api::{InclusionQuery, Receipt, Refusal, RefusalReason, SubmitResponse};
+use qmix_protocol::api::{InclusionQuery, Receipt, Refusal, SubmitResponse};
 use qmix_protocol::{MemberIndex, MemberSet};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -86,10 +86,6 @@ impl Exchange<'_> {
             self.progress.set_reason(format!("entry member {member}: {failure}"));
             failure_count += 1;
             attempt_time = Instant::now() + self.get_retry_delay(failure_count, &failure);
-            // The query makes an inactive cascade end the epoch. Posts go on in case it is activated.
-            if let PostFailure::Refused(Refusal { reason: RefusalReason::Inactive, .. }) = failure {
-                inclusion_trigger.notify_one();
-            }
             if matches!(failure, PostFailure::EpochClosed) {
                 closed_count += 1;
                 inclusion_trigger.notify_one();

@@ -1,7 +1,8 @@
 //! The choice of a cascade and of a directory version. Neither depends on the recipient.
 //!
 //! A mirror can give a source a version that other sources do not have yet, or no longer have. So
-//! the entry members decide whether their cascade is active, and supply newer versions.
+//! the entry members decide whether their cascade is active, and supply newer versions. A draining
+//! cascade keeps its share of the sources until then, or those with an old version would be alone in it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,7 +52,11 @@ impl Source {
                 }
             }
             let is_view_current = || self.network.get_version() == view.directory.version;
-            let mut result = self.find_accepting_cascade(&view, active_ids, evidence).await;
+            let (active_result, draining_admission) =
+                tokio::join!(self.find_accepting_cascade(&view, active_ids, evidence), async {
+                    self.check_draining_health(view.draw_draining_cascade()?).await
+                },);
+            let mut result = draining_admission.map_or(active_result, Ok);
             match result {
                 Ok(_) => {}
                 Err(RefusalError::Refusing { cascade, reason: RefusalReason::Inactive }) => {

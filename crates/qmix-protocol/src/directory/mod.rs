@@ -50,7 +50,7 @@ pub enum CascadeState {
     Active,
     /// It refuses new packets and keeps its keys current.
     Standby,
-    /// It refuses new packets, closes its epoch and serves its buckets.
+    /// Sources choose it until it has closed its epoch. Then it only serves its buckets.
     Draining,
 }
 

@@ -1,4 +1,4 @@
-//! The check that a cascade holds no tip before it is removed.
+//! The checks that a cascade has closed and holds no tip, before it goes on standby or is removed.
 
 use anyhow::{Result, ensure};
 use qmix_protocol::BatchNumber;
@@ -10,21 +10,26 @@ use crate::commands::status::Answers;
 
 const MAX_LISTED_MAILBOX_COUNT: usize = 5;
 
-/// Requires that 2f+1 entry members have drained, and that 2f+1 exit members have received every
-/// batch and deleted it, which they do once all of its mailboxes acknowledge it.
-///
-/// Drained members acknowledge no further block, so the result holds until the draft is published.
-pub fn check_cascade_is_empty(cascade: &Cascade, answers: &Answers) -> Result<()> {
+fn collect_details<'a>(
+    cascade: &Cascade,
+    group: Option<&Vec<RelayDescriptor>>,
+    answers: &'a Answers,
+) -> Vec<&'a MemberDetails> {
     let find_details = |relay: &RelayDescriptor| {
         let status = answers.get(&relay.identity.signing_key)?.as_ref().ok()?;
         status.members.iter().find(|member| member.status.cascade == cascade.id)
     };
-    let collect_details = |group: Option<&Vec<_>>| -> Vec<&MemberDetails> {
-        group.into_iter().flatten().filter_map(find_details).collect()
-    };
-    let quorum_size = cascade.groups.first().map_or(0, Vec::len) / 3 * 2 + 1;
+    group.into_iter().flatten().filter_map(find_details).collect()
+}
 
-    let mut entry_members = collect_details(cascade.groups.first());
+fn get_quorum_size(cascade: &Cascade) -> usize {
+    cascade.groups.first().map_or(0, Vec::len) / 3 * 2 + 1
+}
+
+/// Requires that 2f+1 entry members have drained, and returns their last batch.
+pub fn check_cascade_is_drained(cascade: &Cascade, answers: &Answers) -> Result<BatchNumber> {
+    let quorum_size = get_quorum_size(cascade);
+    let mut entry_members = collect_details(cascade, cascade.groups.first(), answers);
     entry_members.retain(|member| member.status.is_drained);
     let drained_count = entry_members.len();
     ensure!(
@@ -32,9 +37,17 @@ pub fn check_cascade_is_empty(cascade: &Cascade, answers: &Answers) -> Result<()
         "{drained_count} entry members have drained; expected at least {quorum_size}"
     );
     let open_batch = entry_members.iter().map(|member| member.status.open_batch).max();
-    let last_batch = open_batch.and_then(BatchNumber::previous).unwrap_or_default();
+    Ok(open_batch.and_then(BatchNumber::previous).unwrap_or_default())
+}
 
-    let exit_members = collect_details(cascade.groups.last());
+/// Requires that 2f+1 entry members have drained, and that 2f+1 exit members have received every
+/// batch and deleted it, which they do once all of its mailboxes acknowledge it.
+///
+/// Drained members acknowledge no further block, so the result holds until the draft is published.
+pub fn check_cascade_is_empty(cascade: &Cascade, answers: &Answers) -> Result<()> {
+    let quorum_size = get_quorum_size(cascade);
+    let last_batch = check_cascade_is_drained(cascade, answers)?;
+    let exit_members = collect_details(cascade, cascade.groups.last(), answers);
     let stores = exit_members.iter().filter_map(|member| member.buckets.as_ref());
     let stores: Vec<&BucketStatus> =
         stores.filter(|store| store.complete_batch >= last_batch).collect();

@@ -15,7 +15,7 @@ pub use cascades::{
     update_relay,
 };
 pub use descriptor::{read_descriptor, write_descriptor};
-pub use drain::check_cascade_is_empty;
+pub use drain::{check_cascade_is_drained, check_cascade_is_empty};
 pub use mailboxes::{add_mailboxes, set_mailbox_state};
 pub use newsroom_list::{Newsroom, normalize_name, parse_newsroom_list, read_newsroom_list};
 pub use summary::{describe_directory, list_changes};

@@ -110,7 +110,20 @@ fn replacement_is_a_new_cascade_and_identifiers_are_never_reused() {
     let ids: Vec<_> =
         operators.read_published().cascades.iter().map(|cascade| cascade.id).collect();
     assert_eq!(ids, [CascadeId(0), CascadeId(2)]);
-    assert!(operators.run_authority("cascade standby 0").contains("no cascade is active"));
+    assert!(operators.run_authority("cascade drain 0").contains("no cascade is active"));
+}
+
+#[test]
+fn cascade_goes_on_standby_only_after_it_has_drained() {
+    let operators = draft_directory();
+    operators.sign_and_publish();
+    operators.assert_authority_fails("cascade standby 0", "cascade drain 0");
+    operators.run_authority("cascade drain 0");
+    operators.sign_and_publish();
+    operators.assert_authority_fails("cascade standby 0", "0 entry members have drained");
+    operators.run_authority("cascade standby 0 --force");
+    operators.sign_and_publish();
+    assert_eq!(operators.read_published().cascades[0].state, CascadeState::Standby);
 }
 
 #[test]

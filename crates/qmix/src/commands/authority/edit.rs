@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use qmix_client::files::read_toml;
 use qmix_client::newsroom::NewsroomPublicKey;
 use qmix_protocol::CascadeId;
@@ -99,9 +99,14 @@ pub enum CascadeCommand {
     Add(CascadeArguments),
     /// Let sources choose a cascade
     Activate { id: u32 },
-    /// Keep a cascade ready, but stop sources from choosing it
-    Standby { id: u32 },
-    /// Make a cascade refuse new tips and deliver the ones it has
+    /// Keep a drained cascade ready for a later activation
+    Standby {
+        id: u32,
+        /// Accept a cascade that has not drained; its last batches may have very few senders
+        #[arg(long)]
+        force: bool,
+    },
+    /// Make a cascade close its epoch, deliver its tips and refuse new ones
     Drain { id: u32 },
     /// Remove a drained cascade, after asking its relays whether every tip was fetched
     Remove {
@@ -234,7 +239,14 @@ impl CascadeCommand {
         let (id, state) = match self {
             Self::Add(arguments) => return arguments.add_cascades(draft, CascadeState::Standby),
             Self::Activate { id } => (id, CascadeState::Active),
-            Self::Standby { id } => (id, CascadeState::Standby),
+            Self::Standby { id, force } => {
+                if !force {
+                    check_standby_transition(workspace, CascadeId(id)).await.with_context(|| {
+                        format!("a source with an older version could be alone in cascade {id}; pass --force to accept that")
+                    })?;
+                }
+                (id, CascadeState::Standby)
+            }
             Self::Drain { id } => (id, CascadeState::Draining),
             Self::Remove { id, force } => {
                 let (id, published) = (CascadeId(id), workspace.published.as_ref());
@@ -252,6 +264,23 @@ impl CascadeCommand {
             }
         };
         authority::set_cascade_state(&mut draft.directory, CascadeId(id), state)
+    }
+}
+
+/// Sources leave a standby cascade as soon as they have the version, so it must have closed before.
+async fn check_standby_transition(workspace: &Workspace, id: CascadeId) -> Result<()> {
+    let published = workspace.published.as_ref().and_then(|published| published.get_cascade(id));
+    let Some(cascade) = published else { return Ok(()) };
+    match cascade.state {
+        CascadeState::Standby => Ok(()),
+        CascadeState::Active => {
+            bail!("run `qmix authority cascade drain {id}` and publish that first")
+        }
+        CascadeState::Draining => {
+            let answers =
+                query_relays(cascade.iter_members(), workspace.config.proxy.clone()).await;
+            authority::check_cascade_is_drained(cascade, &answers).map(drop)
+        }
     }
 }
 
