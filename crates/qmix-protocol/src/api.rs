@@ -239,7 +239,7 @@ pub struct MemberStatus {
     /// The reason for which the gateway refuses packets, in the entry group.
     pub refusal: Option<Refusal>,
     /// The cascade is draining, this entry member acknowledges no further block, and every block
-    /// that it acknowledged is in a decided batch or in a closed epoch.
+    /// that it acknowledged is in a closed epoch.
     pub is_drained: bool,
     /// The epoch for new packets, in the entry group.
     pub submission_epoch: Option<Epoch>,

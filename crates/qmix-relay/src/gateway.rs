@@ -63,7 +63,8 @@ async fn get_health(
     let (status, directory) = (member.get_status(), relay.get_directory());
     let offer = status.submission_epoch.and_then(|epoch| status.epoch_keys.get_key_value(&epoch));
     Ok(encode(&match (&status.refusal, offer) {
-        _ if !directory.is_cascade_active(cascade) => Health::Refusing(INACTIVE),
+        // A member accepts until its group has decided the deactivation.
+        (Some(_), _) if !directory.is_cascade_active(cascade) => Health::Refusing(INACTIVE),
         (Some(refusal), _) => Health::Refusing(refusal.clone()),
         (None, None) => Health::Refusing(NOT_READY),
         _ if has_too_few_links(&member) => Health::Refusing(NO_QUORUM),

@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use qmix_client::connection::{Connection, ConnectionError};
 use qmix_client::directory::RELAY_FILE_PATH;
-use qmix_client::source::{Packet, SendError};
+use qmix_crypto::hash_packet;
+use qmix_protocol::api::{RefusalReason, Request, Response, SubmitResponse};
 use qmix_protocol::directory::CascadeState::{Active, Standby};
 use qmix_protocol::directory::{Directory, SignedDirectory};
 use qmix_protocol::{CascadeId, Epoch};
 use qmix_relay::RelayHandle;
 
-use crate::network::{CASCADES, Network, OTHER_SOURCES, TIMEOUT, VICTIM, is_accepting, wait_until};
+use crate::network::{CASCADES, Network, OTHER_SOURCES, VICTIM, is_accepting, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn version_that_only_the_victim_has_does_not_move_it_to_an_empty_cascade() {
@@ -23,12 +24,16 @@ async fn version_that_only_the_victim_has_does_not_move_it_to_an_empty_cascade()
     }
     assert!(network.has_opening_proof(0) && !network.has_opening_proof(1));
 
-    // A source that skips the health check gets a proof of exclusion.
-    let member = network.relays[0].get_member(CascadeId(0)).unwrap();
-    let bytes = vec![1; member.config.signer.committee.layout.get_packet_length(1)].into();
-    let packet = Packet { cascade: CascadeId(1), epoch: Epoch(0), bytes };
-    let result = network.open_source(VICTIM).await.post_packet(packet, TIMEOUT).await;
-    assert!(matches!(result, Err(SendError::Excluded)), "{result:?}");
+    // A packet of a source that skips the health check is refused.
+    let member = network.relays.iter().find_map(|relay| relay.get_member(CascadeId(1))).unwrap();
+    let packet = vec![1; member.config.signer.committee.layout.get_packet_length(1)];
+    let (epoch, packet_hash) = (Epoch(0), hash_packet(&packet));
+    let request = Request::Submit { epoch, packet: packet.into(), packet_hash };
+    let Response::Submit(SubmitResponse::Refused(refusal)) = member.send_request(request).await
+    else {
+        panic!("the standby cascade did not refuse the packet");
+    };
+    assert_eq!(refusal.reason, RefusalReason::Inactive);
 
     // In the control the members have the victim's version.
     network.publish_version(3, &[Standby, Active], &[CASCADES[1]]);

@@ -7,7 +7,6 @@ use futures_util::future::join_all;
 use qmix_client::buckets::{BucketReader, ExitGroup};
 use qmix_client::source::{Packet, SendError, VerifiedEpoch};
 use qmix_crypto::{SealContext, TipId, open_entries, seal_tip, wrap_packets};
-use qmix_protocol::api::{Refusal, RefusalReason};
 use qmix_protocol::directory::CascadeState::{self, Active, Draining, Standby};
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::{BatchNumber, CascadeId};
@@ -60,11 +59,6 @@ async fn post_victim_packet(network: &Network, epoch: &VerifiedEpoch) -> bool {
     }
 }
 
-async fn wait_for_deactivation(network: &Network) {
-    let is_inactive = |refusal: &Refusal| refusal.reason == RefusalReason::Inactive;
-    network.wait_for_members(0, |status| status.refusal.as_ref().is_some_and(is_inactive)).await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn late_packet_is_excluded_from_a_deactivated_cascade() {
     // In the control the other sources leave, but the members do not get the version.
@@ -75,14 +69,32 @@ async fn late_packet_is_excluded_from_a_deactivated_cascade() {
         let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
         network.publish_version(2, &[state, Active], &[OTHER_SOURCES, CASCADES[1]]);
         if has_gossip {
-            wait_for_deactivation(&network).await;
+            network.wait_for_members(0, |status| status.epoch > epoch.epoch).await;
         }
         network.wait_for_members(1, is_accepting).await;
         let results =
             tokio::join!(post_victim_packet(&network, &epoch), network.send_tip(OTHER_SOURCES));
         assert_eq!(results, (!has_gossip, 1));
-        let expected_counts: &[_] = if has_gossip { &[(0, 0), (0, 0)] } else { &[(0, 1)] };
+        let expected_counts: &[_] = if has_gossip { &[(0, 0); 4] } else { &[(0, 1)] };
         assert_eq!(count_senders(&network, 0).await.concat(), expected_counts);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sources_that_get_a_version_before_the_relays_stay_in_a_draining_cascade() {
+    // The control is a version that skips the draining state.
+    for state in [Draining, Standby] {
+        let parameters = Parameters { min_batch_size: 200, ..Parameters::default() };
+        let network = Network::start_with_parameters(&[Active, Active], true, parameters).await;
+        let network = Arc::new(network);
+        let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
+        network.publish_version(2, &[state, Active], &[OTHER_SOURCES]);
+        assert!(post_victim_packet(&network, &epoch).await);
+        generate_load(&network, 2).await;
+        let (sender_count, victim_count) = count_senders(&network, 0).await[0][0];
+        let expected_counts = if state == Draining { 5..=35 } else { 0..=0 };
+        assert!(expected_counts.contains(&sender_count), "{state:?}: {sender_count} of 40 senders");
+        assert_eq!(victim_count, 1);
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::epoch::Phase;
-use super::ledger::{EntryBatch, EntryLedger, EntryReport, LaneRange};
+use super::ledger::{EntryBatch, EntryLedger, EntryReport, EpochVote, LaneRange};
 use super::message::Message;
 use super::timing::Demand;
 use super::{Entry, View};
@@ -44,20 +44,18 @@ impl Entry {
             epoch_packet_count: (lanes.iter().map(|lane| lane.get_certified_tip()))
                 .map(|tip| tip.total_packet_count)
                 .sum(),
-            is_last_batch: open.is_last_of_epoch,
+            stage: self.ledger.stage,
             has_next_epoch_keys: view.epoch_keys.contains_key(&open.epoch.next()),
             is_batch_requested: view.is_batch_requested,
             has_queued_batches: self.admission.mixing_load.has_queue(),
             is_congested: self.admission.is_congested(context.now),
             is_epoch_end_requested: view.is_epoch_end_requested,
             is_draining: self.activity.is_draining(),
-            is_deactivated: self.activity.is_deactivated_in(open.epoch),
-            has_late_packets: self.has_late_packets(),
+            is_activating: self.is_activating(),
+            is_deactivating: self.is_deactivating(),
         };
         let is_due = other_report_count > context.committee().fault_count()
-            || (!self.admission.is_pipeline_full()
-                && context.is_due(self.activity.earliest_report_time)
-                && self.timing.is_report_due(context, &demand));
+            || (!self.admission.is_pipeline_full() && self.timing.is_report_due(context, &demand));
         let cover = is_due.then(|| self.covers.reveal_cover(context, open))??;
 
         let certificates = (self.get_open_lanes().lanes.iter())
@@ -70,15 +68,12 @@ impl Entry {
             && self.timing.is_epoch_end_due(context, &demand);
         self.timing.handle_report(context.now);
         if open.is_last_of_epoch {
-            // A source could otherwise multiply the rate limit by asking f+1 members at a time.
-            if !self.activity.is_active() && !demand.is_deactivated {
-                self.timing.reserve_early_end(context);
-            }
             self.get_or_create_epoch(context, open.epoch).seal(context);
             self.update_phases(context);
             self.epochs.values_mut().for_each(|lanes| lanes.poll_receipts(context));
         }
-        Some(EntryReport { certificates, cover, is_flagged })
+        let vote = EpochVote::new(self.activity.is_active(), is_flagged);
+        Some(EntryReport { certificates, cover, vote })
     }
 
     /// Adopts the certificates of a valid report for the open batch.
@@ -134,6 +129,9 @@ impl Entry {
         ledger: &EntryLedger,
     ) {
         self.timing.handle_batch_opened(context.now, ledger.epoch != self.ledger.epoch);
+        if ledger.stage.is_active() && !self.is_epoch_active(ledger.epoch) {
+            self.timing.restart_batch_wait(context.now);
+        }
         self.open_batch = batch;
         self.ledger = ledger.clone();
         self.update_phases(context);

@@ -1,33 +1,33 @@
-//! How a member stops saving packets once the directory lists its cascade as standby or draining.
+//! Whether a member takes packets, as the directory activates and deactivates its cascade.
 //!
-//! Other sources have left such a cascade, so a late packet would be mixed with cover only. The
-//! member admits no packet and acknowledges no block, and ends the epoch to exclude late packets.
+//! The directory only sets the member's vote. The decided votes determine the [`EpochStage`], so all
+//! members stop together, after a last batch of regular length. If some stopped sooner, the faulty
+//! ones could choose whose blocks still get 2f+1 acknowledgements.
 //!
-//! A block's certificate needs 2f+1 acknowledgements, so it needs one from an honest member of any
-//! 2f+1 that are drained. Once 2f+1 are, no packet outside their decided batches is ever saved.
+//! A member is *in service* from an activation until no member with an older directory can reverse
+//! the deactivation. It acknowledges blocks only in service, and is drained only afterwards. So once
+//! 2f+1 members are drained, no packet outside their decided batches is ever saved.
 
 use std::time::Duration;
 
-use super::Entry;
+use super::epoch::Phase;
+use super::ledger::EpochStage;
+use super::record::{Key, Record};
+use super::{Entry, View};
 use crate::context::Context;
 use crate::directory::CascadeState;
 use crate::ids::{Epoch, Time};
 
-/// A member is not drained for this long after the deactivation, or for one epoch duration if that
+/// A member is not drained for this long after it leaves service, or for one epoch duration if that
 /// is shorter, so that sources get their proofs of exclusion before the cascade is removed.
 const MAX_DRAIN_DELAY: Duration = Duration::from_secs(60);
 
-/// The cascade's state in the member's directory, and its changes since the member started.
 #[derive(Debug)]
 pub(super) struct Activity {
+    /// The cascade's state in the member's directory.
     state: CascadeState,
-    /// The highest epoch whose lanes were open while the cascade was active.
-    last_active_epoch: Option<Epoch>,
-    /// The epoch whose end a source has awaited since the deactivation.
-    awaited_epoch: Option<Epoch>,
-    /// The member starts no batch before this time. Blocks that it acknowledged just before the
-    /// deactivation are certified by then, and would otherwise get a batch of their own.
-    pub earliest_report_time: Time,
+    /// In service, the member's newest directory version with an active cascade. It is durable.
+    pub active_version: Option<u64>,
     earliest_drained_time: Time,
 }
 
@@ -39,13 +39,8 @@ fn get_cascade_state(context: &Context) -> CascadeState {
 
 impl Activity {
     pub fn new(context: &Context) -> Self {
-        Self {
-            state: get_cascade_state(context),
-            last_active_epoch: None,
-            awaited_epoch: None,
-            earliest_report_time: Time::default(),
-            earliest_drained_time: Time::default(),
-        }
+        let state = get_cascade_state(context);
+        Self { state, active_version: None, earliest_drained_time: Time::default() }
     }
 
     pub fn is_active(&self) -> bool {
@@ -56,56 +51,74 @@ impl Activity {
         self.state == CascadeState::Draining
     }
 
-    /// Returns whether the cascade is inactive, but was active while `epoch` had open lanes.
-    pub fn is_deactivated_in(&self, epoch: Epoch) -> bool {
-        !self.is_active() && Some(epoch) <= self.last_active_epoch
+    fn is_in_service(&self) -> bool {
+        self.active_version.is_some()
     }
 }
 
 impl Entry {
-    pub(super) fn update_activity(&mut self, context: &Context) {
-        let (open, parameters) = (self.get_open_position(), &context.config.parameters);
-        let activity = &mut self.activity;
-        let was_active = activity.is_active();
+    pub(super) fn update_activity(&mut self, context: &mut Context, view: &View) {
+        let (activity, version) = (&mut self.activity, context.config.directory.version);
         activity.state = get_cascade_state(context);
         if activity.is_active() {
-            activity.last_active_epoch =
-                Some(Epoch(open.epoch.0 + u64::from(open.is_last_of_epoch)));
-            activity.awaited_epoch = None;
-        } else if was_active {
-            let round_trip = 2 * Duration::from_millis(parameters.delta_ms.into());
-            let epoch_duration = Duration::from_secs(parameters.epoch_seconds.into());
-            activity.earliest_report_time = context.now + round_trip;
+            if !activity.is_in_service() && self.ledger.stage.is_active() {
+                self.timing.restart_batch_wait(context.now);
+            }
+            if activity.active_version.replace(version) != Some(version) {
+                Key::ActiveVersion.put(context, &Record::ActiveVersion(version));
+            }
+        } else if let Some(active_version) = activity.active_version
+            && !self.ledger.stage.is_active()
+            && let Some(keys) = view.epoch_keys.get(&self.ledger.epoch)
+            // A member with an older version than this one builds no cover, and so cannot vote.
+            && keys.get_min_directory_version() > active_version
+        {
+            activity.active_version = None;
+            Key::ActiveVersion.delete(context);
+            let epoch_duration =
+                Duration::from_secs(context.config.parameters.epoch_seconds.into());
             activity.earliest_drained_time = context.now + epoch_duration.min(MAX_DRAIN_DELAY);
         }
     }
 
-    /// Records that a source has a packet for `epoch` that is in no batch. The source repeats its
-    /// requests, so this need not be durable.
-    pub(super) fn record_pending_packet(&mut self, epoch: Epoch) {
-        if !self.activity.is_active() && epoch == self.ledger.epoch {
-            self.activity.awaited_epoch = Some(epoch);
-        }
+    /// Returns whether the member takes packets for `epoch`, which is open or the next one.
+    pub(super) fn is_epoch_active(&self, epoch: Epoch) -> bool {
+        let stage = self.ledger.stage;
+        self.activity.is_in_service()
+            && if epoch == self.ledger.epoch {
+                stage.is_active()
+            } else {
+                stage == EpochStage::LastBatch
+            }
     }
 
-    /// Returns whether the cascade is inactive and some packet needs the end of the open epoch, for
-    /// its proof of exclusion or for the erasure of its keys.
-    pub(super) fn has_late_packets(&self) -> bool {
-        !self.activity.is_active()
-            && (self.activity.awaited_epoch == Some(self.ledger.epoch)
-                || (self.get_open_lanes().lanes.iter())
-                    .any(|lane| lane.get_head().height > 0 || lane.count_uncertified_packets() > 0))
+    /// Returns the epoch whose opening proof the member signs. With an earlier proof, a gateway could
+    /// make a source wait for its receipt during the whole last batch of the previous epoch.
+    pub fn get_opening_epoch(&self) -> Option<Epoch> {
+        let is_closing =
+            self.timing.is_epoch_closing() || self.get_open_lanes().phase >= Phase::Sealed;
+        let epoch = Epoch(self.ledger.epoch.0 + u64::from(is_closing));
+        self.is_epoch_active(epoch).then_some(epoch)
+    }
+
+    /// Returns whether the group must decide a batch before it takes packets.
+    pub(super) fn is_activating(&self) -> bool {
+        self.activity.is_active() && !self.ledger.stage.is_active()
+    }
+
+    /// Returns whether a deactivation needs the end of the open epoch.
+    pub(super) fn is_deactivating(&self) -> bool {
+        (!self.activity.is_active() && self.activity.is_in_service())
+            || (self.activity.is_draining() && self.ledger.stage.is_active())
     }
 
     /// Returns whether the member acknowledges no further block, and each block that it has
-    /// acknowledged is in a decided batch or in a closed epoch.
+    /// acknowledged is in a closed epoch.
     pub(super) fn is_drained(&self, now: Time) -> bool {
         self.activity.is_draining()
+            && !self.activity.is_in_service()
+            && self.ledger.stage == EpochStage::Inactive
             && now >= self.activity.earliest_drained_time
             && !self.get_open_lanes().is_abstaining
-            && !self.get_open_position().is_last_of_epoch
-            && self.epochs.values().all(|lanes| {
-                lanes.lanes.iter().all(|lane| lanes.count_unbatched_packets(lane.owner) == 0)
-            })
     }
 }

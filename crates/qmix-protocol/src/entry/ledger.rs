@@ -16,8 +16,72 @@ pub struct EntryReport {
     /// ascending order of lane.
     pub certificates: Vec<BlockCertificate>,
     pub cover: RevealedCover,
-    /// The member asks to end the epoch.
-    pub is_flagged: bool,
+    pub vote: EpochVote,
+}
+
+/// Whether a member asks to end the epoch, and whether its directory lists the cascade as active.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EpochVote {
+    Active,
+    ActiveFlagged,
+    Inactive,
+    InactiveFlagged,
+}
+
+impl EpochVote {
+    pub fn new(is_active: bool, is_flagged: bool) -> Self {
+        match (is_active, is_flagged) {
+            (true, false) => Self::Active,
+            (true, true) => Self::ActiveFlagged,
+            (false, false) => Self::Inactive,
+            (false, true) => Self::InactiveFlagged,
+        }
+    }
+
+    fn is_active(self) -> bool {
+        matches!(self, Self::Active | Self::ActiveFlagged)
+    }
+
+    fn is_flagged(self) -> bool {
+        matches!(self, Self::ActiveFlagged | Self::InactiveFlagged)
+    }
+}
+
+/// Whether the open epoch takes packets, and whether the open batch is its last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EpochStage {
+    Active,
+    /// The epoch and its successor take packets.
+    LastBatch,
+    /// The epoch takes packets, and its successor does not.
+    LastActiveBatch,
+    Inactive,
+    /// Neither the epoch nor its successor takes packets.
+    LastInactiveBatch,
+}
+
+impl EpochStage {
+    pub fn is_active(self) -> bool {
+        matches!(self, Self::Active | Self::LastBatch | Self::LastActiveBatch)
+    }
+
+    pub fn is_last_batch(self) -> bool {
+        !matches!(self, Self::Active | Self::Inactive)
+    }
+
+    /// Returns the stage after a batch whose majorities are `vote`. An epoch that takes packets does
+    /// so until it ends.
+    fn apply_vote(self, vote: EpochVote) -> Self {
+        use EpochVote as Vote;
+        match (self, vote) {
+            (Self::LastBatch, _) => Self::Active,
+            (Self::Active | Self::Inactive, Vote::ActiveFlagged) => Self::LastBatch,
+            (Self::Active, Vote::InactiveFlagged) => Self::LastActiveBatch,
+            (Self::Inactive, Vote::InactiveFlagged) => Self::LastInactiveBatch,
+            (Self::Active, _) | (_, Vote::Active | Vote::ActiveFlagged) => Self::Active,
+            (_, Vote::Inactive | Vote::InactiveFlagged) => Self::Inactive,
+        }
+    }
 }
 
 /// The blocks of one lane in one batch: those above `previous`, up to and including `tip`.
@@ -50,8 +114,7 @@ pub struct EntryLedger {
     pub epoch: Epoch,
     /// The first batch of `epoch`.
     pub first_batch: BatchNumber,
-    /// The open batch is the last of `epoch`.
-    pub is_last_batch_open: bool,
+    pub stage: EpochStage,
     /// The last decided block of each lane of `epoch`.
     pub tips: Vec<LaneTip>,
 }
@@ -61,7 +124,7 @@ impl EntryLedger {
         Self {
             epoch: Epoch(0),
             first_batch: BatchNumber::CEREMONY.next(),
-            is_last_batch_open: false,
+            stage: EpochStage::Active,
             tips: vec![LaneTip::default(); member_count],
         }
     }
@@ -71,7 +134,7 @@ impl EntryLedger {
         BatchPosition {
             number: batch,
             epoch: self.epoch,
-            is_last_of_epoch: self.is_last_batch_open,
+            is_last_of_epoch: self.stage.is_last_batch(),
         }
     }
 
@@ -107,13 +170,16 @@ impl EntryLedger {
             LaneRange { previous, tip: *tip, certificate: certificate.cloned() }
         };
         let lanes = self.tips.iter_mut().enumerate().map(advance_lane).collect();
-        if self.is_last_batch_open {
-            let empty = Self::new(self.tips.len());
-            *self = Self { epoch: self.epoch.next(), first_batch: batch.next(), ..empty };
-        } else {
-            let flag_count = reports.clone().filter(|body| body.is_flagged).count();
-            self.is_last_batch_open = flag_count > committee.fault_count();
+        let has_majority = |predicate: fn(EpochVote) -> bool| {
+            reports.clone().filter(|body| predicate(body.vote)).count() > committee.fault_count()
+        };
+        let vote =
+            EpochVote::new(has_majority(EpochVote::is_active), has_majority(EpochVote::is_flagged));
+        if self.stage.is_last_batch() {
+            (self.epoch, self.first_batch) = (self.epoch.next(), batch.next());
+            self.tips.fill(LaneTip::default());
         }
+        self.stage = self.stage.apply_vote(vote);
         EntryBatch { lanes, covers: reports.map(|body| body.cover.clone()).collect() }
     }
 }

@@ -38,7 +38,7 @@ pub use archive::{ArchiveRequest, ArchiveResponse};
 pub use block::{Block, BlockCertificate, BlockHeader, LaneTip, MAX_BLOCK_PACKET_COUNT};
 pub use cover_block::{CoverKey, CoverSlot, CoverStatement, RevealedCover, build_cover_packets};
 pub use lane::MAX_UNBATCHED_BLOCK_COUNT;
-pub use ledger::{EntryBatch, EntryLedger, EntryReport, LaneRange};
+pub use ledger::{EntryBatch, EntryLedger, EntryReport, EpochStage, EpochVote, LaneRange};
 pub use message::Message;
 
 use self::admission::Admission;
@@ -179,6 +179,9 @@ impl Entry {
                 (Key::Cover(slot), Record::Cover { digest, key }) => {
                     self.covers.restore_offer(slot, digest, key);
                 }
+                (Key::ActiveVersion, Record::ActiveVersion(version)) => {
+                    self.activity.active_version = Some(version);
+                }
                 (key, _) => {
                     let source =
                         std::io::Error::other(format!("{key:?} has a value of another kind"));
@@ -271,7 +274,7 @@ impl Entry {
 
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         let open = self.get_open_position();
-        self.update_activity(context);
+        self.update_activity(context, view);
         let peers = view.reachable_members.intersection(context.other_members());
         self.poll_resends(context);
 
@@ -292,8 +295,10 @@ impl Entry {
         let own_count = count_unbatched_packets(context.own_index());
         self.has_used_share = self.admission.has_used_share(own_count, active_lane_count, own_lane);
 
-        for lanes in self.epochs.values_mut() {
-            if self.activity.is_active() {
+        let active_epochs = [open.epoch, open.epoch.next()]
+            .map(|epoch| self.is_epoch_active(epoch).then_some(epoch));
+        for (&epoch, lanes) in &mut self.epochs {
+            if active_epochs.contains(&Some(epoch)) {
                 lanes.poll_blocks(context, &mut headroom, peers);
             }
             lanes.poll_receipts(context);

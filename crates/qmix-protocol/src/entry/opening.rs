@@ -1,7 +1,7 @@
 //! Certifies that an epoch takes packets, so that one gateway can prove it to a source.
 //!
 //! The proof is a receipt certificate for height 0, which no block has. A member signs it only
-//! while its directory lists the cascade as active, so a standby cascade has no proof.
+//! for an epoch whose blocks it acknowledges, so a standby cascade has no proof.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{BlsSignature, Digest};
 
 use crate::api::ReceiptStatement;
-use crate::certificate::BatchPosition;
 use crate::committee::{Certificate, CertificateCollector};
 use crate::context::Context;
 use crate::ids::{Epoch, MemberIndex, MemberSet};
@@ -35,12 +34,9 @@ fn build_statement(epoch: Epoch) -> ReceiptStatement {
 }
 
 impl EpochOpening {
-    /// Signs for the epoch of the open batch, or for the next one if that batch is the last.
-    pub fn poll(&mut self, context: &mut Context, open_batch: BatchPosition) {
-        let epoch = Epoch(open_batch.epoch.0 + u64::from(open_batch.is_last_of_epoch));
-        if self.own.is_some_and(|own| own.epoch >= epoch)
-            || !context.config.directory.is_cascade_active(context.committee().cascade)
-        {
+    /// Signs for `epoch`, unless the member has signed for it or for a later one.
+    pub fn poll(&mut self, context: &mut Context, epoch: Epoch) {
+        if self.own.is_some_and(|own| own.epoch >= epoch) {
             return;
         }
         let signature = context.signer().sign_bls(&build_statement(epoch));

@@ -14,6 +14,7 @@ pub(super) enum Key {
     Lane(Epoch, MemberIndex),
     Sealed(Epoch),
     Cover(CoverSlot),
+    ActiveVersion,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -24,6 +25,8 @@ pub(super) enum Record {
     Sealed,
     /// The member acknowledged this cover block. Only its owner has `key`.
     Cover { digest: Digest, key: Option<CoverKey> },
+    /// The member is in service, and this directory version listed its cascade as active.
+    ActiveVersion(u64),
 }
 
 impl Key {

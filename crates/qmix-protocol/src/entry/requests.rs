@@ -60,7 +60,6 @@ impl Entry {
         if epoch < self.ledger.epoch || is_sealed {
             return Err(Box::new(SubmitResponse::EpochClosed));
         }
-        self.record_pending_packet(epoch);
         self.check_admission(context.now, view, epoch).map_err(refuse)?;
         self.own_headroom -= 1;
         let lanes = self.epochs.get_mut(&epoch).expect("check_admission found the epoch");
@@ -71,13 +70,14 @@ impl Entry {
     fn check_admission(&self, now: Time, view: &View, epoch: Epoch) -> Result<(), RefusalReason> {
         let lanes = (self.epochs.get(&epoch).filter(|lanes| lanes.phase > Phase::Upcoming))
             .ok_or(RefusalReason::UnknownEpoch { epoch })?;
-        if self.activity.is_draining() {
+        let is_active = self.is_epoch_active(epoch);
+        if !is_active && self.activity.is_draining() {
             Err(RefusalReason::Inactive)
         } else if let Some(reason) = &view.unavailable {
             Err(reason.clone())
         } else if !lanes.is_acknowledging() || !view.epoch_keys.contains_key(&epoch) {
             Err(RefusalReason::NotReady)
-        } else if !self.activity.is_active() {
+        } else if !is_active {
             // The reasons above tell the authority that a standby cascade cannot be activated yet.
             Err(RefusalReason::Inactive)
         } else if self.own_headroom == 0
@@ -94,9 +94,8 @@ impl Entry {
     /// Returns the epoch for which sources should build new packets.
     fn get_submission_epoch(&self, now: Time, view: &View) -> Epoch {
         let next_epoch = self.ledger.epoch.next();
-        let is_next_advertised = self.ledger.is_last_batch_open
-            && now >= self.timing.get_advertisement_time()
-            && view.epoch_keys.contains_key(&next_epoch);
+        let is_next_advertised =
+            self.timing.is_next_epoch_advertised(now) && view.epoch_keys.contains_key(&next_epoch);
         if is_next_advertised || self.get_open_lanes().phase >= Phase::Sealed {
             next_epoch
         } else {
@@ -126,10 +125,7 @@ impl Entry {
     ) {
         let response = match view.filter.find(query.epoch, &query.packet_hash) {
             Lookup::Unknown => InclusionResponse::Unknown,
-            Lookup::Pending => {
-                self.record_pending_packet(query.epoch);
-                InclusionResponse::Pending
-            }
+            Lookup::Pending => InclusionResponse::Pending,
             _ if self.inclusion_job_count >= MAX_INCLUSION_JOB_COUNT => InclusionResponse::Pending,
             lookup => {
                 self.inclusion_job_count += 1;

@@ -249,8 +249,10 @@ impl RunningMember {
             self.mixer.get_first_workers(),
         );
         if let Some(entry) = &mut self.entry {
-            self.opening.poll(context, self.ledger.entry.get_position(self.ledger.next_batch));
             entry.poll(context, &build_entry_view(context, &self.keys, &self.mixer, &self.health));
+            if let Some(epoch) = entry.get_opening_epoch() {
+                self.opening.poll(context, epoch);
+            }
         }
         self.submit_report(context);
         self.agreement.poll(context);

@@ -1,58 +1,71 @@
+use super::faults::{build_block, count_messages};
 use super::group::{Group, MEMBER_COUNT, build_parameters, build_short_epoch_parameters};
 use crate::api::{RefusalReason, SubmitResponse};
 use crate::directory::CascadeState::{Active, Draining, Standby};
-use crate::directory::Parameters;
-use crate::entry::Message;
-use crate::ids::Epoch;
-
-fn restart_group(group: &mut Group) {
-    for index in 0..MEMBER_COUNT {
-        group.crash_member(index);
-        group.restart_member(index);
-    }
-}
-
-fn withhold_certificates(group: &mut Group) {
-    group.link_filter =
-        Box::new(|_, _, message| !matches!(message, Message::RequestReceipts { .. }));
-}
+use crate::entry::record::Key;
+use crate::entry::{EpochStage, EpochVote, LaneTip, Message};
+use crate::ids::{Epoch, MemberSet};
 
 /// Returns whether every member but 0 has drained, which allows the cascade's removal.
 fn is_quorum_drained(group: &Group) -> bool {
     (1..MEMBER_COUNT).all(|index| group.get_status(index).is_drained)
 }
 
+/// Sends the first block of lane 0 in the open epoch, as a cheating gateway would.
+fn count_block_acknowledgements(group: &mut Group) -> u64 {
+    let count = count_messages(group, |_, item| matches!(item, Message::AcknowledgeBlock { .. }));
+    let block = build_block(group, group.get_open_position().epoch, 0, LaneTip::default());
+    (1..MEMBER_COUNT).for_each(|to| group.send_message(0, to, Message::Block(block.clone())));
+    group.verify_promises();
+    count.get()
+}
+
+#[test]
+fn stored_flags_decode_as_votes_and_stages() {
+    let decode = |flag: bool| borsh::from_slice::<(EpochVote, EpochStage)>(&[flag.into(); 2]);
+    assert_eq!(decode(false).unwrap(), (EpochVote::Active, EpochStage::Active));
+    assert_eq!(decode(true).unwrap(), (EpochVote::ActiveFlagged, EpochStage::LastBatch));
+}
+
 #[test]
 fn gateway_with_an_old_directory_saves_nothing_once_a_quorum_has_drained() {
-    let mut group = Group::new(7, build_short_epoch_parameters());
-    group.set_cascade_state(1..MEMBER_COUNT, Draining);
-    group.run_until(|group| group.get_open_position().epoch == Epoch(1));
     for is_restarted in [false, true] {
+        let mut group = Group::new(7, build_short_epoch_parameters());
+        group.set_cascade_state(1..MEMBER_COUNT, Draining);
         group.run_until(is_quorum_drained);
-        for index in (1..MEMBER_COUNT).filter(|_| is_restarted) {
-            group.crash_member(index);
-            group.restart_member(index);
+        if is_restarted {
+            group.restart_members(1..MEMBER_COUNT);
         }
         let submission = group.submit_new_packet(0);
-        group.run_until(|group| group.get_response(submission).is_some());
-        assert_eq!(group.get_response(submission), Some(&SubmitResponse::EpochClosed));
-        group.verify_promises();
-        assert!(group.find_batches(submission).is_empty());
+        assert_eq!(count_block_acknowledgements(&mut group), 0);
+        assert!(matches!(group.get_response(submission), Some(SubmitResponse::Refused(_))));
+        assert!(group.find_batches(submission).is_empty() && is_quorum_drained(&group));
     }
+}
+
+#[test]
+fn drained_members_acknowledge_nothing_even_if_the_log_activates_the_cascade() {
+    let mut group = Group::new(16, build_parameters());
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_for_ms(75_000);
+    assert!(is_quorum_drained(&group));
+    group.set_cascade_state(0..2, Active);
+    group.run_until(|group| group.get_status(1).refusal.is_none());
+    assert_eq!(count_block_acknowledgements(&mut group), 1);
 }
 
 #[test]
 fn member_has_not_drained_while_a_gateway_withholds_a_certificate_of_the_open_epoch() {
     let mut group = Group::new(8, build_short_epoch_parameters());
-    withhold_certificates(&mut group);
+    group.link_filter =
+        Box::new(|_, _, message| !matches!(message, Message::RequestReceipts { .. }));
     group.submit_new_packet(0);
     group.run_for_ms(1000);
-    // After the restart, only the acknowledged block keeps the members from being drained.
     group.set_cascade_state(1..MEMBER_COUNT, Draining);
-    restart_group(&mut group);
+    group.restart_members(0..MEMBER_COUNT);
     group.crash_member(0);
     group.run_until(is_quorum_drained);
-    assert_eq!(group.get_open_position().epoch, Epoch(1));
+    assert_eq!(group.get_open_position().epoch, Epoch(2));
 }
 
 #[test]
@@ -63,7 +76,7 @@ fn draining_cascade_closes_its_epoch_and_stays_idle() {
     group.set_cascade_state(0..MEMBER_COUNT, Draining);
     group.run_for_ms(60_000);
     assert_eq!(group.get_status(0).refusal.unwrap().reason, RefusalReason::Inactive);
-    assert_eq!((group.get_open_position().epoch, group.decisions.len()), (Epoch(1), 2));
+    assert_eq!((group.get_open_position().epoch, group.decisions.len()), (Epoch(2), 4));
     assert!(group.get_status(0).is_drained);
 
     group.wipe_member(3);
@@ -79,38 +92,42 @@ fn draining_cascade_closes_its_epoch_and_stays_idle() {
 fn cheating_gateway_gets_no_packet_into_any_epoch_of_an_inactive_cascade() {
     // `Active` is the control.
     for state in [Standby, Draining, Active] {
-        let mut group = Group::new(9, build_parameters());
-        group.set_cascade_state(1..MEMBER_COUNT, state);
-        for _ in 0..3 {
-            let submission = group.submit_new_packet(0);
-            group.verify_promises();
-            let is_excluded = group.get_response(submission) == Some(&SubmitResponse::EpochClosed);
-            assert_eq!(is_excluded, state != Active);
-            assert_eq!(group.find_batches(submission).is_empty(), is_excluded);
+        for epoch in [Epoch(1), Epoch(2)] {
+            let mut group = Group::new(9, build_short_epoch_parameters());
+            group.set_cascade_state(1..MEMBER_COUNT, state);
+            group.run_until(|group| group.get_open_position().epoch == epoch);
+            let expected_count = if state == Active { 3 } else { 0 };
+            assert_eq!(count_block_acknowledgements(&mut group), expected_count);
         }
     }
 }
 
 #[test]
-fn packets_in_flight_at_the_deactivation_share_one_batch_or_are_excluded() {
-    let step_counts = (200..240).step_by(8);
-    for (step_count, state) in step_counts.flat_map(|count| [(count, Standby), (count, Draining)]) {
-        let parameters = Parameters { min_batch_size: 200, ..build_parameters() };
-        let mut group = Group::new(10, parameters);
-        for step in 0..step_count {
-            if step % 3 == 0 {
-                group.submit_new_packet(step % MEMBER_COUNT);
-            }
-            group.run_step();
-        }
+fn members_without_the_version_follow_a_decided_deactivation() {
+    let mut group = Group::new(11, build_parameters());
+    group.set_cascade_state(0..2, Draining);
+    group.forced_reporters = Some(MemberSet(0b0111));
+    group.run_until(|group| group.get_open_position().epoch == Epoch(1));
+    assert_eq!(count_block_acknowledgements(&mut group), 0);
+    assert_eq!(group.get_status(3).refusal.unwrap().reason, RefusalReason::Inactive);
+}
+
+#[test]
+fn packets_in_flight_at_the_deactivation_are_saved_or_excluded() {
+    for state in [Standby, Draining] {
+        let mut group = Group::new(10, build_parameters());
+        // An immediate retirement answers `EpochClosed` before the last receipt shares arrive.
+        group.is_retiring = false;
         group.set_cascade_state(0..MEMBER_COUNT, state);
+        while group.get_open_position().epoch == Epoch(0) {
+            let packet = group.generate_packet();
+            group.submit_packet(group.submissions.len() % MEMBER_COUNT, Epoch(0), packet);
+            group.run_for_ms(30);
+        }
         group.verify_promises();
         let (saved, excluded): (Vec<_>, Vec<_>) =
             (0..group.submissions.len()).partition(|&index| group.is_saved(index));
         assert!(!saved.is_empty() && !excluded.is_empty());
-        for index in saved {
-            assert_eq!(group.find_batches(index), group.find_batches(0));
-        }
         for index in excluded {
             assert_eq!(group.get_response(index), Some(&SubmitResponse::EpochClosed));
             assert!(group.find_batches(index).is_empty());
@@ -119,74 +136,63 @@ fn packets_in_flight_at_the_deactivation_share_one_batch_or_are_excluded() {
 }
 
 #[test]
-fn certificate_withheld_since_before_the_deactivation_gets_a_receipt_and_the_last_batch() {
-    let mut group = Group::new(11, build_parameters());
-    withhold_certificates(&mut group);
-    let submission = group.submit_new_packet(0);
-    group.run_for_ms(1000);
-    group.nodes[0].is_running = false;
-    group.is_retiring = false;
-    group.set_cascade_state(1..MEMBER_COUNT, Standby);
-    group.run_until(|group| group.get_open_position().is_last_of_epoch);
-    let last_batch = group.get_open_position().number;
-    group.link_filter = Box::new(|_, _, _| true);
-    group.nodes[0].is_running = true;
-    group.reconnect_member(0);
-    group.verify_promises();
-    assert!(group.is_saved(submission));
-    assert_eq!(group.find_batches(submission), [last_batch].into());
-}
-
-#[test]
-fn inclusion_query_ends_the_epoch_after_a_restart_lost_the_refusal() {
-    for state in [Standby, Draining] {
-        let mut group = Group::new(12, build_parameters());
+fn packets_and_queries_start_no_batch_in_an_inactive_cascade() {
+    for state in [Draining, Standby] {
+        let mut group = Group::new(13, build_parameters());
         group.set_cascade_state(0..MEMBER_COUNT, state);
-        group.run_for_ms(20_000);
-        let submission = group.submit_new_packet(0);
-        restart_group(&mut group);
-        group.run_for_ms(20_000);
-        assert_eq!(group.get_open_position().epoch, Epoch(1));
-        group.query_inclusion(submission);
-        group.verify_promises();
-        assert_eq!(group.get_open_position().epoch, Epoch(2));
+        group.run_for_ms(75_000);
+        let batch_count = group.decisions.len();
+        assert_eq!(count_block_acknowledgements(&mut group), 0);
+        for step in 0..120 {
+            let submission = group.submit_new_packet(step % MEMBER_COUNT);
+            group.query_inclusion(submission);
+            group.run_for_ms(1000);
+            assert_eq!(is_quorum_drained(&group), state == Draining);
+        }
+        assert_eq!(group.decisions.len(), batch_count);
     }
 }
 
 #[test]
-fn epoch_ends_for_late_packets_are_rate_limited() {
-    let mut group = Group::new(13, build_parameters());
-    group.set_cascade_state(0..MEMBER_COUNT, Standby);
-    for step in 0..120 {
-        group.submit_new_packet(step % MEMBER_COUNT);
-        group.run_for_ms(1000);
+fn epoch_ends_for_deactivations_are_rate_limited() {
+    let mut group = Group::new(12, build_parameters());
+    for state in [Standby, Active].into_iter().cycle().take(12) {
+        group.set_cascade_state(0..MEMBER_COUNT, state);
+        group.run_for_ms(10_000);
     }
-    // The deactivation ends one epoch, and the late packets four.
-    assert_eq!(group.get_open_position().epoch, Epoch(5));
+    assert_eq!(group.get_open_position().epoch, Epoch(4));
 }
 
 #[test]
 fn group_that_restarts_with_a_draining_directory_closes_an_epoch_with_packets() {
-    let mut group = Group::new(14, build_parameters());
-    let submission = group.submit_new_packet(0);
-    group.run_until(|group| group.is_saved(submission));
-    group.set_cascade_state(0..MEMBER_COUNT, Draining);
-    restart_group(&mut group);
-    assert!(!is_quorum_drained(&group));
-    group.verify_promises();
-    assert_eq!(group.get_open_position().epoch, Epoch(1));
-    assert!(is_quorum_drained(&group));
+    // Earlier builds wrote no `ActiveVersion` record.
+    for has_record in [true, false] {
+        let mut group = Group::new(14, build_parameters());
+        if !has_record {
+            group.nodes.iter_mut().for_each(|node| Key::ActiveVersion.delete(&mut node.context));
+        }
+        let submission = group.submit_new_packet(0);
+        group.run_until(|group| group.is_saved(submission));
+        group.set_cascade_state(0..MEMBER_COUNT, Draining);
+        group.restart_members(0..MEMBER_COUNT);
+        assert!(!is_quorum_drained(&group));
+        group.verify_promises();
+        assert!(group.get_open_position().epoch > Epoch(0));
+        group.run_for_ms(63_000);
+        assert!(is_quorum_drained(&group));
+    }
 }
 
 #[test]
 fn member_that_missed_the_reactivation_delays_a_receipt_only_until_it_has_the_version() {
     let mut group = Group::new(15, build_parameters());
     group.set_cascade_state(0..MEMBER_COUNT, Draining);
-    group.run_for_ms(61_000);
+    group.run_for_ms(75_000);
     assert!(is_quorum_drained(&group));
     group.set_cascade_state(0..3, Active);
     group.run_step();
     assert!((0..3).all(|index| !group.get_status(index).is_drained));
+    group.run_for_ms(1000);
     let submission = group.submit_new_packet(0);
     group.verify_promises();
     assert!(group.is_saved(submission));
@@ -199,5 +205,5 @@ fn member_that_missed_the_reactivation_delays_a_receipt_only_until_it_has_the_ve
     group.run_for_ms(1000);
     assert!(group.is_saved(submission));
     group.verify_promises();
-    assert_eq!(group.get_open_position().epoch, Epoch(1));
+    assert_eq!(group.get_open_position().epoch, Epoch(2));
 }

@@ -38,8 +38,8 @@ fn epoch_change_refuses_no_packet_that_is_one_second_in_flight() {
 #[test]
 fn block_certified_after_the_last_reports_gets_no_receipt_even_after_restarts() {
     let mut group = Group::new(3, build_short_epoch_parameters());
-    group.run_until(|group| group.get_open_position().is_last_of_epoch);
-    group.run_for_ms(2_000);
+    group.run_until(|group| group.get_status(1).submission_epoch == Some(Epoch(1)));
+    group.run_for_ms(1_450);
     // Members 1 to 3 acknowledge the block, report, restart, and only then see its certificate.
     group.link_filter =
         Box::new(|_, _, message| !matches!(message, Message::RequestReceipts { .. }));

@@ -10,14 +10,14 @@ use crate::directory::Parameters;
 use crate::entry::{Block, LaneTip, MAX_UNBATCHED_BLOCK_COUNT, Message};
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
 
-fn build_block(group: &mut Group, lane: u8, parent: LaneTip) -> Block {
+pub fn build_block(group: &mut Group, epoch: Epoch, lane: u8, parent: LaneTip) -> Block {
     let packet = group.generate_packet();
     let tree = MerkleTree::new(vec![hash_packet(&packet)]);
-    Block::new(Epoch(0), MemberIndex(lane), parent, &tree, packet)
+    Block::new(epoch, MemberIndex(lane), parent, &tree, packet)
 }
 
 /// Counts the messages for which `is_counted` is true, and drops none.
-fn count_messages(group: &mut Group, is_counted: fn(usize, &Message) -> bool) -> Rc<Cell<u64>> {
+pub fn count_messages(group: &mut Group, is_counted: fn(usize, &Message) -> bool) -> Rc<Cell<u64>> {
     let count = Rc::new(Cell::new(0));
     let shared_count = count.clone();
     group.link_filter = Box::new(move |from, _, message| {
@@ -32,7 +32,7 @@ fn equivocating_gateway_does_not_block_the_member_with_the_fork() {
     let mut group = Group::new(1, build_parameters());
     let mut parent = LaneTip::default();
     for _ in 0..3 {
-        let block = build_block(&mut group, 0, parent);
+        let block = build_block(&mut group, Epoch(0), 0, parent);
         parent = block.header.to_tip();
         group.send_message(0, 3, Message::Block(block));
     }
@@ -79,7 +79,7 @@ fn malformed_blocks_and_cover_are_not_acknowledged() {
     let count = count_messages(&mut group, |_, message| {
         matches!(message, Message::AcknowledgeBlock { .. } | Message::AcknowledgeCover { .. })
     });
-    let valid = build_block(&mut group, 0, LaneTip::default());
+    let valid = build_block(&mut group, Epoch(0), 0, LaneTip::default());
     let mut blocks = [valid.clone(), valid.clone(), valid.clone(), valid.clone(), valid.clone()];
     blocks[0].packets = Chunk::new(group.generate_packet());
     blocks[1].packets = Chunk::new(valid.packets.bytes().slice(1..));
@@ -104,7 +104,7 @@ fn flooding_gateway_gets_bounded_storage_and_acknowledgements() {
         count_messages(&mut group, |_, item| matches!(item, Message::AcknowledgeBlock { .. }));
     let mut parent = LaneTip::default();
     for _ in 0..1000 {
-        let block = build_block(&mut group, 0, parent);
+        let block = build_block(&mut group, Epoch(0), 0, parent);
         parent = block.header.to_tip();
         group.send_message(0, 1, Message::Block(block));
     }

@@ -23,6 +23,7 @@ use crate::driver::{self, Action, BlobReader, DiskState, RequestId};
 use crate::entry::{Entry, EntryBatch, EntryLedger, Message, View};
 use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet, Time};
+use crate::keys::KeysReport;
 use crate::report::{Report, ReportBody, SignedReport, Value};
 
 pub const MEMBER_COUNT: usize = 4;
@@ -73,6 +74,8 @@ pub struct Group {
     pub submissions: Vec<Submission>,
     pub reports: BTreeMap<MemberIndex, Report>,
     epoch_keys: BTreeMap<Epoch, Arc<EpochKeys>>,
+    /// The newest directory version, and the cascade's state in it.
+    published: (u64, CascadeState),
     filter: EpochHashes,
     ledger: EntryLedger,
     proposal: Option<(Time, Value)>,
@@ -198,6 +201,7 @@ impl Group {
             submissions: Vec::new(),
             reports: BTreeMap::new(),
             epoch_keys,
+            published: (1, CascadeState::Active),
             filter: EpochHashes::default(),
             ledger,
             proposal: None,
@@ -222,8 +226,10 @@ impl Group {
 
     /// Gives the members at `indices` a directory in which the cascade has `state`.
     pub fn set_cascade_state(&mut self, indices: Range<usize>, state: CascadeState) {
+        self.published = (self.published.0 + u64::from(self.published.1 != state), state);
         for node in &mut self.nodes[indices] {
-            Arc::make_mut(&mut node.context.config.directory).cascades[0].state = state;
+            let directory = Arc::make_mut(&mut node.context.config.directory);
+            (directory.version, directory.cascades[0].state) = self.published;
         }
     }
 
@@ -307,6 +313,13 @@ impl Group {
         self.reconnect_member(index);
     }
 
+    pub fn restart_members(&mut self, indices: Range<usize>) {
+        for index in indices {
+            self.crash_member(index);
+            self.restart_member(index);
+        }
+    }
+
     pub fn reconnect_member(&mut self, index: usize) {
         for Node { context, entry, .. } in &mut self.nodes {
             entry.handle_connected(context, MemberIndex(index as u8));
@@ -376,6 +389,20 @@ impl Group {
             let content = self.ledger.apply(&self.committee, &build_parameters(), &value);
             self.decisions.push(Decision { position, content, ledger: self.ledger.clone() });
             self.reports.clear();
+            if position.is_last_of_epoch {
+                self.set_keys_version(self.ledger.epoch.next(), &value);
+            }
+        }
+    }
+
+    /// Makes the keys of `epoch` name the median directory version of `value`.
+    fn set_keys_version(&mut self, epoch: Epoch, value: &Value) {
+        let mut versions: Vec<_> =
+            value.iter_reports().map(|report| report.keys.directory_version).collect();
+        versions.sort_unstable();
+        if let Some(keys) = self.epoch_keys.get_mut(&epoch) {
+            let statement = &mut Arc::make_mut(keys).certificates[0].statement;
+            statement.directory_version = versions[versions.len() / 2];
         }
     }
 
@@ -406,7 +433,9 @@ impl Group {
             && !self.reports.contains_key(&member)
             && let Some(body) = entry.poll_report(context, &view, self.reports.len())
         {
-            let (suspects, keys) = Default::default();
+            let directory_version = context.config.directory.version;
+            let (suspects, keys) =
+                (MemberSet::EMPTY, KeysReport { directory_version, dealing: None });
             let report = Report { batch, member, suspects, keys, body: ReportBody::Entry(body) };
             assert!(self.ledger.is_report_valid(&self.committee, &build_parameters(), &report));
             self.reports.insert(member, report);

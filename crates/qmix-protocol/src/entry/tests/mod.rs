@@ -1,4 +1,5 @@
 mod admission;
+mod batch_wait;
 mod drain;
 mod epochs;
 mod faults;

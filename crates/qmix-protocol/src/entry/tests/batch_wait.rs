@@ -1,0 +1,129 @@
+//! Member 0 cheats, and tries to get a victim's packet into a batch with few other senders.
+
+use super::group::{Group, MEMBER_COUNT, build_parameters};
+use crate::directory::CascadeState::{Active, Draining, Standby};
+use crate::directory::Parameters;
+use crate::entry::Message;
+use crate::ids::{BatchNumber, Epoch};
+
+const SENDER_INTERVAL_MS: u64 = 200;
+/// The senders of `max_batch_wait_ms`, less those whose blocks are not certified yet.
+const MIN_SENDER_COUNT: usize = 12;
+
+fn build_group(epoch_seconds: u32) -> Group {
+    Group::new(1, Parameters { min_batch_size: 100, epoch_seconds, ..build_parameters() })
+}
+
+/// Each sender posts to an honest gateway that passes the health check, if there is one.
+fn run_senders_until(group: &mut Group, is_done: impl Fn(&Group) -> bool) {
+    for sender in 0..300 {
+        if is_done(group) {
+            return;
+        }
+        let mut gateways = (1..MEMBER_COUNT).cycle().skip(sender).take(MEMBER_COUNT - 1);
+        if let Some(gateway) = gateways.find(|&index| group.get_status(index).refusal.is_none()) {
+            group.submit_new_packet(gateway);
+        }
+        group.run_for_ms(SENDER_INTERVAL_MS);
+    }
+    panic!("the condition is false after 300 senders");
+}
+
+fn run_senders_until_batch(group: &mut Group, batch: u64) {
+    run_senders_until(group, |group| group.get_open_position().number >= BatchNumber(batch));
+}
+
+/// Returns the batch of `victim`.
+fn assert_enough_senders(group: &mut Group, victim: usize) -> BatchNumber {
+    group.verify_promises();
+    let batches = group.find_batches(victim);
+    let sender_count = (0..group.submissions.len())
+        .filter(|&index| index != victim && group.find_batches(index) == batches)
+        .count();
+    assert!(sender_count >= MIN_SENDER_COUNT, "{batches:?} has {sender_count} other senders");
+    *batches.first().expect("the victim's packet is in a batch")
+}
+
+/// Certifies a packet of the victim, and pauses its gateway before a peer has the certificate.
+fn withhold_certificate(group: &mut Group) -> usize {
+    group.link_filter = Box::new(|from, _, message| {
+        from != 0 || !matches!(message, Message::RequestReceipts { .. })
+    });
+    let victim = group.submit_new_packet(0);
+    group.run_for_ms(600);
+    (group.nodes[0].is_running, group.is_retiring) = (false, false);
+    victim
+}
+
+/// Releases the certificate of `victim` in `batch`, and checks that batch's senders.
+fn release_certificate(group: &mut Group, victim: usize, batch: u64) {
+    run_senders_until_batch(group, batch);
+    group.link_filter = Box::new(|_, _, _| true);
+    group.nodes[0].is_running = true;
+    group.reconnect_member(0);
+    run_senders_until_batch(group, batch + 1);
+    assert_eq!(assert_enough_senders(group, victim), BatchNumber(batch));
+}
+
+fn find_last_batch(group: &Group) -> Option<u64> {
+    let mut positions = group.decisions.iter().map(|decision| decision.position);
+    positions.find(|position| position.is_last_of_epoch).map(|position| position.number.0)
+}
+
+#[test]
+fn withheld_certificate_gets_a_full_batch_at_an_epoch_change() {
+    for batch in [3, 2] {
+        let mut group = build_group(5);
+        let victim = withhold_certificate(&mut group);
+        release_certificate(&mut group, victim, batch);
+        assert_eq!(find_last_batch(&group), Some(3));
+    }
+}
+
+#[test]
+fn withheld_certificate_gets_a_full_batch_at_a_deactivation() {
+    for (state, batch) in [(Standby, 3), (Standby, 2), (Draining, 3), (Draining, 2)] {
+        let mut group = build_group(600);
+        let victim = withhold_certificate(&mut group);
+        run_senders_until_batch(&mut group, 2);
+        group.set_cascade_state(1..MEMBER_COUNT, state);
+        release_certificate(&mut group, victim, batch);
+        assert_eq!(find_last_batch(&group), Some(3));
+    }
+}
+
+#[test]
+fn restart_does_not_shorten_the_last_batch_of_a_deactivated_cascade() {
+    let mut group = build_group(600);
+    let victim = withhold_certificate(&mut group);
+    group.set_cascade_state(1..MEMBER_COUNT, Draining);
+    run_senders_until_batch(&mut group, 2);
+    group.restart_members(1..MEMBER_COUNT);
+    release_certificate(&mut group, victim, 2);
+    assert_eq!(find_last_batch(&group), Some(2));
+}
+
+#[test]
+fn cheater_cannot_choose_the_senders_while_only_some_members_have_the_version() {
+    let mut group = build_group(600);
+    group.set_cascade_state(3..MEMBER_COUNT, Draining);
+    group.link_filter = Box::new(|from, _, message| {
+        from != 0 || !matches!(message, Message::AcknowledgeBlock { .. })
+    });
+    let victim = group.submit_new_packet(0);
+    run_senders_until_batch(&mut group, 2);
+    assert_enough_senders(&mut group, victim);
+}
+
+#[test]
+fn epoch_end_does_not_shorten_the_first_batch_after_an_activation() {
+    let mut group = build_group(8);
+    group.set_cascade_state(0..MEMBER_COUNT, Standby);
+    group.run_until(|group| group.get_open_position().epoch == Epoch(2));
+    group.run_for_ms(7800);
+    group.set_cascade_state(0..MEMBER_COUNT, Active);
+    group.run_until(|group| group.get_status(0).refusal.is_none());
+    let (victim, batch) = (group.submit_new_packet(0), group.get_open_position().number);
+    run_senders_until_batch(&mut group, batch.0 + 2);
+    assert_enough_senders(&mut group, victim);
+}
