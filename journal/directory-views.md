@@ -145,6 +145,45 @@ Refusing was the small part. These were needed too:
   the exclusions are fetched. Waiting for the member's last active epoch to close was rejected: a member that got
   the version late may wait for an epoch that the others never end.
 
+## Closing follows the log
+
+The design above left the docs with a warning: one batch was cut short, and a withheld certificate had the last batch to
+itself. Measuring showed the same at every ordinary epoch change, and reading showed a worse case. A mirror could give a
+deactivation to all sources but one, and to no relay. The others left at once, so the rejection of "stay active" above
+had found a flaw of the client and not of that option.
+
+| Option | Outcome |
+|---|---|
+| A source keeps its cascade when the health check tells it a newer version | Rejected on paper. It does nothing for sources that get the version from the mirror. At an activation it keeps sources with an old version out of the new cascade, where the victim would be alone. |
+| Sources choose among all cascades | Rejected on paper: about 70 connections per tip with 1 of 48 active. |
+| Sources choose among active and draining cascades, and standby requires a drained one | Built. A closed one costs a connection for its share of the packets. |
+| Each member stays open for every epoch in which it saw the cascade active | Rejected on paper. With three honest members open, cheaters choose whose blocks are certified. |
+| The same, and it joins when f+1 others signed the opening | Rejected on paper. Cheaters and one stale member choose the moment, such as just before the reports. |
+| The ledger records the median directory version | Rejected on paper. A member does not know the state in a version that it skipped. |
+| Reports vote, and the ledger records the result | Built. Two stored booleans became enums whose first two values are the old ones, so old logs and digests are unchanged. |
+
+One stale member and f cheaters can vote a cascade open again. That is harmless while all members follow, but `cascade
+remove` needs a final answer. So a member stops following only in an epoch whose keys name the new version, where no
+stale member can report. That costs two more batches of cover. In return no source can have a packet for the idle epoch,
+so the rules for late packets and queries are gone, and they no longer delay a removal.
+
+The last batch first advertised the next epoch after its wait but signed the opening proof at once. One gateway could
+then have held a receipt for 7 s, so the proof waits too. With many packets the wait ends 0.95 s after the previous
+report. The effect on latency at high load was not measured.
+
+Human senders in the epoch's last two batches, in four simultaneous runs of each build, one build after the other:
+
+| Change (steady state) | 777c173 | Now | Slowest receipt |
+|---|---|---|---|
+| Epoch change (100) | 43+15, 24+19, 49+16, 40+21 | 100+115, 114+118, 104+122, 78+130 | 3.5 s, now 3.3 |
+| Switch (100) | 15+0, 57+0, 32+0, 63+0 | 56+56, 85+43, 102+51, 68+50 | 4.9 s, now 2.1 |
+| Two to one (50) | 26+0, 16+0, 32+0, 10+0 | 40+63, 41+64, 41+71, 29+57 | 4.6 s, now 1.7 |
+| The same, with the version at the sources' mirror (50) | 23+0, 7+0, 41+0, 0+0 | 59+72, 48+55, 60+49, 58+65 | 0.7 s, now 0.8 |
+
+In the run with 0+0 a victim's packet was alone without any cheating member. In `entry/tests/batch_wait.rs`, where a
+regular batch has 15 senders, the old code gave the victim 7 others at an epoch change and none at a deactivation.
+A first run of the old build shared its cores with a compiler, had receipts of 29 s, and was discarded.
+
 ## Outbox file names
 
 An entry was named after its tip's identifier, which the newsroom has, and file systems keep deleted names. A hash
