@@ -17,6 +17,8 @@ const MAX_RESIDENCE_TIME: Duration = Duration::from_millis(12_500);
 /// During an overload, packets are admitted at most this much faster than the capacity. Bursts would
 /// queue in every group, and leave it idle in between.
 const PACING_FACTOR: f64 = 1.1;
+/// Pacing lets at most this much work accumulate outside batches. A large batch is slow in every group.
+const MAX_UNBATCHED_TIME: Duration = Duration::from_secs(5);
 /// An overload outlasts a queue by this multiple of its duration, up to `MAX_HOLD_TIME`. Without a
 /// limit, the next burst would restore the queue at once.
 const HOLD_FACTOR: u32 = 3;
@@ -99,8 +101,9 @@ impl MixingLoad {
         let batched_count: f64 = self.batches.iter().map(|batch| batch.packet_count).sum();
         let max_count = self.capacity.value * MAX_RESIDENCE_TIME.as_secs_f64();
         let limit = (max_count - batched_count).max(0.0);
-        let paced_limit =
-            self.unbatched_limit + PACING_FACTOR * self.capacity.value * elapsed.as_secs_f64();
+        let paced_limit = (self.unbatched_limit
+            + PACING_FACTOR * self.capacity.value * elapsed.as_secs_f64())
+        .min(self.capacity.value * MAX_UNBATCHED_TIME.as_secs_f64());
         self.unbatched_limit = if self.is_overloaded() { limit.min(paced_limit) } else { limit };
     }
 

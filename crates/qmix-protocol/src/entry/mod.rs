@@ -293,7 +293,10 @@ impl Entry {
             self.admission.compute_headroom(unbatched_counts, active_lane_count, own_lane);
         self.own_headroom = headroom[own_lane];
         let own_count = count_unbatched_packets(context.own_index());
-        self.has_used_share = self.admission.has_used_share(own_count, active_lane_count, own_lane);
+        // No batch starts while an epoch closes, and an overloaded cascade is too slow for the large
+        // one that would follow.
+        self.has_used_share = self.admission.has_used_share(own_count, active_lane_count, own_lane)
+            || (self.timing.is_epoch_closing() && self.admission.mixing_load.is_overloaded());
 
         let active_epochs = [open.epoch, open.epoch.next()]
             .map(|epoch| self.is_epoch_active(epoch).then_some(epoch));

@@ -185,8 +185,10 @@ impl Timing {
         let max_wait = get_max_batch_wait(parameters);
         let min_interval = self.get_min_interval(context, demand.stage);
         let min_batch_size = u64::from(parameters.min_batch_size);
-        // Under congestion, larger batches leave less of the capacity to cover.
-        let threshold = if demand.is_congested { 4 * min_batch_size } else { min_batch_size / 2 };
+        // Under congestion, larger batches leave less of the capacity to cover. An epoch's last
+        // batch grows during its grace period anyway.
+        let needs_large_batch = demand.is_congested && !demand.stage.is_last_batch();
+        let threshold = if needs_large_batch { 4 * min_batch_size } else { min_batch_size / 2 };
         let has_many_packets = demand.waiting_packet_count > threshold;
         let is_worthwhile =
             !demand.has_queued_batches || demand.waiting_packet_count > min_batch_size;

@@ -56,6 +56,8 @@ pub struct OwnState {
     pub is_saturated: bool,
     /// The members of its group from which it recently had a slow transfer.
     pub slow_sources: MemberSet,
+    /// Its downloads take so long that its links could not carry twice as many.
+    pub has_slow_links: bool,
     /// The batches that its group has accepted and it has not decided.
     pub undecided_batch_count: u8,
     /// The members that its plan assigns to the last layer.
@@ -92,6 +94,8 @@ pub struct Heartbeat {
 struct PeerHealth {
     last_message_time: Time,
     is_reachable: bool,
+    /// A claim of isolation lasts, since each change of reachability reassigns downloads.
+    isolated_until: Time,
     heartbeat: Heartbeat,
 }
 
@@ -108,6 +112,8 @@ pub struct Health {
     excluded: MemberSet,
     /// The members that f+1 others accuse or cannot reach.
     faulty: MemberSet,
+    /// The faulty members, and those on probation.
+    ranked: MemberSet,
     failure_limits: [RateLimit; 7],
     probations: [Probation; 7],
     spare_workers: SpareWorkers,
@@ -134,8 +140,15 @@ impl Health {
     }
 
     pub fn handle_heartbeat(&mut self, now: Time, from: Peer, heartbeat: Heartbeat) {
-        let is_reachable = !heartbeat.is_isolated;
-        self.peers.insert(from, PeerHealth { last_message_time: now, is_reachable, heartbeat });
+        let previous =
+            self.peers.get(&from).map(|health| health.isolated_until).unwrap_or_default();
+        let isolated_until =
+            if heartbeat.is_isolated { now + UNREACHABLE_TIMEOUT } else { previous };
+        let is_reachable = now >= isolated_until;
+        self.peers.insert(
+            from,
+            PeerHealth { last_message_time: now, is_reachable, isolated_until, heartbeat },
+        );
         self.is_outdated = true;
     }
 
@@ -222,7 +235,7 @@ impl Health {
         self.own.is_isolated = !self.peers.is_empty();
         for health in self.peers.values_mut() {
             let is_recent = context.now.since(health.last_message_time) < UNREACHABLE_TIMEOUT;
-            health.is_reachable = is_recent && !health.heartbeat.is_isolated;
+            health.is_reachable = is_recent && context.now >= health.isolated_until;
             self.own.is_isolated &= !is_recent;
         }
         self.lagging_since = state.is_lagging.then(|| self.lagging_since.unwrap_or(context.now));
@@ -328,10 +341,13 @@ impl Health {
         ranking.sort_unstable();
         let faulty = ranking.iter().filter(|item| item.0 > Rank::PROBATION).map(|item| item.1);
         let previous_faulty = std::mem::replace(&mut self.faulty, faulty.collect());
-        for member in self.faulty.difference(previous_faulty).iter() {
-            if self.is_group_mixing(context) {
-                self.spare_workers.handle_fault(context.now);
-            }
+        let new_faulty = self.faulty.difference(previous_faulty);
+        if !new_faulty.is_empty() && self.is_group_mixing(context) {
+            self.spare_workers.handle_fault(context.now);
+        }
+        let ranked = ranking.iter().map(|item| item.1).collect();
+        let previous_ranked = std::mem::replace(&mut self.ranked, ranked);
+        for member in ranked.difference(previous_ranked).union(new_faulty).iter() {
             let limit = &mut self.failure_limits[member.index()];
             let burst = TOLERATED_FAILURE_INTERVAL * (TOLERATED_FAILURE_COUNT - 1);
             if !limit.try_consume(context.now, TOLERATED_FAILURE_INTERVAL, burst) {
@@ -360,8 +376,10 @@ impl Health {
     }
 
     fn update_spare_workers(&mut self, context: &Context) {
-        // The batches that a fault has delayed arrive in a burst, whose saturation does not count.
-        if self.own.cascade.is_saturated && !self.own.requests_spare_workers
+        let is_near_capacity = self.own.cascade.is_saturated
+            || self.is_vouched(context, context.committee(), |item| item.state.has_slow_links);
+        // The batches that a fault has delayed arrive in a burst, whose load does not count.
+        if is_near_capacity && !self.own.requests_spare_workers
             || self.own.state.max_batch_megabyte_count > MAX_SPARE_WORKER_MEGABYTE_COUNT
         {
             self.spare_workers.handle_high_load(context.now);
@@ -371,9 +389,11 @@ impl Health {
             context.upstream().is_some_and(|group| self.is_vouched(context, group, has_request));
         self.own.requests_spare_workers =
             self.spare_workers.is_requested(context.now, is_requested_upstream);
+        if self.is_vouched(context, context.committee(), has_request) {
+            self.spare_workers.handle_group_request(context.now);
+        }
         self.has_spare_workers = self.excluded.len() < context.committee().fault_count()
-            && (self.spare_workers.is_presumed(context.now)
-                || self.is_vouched(context, context.committee(), has_request));
+            && self.spare_workers.is_in_use(context.now);
     }
 
     /// Ends the probation of `member` if it is in the plan anyway. After a first failure it also

@@ -34,17 +34,17 @@ impl Rank {
     pub const NONE: Self = Self(0);
     /// It was recently unable to mix.
     pub const PROBATION: Self = Self(1);
-    const CHEATER: Self = Self(u32::MAX - 1);
+    const LIAR: Self = Self(u32::MAX - 1);
     /// Unreachable or lagging.
     pub const UNABLE: Self = Self(u32::MAX);
 
     /// Returns whether it stands for an accusation without proof.
     pub fn is_suspicion(self) -> bool {
-        Self::PROBATION < self && self < Self::CHEATER
+        Self::PROBATION < self && self < Self::LIAR
     }
 
     pub fn is_accusation(self) -> bool {
-        self.is_suspicion() || self == Self::CHEATER
+        self.is_suspicion() || self == Self::LIAR
     }
 }
 
@@ -55,8 +55,8 @@ pub enum Offense {
     Flapped,
     /// Other workers contradict it, and this member cannot tell yet who is right.
     Disputed,
-    Withheld,
     Flooded,
+    Withheld,
     Lied,
 }
 
@@ -82,6 +82,10 @@ impl Penalties {
     pub fn penalize(&mut self, context: &mut Context, member: MemberIndex, offense: Offense) {
         let previous = self.penalties.get(&member);
         let active = previous.filter(|previous| previous.end > context.now);
+        // A flood is one offense. Otherwise each of its requests would raise the rank.
+        if offense == Offense::Flooded && active.is_some_and(|active| active.offense >= offense) {
+            return;
+        }
         if active.is_none_or(|active| active.offense < offense) {
             let reason = match offense {
                 Offense::Stalled => "it delayed a batch",
@@ -98,10 +102,11 @@ impl Penalties {
         let offense = active.map_or(offense, |active| active.offense.max(offense));
         let get_next_rank = |lead: u32| {
             let latest = self.latest_suspicion.max(Rank::PROBATION);
-            Rank(latest.0.saturating_add(1 + lead).min(Rank::CHEATER.0 - 1))
+            Rank(latest.0.saturating_add(1 + lead).min(Rank::LIAR.0 - 1))
         };
         let (rank, duration) = match (offense, previous) {
-            (Offense::Lied | Offense::Flooded, _) => (Rank::CHEATER, MAX_PENALTY),
+            (Offense::Flooded, _) => (get_next_rank(0), MAX_PENALTY),
+            (Offense::Lied, _) => (Rank::LIAR, MAX_PENALTY),
             (Offense::Withheld, _) => (get_next_rank(WITHHOLDING_LEAD), WITHHOLDING_PENALTY),
             (Offense::Disputed, _) => (get_next_rank(0), DISPUTE_PENALTY),
             (_, Some(previous)) if context.now < previous.end + MAX_PENALTY => {

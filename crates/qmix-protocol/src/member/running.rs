@@ -234,6 +234,7 @@ impl RunningMember {
                 as u16,
             is_saturated: is_processor_saturated || is_handoff_slow,
             slow_sources: self.saturation.get_slow_sources(context.own_group()),
+            has_slow_links: self.transfers.has_slow_links(),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             timeout_percent: self.transfers.get_timeout_percent(),
             output_sources: self.mixer.get_output_sources(context),

@@ -25,6 +25,8 @@ const SLOW_TIME: Duration = Duration::from_millis(1200);
 const SLOW_TIME_PER_MEGABYTE: Duration = Duration::from_millis(25);
 /// An object of up to this many chunks, about 10 MB, may be requested whole from f+1 sources.
 const MAX_REDUNDANT_CHUNK_COUNT: usize = 48;
+/// A subscription is spread over its sources at most this often, since cheaters can change them.
+const MAX_REBALANCE_COUNT: u32 = 5;
 /// Number of chunks that a source may send ahead of a manifest.
 const MAX_EARLY_CHUNK_COUNT: usize = 64;
 /// Any download keeps this many bytes before its digest is trusted. A source sends chunks right
@@ -70,6 +72,7 @@ struct Source {
 /// The state of a source when it lost its stripes.
 #[derive(Debug)]
 struct Hedge {
+    stripes: u32,
     /// It made no progress, as opposed to being slow.
     was_stalled: bool,
     received_chunk_count: usize,
@@ -90,6 +93,7 @@ pub struct Download {
     first_finish_time: Option<Time>,
     /// How often all sources have failed.
     round_count: u32,
+    rebalance_count: u32,
     next_urgent_request: Time,
 }
 
@@ -109,6 +113,7 @@ impl Download {
             failed_sources: BTreeSet::new(),
             first_finish_time: None,
             round_count: 0,
+            rebalance_count: 0,
             next_urgent_request: Time::default(),
         }
     }
@@ -167,9 +172,11 @@ impl Download {
             let assembly = self.assembly.as_ref()?;
             let duration = now.since(source.claim_time?.max(source.request_time));
             let megabyte_count = (assembly.estimate_total_bytes() / 1_000_000) as u32;
+            let owed_stripes =
+                source.stripes | source.hedge.as_ref().map_or(0, |hedge| hedge.stripes);
             (source.claimed_digest == Some(assembly.digest)
-                && (source.stripes != 0 || source.hedge.is_some())
-                && duration >= SLOW_TIME + SLOW_TIME_PER_MEGABYTE * megabyte_count)
+                && duration >= SLOW_TIME + SLOW_TIME_PER_MEGABYTE * megabyte_count
+                && owed_stripes & assembly.get_incomplete_stripes() != 0)
                 .then_some(peer)
         })
     }
@@ -268,7 +275,9 @@ impl Download {
         let is_unbalanced = !is_redundant
             && self.trusted.is_none()
             && self.assembly.is_none()
+            && self.rebalance_count < MAX_REBALANCE_COUNT
             && candidates.iter().any(|&peer| self.get_assigned_stripes(peer) == 0);
+        self.rebalance_count += u32::from(is_unbalanced);
         for (&peer, source) in &mut self.sources {
             // A subscription that was not answered yet follows the choice of sources.
             let is_expected =
@@ -324,6 +333,7 @@ impl Download {
                 // The honest sources' chunks were discarded, so all stripes are requested again.
                 for source in self.sources.values_mut() {
                     source.stripes = 0;
+                    source.hedge = None;
                     source.received_indexes.clear();
                 }
             }
@@ -386,6 +396,7 @@ impl Download {
                 let (stripes, assembly) =
                     (std::mem::take(&mut source.stripes), self.assembly.as_ref());
                 source.hedge = Some(Hedge {
+                    stripes,
                     was_stalled: is_stalled,
                     received_chunk_count: source.received_indexes.len(),
                     owed_chunk_count: assembly.map_or(1, |item| item.count_missing_chunks(stripes)),

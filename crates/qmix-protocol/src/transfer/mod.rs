@@ -33,6 +33,7 @@ const ALL_STRIPES: u32 = (1 << STRIPE_COUNT) - 1;
 /// A source that makes no progress for this long, while it has the object, loses its stripes. It
 /// exceeds the round trip for which a connection in slow start is silent.
 const HEDGE_DELAY: Duration = Duration::from_millis(800);
+const SLOW_LINK_DOWNLOAD_TIME: Duration = Duration::from_millis(600);
 /// Holds a chunk of hashes, or of packets for the longest cascade. A download buffers a number of
 /// chunks that it cannot verify yet, so this bounds the memory that a faulty source can occupy.
 const MAX_TRANSFER_CHUNK_BYTES: usize = CHUNK_PACKET_COUNT * 5120;
@@ -171,6 +172,10 @@ impl Transfers {
     /// Iterates over the sources that have the data of a download, and are slow to deliver it.
     pub fn iter_slow_sources(&self, now: Time) -> impl Iterator<Item = Peer> {
         self.downloads.values().flat_map(move |download| download.iter_slow_sources(now))
+    }
+
+    pub fn has_slow_links(&self) -> bool {
+        self.sources.download_time >= SLOW_LINK_DOWNLOAD_TIME
     }
 
     pub fn get_download_time(&self) -> Duration {

@@ -6,9 +6,9 @@ use qmix_protocol::blob::Blob;
 use qmix_protocol::context::Context;
 use qmix_protocol::health::{Health, Heartbeat};
 use qmix_protocol::transfer::{FetchPlan, Message, ObjectId, ObjectKind, Transfers};
-use qmix_protocol::{Action, BatchNumber, MemberIndex, Peer, Time};
+use qmix_protocol::{BatchNumber, MemberIndex, Peer, Time};
 
-use crate::fixture::{GROUP, build_context, build_plan};
+use crate::fixture::{GROUP, build_context, build_plan, take_messages};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(800);
 const STEP_DURATION: Duration = Duration::from_millis(10);
@@ -39,14 +39,6 @@ struct Receiver {
     batch: BatchNumber,
     replies: Vec<(Time, Peer, Message)>,
     request_count: usize,
-}
-
-fn take_messages(context: &mut Context) -> Vec<(Peer, Message)> {
-    let messages = context.take_actions().0.into_iter().filter_map(|action| match action {
-        Action::Send { to, message: qmix_protocol::Message::Transfer(item) } => Some((to, item)),
-        _ => None,
-    });
-    messages.collect()
 }
 
 impl Receiver {

@@ -8,8 +8,8 @@ use qmix_protocol::blob::Blob;
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::{Context, MemberConfig};
 use qmix_protocol::directory::{Directory, Parameters};
-use qmix_protocol::transfer::FetchPlan;
-use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, MemberSet, Peer, Time};
+use qmix_protocol::transfer::{FetchPlan, Message};
+use qmix_protocol::{Action, CascadeId, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 
 pub const GROUP: GroupIndex = GroupIndex(0);
 
@@ -41,4 +41,12 @@ pub fn build_plan(blob: &Blob, peers: &[Peer]) -> FetchPlan {
         is_urgent: false,
         grace: Duration::ZERO,
     }
+}
+
+pub fn take_messages(context: &mut Context) -> Vec<(Peer, Message)> {
+    let messages = context.take_actions().0.into_iter().filter_map(|action| match action {
+        Action::Send { to, message: qmix_protocol::Message::Transfer(item) } => Some((to, item)),
+        _ => None,
+    });
+    messages.collect()
 }

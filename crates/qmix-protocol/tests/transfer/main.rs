@@ -2,6 +2,7 @@
 
 mod blame;
 mod delays;
+mod false_claims;
 mod fixture;
 mod limits;
 mod plan_options;
