@@ -7,7 +7,6 @@ use std::time::Duration;
 use qmix_protocol::CascadeId;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::{CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor};
-use rand::seq::IteratorRandom;
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -120,12 +119,9 @@ impl DirectoryView {
         ids.partition(|&id| self.directory.is_cascade_active(id))
     }
 
-    /// Draws one of the active and draining cascades, and returns it if it is draining.
-    pub fn draw_draining_cascade(&self) -> Option<&Arc<CascadeView>> {
+    pub fn iter_draining_ids(&self) -> impl Iterator<Item = CascadeId> {
         let cascades = self.directory.cascades.iter();
-        let candidates = cascades.filter(|cascade| cascade.state != CascadeState::Standby);
-        let cascade = candidates.choose(&mut rand::rng())?;
-        (cascade.state == CascadeState::Draining).then(|| self.get_cascade(cascade.id))?
+        cascades.filter(|cascade| cascade.state == CascadeState::Draining).map(|cascade| cascade.id)
     }
 
     /// Returns `None` if the cascade is not listed or has an invalid member key.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use qmix_protocol::api::RefusalReason;
 use qmix_protocol::directory::MAX_DIRECTORY_BYTES;
@@ -52,11 +53,7 @@ impl Source {
                 }
             }
             let is_view_current = || self.network.get_version() == view.directory.version;
-            let (active_result, draining_admission) =
-                tokio::join!(self.find_accepting_cascade(&view, active_ids, evidence), async {
-                    self.check_draining_health(view.draw_draining_cascade()?).await
-                },);
-            let mut result = draining_admission.map_or(active_result, Ok);
+            let mut result = self.find_accepting_cascade(&view, active_ids, evidence).await;
             match result {
                 Ok(_) => {}
                 Err(RefusalError::Refusing { cascade, reason: RefusalReason::Inactive }) => {
@@ -88,15 +85,26 @@ impl Source {
         }
     }
 
-    /// Returns the first cascade of `ids` that accepts packets.
+    /// Returns a uniformly random cascade that accepts packets, among `ids` and the draining ones.
     async fn find_accepting_cascade(
         &self,
         view: &DirectoryView,
-        ids: Vec<CascadeId>,
+        mut ids: Vec<CascadeId>,
         evidence: EpochEvidence,
     ) -> Result<Admission, RefusalError> {
         let (mut result, mut overloaded_count) = (Err(RefusalError::NoActiveCascade), 0);
-        for cascade in ids.into_iter().filter_map(|id| view.get_cascade(id)) {
+        ids.extend(view.iter_draining_ids());
+        ids.shuffle(&mut rand::rng());
+        let is_active = |id: &CascadeId| view.directory.is_cascade_active(*id);
+        // Draining cascades are usually closed, so those ahead of an active one are checked together.
+        for segment in ids.split_inclusive(is_active) {
+            let draining_checks = (segment.iter().filter(|id| !is_active(id)))
+                .filter_map(|&id| Some(self.check_draining_health(view.get_cascade(id)?)));
+            if let Some(admission) = join_all(draining_checks).await.into_iter().flatten().next() {
+                return Ok(admission);
+            }
+            let active_id = segment.last().copied().filter(is_active);
+            let Some(cascade) = active_id.and_then(|id| view.get_cascade(id)) else { continue };
             result = self.check_health(cascade, evidence).await;
             if let Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) = result {
                 overloaded_count += 1;
@@ -169,7 +177,7 @@ impl Source {
         let requests = (cascade.entry_committee().members().iter())
             .map(|member| timeout(self.timing.health_hedge_delay, find_holder(member)));
         // A download would keep the other requests from running, so they finish first.
-        let answers = futures_util::future::join_all(requests).await;
+        let answers = join_all(requests).await;
         let mut holders: Vec<_> = answers.into_iter().flatten().flatten().collect();
         holders.shuffle(&mut rand::rng());
         for (member, connection) in holders {

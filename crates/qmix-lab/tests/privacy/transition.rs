@@ -98,6 +98,32 @@ async fn sources_that_get_a_version_before_the_relays_stay_in_a_draining_cascade
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn refusing_cascades_do_not_reduce_the_share_of_a_draining_cascade() {
+    // The 46 added cascades refuse, like closed ones or ones whose relays lack the activation.
+    let mut sender_counts = Vec::new();
+    for state in [Draining, Active] {
+        let parameters = Parameters { min_batch_size: 200, ..Parameters::default() };
+        let mut network = Network::start_with_parameters(&[Active, Active], true, parameters).await;
+        let mut states = vec![Draining, Active];
+        for id in 2..48 {
+            let mut cascade = network.directory.cascades[1].clone();
+            cascade.id = CascadeId(id);
+            network.directory.cascades.push(cascade);
+            states.push(state);
+        }
+        let network = Arc::new(network);
+        let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
+        network.publish_version(2, &states, &[OTHER_SOURCES]);
+        assert!(post_victim_packet(&network, &epoch).await);
+        generate_load(&network, 2).await;
+        let counts = count_senders(&network, 0).await.concat();
+        sender_counts.push(counts.iter().map(|count| count.0).sum::<usize>());
+    }
+    println!("{sender_counts:?} of 40 senders");
+    assert!(sender_counts.iter().all(|&count| count >= 8), "expected about 20 of 40 senders");
+}
+
 /// Sends tips from new sources at random times, and returns the longest time to a receipt.
 async fn generate_load(network: &Arc<Network>, duration_seconds: u32) -> Duration {
     let send_tip = |network: Arc<Network>| async move {

@@ -128,7 +128,7 @@ impl Entry {
         batch: BatchNumber,
         ledger: &EntryLedger,
     ) {
-        self.timing.handle_batch_opened(context.now, ledger.epoch != self.ledger.epoch);
+        self.timing.handle_batch_opened(context, ledger.epoch != self.ledger.epoch);
         if ledger.stage.is_active() && !self.is_epoch_active(ledger.epoch) {
             self.timing.restart_batch_wait(context.now);
         }

@@ -63,7 +63,7 @@ use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Time};
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the entry reads from the member's other modules.
-#[derive(derive_more::Debug)]
+#[derive(Debug)]
 pub struct View<'a> {
     pub epoch_keys: &'a BTreeMap<Epoch, Arc<EpochKeys>>,
     pub filter: &'a EpochHashes,
@@ -72,9 +72,6 @@ pub struct View<'a> {
     pub reachable_members: MemberSet,
     /// The processors or links of some group are saturated.
     pub is_saturated: bool,
-    /// Returns the fraction of this group's work on a batch that is done.
-    #[debug(skip)]
-    pub get_progress: Box<dyn Fn(BatchNumber) -> f64 + 'a>,
     /// The highest batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     /// A recovering member of any group asks for batches.
@@ -272,17 +269,19 @@ impl Entry {
         self.resend_members = self.resend_members.intersection(context.other_members());
     }
 
-    pub fn poll(&mut self, context: &mut Context, view: &View) {
+    /// `get_progress` returns the fraction of this group's work on a batch that is done.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        get_progress: impl Fn(BatchNumber) -> f64,
+    ) {
         let open = self.get_open_position();
         self.update_activity(context, view);
         let peers = view.reachable_members.intersection(context.other_members());
         self.poll_resends(context);
 
-        self.admission.mixing_load.sample_progress(
-            context.now,
-            view.is_saturated,
-            &view.get_progress,
-        );
+        self.admission.mixing_load.sample_progress(context.now, view.is_saturated, get_progress);
         self.admission.handle_delivery(context.now, view.delivered_batch);
         let count_unbatched_packets =
             |owner| self.epochs.values().map(|lanes| lanes.count_unbatched_packets(owner)).sum();

@@ -18,7 +18,7 @@ const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(550);
 const AGREEMENT_LAG_BATCH_COUNT: u8 = 3;
 const AGREEMENT_LAG_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_INTERVAL_FACTOR: f64 = 3.0;
-/// Recovering members and deactivations may end this many epochs early at once, and one more per
+/// Recovering members and deactivations may each end this many epochs early at once, and one more per
 /// epoch duration. Without a limit, they could use up `retained_epoch_count` within hours.
 const EARLY_END_BURST: u32 = 4;
 /// A recovering member abstains for this many batches. It cannot use an epoch that opens sooner, so
@@ -55,10 +55,30 @@ pub(super) struct Timing {
     closing_since: Option<Time>,
     waiting_since: Option<Time>,
     agreement_lagging_since: Option<Time>,
-    early_ends: RateLimit,
+    recovery_ends: EarlyEnds,
+    deactivation_ends: EarlyEnds,
     /// The number of batches decided in this epoch since its end was requested.
     requested_batch_count: Option<u32>,
-    is_ending_early: bool,
+}
+
+/// The allowance for ending epochs early for one reason.
+#[derive(Debug, Default)]
+struct EarlyEnds {
+    limit: RateLimit,
+    /// The open epoch has been counted.
+    is_reserved: bool,
+}
+
+impl EarlyEnds {
+    /// Counts the open epoch, at most once, and returns whether it may end early.
+    fn try_reserve(&mut self, context: &Context, epoch_opened_at: Time) -> bool {
+        let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
+        if !self.is_reserved && context.now < epoch_opened_at + epoch_duration {
+            let burst = epoch_duration * (EARLY_END_BURST - 1);
+            self.is_reserved = self.limit.try_consume(context.now, epoch_duration, burst);
+        }
+        self.is_reserved
+    }
 }
 
 fn get_max_batch_wait(parameters: &Parameters) -> Duration {
@@ -74,13 +94,14 @@ impl Timing {
             closing_since: None,
             waiting_since: None,
             agreement_lagging_since: None,
-            early_ends: RateLimit::default(),
+            recovery_ends: EarlyEnds::default(),
+            deactivation_ends: EarlyEnds::default(),
             requested_batch_count: None,
-            is_ending_early: false,
         }
     }
 
-    pub fn handle_batch_opened(&mut self, now: Time, is_new_epoch: bool) {
+    pub fn handle_batch_opened(&mut self, context: &Context, is_new_epoch: bool) {
+        let now = context.now;
         self.closing_since = None;
         if !std::mem::take(&mut self.has_reported) {
             self.last_report_at = now;
@@ -89,8 +110,12 @@ impl Timing {
         self.requested_batch_count =
             self.requested_batch_count.filter(|_| !is_new_epoch).map(|count| count + 1);
         if is_new_epoch {
+            // Cheaters could otherwise use the allowance of one member after another.
+            if !std::mem::take(&mut self.deactivation_ends.is_reserved) {
+                self.recovery_ends.try_reserve(context, self.epoch_opened_at);
+            }
+            self.recovery_ends.is_reserved = false;
             self.epoch_opened_at = now;
-            self.is_ending_early = false;
         }
     }
 
@@ -122,15 +147,6 @@ impl Timing {
         self.closing_since.is_some_and(|since| now >= since + ADVERTISEMENT_DELAY)
     }
 
-    /// Counts the open epoch, at most once, toward the rate limit on early ends.
-    fn reserve_early_end(&mut self, context: &Context) {
-        let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
-        if !self.is_ending_early && context.now < self.epoch_opened_at + epoch_duration {
-            let burst = epoch_duration * (EARLY_END_BURST - 1);
-            self.is_ending_early = self.early_ends.try_consume(context.now, epoch_duration, burst);
-        }
-    }
-
     /// Returns whether the member has a reason to end the epoch.
     pub fn is_epoch_end_due(&mut self, context: &mut Context, demand: &Demand) -> bool {
         let Parameters { epoch_seconds, epoch_packet_count, .. } = context.config.parameters;
@@ -141,11 +157,10 @@ impl Timing {
         }
         self.requested_batch_count =
             demand.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));
-        if demand.is_deactivating || self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT)
-        {
-            self.reserve_early_end(context);
-        }
-        (self.is_ending_early && (demand.is_deactivating || demand.is_epoch_end_requested))
+        let is_end_useful = self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT);
+        (demand.is_deactivating
+            && self.deactivation_ends.try_reserve(context, self.epoch_opened_at))
+            || (is_end_useful && self.recovery_ends.try_reserve(context, self.epoch_opened_at))
             || demand.epoch_packet_count >= epoch_packet_count.into()
             || context.is_due(self.epoch_opened_at + epoch_duration)
     }

@@ -62,14 +62,12 @@ pub fn build_entry_view<'a>(
     let reachable_members = health.select_members(context.own_group(), |_| true);
     let abstaining_members =
         health.select_members(context.own_group(), |state| state.is_abstaining);
-    let fault_count = context.committee().fault_count();
     entry::View {
         epoch_keys: keys.epoch_keys(),
         filter: &mixer.history.hashes,
         unavailable: health.cascade().unavailable.clone(),
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
         is_saturated: health.cascade().is_saturated,
-        get_progress: Box::new(move |batch| mixer.get_progress(batch, fault_count)),
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
         is_batch_requested: health.cascade().is_batch_requested,
@@ -250,7 +248,9 @@ impl RunningMember {
             self.mixer.get_first_workers(),
         );
         if let Some(entry) = &mut self.entry {
-            entry.poll(context, &build_entry_view(context, &self.keys, &self.mixer, &self.health));
+            let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+            let fault_count = context.committee().fault_count();
+            entry.poll(context, &view, |batch| self.mixer.get_progress(batch, fault_count));
             if let Some(epoch) = entry.get_opening_epoch() {
                 self.opening.poll(context, epoch);
             }

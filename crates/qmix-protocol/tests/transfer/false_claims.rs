@@ -104,7 +104,7 @@ impl Group {
         for _ in 0..step_count {
             self.step += 1;
             let now = Time(Duration::from_millis(100 * self.step));
-            for index in 0..5 {
+            for (index, change_count) in change_counts.iter_mut().enumerate() {
                 let (context, health) = &mut self.members[index];
                 context.now = now;
                 for sender in [5, 6] {
@@ -114,7 +114,7 @@ impl Group {
                 let options = health.get_plan_options();
                 health
                     .poll(context, OwnState { max_batch_megabyte_count: 9, ..Default::default() });
-                change_counts[index] += usize::from(options != health.get_plan_options());
+                *change_count += usize::from(options != health.get_plan_options());
                 for action in context.take_actions().0 {
                     if let Action::Send { to, message: Message::Heartbeat(sent) } = action
                         && let Some((_, health)) = self.members.get_mut(to.member.index())

@@ -13,10 +13,12 @@ const MAX_LISTED_MAILBOX_COUNT: usize = 5;
 fn collect_details<'a>(
     cascade: &Cascade,
     group: Option<&Vec<RelayDescriptor>>,
+    min_version: u64,
     answers: &'a Answers,
 ) -> Vec<&'a MemberDetails> {
     let find_details = |relay: &RelayDescriptor| {
-        let status = answers.get(&relay.identity.signing_key)?.as_ref().ok()?;
+        let status = answers.get(&relay.identity.signing_key)?.as_ref().ok();
+        let status = status.filter(|status| status.directory_version >= min_version)?;
         status.members.iter().find(|member| member.status.cascade == cascade.id)
     };
     group.into_iter().flatten().filter_map(find_details).collect()
@@ -26,15 +28,21 @@ fn get_quorum_size(cascade: &Cascade) -> usize {
     cascade.groups.first().map_or(0, Vec::len) / 3 * 2 + 1
 }
 
-/// Requires that 2f+1 entry members have drained, and returns their last batch.
-pub fn check_cascade_is_drained(cascade: &Cascade, answers: &Answers) -> Result<BatchNumber> {
+/// Requires that 2f+1 entry members have drained, and returns their last batch. A member without
+/// `published_version` does not count, since a version that it missed may activate the cascade.
+pub fn check_cascade_is_drained(
+    cascade: &Cascade,
+    published_version: u64,
+    answers: &Answers,
+) -> Result<BatchNumber> {
     let quorum_size = get_quorum_size(cascade);
-    let mut entry_members = collect_details(cascade, cascade.groups.first(), answers);
+    let mut entry_members =
+        collect_details(cascade, cascade.groups.first(), published_version, answers);
     entry_members.retain(|member| member.status.is_drained);
     let drained_count = entry_members.len();
     ensure!(
         drained_count >= quorum_size,
-        "{drained_count} entry members have drained; expected at least {quorum_size}"
+        "{drained_count} entry members have drained and have version {published_version}; expected at least {quorum_size}"
     );
     let open_batch = entry_members.iter().map(|member| member.status.open_batch).max();
     Ok(open_batch.and_then(BatchNumber::previous).unwrap_or_default())
@@ -44,10 +52,14 @@ pub fn check_cascade_is_drained(cascade: &Cascade, answers: &Answers) -> Result<
 /// batch and deleted it, which they do once all of its mailboxes acknowledge it.
 ///
 /// Drained members acknowledge no further block, so the result holds until the draft is published.
-pub fn check_cascade_is_empty(cascade: &Cascade, answers: &Answers) -> Result<()> {
+pub fn check_cascade_is_empty(
+    cascade: &Cascade,
+    published_version: u64,
+    answers: &Answers,
+) -> Result<()> {
     let quorum_size = get_quorum_size(cascade);
-    let last_batch = check_cascade_is_drained(cascade, answers)?;
-    let exit_members = collect_details(cascade, cascade.groups.last(), answers);
+    let last_batch = check_cascade_is_drained(cascade, published_version, answers)?;
+    let exit_members = collect_details(cascade, cascade.groups.last(), published_version, answers);
     let stores = exit_members.iter().filter_map(|member| member.buckets.as_ref());
     let stores: Vec<&BucketStatus> =
         stores.filter(|store| store.complete_batch >= last_batch).collect();

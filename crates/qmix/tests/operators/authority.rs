@@ -3,8 +3,10 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use qmix::authority::check_cascade_is_drained;
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::CascadeState;
+use qmix_relay::monitoring::{MemberDetails, RelayStatus};
 
 use crate::fixture::Operators;
 use crate::support::assert_exit_code;
@@ -124,6 +126,23 @@ fn cascade_goes_on_standby_only_after_it_has_drained() {
     operators.run_authority("cascade standby 0 --force");
     operators.sign_and_publish();
     assert_eq!(operators.read_published().cascades[0].state, CascadeState::Standby);
+}
+
+#[test]
+fn members_that_drained_under_an_older_version_do_not_count() {
+    let operators = draft_directory();
+    operators.sign_and_publish();
+    let cascade = &operators.read_published().cascades[0];
+    let mut member = MemberDetails::default();
+    member.status.is_drained = true;
+    let status = RelayStatus { directory_version: 2, members: vec![member], ..Default::default() };
+    let answers = cascade
+        .iter_members()
+        .map(|relay| (relay.identity.signing_key, Ok(status.clone())))
+        .collect();
+    let results =
+        [2, 4].map(|version| check_cascade_is_drained(cascade, version, &answers).is_ok());
+    assert_eq!(results, [true, false]);
 }
 
 #[test]

@@ -114,10 +114,10 @@ fn members_without_the_version_follow_a_decided_deactivation() {
 
 #[test]
 fn packets_in_flight_at_the_deactivation_are_saved_or_excluded() {
-    for state in [Standby, Draining] {
+    for (state, is_retiring) in [(Standby, false), (Draining, false), (Draining, true)] {
         let mut group = Group::new(10, build_parameters());
         // An immediate retirement answers `EpochClosed` before the last receipt shares arrive.
-        group.is_retiring = false;
+        group.is_retiring = is_retiring;
         group.set_cascade_state(0..MEMBER_COUNT, state);
         while group.get_open_position().epoch == Epoch(0) {
             let packet = group.generate_packet();
@@ -130,7 +130,7 @@ fn packets_in_flight_at_the_deactivation_are_saved_or_excluded() {
         assert!(!saved.is_empty() && !excluded.is_empty());
         for index in excluded {
             assert_eq!(group.get_response(index), Some(&SubmitResponse::EpochClosed));
-            assert!(group.find_batches(index).is_empty());
+            assert!(group.find_batches(index).len() <= usize::from(is_retiring));
         }
     }
 }
@@ -179,6 +179,7 @@ fn group_that_restarts_with_a_draining_directory_closes_an_epoch_with_packets() 
         group.verify_promises();
         assert!(group.get_open_position().epoch > Epoch(0));
         group.run_for_ms(63_000);
+        assert_eq!(group.get_open_position().epoch, Epoch(1 + u64::from(has_record)));
         assert!(is_quorum_drained(&group));
     }
 }
@@ -206,4 +207,27 @@ fn member_that_missed_the_reactivation_delays_a_receipt_only_until_it_has_the_ve
     assert!(group.is_saved(submission));
     group.verify_promises();
     assert_eq!(group.get_open_position().epoch, Epoch(2));
+}
+
+#[test]
+fn feigned_recovery_does_not_delay_a_deactivation() {
+    let mut group = Group::new(20, build_parameters());
+    group.is_batch_requested = true;
+    group.run_for_ms(120_000);
+    group.set_cascade_state(0..MEMBER_COUNT, Standby);
+    group.run_for_ms(20_000);
+    assert_eq!(group.get_status(1).refusal.unwrap().reason, RefusalReason::Inactive);
+    assert_eq!(count_block_acknowledgements(&mut group), 0);
+}
+
+#[test]
+fn no_member_signs_the_opening_of_an_inactive_epoch_or_drains_without_the_delay() {
+    let mut group = Group::new(22, build_parameters());
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    for _ in 0..6000 {
+        group.run_step();
+        assert!(group.nodes.iter().all(|node| node.entry.get_opening_epoch() <= Some(Epoch(0))));
+        assert!(!group.get_status(1).is_drained);
+    }
+    group.run_until(is_quorum_drained);
 }

@@ -133,7 +133,6 @@ macro_rules! build_view {
                 .filter_map(|(member, node)| node.is_running.then_some(member))
                 .collect(),
             is_saturated: false,
-            get_progress: Box::new(|_| 1.0),
             delivered_batch: $group.retired_batch,
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,
@@ -427,7 +426,7 @@ impl Group {
             disk.blobs.insert(id, blob);
             entry.handle_blob_stored(context, id);
         }
-        entry.poll(context, &view);
+        entry.poll(context, &view, |_| 1.0);
         let member = context.own_index();
         if batch >= *first_voting_batch
             && !self.reports.contains_key(&member)

@@ -251,12 +251,13 @@ impl CascadeCommand {
             Self::Remove { id, force } => {
                 let (id, published) = (CascadeId(id), workspace.published.as_ref());
                 authority::remove_cascade(&mut draft.directory, published, id)?;
-                if let Some(cascade) = published.and_then(|published| published.get_cascade(id))
+                if let Some(published) = published
+                    && let Some(cascade) = published.get_cascade(id)
                     && !force
                 {
                     let answers =
                         query_relays(cascade.iter_members(), workspace.config.proxy.clone()).await;
-                    authority::check_cascade_is_empty(cascade, &answers).with_context(|| {
+                    authority::check_cascade_is_empty(cascade, published.version, &answers).with_context(|| {
                         format!("cascade {id} may still hold tips; try again later, or pass --force to lose them")
                     })?;
                 }
@@ -269,8 +270,8 @@ impl CascadeCommand {
 
 /// Sources leave a standby cascade as soon as they have the version, so it must have closed before.
 async fn check_standby_transition(workspace: &Workspace, id: CascadeId) -> Result<()> {
-    let published = workspace.published.as_ref().and_then(|published| published.get_cascade(id));
-    let Some(cascade) = published else { return Ok(()) };
+    let Some(published) = &workspace.published else { return Ok(()) };
+    let Some(cascade) = published.get_cascade(id) else { return Ok(()) };
     match cascade.state {
         CascadeState::Standby => Ok(()),
         CascadeState::Active => {
@@ -279,7 +280,7 @@ async fn check_standby_transition(workspace: &Workspace, id: CascadeId) -> Resul
         CascadeState::Draining => {
             let answers =
                 query_relays(cascade.iter_members(), workspace.config.proxy.clone()).await;
-            authority::check_cascade_is_drained(cascade, &answers).map(drop)
+            authority::check_cascade_is_drained(cascade, published.version, &answers).map(drop)
         }
     }
 }
