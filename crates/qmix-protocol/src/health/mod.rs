@@ -1,6 +1,7 @@
 //! Heartbeats, and what a member concludes from them. Safety never depends on this module.
 
 mod penalties;
+mod probation;
 mod saturation;
 mod spare_workers;
 
@@ -20,6 +21,7 @@ use crate::mixing::PlanOptions;
 use crate::rate_limit::RateLimit;
 use crate::transfer::CONGESTED_TIMEOUT_PERCENT;
 use penalties::Penalties;
+use probation::Probation;
 use saturation::is_group_saturated;
 use spare_workers::SpareWorkers;
 
@@ -110,7 +112,10 @@ pub struct Health {
     excluded: MemberSet,
     /// The members that f+1 others accuse or cannot reach.
     faulty: MemberSet,
+    /// The faulty members, and those on probation.
+    ranked: MemberSet,
     failure_limits: [RateLimit; 7],
+    probations: [Probation; 7],
     spare_workers: SpareWorkers,
     has_spare_workers: bool,
     has_open_accusation: bool,
@@ -295,7 +300,14 @@ impl Health {
                 !health.is_reachable && !self.own.is_isolated || health.heartbeat.state.is_lagging
             })
         };
-        if is_unable { Rank::UNABLE } else { self.penalties.get_rank(context.now, member) }
+        let rank = self.penalties.get_rank(context.now, member);
+        if is_unable {
+            Rank::UNABLE
+        } else if self.probations[member.index()].is_active(context.now) {
+            rank.max(Rank::PROBATION)
+        } else {
+            rank
+        }
     }
 
     /// Returns the ranks that the members of `committee` give `member`.
@@ -319,24 +331,30 @@ impl Health {
             let rank = select_vouched(committee.fault_count(), ranks);
             if rank == Rank::UNABLE {
                 self.penalties.withdraw_delay_penalty(context.now, member);
+                self.probations[member.index()].handle_failure(context.now);
+            } else {
+                self.review_probation(context, member);
             }
             ranking.extend((rank > Rank::NONE).then_some((rank, member)));
         }
         self.penalties.latest_suspicion = latest_suspicion;
         ranking.sort_unstable();
-        let worst_first = ranking.iter().rev().map(|&(_, member)| member);
-        let previous_faulty = std::mem::replace(&mut self.faulty, worst_first.clone().collect());
+        let faulty = ranking.iter().filter(|item| item.0 > Rank::PROBATION).map(|item| item.1);
+        let previous_faulty = std::mem::replace(&mut self.faulty, faulty.collect());
         let new_faulty = self.faulty.difference(previous_faulty);
         if !new_faulty.is_empty() && self.is_group_mixing(context) {
             self.spare_workers.handle_fault(context.now);
         }
-        for member in new_faulty.iter() {
+        let ranked = ranking.iter().map(|item| item.1).collect();
+        let previous_ranked = std::mem::replace(&mut self.ranked, ranked);
+        for member in ranked.difference(previous_ranked).union(new_faulty).iter() {
             let limit = &mut self.failure_limits[member.index()];
             let burst = TOLERATED_FAILURE_INTERVAL * (TOLERATED_FAILURE_COUNT - 1);
             if !limit.try_consume(context.now, TOLERATED_FAILURE_INTERVAL, burst) {
                 self.penalize(context, member, Offense::Flapped);
             }
         }
+        let worst_first = ranking.iter().rev().map(|&(_, member)| member);
         self.excluded = worst_first.take(committee.fault_count()).collect();
     }
 
@@ -374,8 +392,20 @@ impl Health {
         if self.is_vouched(context, context.committee(), has_request) {
             self.spare_workers.handle_group_request(context.now);
         }
-        self.has_spare_workers = self.excluded.len() < context.committee().fault_count()
+        self.has_spare_workers = self.excluded.len() + 9 < context.committee().fault_count()
             && self.spare_workers.is_in_use(context.now);
+    }
+
+    /// Ends the probation of `member` if it is in the plan anyway. After a first failure it also
+    /// ends if a new plan repeats no work, or if the cascade needs the capacity.
+    fn review_probation(&mut self, context: &Context, member: MemberIndex) {
+        let is_idle = !self.is_group_mixing(context);
+        let probation = &mut self.probations[member.index()];
+        if !self.excluded.contains(member)
+            || probation.is_for_first_failure() && (is_idle || self.own.cascade.is_saturated)
+        {
+            probation.end_early(context.now);
+        }
     }
 
     fn find_open_accusation(

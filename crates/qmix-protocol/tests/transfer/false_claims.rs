@@ -141,6 +141,20 @@ impl Group {
 }
 
 #[test]
+fn probation_rank_toggled_toward_four_members_causes_few_plan_changes() {
+    let mut group = Group::new();
+    group.feign_failure();
+    let counts = group.run_steps(500, |receiver, _, step| {
+        let mut heartbeat = Heartbeat::default();
+        if receiver == 0 || step % 2 == 0 {
+            heartbeat.ranks[5] = Rank::PROBATION;
+        }
+        heartbeat
+    });
+    assert!(counts.iter().all(|&count| count <= 30), "{counts:?} in 50 s");
+}
+
+#[test]
 fn toggled_spare_worker_request_causes_few_plan_changes() {
     let mut group = Group::new();
     group.feign_failure();

@@ -51,6 +51,28 @@ impl Group {
         assert_eq!(options.excluded, MemberSet::of(FAILING));
         options
     }
+
+    /// Returns the minutes for which the member stays out of the plan after a failure.
+    fn measure_probation(&mut self) -> usize {
+        self.fail_member();
+        let is_excluded = |_: &u32| !self.run_seconds(1, MemberSet::EMPTY).excluded.is_empty();
+        (0..3600).take_while(is_excluded).count() / 60
+    }
+}
+
+#[test]
+fn probation_doubles_with_each_failure() {
+    let mut group = Group::new(10, false);
+    assert_eq!([(); 6].map(|()| group.measure_probation()), [1, 2, 4, 8, 16, 16]);
+    group.run_seconds(1000, MemberSet::EMPTY);
+    assert_eq!(group.measure_probation(), 1);
+}
+
+#[test]
+fn idle_or_saturated_group_skips_only_the_first_probation() {
+    for mut group in [Group::new(0, false), Group::new(10, true)] {
+        assert_eq!([(); 2].map(|()| group.measure_probation()), [0, 2]);
+    }
 }
 
 #[test]
