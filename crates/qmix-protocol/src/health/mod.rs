@@ -392,7 +392,7 @@ impl Health {
         if self.is_vouched(context, context.committee(), has_request) {
             self.spare_workers.handle_group_request(context.now);
         }
-        self.has_spare_workers = self.excluded.len() + 9 < context.committee().fault_count()
+        self.has_spare_workers = self.excluded.len() < context.committee().fault_count()
             && self.spare_workers.is_in_use(context.now);
     }
 
