@@ -82,6 +82,7 @@ fetched step deadlocks a member that the new plan makes a worker of that step.
 The 28.7 s came from first penalties of 30 s: both slow flooders returned, and one batch took 25 s. I
 restored 60 s. That makes such returns rarer and moves the first past the end of this 60 s scenario, but
 does not make one cheaper. A member on probation that computes as a fourth worker would; it is not built.
+`stalling-workers.md` has what was built instead.
 
 ## Sources that refuse
 

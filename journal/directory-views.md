@@ -196,3 +196,11 @@ the same format, so old outboxes open unchanged. The identifier is stored only w
 A source on a concealed version can get a receipt for a retired mailbox, whose entries the relays delete. Relays cannot
 keep them, because retirement exists to free the space of a newsroom that is gone. So refusing new tips and deleting old
 ones have to be two versions, which is why a mailbox is closed before it is retired.
+
+## Review of the deactivation
+
+| Finding | Fix |
+|---|---|
+| A source drew once among all listed cascades, so 46 that refuse left an open draining one 0 to 1 of 40 senders. | It takes the first that accepts, in random order: 20 to 21 of 40. |
+| `cascade remove` counted members that had drained under an old version. A withheld activation could then save tips in a removed cascade. | Only members with the published version count. |
+| A feigned recovery used up the early epoch ends, and packets were saved 450 s after a deactivation. | Deactivations have their own allowance. Every member counts each other early end. |

@@ -65,8 +65,34 @@ false manifests feign saturation, and that slack on the exit's limit hid a failu
 Steps stream ahead of their attestations, so most downloads are never trusted while they last. `flood.toml` failed with
 the lower thresholds (87% saved) and without them (90%).
 
-Still open: the first 13 s admit 36,000 tips, which leaves no margin. The exit's limit then acts on that old latency, and
-starves the entry for about 12 s. Pacing the admitted rate would avoid both bursts and gaps.
+## Meeting the bound
+
+On a quiet machine the links carry 1,750 tips/s, not 1,500, so `overload.toml` now offers 3,500 and requires 1,575.
+Each row is one run of that file, and rows are cumulative. 777c173 failed the old file with 30.2 s.
+
+| Change | Throughput | Slowest tip, from its receipt |
+|---|---|---|
+| Saturation is any set of slow transfers that no f members explain; a limit of 14 s of work from then on | 1,553 | 30.8 s |
+| A limit on the packets in the entry, 11 s at a smoothed rate, replaces both limits on work | 1,636 | 30.4 s |
+| Subscriptions are spread again when their sources change (f2d661b) | 1,593 | 26.3 s |
+| 12.5 s | 1,475 | 26.4 s |
+| Admissions are paced at 110% of the capacity | 1,653 | 25.7 s |
+
+- The new signal needs no trusted digest, so it comes after 6.5 s instead of 12. Cheaters cannot feign it with manifests
+  or forwarded batches, because each of those transfers has a cheater at one end.
+- My guess that admission alone caused the first 30 s was wrong. The first four handoffs were subscribed while only one
+  source was known, so one member sent 3.5 of their 7 copies.
+- Pacing has a cost. In the queueing model, after a minute at a quarter of the capacity, it refuses 37% and then 8% of a
+  load of 90% in the next two periods of 10 s. Without it the model refuses 2% and 0%.
+- Rejected on paper: comparing a relay's average and peak sending rates. Socket buffers would inflate the peak on a real network.
+
+With epochs of 30 s, the 2.8 s in which an epoch closes made batches of up to 13,000 packets:
+
+| Change | Slowest tip |
+|---|---|
+| None | 34.8 s |
+| At most 5 s of work outside batches; the last batch does not wait for 4,000 packets (timed together) | 30.0 s |
+| Health checks fail while the epoch closes | 25.5 s |
 
 ## Not tried
 

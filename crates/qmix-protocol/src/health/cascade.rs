@@ -1,0 +1,64 @@
+//! Derives the availability and the load of the cascade from the heartbeats of this group and the next.
+
+use super::saturation::is_group_saturated;
+use super::{CascadeHealth, Health, select_vouched};
+use crate::api::RefusalReason;
+use crate::committee::Committee;
+use crate::context::Context;
+use crate::ids::Peer;
+
+impl Health {
+    fn evaluate_group(&self, context: &Context, committee: &Committee) -> Option<RefusalReason> {
+        let group = committee.group;
+        // The recovery check has just reached a quorum, whose heartbeats may not have arrived yet.
+        if group == context.own_group() && self.is_starting(context.now) {
+            return None;
+        }
+        let states = self.iter_heartbeats(context, group).map(|heartbeat| &heartbeat.state);
+        let signers = states.filter(|state| !state.is_abstaining);
+        if signers.clone().count() < committee.quorum_size() {
+            Some(RefusalReason::NoQuorum { group })
+        } else if signers.filter(|state| !state.is_disk_low).count() < committee.quorum_size() {
+            Some(RefusalReason::DiskLow { group })
+        } else {
+            None
+        }
+    }
+
+    pub(super) fn evaluate_cascade(&self, context: &Context) -> CascadeHealth {
+        let mut own_group = self.iter_heartbeats(context, context.own_group());
+        let get_state = |member| match self.peers.get(&Peer { group: context.own_group(), member })
+        {
+            Some(health) => health.is_reachable.then_some(&health.heartbeat.state),
+            None => (member == context.own_index()).then_some(&self.own.state),
+        };
+        let mut health = CascadeHealth {
+            is_saturated: is_group_saturated(context.committee().fault_count(), get_state),
+            unavailable: self.evaluate_group(context, context.committee()),
+            delivered_batch: self.own.state.retired_batch,
+            undecided_batch_count: self.own.state.undecided_batch_count,
+            is_batch_requested: own_group.any(|heartbeat| heartbeat.state.is_abstaining),
+        };
+        if let Some(downstream) = context.downstream() {
+            let views = self.iter_heartbeats(context, downstream.group).map(|beat| &beat.cascade);
+            let mut reasons = views.clone().filter_map(|view| view.unavailable.clone());
+            health.unavailable = (health.unavailable)
+                .or_else(|| self.evaluate_group(context, downstream))
+                .or_else(|| reasons.nth(downstream.fault_count()));
+            let delivered =
+                select_vouched(downstream.fault_count(), views.clone().map(|v| v.delivered_batch));
+            health.delivered_batch = delivered.max(self.own.cascade.delivered_batch);
+            let undecided_counts = views.clone().map(|view| view.undecided_batch_count);
+            health.undecided_batch_count = health
+                .undecided_batch_count
+                .max(select_vouched(downstream.fault_count(), undecided_counts));
+            health.is_saturated |= select_vouched(
+                downstream.fault_count(),
+                views.clone().map(|view| view.is_saturated),
+            );
+            health.is_batch_requested |=
+                select_vouched(downstream.fault_count(), views.map(|view| view.is_batch_requested));
+        }
+        health
+    }
+}
