@@ -4,7 +4,6 @@ mod cascade;
 mod heartbeat;
 mod penalties;
 mod plan_options;
-mod probation;
 mod saturation;
 mod spare_workers;
 
@@ -23,7 +22,6 @@ use crate::mixing::PlanOptions;
 use crate::rate_limit::RateLimit;
 use crate::transfer::CONGESTED_TIMEOUT_PERCENT;
 use penalties::Penalties;
-use probation::Probation;
 use spare_workers::SpareWorkers;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
@@ -58,10 +56,7 @@ pub struct Health {
     excluded: MemberSet,
     /// The members that f+1 others accuse or cannot reach.
     faulty: MemberSet,
-    /// The faulty members, and those on probation.
-    ranked: MemberSet,
     failure_limits: [RateLimit; 7],
-    probations: [Probation; 7],
     spare_workers: SpareWorkers,
     has_spare_workers: bool,
     has_open_accusation: bool,

@@ -32,15 +32,13 @@ pub struct Rank(pub u32);
 
 impl Rank {
     pub const NONE: Self = Self(0);
-    /// It was recently unable to mix.
-    pub const PROBATION: Self = Self(1);
     const LIAR: Self = Self(u32::MAX - 1);
     /// Unreachable or lagging.
     pub const UNABLE: Self = Self(u32::MAX);
 
     /// Returns whether it stands for an accusation without proof.
     pub fn is_suspicion(self) -> bool {
-        Self::PROBATION < self && self < Self::LIAR
+        Self::NONE < self && self < Self::LIAR
     }
 
     pub fn is_accusation(self) -> bool {
@@ -101,8 +99,7 @@ impl Penalties {
             && active.is_none_or(|active| active.is_for_delay);
         let offense = active.map_or(offense, |active| active.offense.max(offense));
         let get_next_rank = |lead: u32| {
-            let latest = self.latest_suspicion.max(Rank::PROBATION);
-            Rank(latest.0.saturating_add(1 + lead).min(Rank::LIAR.0 - 1))
+            Rank(self.latest_suspicion.0.saturating_add(1 + lead).min(Rank::LIAR.0 - 1))
         };
         let (rank, duration) = match (offense, previous) {
             (Offense::Flooded, _) => (get_next_rank(0), MAX_PENALTY),

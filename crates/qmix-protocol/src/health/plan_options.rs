@@ -25,14 +25,7 @@ impl Health {
                 !health.is_reachable && !self.own.is_isolated || health.heartbeat.state.is_lagging
             })
         };
-        let rank = self.penalties.get_rank(context.now, member);
-        if is_unable {
-            Rank::UNABLE
-        } else if self.probations[member.index()].is_active(context.now) {
-            rank.max(Rank::PROBATION)
-        } else {
-            rank
-        }
+        if is_unable { Rank::UNABLE } else { self.penalties.get_rank(context.now, member) }
     }
 
     /// Returns the ranks that the members of `committee` give `member`.
@@ -56,30 +49,23 @@ impl Health {
             let rank = select_vouched(committee.fault_count(), ranks);
             if rank == Rank::UNABLE {
                 self.penalties.withdraw_delay_penalty(context.now, member);
-                self.probations[member.index()].handle_failure(context.now);
-            } else {
-                self.review_probation(context, member);
+                // Each crash repeats work, and spare workers would double that.
+                self.spare_workers.handle_high_load(context.now);
             }
             ranking.extend((rank > Rank::NONE).then_some((rank, member)));
         }
         self.penalties.latest_suspicion = latest_suspicion;
         ranking.sort_unstable();
-        let faulty = ranking.iter().filter(|item| item.0 > Rank::PROBATION).map(|item| item.1);
-        let previous_faulty = std::mem::replace(&mut self.faulty, faulty.collect());
-        let new_faulty = self.faulty.difference(previous_faulty);
-        if !new_faulty.is_empty() && self.is_group_mixing(context) {
+        let worst_first = ranking.iter().rev().map(|&(_, member)| member);
+        let previous_faulty = std::mem::replace(&mut self.faulty, worst_first.clone().collect());
+        for member in self.faulty.difference(previous_faulty).iter() {
             self.spare_workers.handle_fault(context.now);
-        }
-        let ranked = ranking.iter().map(|item| item.1).collect();
-        let previous_ranked = std::mem::replace(&mut self.ranked, ranked);
-        for member in ranked.difference(previous_ranked).union(new_faulty).iter() {
             let limit = &mut self.failure_limits[member.index()];
             let burst = TOLERATED_FAILURE_INTERVAL * (TOLERATED_FAILURE_COUNT - 1);
             if !limit.try_consume(context.now, TOLERATED_FAILURE_INTERVAL, burst) {
                 self.penalize(context, member, Offense::Flapped);
             }
         }
-        let worst_first = ranking.iter().rev().map(|&(_, member)| member);
         self.excluded = worst_first.take(committee.fault_count()).collect();
     }
 
@@ -92,12 +78,6 @@ impl Health {
     ) -> bool {
         let claims = self.iter_heartbeats(context, committee.group).map(predicate);
         select_vouched(committee.fault_count(), claims)
-    }
-
-    fn is_group_mixing(&self, context: &Context) -> bool {
-        self.is_vouched(context, context.committee(), |item| {
-            item.state.max_batch_megabyte_count > 0
-        })
     }
 
     pub(super) fn update_spare_workers(&mut self, context: &Context) {
@@ -119,18 +99,6 @@ impl Health {
         }
         self.has_spare_workers = self.excluded.len() < context.committee().fault_count()
             && self.spare_workers.is_in_use(context.now);
-    }
-
-    /// Ends the probation of `member` if it is in the plan anyway. After a first failure it also
-    /// ends if a new plan repeats no work, or if the cascade needs the capacity.
-    fn review_probation(&mut self, context: &Context, member: MemberIndex) {
-        let is_idle = !self.is_group_mixing(context);
-        let probation = &mut self.probations[member.index()];
-        if !self.excluded.contains(member)
-            || probation.is_for_first_failure() && (is_idle || self.own.cascade.is_saturated)
-        {
-            probation.end_early(context.now);
-        }
     }
 
     pub(super) fn find_open_accusation(

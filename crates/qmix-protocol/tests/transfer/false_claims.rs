@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qmix_protocol::blob::Blob;
 use qmix_protocol::context::Context;
-use qmix_protocol::health::{Health, Heartbeat, OwnState, Rank};
+use qmix_protocol::health::{Health, Heartbeat, Offense, OwnState, Rank};
 use qmix_protocol::transfer::{self, FetchPlan, ObjectId, ObjectKind, Transfers};
 use qmix_protocol::{Action, BatchNumber, MemberIndex, Message, Peer, Time};
 
@@ -93,12 +93,12 @@ impl Group {
         Self { members: (0..5).map(build_member).collect(), step: 0 }
     }
 
-    /// Returns the plan changes of each honest member. `build_heartbeat` takes the receiver, the
-    /// sender and the index of a step of 100 ms.
+    /// Returns the plan changes of each honest member. `build_heartbeat` takes the receiver
+    /// and the index of a step of 100 ms.
     fn run_steps(
         &mut self,
         step_count: u64,
-        build_heartbeat: impl Fn(usize, usize, u64) -> Heartbeat,
+        build_heartbeat: impl Fn(usize, u64) -> Heartbeat,
     ) -> [usize; 5] {
         let mut change_counts = [0; 5];
         for _ in 0..step_count {
@@ -108,7 +108,7 @@ impl Group {
                 let (context, health) = &mut self.members[index];
                 context.now = now;
                 for sender in [5, 6] {
-                    let heartbeat = build_heartbeat(index, sender, self.step);
+                    let heartbeat = build_heartbeat(index, self.step);
                     health.handle_heartbeat(now, get_peer(sender), heartbeat);
                 }
                 let options = health.get_plan_options();
@@ -127,38 +127,26 @@ impl Group {
         change_counts
     }
 
-    /// Member 5 feigns a failure of 100 ms toward member 0 alone.
-    fn feign_failure(&mut self) {
-        self.run_steps(50, |_, _, _| Heartbeat::default());
-        self.run_steps(1, |receiver, sender, _| {
-            let mut heartbeat = Heartbeat::default();
-            if receiver == 0 {
-                (heartbeat.ranks[5], heartbeat.is_isolated) = (Rank::UNABLE, sender == 5);
-            }
-            heartbeat
-        });
+    /// Makes member 0 alone count member 5 as faulty, and so request spare workers.
+    fn provoke_accusation(&mut self) {
+        self.run_steps(50, |_, _| Heartbeat::default());
+        let (context, health) = &mut self.members[0];
+        health.penalize(context, MemberIndex(5), Offense::Withheld);
+        let mut accusation = Heartbeat::default();
+        accusation.ranks[5] = Rank(1);
+        self.run_steps(
+            1,
+            |receiver, _| if receiver == 0 { accusation.clone() } else { Heartbeat::default() },
+        );
+        assert!(self.members[0].1.get_plan_options().has_spare_workers);
     }
-}
-
-#[test]
-fn probation_rank_toggled_toward_four_members_causes_few_plan_changes() {
-    let mut group = Group::new();
-    group.feign_failure();
-    let counts = group.run_steps(500, |receiver, _, step| {
-        let mut heartbeat = Heartbeat::default();
-        if receiver == 0 || step % 2 == 0 {
-            heartbeat.ranks[5] = Rank::PROBATION;
-        }
-        heartbeat
-    });
-    assert!(counts.iter().all(|&count| count <= 30), "{counts:?} in 50 s");
 }
 
 #[test]
 fn toggled_spare_worker_request_causes_few_plan_changes() {
     let mut group = Group::new();
-    group.feign_failure();
-    let counts = group.run_steps(250, |_, _, step| Heartbeat {
+    group.provoke_accusation();
+    let counts = group.run_steps(250, |_, step| Heartbeat {
         requests_spare_workers: step % 2 == 0,
         ..Heartbeat::default()
     });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qmix_protocol::context::Context;
-use qmix_protocol::health::{Health, Heartbeat, OwnState};
+use qmix_protocol::health::{Health, Heartbeat, Offense, OwnState};
 use qmix_protocol::mixing::PlanOptions;
 use qmix_protocol::{Action, MemberIndex, MemberSet, Message, Peer};
 
@@ -46,41 +46,27 @@ impl Group {
         health.get_plan_options()
     }
 
-    fn fail_member(&mut self) -> PlanOptions {
-        let options = self.run_seconds(4, MemberSet::of(FAILING));
+    fn accuse_member(&mut self) -> PlanOptions {
+        self.health.penalize(&mut self.context, FAILING, Offense::Stalled);
+        let options = self.run_seconds(4, MemberSet::EMPTY);
         assert_eq!(options.excluded, MemberSet::of(FAILING));
         options
     }
-
-    /// Returns the minutes for which the member stays out of the plan after a failure.
-    fn measure_probation(&mut self) -> usize {
-        self.fail_member();
-        let is_excluded = |_: &u32| !self.run_seconds(1, MemberSet::EMPTY).excluded.is_empty();
-        (0..3600).take_while(is_excluded).count() / 60
-    }
 }
 
 #[test]
-fn probation_doubles_with_each_failure() {
+fn accusation_adds_spare_workers_for_a_limited_time_unless_the_load_is_high() {
     let mut group = Group::new(10, false);
-    assert_eq!([(); 6].map(|()| group.measure_probation()), [1, 2, 4, 8, 16, 16]);
-    group.run_seconds(1000, MemberSet::EMPTY);
-    assert_eq!(group.measure_probation(), 1);
-}
-
-#[test]
-fn idle_or_saturated_group_skips_only_the_first_probation() {
-    for mut group in [Group::new(0, false), Group::new(10, true)] {
-        assert_eq!([(); 2].map(|()| group.measure_probation()), [0, 2]);
+    assert!(group.accuse_member().has_spare_workers);
+    assert!(!group.run_seconds(35, MemberSet::EMPTY).has_spare_workers);
+    for mut group in [Group::new(10, true), Group::new(50, false)] {
+        assert!(!group.accuse_member().has_spare_workers, "{:?}", group.state);
     }
 }
 
 #[test]
-fn failure_adds_spare_workers_for_a_limited_time_unless_the_load_is_high() {
-    let mut group = Group::new(10, false);
-    assert!(group.fail_member().has_spare_workers);
-    assert!(!group.run_seconds(35, MemberSet::of(FAILING)).has_spare_workers);
-    for mut group in [Group::new(0, false), Group::new(10, true), Group::new(50, false)] {
-        assert!(!group.fail_member().has_spare_workers, "{:?}", group.state);
-    }
+fn crash_adds_no_spare_workers() {
+    let excluded = MemberSet::of(FAILING);
+    let options = Group::new(10, false).run_seconds(4, excluded);
+    assert_eq!(options, PlanOptions { excluded, has_spare_workers: false });
 }

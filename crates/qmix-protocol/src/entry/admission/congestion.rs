@@ -30,8 +30,10 @@ const PROJECTED_LATENCY: Duration = Duration::from_secs(21);
 const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(5);
 /// Under congestion, at least this part of a batch is not the relays' cover.
 const MIN_SOURCE_FRACTION: f64 = 0.6;
-/// Deliveries are remembered for this long.
-const SAMPLE_WINDOW: Duration = Duration::from_secs(20);
+/// Latencies are remembered for this long.
+const LATENCY_WINDOW: Duration = Duration::from_secs(20);
+/// Drain rates are remembered for longer than a stall lasts, since its batches understate the capacity.
+const RATE_WINDOW: Duration = Duration::from_secs(40);
 /// A short stall lowers the limit no further than to the directory's cap divided by this.
 const FLOOR_DIVISOR: u64 = 8;
 
@@ -67,12 +69,12 @@ impl Congestion {
         mixing_load: &MixingLoad,
         cap: u64,
     ) -> u64 {
-        let is_expired = |item: &mut Delivery| now.since(item.delivered_at) > SAMPLE_WINDOW;
+        let is_expired = |item: &mut Delivery| now.since(item.delivered_at) > RATE_WINDOW;
         while self.deliveries.pop_front_if(is_expired).is_some() {}
         let samples = self.deliveries.back().copied().into_iter().chain(oldest);
         let Some(slowest) = samples.max_by_key(|sample| sample.latency) else { return cap };
         if slowest.latency >= SLOW_LATENCY {
-            self.slow_until = now + SAMPLE_WINDOW;
+            self.slow_until = now + LATENCY_WINDOW;
         }
         let rates = self.deliveries.iter().map(|delivery| delivery.drain_rate);
         // Later groups can presumably carry what the entry can, unless they are saturated.
@@ -89,21 +91,22 @@ impl Congestion {
             ((drain_rate * correction * TARGET_DRAIN_TIME.as_secs_f64()) as u64).clamp(floor, cap);
 
         let was_congested = now < self.congested_until;
-        let is_congested = self.is_queueing(&slowest) || slowest.latency >= MAX_LATENCY;
+        let is_congested = self.is_queueing(now, &slowest) || slowest.latency >= MAX_LATENCY;
         if is_congested || (was_congested && slowest.latency >= HIGH_LATENCY) {
             self.congested_until = now + CONGESTION_HOLD_TIME;
         }
         if is_congested || was_congested { limit } else { cap }
     }
 
-    fn is_queueing(&self, slowest: &Delivery) -> bool {
+    fn is_queueing(&self, now: Time, slowest: &Delivery) -> bool {
         let earlier_latencies = (self.deliveries.iter().rev())
             .filter(|earlier| earlier.delivered_at < slowest.delivered_at)
             .map(|earlier| earlier.latency);
         let is_growing = ([slowest.latency].into_iter().chain(earlier_latencies).take(3))
             .is_sorted_by(|&later, &earlier| later >= earlier + QUEUE_GROWTH);
         self.deliveries.iter().any(|earlier| {
-            4 * earlier.packet_count >= 3 * slowest.packet_count
+            now.since(earlier.delivered_at) <= LATENCY_WINDOW
+                && 4 * earlier.packet_count >= 3 * slowest.packet_count
                 && slowest.latency >= earlier.latency + QUEUEING_DELAY
                 && (is_growing || 2 * slowest.latency >= earlier.latency + PROJECTED_LATENCY)
         })
