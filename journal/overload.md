@@ -78,6 +78,7 @@ Each row is one run of that file, and rows are cumulative. 777c173 failed the ol
 | 12.5 s | 1,475 | 26.4 s |
 | Admissions are paced at 110% of the capacity | 1,653 | 25.7 s |
 
+- Deliveries come in batches of 4,500 tips, so each throughput is uncertain by about 5%.
 - The new signal needs no trusted digest, so it comes after 6.5 s instead of 12. Cheaters cannot feign it with manifests
   or forwarded batches, because each of those transfers has a cheater at one end.
 - My guess that admission alone caused the first 30 s was wrong. The first four handoffs were subscribed while only one

@@ -22,7 +22,7 @@ The same trace showed two timeouts in a row on one batch. The new `stall` fault 
 | Three workers per layer (68292e2) | 38.3 s, and 82% saved |
 | Always four | 21.3 s, but 11 transfers instead of 6 on every quiet day |
 | Four after a fault, until a group is saturated | 30.4 s, beside another run. The delayed batches saturate the group that needs the spare. |
-| Four after a fault, unless the load was high before it (chosen) | 22.4 s; 27.3 and 25.8 s with members 0 and 1, and 2 and 4 |
+| Four after a fault, unless the load was high before it | 22.4 s; 27.3 and 25.8 s with members 0 and 1, and 2 and 4 |
 
 Shorter timeouts were rejected on paper: about 29 s, with false accusations on long TCP links.
 
@@ -35,20 +35,25 @@ without them, which gives 24.3 s.
 
 | Variant | Slowest tip, from submission | Runs that pass |
 |---|---|---|
-| Probation and spare workers (4ea2c6f, chosen) | 26.4, 29.0, 24.8 s | 3 |
+| Probation and spare workers (4ea2c6f) | 26.4, 29.0, 24.8 s | 3 |
 | Spare workers only (e8d8993) | 33.5, 29.6, 30.2 s | 0 |
 | Neither (777c173) | 22.8, 21.4, 24.1 s | 3 |
 | Probation only (ed915d2) | 25.4, 27.2, 24.2 s | 3 |
 
-So the defence costs about 4 s here. Adding spare workers only after an accusation would avoid that, but a cheater can
-feign a crash just before each timeout, and is then never accused.
+I first chose the top row, because it also covers a cheater that feigns a crash just before each timeout. Its next run,
+on 14 cores, failed with 30.2 s and 99.88% saved. So 2034000 drops probation, and adds spare workers only after an
+accusation and never near a crash. On 13 or 14 cores that took 25.4, 28.9, 26.1 and 28.7 s, and 777c173 took 27.4 s.
+`flood.toml` does not need probation once flooders are accused.
+
+On 13 or 14 cores, `stall.toml` and its variant then saved only 95 to 96% in three runs. The stalled batches understated the
+drain rate, and the earlier samples had expired after 20 s. With 40 s they saved 99.2%, which still fails, and 100%.
 
 ## What the review found
 
 | Finding | Fix |
 |---|---|
 | A cheater that toggled `is_isolated` every 3 ms made honest receivers repeat requests until they ranked as flooders, above the cheaters' own stalls. Tips took up to 74 s in the simulator. | The claim lasts 1.8 s, a flood ranks like other suspicions, and a subscription is spread at most 5 times. The same five cases take 17.6 to 25.4 s. |
-| After a failure feigned toward one member, cheaters changed the plan with every heartbeat. | Probation counts toward flapping, and spare workers stay for 10 s. |
+| After a failure feigned toward one member, cheaters changed the plan with every heartbeat. | Spare workers stay for 10 s. Probation counted toward flapping until it was dropped. |
 | A hedged source counted as slow after it had delivered. | Only incomplete stripes count. |
 
 ## Left open
