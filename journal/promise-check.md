@@ -166,3 +166,41 @@ No new way to lose, repeat, alter or trace a tip turned up, and no deadlock, inc
 | `tests/promise_check` | As strict: the window is still 5 to 9 s after the failure. But **`test_tip_posted_during_an_outage_is_detected` now fails** (run), because its outage still lasts 14 s. `.ci/run` includes it. |
 | `overload.toml` | Stricter, with the 6 s timeout restored. It **failed** in the lead's run `h3-overload`: 10,249 late tips, at most 32.8 s, and 1,222 of the required 1,350 tips/s. |
 | `false_manifests.rs`, against e89fb55 | **Weaker.** It forbade any saturation, and now allows `Apparent`. No assertion on refusals or latency replaces that. |
+
+## Check of 1ee2eb1
+
+A checker that wrote none of the code ran the black-box check once per seed, on the release binary supplied for 1ee2eb1
+(SHA-256 `9379225f…`): 5 cores, tmpfs, 10 tips/s, no cheaters. It compiled nothing and ran no Rust test.
+
+| Seed | Exit code | Saved (after resume) | Refused | Smallest of 25 batches | Receipt to inbox outside outages: median, max | Refused in the outages' windows |
+|---|---|---|---|---|---|---|
+| 80417 | 0 | 1,247 (111) | 585 | 1,767 | 10.7 s, 16.3 s (553 tips) | 154 of 154 |
+| 55903 | 0 | 1,196 (136) | 609 | 1,762 | 11.1 s, 17.0 s (509 tips) | 155 of 155 |
+
+Every saved tip had a valid receipt and arrived once, unaltered. No refused tip arrived.
+
+In a third run, with 2 members of each group killed, `newsroom fetch` got SIGKILL 378 times. Between its runs the oldest
+spool segment was deleted 118 times, zeroed 47 times, and had a bit flipped 66 times; in 96 of these cases a later segment
+existed. The inboxes had all 468 saved tips once each. `fetch` printed none twice, and 105 not at all. Other mailboxes of each
+bucket never acknowledged, so this does not cover a segment that is lost after the relays have deleted its batch.
+
+Reading 788922d and 4ea2c6f found no way to lose or repeat a tip, or to stop delivery. These findings were not reproduced:
+
+- Two cheaters reduce a draining cascade's senders by up to 2/7, because `check_draining_health` gives up after one member's
+  refusal. That function is older than 4ea2c6f.
+- Draining checks now precede the active cascade's check. A silent draining cascade costs 2.5 s (8 s with the slower timing)
+  for each segment of the order that has one.
+- A flooder's rank is now an ordinary suspicion, and further floods do not renew it during the penalty. Two later accusations
+  of other members can put it back in the plan while it floods.
+- `Withheld` now outranks `Flooded`, and a flood during that penalty leaves `is_for_delay` set. A feigned crash then withdraws
+  the penalty, until the next flood is detected. Withholding also replaces a flooder's 250 s by 180 s.
+- 788922d adds `has_slow_links` to the heartbeat and keeps `qmix-peer/3` of ec73d6e. Builds from either side connect, but
+  have incompatible heartbeats.
+- The known gaps in `docs/promises.md` still list unchecked cursors, the failed inbox list and the silent loss of a segment,
+  which 8d71960 and 1243ba5 address.
+
+| Changed test | Verdict |
+|---|---|
+| `packets_in_flight_at_the_deactivation_are_saved_or_excluded` | As strict in both old cases. The added case allows a packet with `EpochClosed` in one batch, and does not check that its source can get a receipt. |
+| `group_that_restarts_with_a_draining_directory_closes_an_epoch_with_packets` | Stricter: it also asserts the exact epoch |
+| `transfer/delays.rs`, `transfer/false_claims.rs`, `entry/tests/group.rs` | As strict: no assertion changed |
