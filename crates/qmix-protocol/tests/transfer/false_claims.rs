@@ -143,6 +143,18 @@ impl Group {
 }
 
 #[test]
+fn rank_toggled_toward_four_members_causes_few_plan_changes() {
+    let mut group = Group::new();
+    group.provoke_accusation();
+    let counts = group.run_steps(500, |receiver, step| {
+        let mut heartbeat = Heartbeat::default();
+        heartbeat.ranks[5] = Rank((receiver == 0 || step % 2 == 0).into());
+        heartbeat
+    });
+    assert!(counts.iter().all(|&count| count <= 30), "{counts:?} in 50 s");
+}
+
+#[test]
 fn toggled_spare_worker_request_causes_few_plan_changes() {
     let mut group = Group::new();
     group.provoke_accusation();

@@ -65,8 +65,10 @@ fn accusation_adds_spare_workers_for_a_limited_time_unless_the_load_is_high() {
 }
 
 #[test]
-fn crash_adds_no_spare_workers() {
+fn crash_adds_no_spare_workers_and_its_member_returns() {
     let excluded = MemberSet::of(FAILING);
-    let options = Group::new(10, false).run_seconds(4, excluded);
+    let mut group = Group::new(10, false);
+    let options = group.run_seconds(4, excluded);
     assert_eq!(options, PlanOptions { excluded, has_spare_workers: false });
+    assert_eq!(group.run_seconds(2, MemberSet::EMPTY), PlanOptions::default());
 }
