@@ -99,3 +99,6 @@ With epochs of 30 s, the 2.8 s in which an epoch closes made batches of up to 13
 
 Serving clients on threads of lower priority. A gateway's share of a saturated core is already near its need,
 and handshakes would wait behind every burst of mixing.
+
+Still open: with seven relays on three cores and compilers beside them, 3,600 tips/s gave 43.5 s, and admission alternated
+between bursts and gaps. That run has no trace, and 777c173 was not run beside it, so a regression is not ruled out.

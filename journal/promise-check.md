@@ -204,3 +204,15 @@ Reading 788922d and 4ea2c6f found no way to lose or repeat a tip, or to stop del
 | `packets_in_flight_at_the_deactivation_are_saved_or_excluded` | As strict in both old cases. The added case allows a packet with `EpochClosed` in one batch, and does not check that its source can get a receipt. |
 | `group_that_restarts_with_a_draining_directory_closes_an_epoch_with_packets` | Stricter: it also asserts the exact epoch |
 | `transfer/delays.rs`, `transfer/false_claims.rs`, `entry/tests/group.rs` | As strict: no assertion changed |
+
+## Check of 2034000
+
+A checker that wrote none of the code ran the black-box check with two new seeds on the release binary. Both exited with 0.
+
+| Seed | Saved and delivered once | Smallest batch | Slowest outside outages | Refused in outage windows |
+|---|---|---|---|---|
+| 771903 | 1,164 | 1,773 | 16.7 s | 159 of 159 |
+| 482617 | 1,240 | 1,758 | 16.9 s | 162 of 162 |
+
+Reading the commit, it found no way to lose, repeat or trace a tip. It found a deleted test of plan churn, which is restored,
+and two limits that the docs now state: `stall.toml` on 13 cores, and a real crash beside a stalling member.

@@ -47,6 +47,8 @@ accusation and never near a crash. On 13 or 14 cores that took 25.4, 28.9, 26.1 
 
 On 13 or 14 cores, `stall.toml` and its variant then saved only 95 to 96% in three runs. The stalled batches understated the
 drain rate, and the earlier samples had expired after 20 s. With 40 s they saved 99.2%, which still fails, and 100%.
+On 27 cores it passes. Above a latency of 22 s the limit shrinks by design; in the queueing model a stall of 16 s refuses 0.3 s
+of the load with either window, so no unit test covers the longer one.
 
 ## What the review found
 
