@@ -3,31 +3,21 @@
 pub mod buckets;
 pub mod config;
 mod driver;
-pub mod gateway;
 mod gossip;
-mod handle;
-pub mod hooks;
-pub mod identity_file;
-mod invalid_state;
-mod listener;
-mod metrics;
+mod https;
 pub mod monitoring;
-mod overload;
-pub mod process;
+mod net;
 mod relay;
-mod response_budget;
-mod scope;
-mod server;
-mod services;
+mod runtime;
 pub mod storage;
 mod supervisor;
-mod timestamps;
-mod tls;
 mod transport;
 
-pub use config::RelayConfig;
-pub use handle::{MemberHandle, RelayHandle};
-pub use relay::{Relay, run_relay};
+pub use config::{RelayConfig, identity_file};
+pub use https::gateway;
+pub use relay::handle::{MemberHandle, RelayHandle};
+pub use relay::{Relay, hooks, run_relay};
+pub use runtime::process;
 
 #[cfg(test)]
 mod tests;

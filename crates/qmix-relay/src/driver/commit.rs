@@ -7,8 +7,8 @@ use std::time::Instant;
 use qmix_protocol::driver::Secrets;
 
 use super::effects::{Effect, EffectExecutor};
-use crate::scope::Scope;
-use crate::services::Services;
+use crate::relay::services::Services;
+use crate::runtime::scope::Scope;
 use crate::storage::{RecordChange, RecordLog, SecretsFile};
 
 /// What one poll of the member writes, and what must wait for those writes.

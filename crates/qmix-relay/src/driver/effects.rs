@@ -7,7 +7,7 @@ use qmix_protocol::driver::Event;
 use qmix_protocol::{CascadeId, Peer};
 use tokio::sync::oneshot;
 
-use crate::services::Services;
+use crate::relay::services::Services;
 use crate::transport::{Command, Transport};
 
 pub enum Effect {

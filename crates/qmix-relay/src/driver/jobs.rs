@@ -12,7 +12,7 @@ use qmix_protocol::Input;
 use qmix_protocol::driver::Job;
 
 use super::InputQueue;
-use crate::scope::Scope;
+use crate::runtime::scope::Scope;
 use crate::storage::BlobStore;
 
 /// The jobs of each class that run at once. The second one fills the cores during the first one's

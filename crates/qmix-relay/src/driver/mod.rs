@@ -22,9 +22,9 @@ use jobs::JobScheduler;
 use writes::{Target, WriteQueue};
 
 use crate::buckets::BucketStore;
-use crate::handle::RETRY_AFTER_MS;
-use crate::scope::Scope;
-use crate::services::Services;
+use crate::relay::handle::RETRY_AFTER_MS;
+use crate::relay::services::Services;
+use crate::runtime::scope::Scope;
 use crate::storage::{BlobStore, MemberStorage};
 use crate::transport::{Command, Transport};
 

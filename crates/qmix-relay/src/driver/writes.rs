@@ -12,8 +12,8 @@ use tokio::task::JoinHandle;
 
 use super::InputQueue;
 use super::effects::Effect;
-use crate::scope::Scope;
-use crate::services::Services;
+use crate::relay::services::Services;
+use crate::runtime::scope::Scope;
 
 /// Upper bound on the threads that one member's writes occupy.
 const MAX_CONCURRENT_WRITE_COUNT: usize = 16;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{create_directory, create_file};
 use crate::hooks::RelayHooks;
-use crate::scope::Scope;
+use crate::runtime::scope::Scope;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A write error is reported for this long after its last occurrence.

@@ -16,9 +16,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use crate::listener::bind_listener;
-use crate::server::{Server, ServerLimits};
-use crate::tls::TlsIdentity;
+use crate::https::server::{Server, ServerLimits};
+use crate::net::listener::bind_listener;
+use crate::net::tls::TlsIdentity;
 
 /// Starts a server that echoes `POST /`.
 fn start_server(limits: ServerLimits) -> RelayDescriptor {

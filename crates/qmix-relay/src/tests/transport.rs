@@ -16,8 +16,8 @@ use super::fixture::{
     GROUP_SIZE, Network, build_message, get_peer, start_probed_relay, stop_relay, wait_until,
 };
 use crate::config::LinkDelayConfig;
-use crate::listener::bind_listener;
-use crate::tls::TlsIdentity;
+use crate::net::listener::bind_listener;
+use crate::net::tls::TlsIdentity;
 
 fn send_to(index: usize, message: Message) -> Action {
     Action::Send { to: get_peer(index), message }

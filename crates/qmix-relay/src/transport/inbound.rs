@@ -20,7 +20,7 @@ use super::wire::{
 };
 use super::{Link, Transport};
 use crate::hooks::Direction;
-use crate::listener::accept_connections;
+use crate::net::listener::accept_connections;
 
 /// Enough for the pools of all peers to connect at once.
 const MAX_HANDSHAKE_COUNT: usize = 1024;

@@ -27,8 +27,8 @@ pub use shaping::Shaper;
 
 use crate::driver::InputQueue;
 use crate::hooks::Direction;
-use crate::scope::Scope;
-use crate::services::Services;
+use crate::relay::services::Services;
+use crate::runtime::scope::Scope;
 
 /// The bytes of control and of bulk messages that may wait to be sent to one peer. Queued bulk
 /// messages share their data with the member.

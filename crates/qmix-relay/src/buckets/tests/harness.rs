@@ -34,9 +34,9 @@ use tokio::time::{sleep, timeout};
 use crate::buckets::archive::Archive;
 use crate::buckets::{ArchiveConfig, BucketStore, Limits};
 use crate::hooks::RelayHooks;
-use crate::listener::bind_listener;
-use crate::server::{Server, ServerLimits};
-use crate::tls::TlsIdentity;
+use crate::https::server::{Server, ServerLimits};
+use crate::net::listener::bind_listener;
+use crate::net::tls::TlsIdentity;
 
 pub const CASCADE: CascadeId = CascadeId(3);
 pub const NETWORK: Digest = Digest([9; 32]);

@@ -19,7 +19,7 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zeroize::Zeroizing;
 
-use crate::overload::OverloadResolver;
+use crate::https::overload::OverloadResolver;
 
 /// The ALPN name of the protocol between relays, with its version.
 const PEER_PROTOCOL: &[u8] = b"qmix-peer/3";

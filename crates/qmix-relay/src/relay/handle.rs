@@ -16,8 +16,8 @@ use tokio::sync::{oneshot, watch};
 use crate::buckets::BucketStore;
 use crate::driver::InputQueue;
 use crate::gossip::Gossip;
-use crate::scope::Scope;
-use crate::services::Services;
+use crate::relay::services::Services;
+use crate::runtime::scope::Scope;
 use crate::transport::Transport;
 
 /// The retry time of a refusal that the member's state machine did not produce.

@@ -1,5 +1,7 @@
 //! The routes for operators: `/v1/status`, `/health` and `/metrics`.
 
+pub(crate) mod metrics;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 

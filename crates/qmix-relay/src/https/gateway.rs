@@ -12,7 +12,7 @@ use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response};
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
 
-use crate::handle::RETRY_AFTER_MS;
+use crate::relay::handle::RETRY_AFTER_MS;
 use crate::{MemberHandle, RelayHandle};
 
 /// Exceeds the packet length of the longest supported cascade.

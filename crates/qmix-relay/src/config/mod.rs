@@ -1,5 +1,7 @@
 //! The relay's configuration file.
 
+pub mod identity_file;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};

@@ -1,5 +1,9 @@
 //! A relay process: two ports, and one member for each cascade that lists its identity.
 
+pub(crate) mod handle;
+pub mod hooks;
+pub(crate) mod services;
+
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -13,16 +17,16 @@ use tokio::sync::watch;
 use crate::config::RelayConfig;
 use crate::gossip::{self, Gossip};
 use crate::hooks::RelayHooks;
+use crate::https::server::{Server, ServerLimits};
 use crate::identity_file::read_identity_file;
-use crate::invalid_state::NoPeerQuorum;
-use crate::listener::bind_listener;
+use crate::net::listener::bind_listener;
+use crate::net::tls::TlsIdentity;
 use crate::process::{raise_file_limit, wait_for_shutdown};
-use crate::scope::Scope;
-use crate::server::{Server, ServerLimits};
-use crate::services::Services;
+use crate::relay::services::Services;
+use crate::runtime::scope::Scope;
 use crate::storage::Disk;
 use crate::supervisor::Supervisor;
-use crate::tls::TlsIdentity;
+use crate::supervisor::invalid_state::NoPeerQuorum;
 use crate::transport::{Shaper, serve_peers};
 use crate::{RelayHandle, buckets, gateway, monitoring};
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use crate::hooks::RelayHooks;
-use crate::metrics::Metrics;
+use crate::monitoring::metrics::Metrics;
+use crate::net::tls::TlsIdentity;
 use crate::storage::Disk;
-use crate::tls::TlsIdentity;
 use crate::transport::Shaper;
 
 pub struct Services {

@@ -23,9 +23,9 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use crate::listener::accept_connections;
-use crate::metrics::Metrics;
-use crate::response_budget::ResponseBudget;
+use crate::https::response_budget::ResponseBudget;
+use crate::monitoring::metrics::Metrics;
+use crate::net::listener::accept_connections;
 
 /// The limits of the HTTPS server.
 #[derive(Clone, Copy, Debug)]

@@ -1,5 +1,7 @@
 //! Starts and stops members as the directory changes.
 
+pub(crate) mod invalid_state;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -19,10 +21,10 @@ use crate::buckets::BucketStore;
 use crate::config::RelayConfig;
 use crate::driver::{DriverParts, InputQueue, start_driver};
 use crate::gossip::Gossip;
-use crate::invalid_state::{check_peer_quorum, is_caused_by_invalid_state};
-use crate::scope::Scope;
-use crate::services::Services;
+use crate::relay::services::Services;
+use crate::runtime::scope::Scope;
 use crate::storage::MemberStorage;
+use crate::supervisor::invalid_state::{check_peer_quorum, is_caused_by_invalid_state};
 use crate::transport::{Transport, list_members};
 
 pub struct Supervisor {

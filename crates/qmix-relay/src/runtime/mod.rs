@@ -1,0 +1,4 @@
+//! The process, and the lifetime of its tasks and threads.
+
+pub mod process;
+pub(crate) mod scope;
