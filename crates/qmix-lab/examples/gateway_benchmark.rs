@@ -22,12 +22,10 @@ use qmix_crypto::{BlsSignature, LayerPublicKey};
 use qmix_protocol::api::{EpochKeys, MemberStatus, Response, SubmitResponse};
 use qmix_protocol::certificate::EpochKeysStatement;
 use qmix_protocol::committee::{Certificate, MultiSignature};
-use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_protocol::driver::{RequestId, StateMachine};
-use qmix_protocol::{Action, CascadeId, Epoch, Input, MemberSet, Peer, Time};
-use qmix_relay::RelayConfig;
-use qmix_relay::hooks::{Direction, RelayHooks};
+use qmix_protocol::{Action, Epoch, Input, MemberSet, Time};
+use qmix_relay::{Environment, RelayConfig};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -80,8 +78,8 @@ impl StateMachine for HoldingMember {
     }
 }
 
-impl RelayHooks for Arguments {
-    fn wrap_member(&self, _: Box<dyn StateMachine>, _: &MemberConfig) -> Box<dyn StateMachine> {
+impl Arguments {
+    fn build_member(&self) -> Box<dyn StateMachine> {
         let (epoch, layer_keys) = (Epoch(0), vec![LayerPublicKey([0; 32]); 21]);
         let statement = EpochKeysStatement { epoch, directory_version: 1, layer_keys };
         let signature = MultiSignature { signers: MemberSet(0), signature: BlsSignature([0; 48]) };
@@ -98,17 +96,21 @@ impl RelayHooks for Arguments {
             },
         })
     }
-
-    /// The other members exist only in the directory.
-    fn is_link_open(&self, _: CascadeId, _: Peer, _: Direction) -> bool {
-        false
-    }
 }
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     match &arguments.relay_config {
-        Some(path) => qmix_relay::run_relay(RelayConfig::load(path)?, Arc::new(arguments)),
+        Some(path) => {
+            let config = RelayConfig::load(path)?;
+            let environment = Environment {
+                // The other members exist only in the directory.
+                is_link_open: Arc::new(|_| false),
+                build_member: Arc::new(move |_, _| arguments.build_member()),
+                ..Environment::new(&config)
+            };
+            qmix_relay::run_relay(environment, config)
+        }
         None => run_clients(arguments),
     }
 }

@@ -4,6 +4,7 @@ pub mod buckets;
 pub mod config;
 mod driver;
 mod gossip;
+pub mod hooks;
 mod https;
 pub mod monitoring;
 mod net;
@@ -15,8 +16,9 @@ mod transport;
 
 pub use config::{RelayConfig, identity_file};
 pub use https::gateway;
+pub use relay::environment::{Direction, Environment};
 pub use relay::handle::{MemberHandle, RelayHandle};
-pub use relay::{Relay, hooks, run_relay};
+pub use relay::{Relay, build_router, run_relay};
 pub use runtime::process;
 
 #[cfg(test)]

@@ -8,11 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use qmix::devnet::NetworkSpec;
 use qmix_protocol::api::MemberStatus;
-use qmix_protocol::context::MemberConfig;
 use qmix_protocol::driver::StateMachine;
-use qmix_protocol::{Action, CascadeId, GroupIndex, Input, MemberIndex, Message, Peer, Time};
-use qmix_relay::hooks::{Direction, RelayHooks};
-use qmix_relay::{Relay, RelayConfig};
+use qmix_protocol::{Action, GroupIndex, Input, MemberIndex, Message, Peer, Time};
+use qmix_relay::{Environment, Relay, RelayConfig};
 use tokio::sync::{Notify, mpsc};
 
 use crate::{Arguments, Link, Role};
@@ -45,19 +43,6 @@ impl StateMachine for Forwarder {
     }
 }
 
-struct Hooks(Mutex<Option<Forwarder>>);
-
-impl RelayHooks for Hooks {
-    fn wrap_member(&self, _: Box<dyn StateMachine>, _: &MemberConfig) -> Box<dyn StateMachine> {
-        Box::new(self.0.lock().unwrap().take().expect("there is one cascade"))
-    }
-
-    /// Members 2 and 3 exist only in the directory.
-    fn is_link_open(&self, _: CascadeId, peer: Peer, _: Direction) -> bool {
-        peer.member.0 < 2
-    }
-}
-
 pub async fn open_link(arguments: &Arguments, root: &Path) -> Result<Link> {
     let defaults = NetworkSpec::generate_default();
     let spec = NetworkSpec { seed: Default::default(), group_count: 1, group_size: 4, ..defaults };
@@ -76,7 +61,14 @@ pub async fn open_link(arguments: &Arguments, root: &Path) -> Result<Link> {
         connected: connected.clone(),
     };
     let config = RelayConfig::load(&own_relay.get_config_path(root))?;
-    let relay = Relay::start(config, Arc::new(Hooks(Mutex::new(Some(forwarder))))).await?;
+    let forwarder = Mutex::new(Some(Box::new(forwarder)));
+    let environment = Environment {
+        build_member: Arc::new(move |_, _| {
+            forwarder.lock().unwrap().take().expect("there is one cascade")
+        }),
+        ..Environment::new(&config)
+    };
+    let relay = Relay::start(environment, config).await?;
     tokio::spawn(relay.run_until(std::future::pending()));
     connected.notified().await;
     Ok(Link { outgoing, incoming })

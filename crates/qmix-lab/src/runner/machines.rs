@@ -173,6 +173,7 @@ impl Placement {
             mailbox_count: traffic.mailboxes,
             bucket_quota_bytes: topology.bucket_quota_bytes,
             parameters: scenario.parameters.clone(),
+            bandwidth_mbit: scenario.network.bandwidth_mbit.and_then(NonZeroU32::new),
             links: (links != LinkSpec::default()).then_some(links),
         };
         Self {

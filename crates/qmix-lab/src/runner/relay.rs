@@ -14,11 +14,10 @@ use axum::Router;
 use axum::extract::Request;
 use axum::middleware::{self, Next};
 use qmix::devnet::process::ChildArguments;
-use qmix_protocol::context::MemberConfig;
-use qmix_protocol::driver::{Event, StateMachine};
-use qmix_protocol::{CascadeId, MemberIndex, Peer};
-use qmix_relay::RelayHandle;
-use qmix_relay::hooks::{Direction, RelayHooks};
+use qmix_protocol::MemberIndex;
+use qmix_protocol::driver::Event;
+use qmix_relay::storage::Volume;
+use qmix_relay::{Direction, Environment, RelayHandle};
 use serde::{Deserialize, Serialize};
 
 use super::clock::get_monotonic_seconds;
@@ -71,6 +70,7 @@ struct LabHooks {
     partition_inbound: Switch,
     partition_outbound: Switch,
     disk_full: Switch,
+    volume: Arc<dyn Volume>,
     /// The kind of each active fault, and that kind's action count in the last notice.
     active_faults: Mutex<BTreeMap<usize, (FaultKind, u64)>>,
     relay: OnceLock<RelayHandle>,
@@ -78,12 +78,14 @@ struct LabHooks {
 
 pub fn run_relay(arguments: &ChildArguments) -> Result<()> {
     let config = arguments.attach_to_parent()?;
+    let production = Environment::new(&config);
     let hooks = Arc::new(LabHooks {
         byzantine: Controller::new(),
         partition: Arc::default(),
         partition_inbound: Switch::default(),
         partition_outbound: Switch::default(),
         disk_full: Switch::default(),
+        volume: production.volume.clone(),
         active_faults: Mutex::default(),
         relay: OnceLock::new(),
     });
@@ -93,7 +95,7 @@ pub fn run_relay(arguments: &ChildArguments) -> Result<()> {
         controls.map_while(Result::ok).for_each(|control| control_hooks.handle_control(control));
     });
     std::thread::spawn(move || sample_hooks.send_samples());
-    qmix_relay::run_relay(config, hooks)
+    qmix_relay::run_relay(hooks.build_environment(production), config)
 }
 
 fn send_notice(notice: &Notice) {
@@ -173,16 +175,26 @@ impl LabHooks {
     }
 }
 
-impl RelayHooks for LabHooks {
-    fn wrap_member(
-        &self,
-        member: Box<dyn StateMachine>,
-        config: &MemberConfig,
-    ) -> Box<dyn StateMachine> {
-        self.byzantine.wrap_member(member, config)
+impl LabHooks {
+    fn build_environment(self: &Arc<Self>, production: Environment) -> Environment {
+        let [links, member, router] = [self; 3].map(Arc::clone);
+        Environment {
+            volume: self.clone(),
+            is_link_open: Arc::new(move |direction| links.is_link_open(direction)),
+            build_member: Arc::new(move |inner, config| {
+                member.byzantine.wrap_member(inner, config)
+            }),
+            build_router: Arc::new(move |relay| router.build_router(relay)),
+            report_event: Arc::new(move |cascade, event| {
+                (production.report_event)(cascade, event);
+                let monotonic_seconds = get_monotonic_seconds();
+                send_notice(&Notice::Event { monotonic_seconds, event: event.clone() });
+            }),
+        }
     }
 
-    fn wrap_router(&self, router: Router, relay: &RelayHandle) -> Router {
+    fn build_router(&self, relay: &RelayHandle) -> Router {
+        let router = qmix_relay::build_router(relay);
         self.relay.get_or_init(|| relay.clone());
         let partition = self.partition.clone();
         let hold_request = move |request: Request, next: Next| {
@@ -197,20 +209,21 @@ impl RelayHooks for LabHooks {
         self.byzantine.wrap_router(router, relay).layer(middleware::from_fn(hold_request))
     }
 
-    fn observe_event(&self, _cascade: CascadeId, event: &Event) {
-        let monotonic_seconds = get_monotonic_seconds();
-        send_notice(&Notice::Event { monotonic_seconds, event: event.clone() });
-    }
-
-    fn is_link_open(&self, _cascade: CascadeId, _peer: Peer, direction: Direction) -> bool {
+    fn is_link_open(&self, direction: Direction) -> bool {
         let one_way = match direction {
             Direction::Inbound => &self.partition_inbound,
             Direction::Outbound => &self.partition_outbound,
         };
         !(self.partition.block_operation() | one_way.block_operation())
     }
+}
 
-    fn check_disk_write(&self) -> io::Result<()> {
+impl Volume for LabHooks {
+    fn measure_free_bytes(&self) -> io::Result<u64> {
+        self.volume.measure_free_bytes()
+    }
+
+    fn check_writable(&self) -> io::Result<()> {
         if self.disk_full.block_operation() { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 }

@@ -16,7 +16,7 @@ use qmix_protocol::context::{MemberConfig, encode};
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::transfer::{self, ObjectId, ObjectKind};
 use qmix_protocol::{Action, BatchNumber, Input, Message, Peer, Time};
-use qmix_relay::hooks::RelayHooks;
+use qmix_relay::Environment;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -73,10 +73,15 @@ pub(super) fn get_unix_time() -> u64 {
 
 pub fn run_relay(arguments: Arguments) -> Result<()> {
     let config = arguments.child.attach_to_parent()?;
-    qmix_relay::run_relay(config, Arc::new(Recording(arguments.recording)))
+    let recording = Recording(arguments.recording);
+    let environment = Environment {
+        build_member: Arc::new(move |member, config| recording.wrap_member(member, config)),
+        ..Environment::new(&config)
+    };
+    qmix_relay::run_relay(environment, config)
 }
 
-impl RelayHooks for Recording {
+impl Recording {
     fn wrap_member(
         &self,
         member: Box<dyn StateMachine>,

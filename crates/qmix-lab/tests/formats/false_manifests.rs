@@ -28,6 +28,7 @@ fn build_cascade() -> Vec<Node> {
         mailbox_count: 1,
         parameters: Parameters { min_batch_size: 1, ..Parameters::default() },
         links: None,
+        bandwidth_mbit: None,
         bucket_quota_bytes: None,
     };
     let directory = Arc::new(spec.build_directory(&spec.assign_loopback_addresses(1)));

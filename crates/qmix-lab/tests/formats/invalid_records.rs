@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use qmix::devnet::{NetworkSpec, RelayId, get_mailbox_name, wait_until_accepting};
@@ -10,9 +9,8 @@ use qmix_client::config::ClientConfig;
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::{Source, Tip};
 use qmix_protocol::driver::{RecordKey, Table};
-use qmix_relay::hooks::DefaultHooks;
 use qmix_relay::storage::MemberStorage;
-use qmix_relay::{Relay, RelayConfig, RelayHandle};
+use qmix_relay::{Environment, Relay, RelayConfig, RelayHandle};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -71,7 +69,7 @@ impl Group {
 
     async fn start_relay(&self, member: u8) -> anyhow::Result<RunningRelay> {
         let config = RelayConfig::load(&get_relay_id(member).get_config_path(self.root.path()))?;
-        let relay = Relay::start(config, Arc::new(DefaultHooks)).await?;
+        let relay = Relay::start(Environment::new(&config), config).await?;
         let (handle, (shutdown, receiver)) = (relay.get_handle(), oneshot::channel());
         let task = tokio::spawn(relay.run_until(async { receiver.await.unwrap_or_default() }));
         Ok(RunningRelay { handle, shutdown, task })

@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use qmix::devnet::{NetworkSpec, RelayId, get_mailbox_name, wait_until_accepting};
@@ -18,9 +17,8 @@ use qmix_client::source::{Source, Tip};
 use qmix_crypto::Digest;
 use qmix_protocol::directory::{Parameters, SignedDirectory};
 use qmix_relay::buckets::{ArchiveConfig, BucketStatus};
-use qmix_relay::hooks::DefaultHooks;
 use qmix_relay::identity_file::read_identity_file;
-use qmix_relay::{Relay, RelayConfig};
+use qmix_relay::{Environment, Relay, RelayConfig};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use walkdir::WalkDir;
@@ -47,6 +45,7 @@ pub fn build_spec() -> NetworkSpec {
         mailbox_count: 1,
         parameters,
         links: None,
+        bandwidth_mbit: None,
         bucket_quota_bytes: None,
     }
 }
@@ -107,7 +106,7 @@ impl Network {
         let bucket_quota_bytes = if relay.member == 0 { u64::MAX } else { 1 };
         let location = self.root.path().join("archive").to_string_lossy().into();
         config.archive = Some(ArchiveConfig { location, bucket_quota_bytes });
-        Relay::start(config, Arc::new(DefaultHooks)).await
+        Relay::start(Environment::new(&config), config).await
     }
 
     /// Returns the relays, entry group first, once the cascade accepts packets.

@@ -17,8 +17,7 @@ use qmix_protocol::CascadeId;
 use qmix_protocol::api::{MemberStatus, RefusalReason};
 use qmix_protocol::directory::CascadeState;
 use qmix_protocol::directory::{Directory, Parameters, SignedDirectory};
-use qmix_relay::hooks::RelayHooks;
-use qmix_relay::{Relay, RelayConfig, RelayHandle};
+use qmix_relay::{Environment, Relay, RelayConfig, RelayHandle};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -34,10 +33,10 @@ pub struct Hooks {
     pub health_request_count: Arc<AtomicUsize>,
 }
 
-impl RelayHooks for Hooks {
-    fn wrap_router(&self, router: Router, _: &RelayHandle) -> Router {
+impl Hooks {
+    fn build_router(&self, relay: &RelayHandle) -> Router {
         let (has_gossip, count) = (self.has_gossip, self.health_request_count.clone());
-        router.layer(from_fn(move |request: Request, next: Next| {
+        qmix_relay::build_router(relay).layer(from_fn(move |request: Request, next: Next| {
             let path = request.uri().path();
             count.fetch_add(path.ends_with("/health").into(), SeqCst);
             let is_served = has_gossip || !path.starts_with(RELAY_FILE_PATH);
@@ -99,7 +98,12 @@ impl Network {
         for id in network.spec.list_relays() {
             let mut config = RelayConfig::load(&id.get_config_path(network.root.path())).unwrap();
             config.network.directory = network.get_location(CASCADES[id.cascade as usize]);
-            let relay = Relay::start(config, network.hooks.clone()).await.unwrap();
+            let hooks = network.hooks.clone();
+            let environment = Environment {
+                build_router: Arc::new(move |relay| hooks.build_router(relay)),
+                ..Environment::new(&config)
+            };
+            let relay = Relay::start(environment, config).await.unwrap();
             network.relays.push(relay.get_handle());
             network.tasks.spawn(relay.run_until(std::future::pending()));
         }

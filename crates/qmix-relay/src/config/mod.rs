@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::buckets::ArchiveConfig;
 
+pub const DEFAULT_BANDWIDTH_MBIT: NonZeroU32 = NonZeroU32::new(1000).unwrap();
+
 /// Relative paths in the file are relative to the file's directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,6 +30,9 @@ pub struct RelayConfig {
     pub public_listen_address: SocketAddr,
     /// The number of threads for computation. The default is the number of cores.
     pub thread_count: Option<NonZeroUsize>,
+    /// The rate in Mbit/s at which this machine can send to other relays, and receive from them.
+    #[serde(default = "get_default_bandwidth")]
+    pub bandwidth_mbit: NonZeroU32,
     /// The directory's location and the keys that sign it, as in `client.toml`.
     pub network: ClientConfig,
     pub archive: Option<ArchiveConfig>,
@@ -44,6 +49,10 @@ pub struct LinkDelayConfig {
     pub bandwidth_mbit: Option<NonZeroU32>,
     /// The one-way delay to each relay, by its name in the directory. The default is 0.
     pub delay_ms: BTreeMap<String, u32>,
+}
+
+fn get_default_bandwidth() -> NonZeroU32 {
+    DEFAULT_BANDWIDTH_MBIT
 }
 
 impl RelayConfig {

@@ -106,8 +106,12 @@ impl Writer {
         }
         self.commit_group(group)?;
         if self.records.needs_compaction()
-            && let Err(error) =
-                self.services.hooks.check_disk_write().and_then(|()| self.records.compact_log())
+            && let Err(error) = self
+                .services
+                .environment
+                .volume
+                .check_writable()
+                .and_then(|()| self.records.compact_log())
         {
             tracing::warn!("cannot compact the record log: {error}");
         }

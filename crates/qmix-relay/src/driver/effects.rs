@@ -33,25 +33,10 @@ impl EffectExecutor {
                 Effect::Respond(sender, response) => drop(sender.send(response)),
                 Effect::Call(function) => function(),
                 Effect::Emit(event) => {
-                    self.log_event(&event);
                     self.services.metrics.record_event(self.cascade, &event);
-                    self.services.hooks.observe_event(self.cascade, &event);
+                    (self.services.environment.report_event)(self.cascade, &event);
                 }
             }
-        }
-    }
-
-    fn log_event(&self, event: &Event) {
-        let cascade = self.cascade;
-        match event {
-            Event::Alarm { reason } => tracing::error!("cascade {cascade}: {reason}"),
-            Event::Suspected { member, reason } => {
-                tracing::warn!("cascade {cascade}: member {member} is suspected: {reason}");
-            }
-            Event::Certified { batch, epoch, packet_count, .. } => tracing::info!(
-                "cascade {cascade}: certified batch {batch} of epoch {epoch} with {packet_count} packets"
-            ),
-            event => tracing::debug!("cascade {cascade}: {event:?}"),
         }
     }
 }

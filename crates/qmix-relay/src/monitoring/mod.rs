@@ -1,5 +1,6 @@
 //! The routes for operators: `/v1/status`, `/health` and `/metrics`.
 
+pub(crate) mod log;
 pub(crate) mod metrics;
 
 use std::sync::Arc;

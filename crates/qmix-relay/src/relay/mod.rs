@@ -1,7 +1,7 @@
 //! A relay process: two ports, and one member for each cascade that lists its identity.
 
+pub(crate) mod environment;
 pub(crate) mod handle;
-pub mod hooks;
 pub(crate) mod services;
 
 use std::collections::BTreeMap;
@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use axum::Router;
 use qmix_client::directory::{DirectoryLoader, LoadError};
 use qmix_protocol::directory::Directory;
 use tokio::sync::watch;
 
 use crate::config::RelayConfig;
 use crate::gossip::{self, Gossip};
-use crate::hooks::RelayHooks;
 use crate::https::server::{Server, ServerLimits};
 use crate::identity_file::read_identity_file;
 use crate::net::listener::bind_listener;
@@ -28,7 +28,7 @@ use crate::storage::Disk;
 use crate::supervisor::Supervisor;
 use crate::supervisor::invalid_state::NoPeerQuorum;
 use crate::transport::{Shaper, serve_peers};
-use crate::{RelayHandle, buckets, gateway, monitoring};
+use crate::{Environment, RelayHandle, buckets, gateway, monitoring};
 
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Every acknowledged write is durable, so a process need not wait longer for its threads.
@@ -45,11 +45,11 @@ pub struct Relay {
 
 impl Relay {
     /// Locks the data directory, loads the directory, starts the members and opens both ports.
-    pub async fn start(config: RelayConfig, hooks: Arc<dyn RelayHooks>) -> Result<Self> {
+    pub async fn start(environment: Environment, config: RelayConfig) -> Result<Self> {
         let identity = read_identity_file(&config.identity_key_file)?;
         let services = Arc::new(Services {
-            disk: Disk::open(&config.data_directory, hooks.clone())?,
-            hooks,
+            disk: Disk::open(&config.data_directory, environment.volume.clone())?,
+            environment,
             metrics: Arc::default(),
             tls: TlsIdentity::new(&identity)?,
             shaper: Shaper::new(config.link_delay.clone().unwrap_or_default()),
@@ -90,11 +90,7 @@ impl Relay {
         }
 
         let (scope, handle) = (&relay.scope, relay.handle.clone());
-        let router = gateway::build_router()
-            .merge(buckets::build_router())
-            .merge(gossip::build_router())
-            .merge(monitoring::build_router());
-        let router = services.hooks.wrap_router(router.with_state(handle.clone()), &handle);
+        let router = (services.environment.build_router)(&handle);
         let gateway_handle = handle.clone();
         let acceptor =
             services.tls.build_public_acceptor(move || gateway::is_overloaded(&gateway_handle));
@@ -146,6 +142,15 @@ impl Drop for Relay {
     }
 }
 
+/// Returns the routes of the HTTPS port.
+pub fn build_router(relay: &RelayHandle) -> Router {
+    gateway::build_router()
+        .merge(buckets::build_router())
+        .merge(gossip::build_router())
+        .merge(monitoring::build_router())
+        .with_state(relay.clone())
+}
+
 /// Retries a failed download, since a relay may start before the first version is published.
 async fn wait_for_directory(
     loader: &DirectoryLoader,
@@ -174,10 +179,10 @@ fn build_runtime(config: &RelayConfig) -> Result<tokio::runtime::Runtime> {
 }
 
 /// Runs a relay as the whole process, until SIGINT or SIGTERM.
-pub fn run_relay(config: RelayConfig, hooks: Arc<dyn RelayHooks>) -> Result<()> {
+pub fn run_relay(environment: Environment, config: RelayConfig) -> Result<()> {
     let runtime = build_runtime(&config)?;
     let result = runtime.block_on(async {
-        let relay = Relay::start(config, hooks).await?;
+        let relay = Relay::start(environment, config).await?;
         relay.run_until(wait_for_shutdown()).await
     });
     runtime.shutdown_background();

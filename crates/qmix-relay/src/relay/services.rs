@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use crate::hooks::RelayHooks;
+use crate::Environment;
 use crate::monitoring::metrics::Metrics;
 use crate::net::tls::TlsIdentity;
 use crate::storage::Disk;
 use crate::transport::Shaper;
 
 pub struct Services {
-    pub hooks: Arc<dyn RelayHooks>,
+    pub environment: Environment,
     pub disk: Disk,
     pub metrics: Arc<Metrics>,
     pub tls: TlsIdentity,

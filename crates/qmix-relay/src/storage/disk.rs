@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 use qmix_protocol::CascadeId;
 use serde::{Deserialize, Serialize};
 
-use super::{create_directory, create_file};
-use crate::hooks::RelayHooks;
+use super::{Volume, create_directory, create_file};
 use crate::runtime::scope::Scope;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -38,7 +37,7 @@ pub struct DiskStatus {
 /// Holds the lock on the data directory until it is dropped.
 pub struct Disk {
     directory: PathBuf,
-    hooks: Arc<dyn RelayHooks>,
+    volume: Arc<dyn Volume>,
     state: Mutex<State>,
     _lock_file: std::fs::File,
 }
@@ -63,7 +62,7 @@ impl State {
 
 impl Disk {
     /// Creates and locks `directory`.
-    pub fn open(directory: &Path, hooks: Arc<dyn RelayHooks>) -> Result<Self> {
+    pub fn open(directory: &Path, volume: Arc<dyn Volume>) -> Result<Self> {
         let lock_file = create_directory(directory)
             .and_then(|()| create_file(&directory.join("lock")))
             .with_context(|| format!("cannot write to data_directory {}", directory.display()))?;
@@ -74,7 +73,7 @@ impl Disk {
             result => result.context("cannot lock data_directory")?,
         }
         let state = Mutex::default();
-        let disk = Self { directory: directory.into(), hooks, state, _lock_file: lock_file };
+        let disk = Self { directory: directory.into(), volume, state, _lock_file: lock_file };
         disk.measure_free_space();
         Ok(disk)
     }
@@ -91,7 +90,7 @@ impl Disk {
         mut write: impl FnMut() -> Result<(), E>,
     ) -> bool {
         while !scope.is_cancelled() {
-            let message = match self.hooks.check_disk_write().map(|()| write()) {
+            let message = match self.volume.check_writable().map(|()| write()) {
                 Ok(Ok(())) => return true,
                 Ok(Err(error)) => format!("{error:#}"),
                 Err(error) => error.to_string(),
@@ -109,9 +108,7 @@ impl Disk {
 
     /// Updates the free space. A file system that cannot be queried counts as full.
     pub fn measure_free_space(&self) {
-        let statistics = rustix::fs::statvfs(&self.directory);
-        let free_bytes =
-            statistics.map_or(0, |value| value.f_bavail.saturating_mul(value.f_frsize));
+        let free_bytes = self.volume.measure_free_bytes().unwrap_or(0);
         let mut state = self.state.lock();
         state.free_bytes = free_bytes;
         if state.history.back().is_none_or(|(time, _)| time.elapsed() >= HISTORY_INTERVAL) {

@@ -5,6 +5,7 @@ mod direct_io;
 mod disk;
 mod record_log;
 mod secrets;
+mod volume;
 
 use std::fs::File;
 use std::io;
@@ -17,6 +18,7 @@ pub use blobs::BlobStore;
 pub use disk::{Disk, DiskStatus};
 pub use record_log::{RecordChange, RecordLog};
 pub use secrets::SecretsFile;
+pub use volume::{LocalVolume, Volume};
 
 /// The version of every format in this module. It must grow with each new kind of record too, or an
 /// older release would treat that record as invalid and discard the state.

@@ -177,7 +177,7 @@ impl Supervisor {
         let services = self.services.clone();
         let path = services.disk.get_cascade_directory(cascade.id);
         let load = {
-            let (config, hooks) = (config.clone(), services.hooks.clone());
+            let (config, environment) = (config.clone(), services.environment.clone());
             let (archive, directory) = (self.config.archive.clone(), self.directory.subscribe());
             move || -> Result<_> {
                 let (storage, state) = MemberStorage::open(&path)
@@ -185,10 +185,17 @@ impl Supervisor {
                 let is_exit = position.group.next().index() == config.committees.len();
                 let buckets = is_exit.then(|| {
                     let path = path.join("buckets");
-                    BucketStore::open(&path, archive.as_ref(), &config, directory, hooks.clone())
+                    BucketStore::open(
+                        &path,
+                        archive.as_ref(),
+                        &config,
+                        directory,
+                        Arc::new(environment.volume),
+                    )
                 });
                 let member = Member::new(config.clone(), state, rand::random(), Time::default())?;
-                Ok((storage, buckets.transpose()?, hooks.wrap_member(Box::new(member), &config)))
+                let member = (environment.build_member)(Box::new(member), &config);
+                Ok((storage, buckets.transpose()?, member))
             }
         };
         let (storage, buckets, member) = tokio::task::spawn_blocking(load).await??;

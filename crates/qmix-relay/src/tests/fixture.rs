@@ -17,7 +17,6 @@ use qmix_client::directory::RELAY_VERSION_PATH;
 use qmix_client::files::write_public_file;
 use qmix_crypto::{Chunk, Digest, IdentitySecret};
 use qmix_protocol::api::MemberStatus;
-use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{
     Authorities, Cascade, CascadeState, Directory, RelayDescriptor, SignedDirectory,
 };
@@ -28,9 +27,10 @@ use qmix_protocol::{
 };
 use tempfile::TempDir;
 
-use crate::hooks::{Direction, RelayHooks};
+use crate::config::DEFAULT_BANDWIDTH_MBIT;
 use crate::identity_file::write_identity_file;
-use crate::{Relay, RelayConfig, RelayHandle};
+use crate::storage::Volume;
+use crate::{Environment, Relay, RelayConfig, RelayHandle};
 
 pub const GROUP_SIZE: usize = 4;
 const GROUP_COUNT: usize = 3;
@@ -131,34 +131,34 @@ impl StateMachine for ProbeMember {
     }
 }
 
-impl RelayHooks for Arc<Probe> {
-    fn wrap_member(
-        &self,
-        member: Box<dyn StateMachine>,
-        _: &MemberConfig,
-    ) -> Box<dyn StateMachine> {
-        Box::new(ProbeMember(self.clone(), member))
-    }
-
-    fn wrap_router(&self, router: Router, _: &RelayHandle) -> Router {
-        let probe = self.clone();
-        router.layer(map_request(move |request: Request| {
-            let (count, order) = (&probe.version_failure_count, Ordering::SeqCst);
+impl Probe {
+    fn build_router(self: Arc<Self>, relay: &RelayHandle) -> Router {
+        crate::build_router(relay).layer(map_request(move |request: Request| {
+            let (count, order) = (&self.version_failure_count, Ordering::SeqCst);
             let is_refused = request.uri().path() == RELAY_VERSION_PATH
                 && count.fetch_update(order, order, |count| count.checked_sub(1)).is_ok();
             std::future::ready(if is_refused { Err(StatusCode::NOT_FOUND) } else { Ok(request) })
         }))
     }
 
-    fn observe_event(&self, _: CascadeId, event: &Event) {
-        self.events.lock().push(event.clone());
+    fn build_environment(self: &Arc<Self>) -> Environment {
+        let [links, member, router, events] = [self; 4].map(Arc::clone);
+        Environment {
+            volume: self.clone(),
+            is_link_open: Arc::new(move |_| !links.is_partitioned.load(Ordering::SeqCst)),
+            build_member: Arc::new(move |inner, _| Box::new(ProbeMember(member.clone(), inner))),
+            build_router: Arc::new(move |relay| router.clone().build_router(relay)),
+            report_event: Arc::new(move |_, event| events.events.lock().push(event.clone())),
+        }
+    }
+}
+
+impl Volume for Probe {
+    fn measure_free_bytes(&self) -> io::Result<u64> {
+        Ok(1 << 40)
     }
 
-    fn is_link_open(&self, _: CascadeId, _: Peer, _: Direction) -> bool {
-        !self.is_partitioned.load(Ordering::SeqCst)
-    }
-
-    fn check_disk_write(&self) -> io::Result<()> {
+    fn check_writable(&self) -> io::Result<()> {
         if self.is_disk_full.load(Ordering::SeqCst) {
             self.failed_write_count.fetch_add(1, Ordering::SeqCst);
             return Err(io::ErrorKind::StorageFull.into());
@@ -244,6 +244,7 @@ impl Network {
             peer_listen_address: self.get_descriptor(index).peer_address.parse().unwrap(),
             public_listen_address: self.get_descriptor(index).public_address.parse().unwrap(),
             thread_count: None,
+            bandwidth_mbit: DEFAULT_BANDWIDTH_MBIT,
             network: ClientConfig::new(location, authorities),
             archive: None,
             link_delay: None,
@@ -265,7 +266,7 @@ impl Network {
 
 pub async fn start_probed_relay(config: RelayConfig) -> (Relay, Arc<Probe>) {
     let probe = Arc::<Probe>::default();
-    (Relay::start(config, Arc::new(probe.clone())).await.unwrap(), probe)
+    (Relay::start(probe.build_environment(), config).await.unwrap(), probe)
 }
 
 pub async fn stop_relay(relay: Relay) {

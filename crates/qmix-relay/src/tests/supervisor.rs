@@ -1,13 +1,10 @@
 //! Start-up checks and directory changes.
 
-use std::sync::Arc;
-
 use qmix_protocol::directory::{Cascade, CascadeState};
 use qmix_protocol::{CascadeId, Input};
 
 use super::fixture::{Network, stop_relay, wait_until};
-use crate::hooks::DefaultHooks;
-use crate::{Relay, RelayConfig};
+use crate::{Environment, Relay, RelayConfig};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn relay_starts_and_stops_members_as_the_directory_changes() {
@@ -33,7 +30,8 @@ async fn relay_starts_and_stops_members_as_the_directory_changes() {
 async fn data_directory_is_locked_while_a_relay_runs() {
     let network = Network::new();
     let (relay, _) = network.start_relay(0).await;
-    let error = Relay::start(network.build_config(0), Arc::new(DefaultHooks)).await.err().unwrap();
+    let config = network.build_config(0);
+    let error = Relay::start(Environment::new(&config), config).await.err().unwrap();
     assert!(error.to_string().contains("another relay is using"), "{error}");
     stop_relay(relay).await;
     network.start_relay(0).await;

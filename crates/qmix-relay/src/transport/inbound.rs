@@ -19,7 +19,7 @@ use super::wire::{
     configure_socket,
 };
 use super::{Link, Transport};
-use crate::hooks::Direction;
+use crate::Direction;
 use crate::net::listener::accept_connections;
 
 /// Enough for the pools of all peers to connect at once.

@@ -25,8 +25,8 @@ pub use outbound::Command;
 use send_queue::SendQueue;
 pub use shaping::Shaper;
 
+use crate::Direction;
 use crate::driver::InputQueue;
-use crate::hooks::Direction;
 use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
 
@@ -83,7 +83,7 @@ struct Link {
 
 impl Link {
     fn check_open(&self, direction: Direction) -> io::Result<()> {
-        let is_open = self.services.hooks.is_link_open(self.cascade, self.peer, direction);
+        let is_open = (self.services.environment.is_link_open)(direction);
         is_open.then_some(()).ok_or(io::ErrorKind::NetworkUnreachable.into())
     }
 }

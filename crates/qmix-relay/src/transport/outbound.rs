@@ -26,7 +26,7 @@ use super::send_queue::QueuedMessage;
 use super::wire::{
     ACCEPTED, Class, HANDSHAKE_TIMEOUT, Hello, LENGTH_PREFIX_BYTES, MAX_POOL_SIZE, configure_socket,
 };
-use crate::hooks::Direction;
+use crate::Direction;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);

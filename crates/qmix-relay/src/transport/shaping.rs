@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::wire::Class;
+use crate::Direction;
 use crate::config::LinkDelayConfig;
-use crate::hooks::Direction;
 
 /// Unused capacity is kept for this long, which compensates for the timer's resolution.
 const BURST_DURATION: Duration = Duration::from_millis(10);

@@ -2,13 +2,12 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use qmix_client::files::{read_toml, write_public_file, write_secret_file};
-use qmix_relay::hooks::DefaultHooks;
+use qmix_relay::Environment;
 use qmix_relay::process::wait_for_shutdown;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -75,7 +74,7 @@ impl Arguments {
             }
             Command::Relay(arguments) => {
                 let config = arguments.attach_to_parent()?;
-                std::thread::spawn(|| qmix_relay::run_relay(config, Arc::new(DefaultHooks)))
+                std::thread::spawn(|| qmix_relay::run_relay(Environment::new(&config), config))
                     .join()
                     .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
             }

@@ -18,7 +18,7 @@ use qmix_protocol::directory::{
 };
 use qmix_protocol::ids::{BucketIndex, CascadeId};
 use qmix_relay::RelayConfig;
-use qmix_relay::config::{ArchiveConfig, LinkDelayConfig};
+use qmix_relay::config::{ArchiveConfig, DEFAULT_BANDWIDTH_MBIT, LinkDelayConfig};
 use qmix_relay::identity_file::write_identity_file;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,8 @@ pub struct NetworkSpec {
     pub mailbox_count: u32,
     /// Gives each relay an archive with this quota, beside its data directory.
     pub bucket_quota_bytes: Option<u64>,
+    /// The `bandwidth_mbit` of each relay, if it is not the default.
+    pub bandwidth_mbit: Option<NonZeroU32>,
     pub parameters: Parameters,
     pub links: Option<LinkSpec>,
 }
@@ -97,6 +99,7 @@ impl NetworkSpec {
             mailbox_count: 16,
             parameters: Parameters::default(),
             bucket_quota_bytes: None,
+            bandwidth_mbit: None,
             links: None,
         }
     }
@@ -192,6 +195,7 @@ impl NetworkSpec {
                 peer_listen_address: get_listen_address(addresses[&relay]),
                 public_listen_address: get_listen_address(get_public_address(addresses[&relay])),
                 thread_count: NonZeroUsize::new(thread_count.min(core_count)),
+                bandwidth_mbit: self.bandwidth_mbit.unwrap_or(DEFAULT_BANDWIDTH_MBIT),
                 network: build_client_config("../../directory.bin"),
                 archive: self.bucket_quota_bytes.map(|bucket_quota_bytes| ArchiveConfig {
                     location: "archive".into(),

@@ -1,6 +1,7 @@
 //! `qmix relay init`.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::{self, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
@@ -9,6 +10,7 @@ use qmix_client::files::FileError;
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_relay::RelayConfig;
+use qmix_relay::config::DEFAULT_BANDWIDTH_MBIT;
 use qmix_relay::identity_file::{read_identity_file, write_identity_file};
 
 use crate::authority::write_descriptor;
@@ -35,6 +37,9 @@ pub struct Arguments {
     /// The TCP port for sources and newsrooms
     #[arg(long, value_name = "PORT", default_value_t = 7443)]
     public_port: u16,
+    /// The rate at which this machine can send to other relays, and receive from them
+    #[arg(long, value_name = "MBIT_PER_SECOND", default_value_t = DEFAULT_BANDWIDTH_MBIT)]
+    bandwidth_mbit: NonZeroU32,
     /// Where the relay stores its data [default: DIR/data]
     #[arg(long, value_name = "DIR")]
     data_directory: Option<PathBuf>,
@@ -112,6 +117,7 @@ impl Arguments {
             peer_listen_address: SocketAddr::new(listen_ip, self.peer_port),
             public_listen_address: SocketAddr::new(listen_ip, self.public_port),
             thread_count: None,
+            bandwidth_mbit: self.bandwidth_mbit,
             network,
             archive: None,
             link_delay: None,

@@ -3,10 +3,8 @@
 mod init;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use qmix_relay::RelayConfig;
-use qmix_relay::hooks::DefaultHooks;
+use qmix_relay::{Environment, RelayConfig};
 
 use crate::exit::{ExitStatus, WithExitStatus};
 
@@ -35,7 +33,7 @@ impl Arguments {
             Command::Init(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
             Command::Run { config } => {
                 let config = RelayConfig::load(&config).with_exit_status(ExitStatus::BadInput)?;
-                qmix_relay::run_relay(config, Arc::new(DefaultHooks))
+                qmix_relay::run_relay(Environment::new(&config), config)
             }
         }
     }
