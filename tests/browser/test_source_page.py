@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 from playwright.sync_api import BrowserContext, Page, expect
 
-from ..conftest import Devnet, StartServer
+from ..conftest import Devnet, StartServer, run_until_ready
 
 # No slot occurs during a test.
 LONG_INTERVAL = "30000000"
@@ -131,7 +131,32 @@ def test_other_hosts_and_origins_are_refused(
     url = urlsplit(start_source(start_server, devnet.config, tmp_path, "--no-cover"))
     connection = http.client.HTTPConnection(url.netloc)
     headers = {name: value.format(port=url.port) for name, value in headers.items()}
-    connection.request(method, "/api/tips", '{"mailbox": "newsroom-0", "text": ""}', headers)
+    body = '{"mailbox": "newsroom-0", "text": ""}'
+    connection.request(method, f"{url.path}api/tips", body, headers)
     response = connection.getresponse()
     assert response.status == expected_status
     assert "default-src 'none'" in response.headers["Content-Security-Policy"]
+
+
+@pytest.mark.parametrize("role", ["source", "newsroom"])
+def test_url_has_a_secret_token_and_survives_a_restart(
+    role: str, page: Page, devnet: Devnet, tmp_path: Path
+) -> None:
+    arguments: list[str | Path] = [role, "serve", "--config", devnet.config]
+    if role == "source":
+        arguments += ["--outbox", tmp_path]
+    else:
+        arguments += ["--key", devnet.path / "mailboxes/newsroom-7.key", "--store", tmp_path / "a"]
+    with run_until_ready(*arguments) as url:
+        parts = urlsplit(url)
+        assert len(parts.path.strip("/")) == 32
+        for path in ["", "page.js", "api/tips" if role == "source" else "api/status"]:
+            assert page.request.get(url + path).status == 200
+            for prefix in ["/", f"/{'0' * 32}/", f"{parts.path[:-2]}/"]:
+                assert page.request.get(f"http://{parts.netloc}{prefix}{path}").status == 403
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.glob("*page.toml")] == [0o600]
+    with run_until_ready(*arguments) as second_url:
+        assert second_url == url
+    # The process that holds the port may have received the token from an open tab.
+    with socket.create_server(("127.0.0.1", parts.port)), run_until_ready(*arguments) as third_url:
+        assert urlsplit(third_url).path != parts.path

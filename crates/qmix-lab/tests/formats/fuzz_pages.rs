@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use qmix::commands::{newsroom, source};
 use qmix::devnet::get_mailbox_name;
+use qmix::web::PageAddress;
+use qmix_client::files::read_toml;
 use qmix_client::newsroom::Inbox;
 use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
@@ -63,6 +65,7 @@ async fn fuzz_page<A: clap::Args>(
     network: &Network,
     run_command: impl AsyncFnOnce(A) -> anyhow::Result<()>,
     options: &[&str],
+    address_file: &str,
     samples: &[(Sample<'_>, u16)],
 ) {
     let _relays = network.start_relays().await;
@@ -76,11 +79,14 @@ async fn fuzz_page<A: clap::Args>(
     let command = A::augment_args(clap::Command::new("qmix"));
     let matches = command.try_get_matches_from(words.iter().chain(options)).unwrap();
     let fuzz_samples = async {
-        while TcpStream::connect(address).await.is_err() {
+        let address_path = network.root.path().join(address_file);
+        while !address_path.exists() {
             sleep(Duration::from_millis(10)).await;
         }
-        for &(sample, expected_status) in samples {
-            fuzz_request(address, sample, expected_status).await;
+        let prefix = read_toml::<PageAddress>(&address_path).unwrap().get_path_prefix();
+        for &([method, path, target, body], expected_status) in samples {
+            let path = format!("{prefix}{path}");
+            fuzz_request(address, [method, &path, target, body], expected_status).await;
         }
     };
     tokio::select! {
@@ -93,10 +99,17 @@ async fn fuzz_page<A: clap::Args>(
 async fn source_page_answers_every_mutated_request() {
     let body = format!(r#"{{"mailbox":"{}","text":"é\ud83d\ude00 1"}}"#, get_mailbox_name(0));
     let samples = [
-        (["POST", "/api/tips", "", &body], 200),
-        (["DELETE", "/api/tips/", &"0a".repeat(16), ""], 409),
+        (["POST", "api/tips", "", &body], 200),
+        (["DELETE", "api/tips/", &"0a".repeat(16), ""], 409),
     ];
-    fuzz_page(&Network::restore_samples(), source::Arguments::run, &[], &samples).await;
+    fuzz_page(
+        &Network::restore_samples(),
+        source::Arguments::run,
+        &[],
+        "outbox/page.toml",
+        &samples,
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -108,10 +121,10 @@ async fn inbox_page_answers_every_mutated_request() {
     Inbox::open(&store).unwrap().store_tips(CascadeId(0), BatchNumber(1), &tips).unwrap();
     let options = ["--key", key.to_str().unwrap(), "--store", store.to_str().unwrap()];
     let samples = [
-        (["GET", "/api/tips?", "text=%C3%A9+100%25&is_unread_only=false&limit=50", ""], 200),
-        (["GET", "/api/export/", "csv", ""], 200),
-        (["PUT", "/api/tips/", "1", r#"{"is_read":true}"#], 204),
-        (["DELETE", "/api/tips/", "1", ""], 204),
+        (["GET", "api/tips?", "text=%C3%A9+100%25&is_unread_only=false&limit=50", ""], 200),
+        (["GET", "api/export/", "csv", ""], 200),
+        (["PUT", "api/tips/", "1", r#"{"is_read":true}"#], 204),
+        (["DELETE", "api/tips/", "1", ""], 204),
     ];
-    fuzz_page(&network, newsroom::Arguments::run, &options, &samples).await;
+    fuzz_page(&network, newsroom::Arguments::run, &options, "inbox.page.toml", &samples).await;
 }

@@ -1,9 +1,12 @@
-//! Protection of a loopback page from other web sites.
+//! Protection of a loopback page from other web sites and other local users.
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use qmix_crypto::hash_bytes;
+
+use super::PageAddress;
 
 const RESPONSE_HEADERS: [(&str, &str); 6] = [
     (
@@ -19,9 +22,15 @@ const RESPONSE_HEADERS: [(&str, &str); 6] = [
     ("x-content-type-options", "nosniff"),
 ];
 
-/// Answers 403 to a request for another host name or from another origin.
-pub async fn guard_request(State(port): State<u16>, request: Request, next: Next) -> Response {
-    let mut response = match check_request(port, request.method(), request.headers()) {
+/// Answers 403 to a request without the token, for another host name or from another origin.
+pub async fn guard_request(
+    State(address): State<PageAddress>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let result = check_origin(address.port, request.method(), request.headers())
+        .and_then(|()| check_token(&address, request.uri().path()));
+    let mut response = match result {
         Ok(()) => next.run(request).await,
         Err(reason) => (StatusCode::FORBIDDEN, reason).into_response(),
     };
@@ -31,7 +40,19 @@ pub async fn guard_request(State(port): State<u16>, request: Request, next: Next
     response
 }
 
-fn check_request(port: u16, method: &Method, headers: &HeaderMap) -> Result<(), String> {
+fn check_token(address: &PageAddress, path: &str) -> Result<(), String> {
+    let prefix = address.get_path_prefix();
+    // The time to compare two hashes reveals nothing about the token.
+    let hash_prefix = |prefix: &str| hash_bytes("qmix v1 page token", prefix.as_bytes());
+    if path.get(..prefix.len()).map(hash_prefix) != Some(hash_prefix(&prefix)) {
+        return Err(
+            "the token is missing or wrong; open the URL that qmix printed at startup".into()
+        );
+    }
+    Ok(())
+}
+
+fn check_origin(port: u16, method: &Method, headers: &HeaderMap) -> Result<(), String> {
     let get_header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     // A site that points its own name at 127.0.0.1 has the same origin as its requests.
     let host = get_header("host").unwrap_or_default();

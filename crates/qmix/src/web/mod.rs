@@ -1,10 +1,10 @@
 //! The loopback web server of the source page and the inbox page.
 
+mod address;
 mod guard;
 
-use std::net::Ipv4Addr;
+use std::path::Path;
 
-use anyhow::Context;
 use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -13,19 +13,20 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 
 use crate::exit::{ExitStatus, WithExitStatus};
+pub use address::PageAddress;
 
 /// A response, or a status with a message.
 pub type ApiResult<T> = Result<T, (StatusCode, String)>;
 
 #[derive(Debug, clap::Args)]
 pub struct PageArguments {
-    /// The port on 127.0.0.1 [default: any free port]
-    #[arg(long, default_value_t = 0, hide_default_value = true)]
-    pub port: u16,
+    /// The port on 127.0.0.1 [default: the port of the last run, or any free port]
+    #[arg(long)]
+    pub port: Option<u16>,
 }
 
-/// The files of one page, served as `/`, `/page.js` and `/page.css`. The shared stylesheet is
-/// `/style.css`. The content security policy forbids inline scripts and styles, and `innerHTML`.
+/// The files of one page, served as `/TOKEN/`, and `page.js` and `page.css` below it, next to the
+/// shared `style.css`. The content security policy forbids inline scripts and styles, and `innerHTML`.
 #[derive(Clone, Copy, Debug)]
 pub struct Page {
     pub html: &'static str,
@@ -33,23 +34,17 @@ pub struct Page {
     pub stylesheet: &'static str,
 }
 
-#[derive(Debug)]
 pub struct PageServer {
     listener: TcpListener,
-    port: u16,
+    address: PageAddress,
 }
 
 impl PageServer {
-    /// Listens on 127.0.0.1.
-    pub async fn bind(PageArguments { port }: &PageArguments) -> anyhow::Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).await;
-        let listener = listener.with_context(|| format!("cannot listen on 127.0.0.1:{port}"));
-        let listener = listener.with_exit_status(ExitStatus::BadInput)?;
-        Ok(Self { port: listener.local_addr()?.port(), listener })
-    }
-
-    pub fn get_url(&self) -> String {
-        format!("http://127.0.0.1:{}/", self.port)
+    /// Listens on 127.0.0.1. The file at `address_path` keeps the URL for the next run.
+    pub async fn bind(arguments: &PageArguments, address_path: &Path) -> anyhow::Result<Self> {
+        let result = PageAddress::bind(arguments.port, address_path).await;
+        let (address, listener) = result.with_exit_status(ExitStatus::BadInput)?;
+        Ok(Self { listener, address })
     }
 
     /// Prints `ready URL`, then serves `page` and `api` until the future is dropped. `api` must
@@ -65,8 +60,11 @@ impl PageServer {
         let router = assets.into_iter().fold(api, |router, (path, content_type, content)| {
             router.route(path, get(([(CONTENT_TYPE, content_type)], content)))
         });
-        let router = router.layer(from_fn_with_state(self.port, guard::guard_request));
-        println!("ready {}", self.get_url());
+        // As a fallback service, the routes are matched only after the guard has checked the token.
+        let router = Router::new()
+            .fallback_service(Router::new().nest(&self.address.get_path_prefix(), router))
+            .layer(from_fn_with_state(self.address, guard::guard_request));
+        println!("ready {}", self.address.get_url());
         Ok(axum::serve(self.listener, router).await?)
     }
 }

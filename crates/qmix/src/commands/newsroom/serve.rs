@@ -53,7 +53,8 @@ struct PageState {
 impl Arguments {
     pub async fn run(self) -> Result<()> {
         let mailbox = self.mailbox.open_mailbox().await?;
-        let server = PageServer::bind(&self.page).await?;
+        let address_path = self.mailbox.store.with_added_extension("page.toml");
+        let server = PageServer::bind(&self.page, &address_path).await?;
         let follower = mailbox.start_follower().with_exit_status(ExitStatus::BadInput)?;
         let monitor = watch::Sender::new(Ok(follower.get_monitor()));
         let state = Arc::new(PageState { mailbox, monitor, export_warning: Default::default() });

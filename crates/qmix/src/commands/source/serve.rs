@@ -58,7 +58,7 @@ struct PageState {
 impl ServeArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let (source, outbox) = self.client.open_client().await?;
-        let server = PageServer::bind(&self.page).await?;
+        let server = PageServer::bind(&self.page, &outbox.path().join("page.toml")).await?;
         let slot_interval = (!self.no_cover).then_some(self.cover_interval);
         let scheduler = Scheduler::new(source.clone(), outbox.clone(), slot_interval);
         let scheduler = scheduler.with_exit_status(ExitStatus::BadInput)?;

@@ -24,7 +24,7 @@ let searchTimer;
 
 async function requestApi(path, method = "GET", body = undefined) {
   const headers = { "content-type": "application/json" };
-  const response = await fetch(`/api/${path}`, { method, headers, body: JSON.stringify(body) });
+  const response = await fetch(`api/${path}`, { method, headers, body: JSON.stringify(body) });
   if (!response.ok) throw new Error(await response.text());
   return response.status === 204 ? null : response.json();
 }

@@ -147,7 +147,7 @@ async function submitTip(event) {
   }
   isSubmitting = true;
   try {
-    const { tip_id } = await callApi("POST", "/api/tips", { mailbox: findChosenMailbox(), text: textInput.value });
+    const { tip_id } = await callApi("POST", "api/tips", { mailbox: findChosenMailbox(), text: textInput.value });
     textInput.value = "";
     renderByteCounter();
     await refreshStatus();
@@ -161,7 +161,7 @@ async function submitTip(event) {
 
 async function discardTip(id) {
   try {
-    await callApi("DELETE", `/api/tips/${id}`);
+    await callApi("DELETE", `api/tips/${id}`);
     textInput.focus();
   } catch (error) {
     showNotice("form-error", `The tip was not discarded: ${error.message}`);
@@ -208,9 +208,9 @@ function renderStatus(status) {
 
 async function refreshStatus() {
   try {
-    const status = await callApi("GET", "/api/tips");
+    const status = await callApi("GET", "api/tips");
     if (status.directory_version !== directoryVersion) {
-      const names = await callApi("GET", "/api/mailboxes");
+      const names = await callApi("GET", "api/mailboxes");
       names.sort(new Intl.Collator("en", { numeric: true }).compare);
       mailboxes = names.map((name) => [name, createSearchKey(name)]);
       directoryVersion = status.directory_version;

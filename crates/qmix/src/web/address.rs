@@ -1,0 +1,51 @@
+//! The port and secret token of a page, which a file keeps across restarts.
+
+use std::net::Ipv4Addr;
+use std::path::Path;
+
+use anyhow::Context;
+use qmix_client::files::{read_toml, replace_secret_file};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PageAddress {
+    pub port: u16,
+    #[serde(with = "hex")]
+    token: [u8; 16],
+}
+
+impl PageAddress {
+    /// Listens on `requested_port`, or else on the port in the file at `path`, or else on any free
+    /// port. A new port gets a new token, because open tabs send the old token to the old port.
+    pub async fn bind(
+        requested_port: Option<u16>,
+        path: &Path,
+    ) -> anyhow::Result<(Self, TcpListener)> {
+        let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        if let Ok(address) = read_toml::<Self>(path)
+            && requested_port.is_none_or(|port| port == address.port)
+            && let Ok(listener) = listen(address.port).await
+        {
+            return Ok((address, listener));
+        }
+        let port = requested_port.unwrap_or(0);
+        let listener =
+            listen(port).await.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
+        let address = Self { port: listener.local_addr()?.port(), token: rand::random() };
+        // A full disk must not keep the user from opening the page to delete tips.
+        if let Err(error) = replace_secret_file(path, toml::to_string(&address)?.as_bytes()) {
+            tracing::warn!("the page's address will change at the next start: {error}");
+        }
+        Ok((address, listener))
+    }
+
+    /// Returns `/TOKEN/`, with which every path starts.
+    pub fn get_path_prefix(&self) -> String {
+        format!("/{}/", hex::encode(self.token))
+    }
+
+    pub fn get_url(&self) -> String {
+        format!("http://127.0.0.1:{}{}", self.port, self.get_path_prefix())
+    }
+}
