@@ -8,6 +8,8 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::Command;
+use crate::console::{StderrQueue, flush_stderr};
+use crate::errln;
 use crate::exit::ExitStatus;
 
 /// An anonymous tip line on a cascade of replicated mix groups.
@@ -22,13 +24,15 @@ struct Cli {
 pub fn run_cli() -> ExitCode {
     let cli = Cli::parse();
     initialize_logging();
-    match cli.command.run() {
+    let exit_code = match cli.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            errln!("error: {error:#}");
             ExitCode::from(ExitStatus::from_error(&error) as u8)
         }
-    }
+    };
+    flush_stderr();
+    exit_code
 }
 
 /// Logs to standard error, at the level in the `QMIX_LOG` environment variable (default `info`).
@@ -39,7 +43,7 @@ pub fn initialize_logging() {
         .from_env_lossy();
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(|| StderrQueue)
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)
         .init();

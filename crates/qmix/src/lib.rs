@@ -6,6 +6,7 @@ pub mod arguments;
 pub mod authority;
 pub mod cli;
 pub mod commands;
+pub mod console;
 pub mod devnet;
 pub mod exit;
 pub mod web;
