@@ -16,27 +16,34 @@ const KEM_SUITE: &[u8] = b"KEM\x00\x20";
 const HPKE_SUITE: &[u8] = b"HPKE\x00\x20\x00\x01\x00\x01";
 const BASE_MODE: u8 = 0;
 
-/// The part of the key schedule that is common to all messages for one recipient and `info`.
-pub(crate) struct KeySchedule {
+/// The part of the key schedule that is common to all messages for one recipient, for each of
+/// `COUNT` values of `info`.
+pub(crate) struct KeySchedule<const COUNT: usize> {
     recipient: Point,
-    context: Vec<u8>,
+    contexts: [Vec<u8>; COUNT],
     unsalted_extractor: HkdfExtract<Sha256>,
 }
 
-impl KeySchedule {
-    pub(crate) fn new(recipient: Point, info: &[u8]) -> Self {
+impl<const COUNT: usize> KeySchedule<COUNT> {
+    pub(crate) fn new(recipient: Point, infos: [Vec<u8>; COUNT]) -> Self {
         let unsalted_extractor = HkdfExtract::new(None);
-        let mut context = vec![BASE_MODE];
-        for (label, input) in [(&b"psk_id_hash"[..], &[][..]), (b"info_hash", info)] {
-            context.extend(
-                add_labeled(unsalted_extractor.clone(), HPKE_SUITE, label, input).finalize().0,
-            );
-        }
-        Self { recipient, context, unsalted_extractor }
+        let hash_input = |label: &[u8], input: &[u8]| {
+            add_labeled(unsalted_extractor.clone(), HPKE_SUITE, label, input).finalize().0
+        };
+        let psk_id_hash = hash_input(b"psk_id_hash", &[]);
+        let contexts = infos.map(|info| {
+            [&[BASE_MODE], &psk_id_hash[..], &hash_input(b"info_hash", &info)].concat()
+        });
+        Self { recipient, contexts, unsalted_extractor }
     }
 
-    /// Derives the first message's cipher from the `encapsulation` and its Diffie-Hellman value.
-    pub(crate) fn derive_cipher(&self, encapsulation: &Point, exchange: &Point) -> OneTimeCipher {
+    /// Derives the first message's cipher for each `info`, from the `encapsulation` and its
+    /// Diffie-Hellman value.
+    pub(crate) fn derive_ciphers(
+        &self,
+        encapsulation: &Point,
+        exchange: &Point,
+    ) -> [OneTimeCipher; COUNT] {
         let extractor = self.unsalted_extractor.clone();
         let (_, kem_key) = add_labeled(extractor, KEM_SUITE, b"eae_prk", exchange).finalize();
         let kem_context = [*encapsulation, self.recipient];
@@ -45,10 +52,10 @@ impl KeySchedule {
                 .into();
         let extractor = HkdfExtract::new(Some(&*shared_secret));
         let (_, secret) = add_labeled(extractor, HPKE_SUITE, b"secret", &[]).finalize();
-        OneTimeCipher {
-            key: expand_labeled(&secret, HPKE_SUITE, b"key", &self.context),
-            nonce: expand_labeled(&secret, HPKE_SUITE, b"base_nonce", &self.context),
-        }
+        self.contexts.each_ref().map(|context| OneTimeCipher {
+            key: expand_labeled(&secret, HPKE_SUITE, b"key", context),
+            nonce: expand_labeled(&secret, HPKE_SUITE, b"base_nonce", context),
+        })
     }
 }
 

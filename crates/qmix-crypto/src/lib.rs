@@ -30,7 +30,7 @@ pub use layer_key::{EnvelopeKeys, LayerContext, LayerPublicKey, LayerSecret, Lay
 pub use layout::LayerLayout;
 pub use mailbox::{
     BUCKET_ENTRY_BYTES, MAX_TIP_BYTES, MailboxPublicKey, MailboxSecret, SealContext, TipId,
-    get_entry_bucket, open_entries, seal_cover, seal_tip,
+    get_entry_bucket, open_entries, seal_cover, seal_tip, seal_tip_v2,
 };
 pub use merkle::{MerkleProof, MerkleTree};
 pub use peel::{Peeled, peel_layers, peel_packet};

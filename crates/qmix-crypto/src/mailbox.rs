@@ -1,7 +1,8 @@
 //! Bucket entries: tips sealed to mailbox keys.
 //!
 //! An entry is the big-endian bucket number, the HPKE encapsulation, and the ciphertext of the tip
-//! id, the tip's big-endian 16-bit length, the tip and zero padding.
+//! id, the tip's big-endian 16-bit length, the tip and zero padding. A version 1 entry opens only in
+//! one cascade and epoch. A version 2 entry opens anywhere in its network, so a source can store it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
@@ -22,7 +23,10 @@ pub const BUCKET_ENTRY_BYTES: usize = CIPHERTEXT_OFFSET + PLAINTEXT_BYTES + TAG_
 const ENCAPSULATION_OFFSET: usize = size_of::<u32>();
 const CIPHERTEXT_OFFSET: usize = ENCAPSULATION_OFFSET + ELEMENT_BYTES;
 const PLAINTEXT_BYTES: usize = size_of::<TipId>() + size_of::<u16>() + MAX_TIP_BYTES;
-const INFO_PREFIX: &[u8; 11] = b"qmix v1 tip";
+/// In version 2, this bit of the length announces a header before the tip.
+const HEADER_FLAG: u16 = 1 << 15;
+/// The index of a part, the number of parts and a 32-byte reply key.
+const HEADER_BYTES: usize = 34;
 
 /// The random identifier that a source gives a tip. Its text form is hexadecimal.
 #[derive(
@@ -41,7 +45,7 @@ const INFO_PREFIX: &[u8; 11] = b"qmix v1 tip";
 )]
 pub struct TipId(#[serde(with = "hex")] pub [u8; 16]);
 
-/// The cascade and epoch outside which a sealed tip does not open.
+/// The batch in which an entry arrives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SealContext {
     pub network: Digest,
@@ -49,11 +53,12 @@ pub struct SealContext {
     pub epoch: u64,
 }
 
-impl SealContext {
-    fn build_key_schedule(&self, recipient: &MailboxPublicKey) -> KeySchedule {
-        let info = borsh::to_vec(&(INFO_PREFIX, self)).expect("fixed-size fields encode");
-        KeySchedule::new(recipient.0, &info)
-    }
+fn build_v1_info(context: &SealContext) -> Vec<u8> {
+    borsh::to_vec(&(b"qmix v1 tip", context)).expect("fixed-size fields encode")
+}
+
+fn build_v2_info(network: Digest) -> Vec<u8> {
+    [&b"qmix v2 tip"[..], &network.0].concat()
 }
 
 /// The X25519 public key of a mailbox. Its text form is hexadecimal.
@@ -99,10 +104,33 @@ impl MailboxSecret {
     }
 }
 
-/// Returns the bucket entry that carries `tip` to `recipient`, `BUCKET_ENTRY_BYTES` long.
+/// Returns the version 1 entry that carries `tip` to `recipient`, `BUCKET_ENTRY_BYTES` long.
 pub fn seal_tip(
     rng: &mut impl CryptoRng,
     context: &SealContext,
+    bucket: u32,
+    recipient: &MailboxPublicKey,
+    tip_id: TipId,
+    tip: &[u8],
+) -> Result<Vec<u8>, CryptoError> {
+    seal_entry(rng, build_v1_info(context), bucket, recipient, tip_id, tip)
+}
+
+/// Like [`seal_tip`], for a version 2 entry.
+pub fn seal_tip_v2(
+    rng: &mut impl CryptoRng,
+    network: Digest,
+    bucket: u32,
+    recipient: &MailboxPublicKey,
+    tip_id: TipId,
+    tip: &[u8],
+) -> Result<Vec<u8>, CryptoError> {
+    seal_entry(rng, build_v2_info(network), bucket, recipient, tip_id, tip)
+}
+
+fn seal_entry(
+    rng: &mut impl CryptoRng,
+    info: Vec<u8>,
     bucket: u32,
     recipient: &MailboxPublicKey,
     tip_id: TipId,
@@ -122,7 +150,7 @@ pub fn seal_tip(
         entry.extend_from_slice(field);
     }
     entry.resize(BUCKET_ENTRY_BYTES, 0);
-    let cipher = context.build_key_schedule(recipient).derive_cipher(&encapsulation, &exchange);
+    let [cipher] = KeySchedule::new(recipient.0, [info]).derive_ciphers(&encapsulation, &exchange);
     cipher.seal(&mut entry[CIPHERTEXT_OFFSET..]);
     Ok(entry)
 }
@@ -136,7 +164,8 @@ pub fn seal_cover(rng: &mut impl CryptoRng, context: &SealContext, bucket: u32) 
 }
 
 /// Returns, in order, the tips among the concatenated `entries` that are sealed to `secret` under
-/// `context`. Skips all other entries and an incomplete last one. Runs on the calling thread.
+/// `context`, in either version. Skips all other entries and an incomplete last one. Runs on the
+/// calling thread.
 pub fn open_entries(
     secret: &MailboxSecret,
     context: &SealContext,
@@ -146,24 +175,30 @@ pub fn open_entries(
     let encapsulations: Vec<Point> =
         entries.iter().map(|entry| x25519::read_point(&entry[ENCAPSULATION_OFFSET..])).collect();
     let exchanges = get_backend().multiply_all(&secret.scalar.0, &encapsulations);
-    let key_schedule = context.build_key_schedule(&secret.public);
+    let key_schedule =
+        KeySchedule::new(secret.public.0, [build_v1_info(context), build_v2_info(context.network)]);
     let mut buffer = Zeroizing::new([0; PLAINTEXT_BYTES + TAG_BYTES]);
     let mut tips = Vec::new();
     for ((entry, encapsulation), exchange) in entries.iter().zip(&encapsulations).zip(&*exchanges) {
-        buffer.copy_from_slice(&entry[CIPHERTEXT_OFFSET..]);
-        let cipher = key_schedule.derive_cipher(encapsulation, exchange);
-        if !is_zero(exchange) && cipher.open(&mut *buffer) {
-            tips.extend(parse_plaintext(&buffer[..PLAINTEXT_BYTES]));
+        let ciphers = key_schedule.derive_ciphers(encapsulation, exchange);
+        // Both versions are always tried, so an own entry takes no less time than another.
+        for (cipher, header_flag) in ciphers.iter().zip([0, HEADER_FLAG]) {
+            buffer.copy_from_slice(&entry[CIPHERTEXT_OFFSET..]);
+            if !is_zero(exchange) && cipher.open(&mut *buffer) {
+                tips.extend(parse_plaintext(&buffer[..PLAINTEXT_BYTES], header_flag));
+            }
         }
     }
     tips
 }
 
-/// Returns `None` if the length field exceeds `MAX_TIP_BYTES`.
-fn parse_plaintext(plaintext: &[u8]) -> Option<(TipId, Vec<u8>)> {
+/// Returns `None` if the length exceeds the plaintext. Skips the header that `header_flag` announces.
+fn parse_plaintext(plaintext: &[u8], header_flag: u16) -> Option<(TipId, Vec<u8>)> {
     let (tip_id, remainder) = plaintext.split_first_chunk()?;
-    let (tip_length, padded_tip) = remainder.split_first_chunk()?;
-    let tip = padded_tip.get(..usize::from(u16::from_be_bytes(*tip_length)))?;
+    let (length_field, remainder) = remainder.split_first_chunk()?;
+    let length_field = u16::from_be_bytes(*length_field);
+    let offset = if length_field & header_flag == 0 { 0 } else { HEADER_BYTES };
+    let tip = remainder[offset..].get(..usize::from(length_field & !header_flag))?;
     Some((TipId(*tip_id), tip.to_vec()))
 }
 

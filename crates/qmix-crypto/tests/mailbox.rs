@@ -13,8 +13,12 @@ type KemPublicKey = <X25519HkdfSha256 as Kem>::PublicKey;
 const CONTEXT: SealContext = SealContext { network: Digest([7; 32]), cascade: 1, epoch: 9 };
 const TIP_ID: TipId = TipId([4; 16]);
 
-fn build_info() -> Vec<u8> {
+fn build_v1_info() -> Vec<u8> {
     [&b"qmix v1 tip"[..], &[7; 32], &1_u32.to_le_bytes(), &9_u64.to_le_bytes()].concat()
+}
+
+fn build_v2_info() -> Vec<u8> {
+    [&b"qmix v2 tip"[..], &[7; 32]].concat()
 }
 
 fn build_plaintext(length_field: u16, tip: &[u8]) -> Vec<u8> {
@@ -25,32 +29,46 @@ fn build_plaintext(length_field: u16, tip: &[u8]) -> Vec<u8> {
 fn hpke_crate_opens_a_sealed_tip() {
     let rng = &mut ChaCha20Rng::seed_from_u64(1);
     let mailbox = MailboxSecret::generate(rng);
-    let entry =
-        seal_tip(rng, &CONTEXT, 0x0102_0304, &mailbox.get_public(), TIP_ID, b"tip").unwrap();
-    assert_eq!((entry.len(), &entry[..4]), (BUCKET_ENTRY_BYTES, &[1, 2, 3, 4][..]));
-    assert_eq!(get_entry_bucket(&entry), 0x0102_0304);
-    let plaintext = hpke::single_shot_open::<AesGcm128, HkdfSha256, X25519HkdfSha256>(
-        &OpModeR::Base,
-        &Deserializable::from_bytes(mailbox.expose_bytes()).unwrap(),
-        &Deserializable::from_bytes(&entry[4..36]).unwrap(),
-        &build_info(),
-        &entry[36..],
-        &[],
-    );
-    assert_eq!(plaintext.unwrap(), build_plaintext(3, b"tip"));
+    let (bucket, key) = (0x0102_0304, mailbox.get_public());
+    for (entry, info) in [
+        (seal_tip(rng, &CONTEXT, bucket, &key, TIP_ID, b"tip").unwrap(), build_v1_info()),
+        (seal_tip_v2(rng, CONTEXT.network, bucket, &key, TIP_ID, b"tip").unwrap(), build_v2_info()),
+    ] {
+        assert_eq!((entry.len(), &entry[..4]), (BUCKET_ENTRY_BYTES, &[1, 2, 3, 4][..]));
+        assert_eq!(get_entry_bucket(&entry), 0x0102_0304);
+        let plaintext = hpke::single_shot_open::<AesGcm128, HkdfSha256, X25519HkdfSha256>(
+            &OpModeR::Base,
+            &Deserializable::from_bytes(mailbox.expose_bytes()).unwrap(),
+            &Deserializable::from_bytes(&entry[4..36]).unwrap(),
+            &info,
+            &entry[36..],
+            &[],
+        );
+        assert_eq!(plaintext.unwrap(), build_plaintext(3, b"tip"));
+    }
 }
 
 #[test]
 fn entry_from_the_hpke_crate_opens_unless_its_length_field_is_too_large() {
     let rng = &mut ChaCha20Rng::seed_from_u64(2);
     let mailbox = MailboxSecret::generate(rng);
-    for (length_field, expected) in [(3, vec![(TIP_ID, b"tip".to_vec())]), (2049, vec![])] {
+    let content = [&b"tip"[..], &[9; 31], &[b'p'; 2014]].concat();
+    for (info, length_field, expected_tip) in [
+        (build_v1_info(), 3, Some(&b"tip"[..])),
+        (build_v1_info(), 2049, None),
+        (build_v1_info(), 0x8000 + 3, None),
+        (build_v2_info(), 2048, Some(&content)),
+        (build_v2_info(), 2049, None),
+        (build_v2_info(), 0x8000 + 2014, Some(&[b'p'; 2014])),
+        (build_v2_info(), 0x8000 + 2015, None),
+    ] {
+        let expected = Vec::from_iter(expected_tip.map(|tip| (TIP_ID, tip.to_vec())));
         let (encapsulation, ciphertext) =
             hpke::single_shot_seal::<AesGcm128, HkdfSha256, X25519HkdfSha256, _>(
                 &OpModeS::Base,
                 &KemPublicKey::from_bytes(&mailbox.get_public().0).unwrap(),
-                &build_info(),
-                &build_plaintext(length_field, b"tip"),
+                &info,
+                &build_plaintext(length_field, &content),
                 &[],
                 rng,
             )
@@ -82,6 +100,22 @@ fn only_own_tips_of_the_same_context_open() {
     }
     entries.push(0);
     assert_eq!(open_entries(&mailbox, &CONTEXT, &entries), tips.map(|tip| (TIP_ID, tip)));
+}
+
+#[test]
+fn version_2_entry_opens_in_every_cascade_and_epoch_of_its_network() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(5);
+    let (mailbox, neighbor) = (MailboxSecret::generate(rng), MailboxSecret::generate(rng));
+    let entry =
+        seal_tip_v2(rng, CONTEXT.network, 0, &mailbox.get_public(), TIP_ID, b"tip").unwrap();
+    for (secret, context, expected_count) in [
+        (&mailbox, CONTEXT, 1),
+        (&mailbox, SealContext { cascade: 2, epoch: 10, ..CONTEXT }, 1),
+        (&mailbox, SealContext { network: Digest::default(), ..CONTEXT }, 0),
+        (&neighbor, CONTEXT, 0),
+    ] {
+        assert_eq!(open_entries(secret, &context, &entry).len(), expected_count);
+    }
 }
 
 #[test]
