@@ -4,7 +4,6 @@ pub mod buckets;
 pub mod config;
 mod driver;
 mod gossip;
-pub mod hooks;
 mod https;
 pub mod monitoring;
 mod net;

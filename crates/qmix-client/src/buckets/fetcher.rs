@@ -1,7 +1,7 @@
 //! One verified read from whichever member answers it first.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -12,30 +12,35 @@ use qmix_protocol::mailbox::{
 };
 use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use rayon::prelude::*;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::ExitGroup;
-use super::ranking::Ranking;
+use super::requests::{RETRY_INTERVAL, Request, Requests};
 use crate::threads::run_computation;
 
 /// Other members are asked much earlier. It grows with the hedge delay, for slow links.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_BACKOFF_FACTOR: u32 = 16;
-const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A slower reply lowers the number of parallel requests, and a faster one raises it.
 pub(super) const TARGET_LATENCY: Duration = Duration::from_secs(8);
-/// Minimum time between two requests to one member for the same pages.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A member that answers the long poll this long after the batch is known loses its turn.
-const MAX_LONG_POLL_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
-pub(super) enum BucketEvent {
-    /// At least one page. Together, the events of a reader have every page in order.
+pub(super) enum ReadOutcome {
+    /// At least one page.
     Pages(Vec<VerifiedPage>),
-    /// f+1 members have deleted the bucket up to this batch, and no other member served it. So
-    /// every mailbox that could have had a tip in those batches has acknowledged them.
-    Skipped(BatchNumber),
+    /// A quorum has deleted the requested batch and all up to this one, and no member served it.
+    DeletedThrough(BatchNumber),
+}
+
+/// How the first member of a read is chosen.
+pub(super) enum Route {
+    /// The member that answered the previous long poll.
+    LongPoll,
+    /// The next responsive member, for requests that run in parallel.
+    Striped,
+    /// The result of [`Fetcher::prefetch_page`].
+    Prefetched(Request),
 }
 
 enum Answer {
@@ -46,129 +51,135 @@ enum Answer {
     Failed,
 }
 
-#[derive(Debug)]
 pub(super) struct Fetcher {
     pub group: Arc<ExitGroup>,
     bucket: BucketIndex,
-    ranking: Mutex<Ranking>,
+    /// The number of members that must have deleted a batch before it is skipped.
+    deletion_quorum: usize,
+    requests: Requests,
 }
 
 impl Fetcher {
-    pub fn new(group: Arc<ExitGroup>, bucket: BucketIndex, members: MemberSet) -> Self {
-        let ranking = Mutex::new(Ranking::new(members, group.committee.fault_count()));
-        Self { group, bucket, ranking }
+    pub fn new(
+        group: Arc<ExitGroup>,
+        bucket: BucketIndex,
+        members: MemberSet,
+        deletion_quorum: usize,
+    ) -> Self {
+        Self { requests: Requests::new(group.clone(), members), group, bucket, deletion_quorum }
     }
 
-    fn lock_ranking(&self) -> MutexGuard<'_, Ranking> {
-        self.ranking.lock().expect("no holder panics")
+    pub fn build_query(&self, batch: BatchNumber, page_index: u32, batch_count: u32) -> ReadQuery {
+        ReadQuery { bucket: self.bucket, batch, page_index, batch_count, wait_ms: MAX_WAIT_MS }
     }
 
-    /// Returns page `page_index` of `batch` and of up to `batch_count - 1` later batches. Waits for
-    /// the batch to exist, and retries without limit. Requests that run in parallel are
-    /// `is_striped`, and go to different members.
-    pub async fn fetch(
-        &self,
-        batch: BatchNumber,
-        page_index: u32,
-        batch_count: u32,
-        is_striped: bool,
-    ) -> BucketEvent {
-        let query =
-            ReadQuery { bucket: self.bucket, batch, page_index, batch_count, wait_ms: MAX_WAIT_MS };
+    /// Asks one member for a page that is not known to exist yet.
+    pub fn prefetch_page(&self, batch: BatchNumber, page_index: u32) -> Request {
+        let (member, query) =
+            (self.requests.list_members(true)[0], self.build_query(batch, page_index, 1));
+        self.requests.start_request(member, query, Instant::now(), REQUEST_TIMEOUT)
+    }
+
+    /// Waits for the first batch of `query` to exist, and retries without limit.
+    ///
+    /// It asks one member. If that fails or is late, it asks f more at once, so that an honest member
+    /// has the request after at most one hedge delay.
+    pub async fn fetch_pages(&self, query: ReadQuery, route: Route) -> ReadOutcome {
         let fault_count = self.group.committee.fault_count();
-        let start_time = Instant::now();
         // An honest member may not have the latest batch yet.
-        let last_due_batch = BatchNumber(batch.0 + u64::from(batch_count) - 1)
+        let last_due_batch = BatchNumber(query.batch.0 + u64::from(query.batch_count) - 1)
             .min(self.group.get_latest_batch().previous().unwrap_or_default());
-        let members = self.lock_ranking().list_members(is_striped);
-        // Each member is either here, with the earliest time of its next request, or in `attempts`.
+        let is_long_poll = matches!(route, Route::LongPoll);
+        let members = self.requests.list_members(!is_long_poll);
+        let first = match route {
+            Route::Prefetched(request) => request,
+            _ => self.requests.start_request(members[0], query, Instant::now(), REQUEST_TIMEOUT),
+        };
+        let start_time = first.start_time;
+        // Each member is here, with the earliest time of its next request, or in `attempts`, or has
+        // an entry in `deletions`.
         let mut waiting: VecDeque<_> = members.iter().map(|&member| (member, start_time)).collect();
-        let mut attempts = FuturesUnordered::new();
-        let mut deletions = BTreeMap::new();
-        // Nothing is late before the batch is known to exist, as a long poll is silent until then.
-        let mut certified_time = None;
-        let (mut hedge_start, mut hedge_factor) = (start_time, 1);
+        waiting.retain(|&(member, _)| member != first.member);
+        let mut attempts = FuturesUnordered::from_iter([receive_reply(first)]);
+        let mut deletions = Vec::new();
+        // `None` until the batch is known to exist, as a long poll is silent until then.
+        let mut hedge_start: Option<Instant> = None;
+        let (mut attempt_count, mut backoff_factor): (usize, u32) = (1, 1);
         let mut ticks = interval(HEDGE_CHECK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut start_count = 1;
         loop {
-            let started = waiting.drain(..start_count.min(waiting.len()));
-            let duration = REQUEST_TIMEOUT * hedge_factor;
-            attempts.extend(
-                started.map(|(member, time)| self.query_member(member, query, time, duration)),
-            );
-            start_count = 1;
+            let start_count = attempt_count.saturating_sub(attempts.len()).min(waiting.len());
+            attempts.extend(waiting.drain(..start_count).map(|(member, time)| {
+                let duration = REQUEST_TIMEOUT * backoff_factor;
+                receive_reply(self.requests.start_request(member, query, time, duration))
+            }));
+            let next_members = waiting.iter().take(fault_count).map(|item| item.0).collect();
             tokio::select! {
                 biased;
                 Some((member, request_time, reply)) = attempts.next() => {
                     let retry = (member, request_time + RETRY_INTERVAL);
-                    let latency = certified_time.map(|time| request_time.max(time).elapsed());
                     // No hedge starts during this call, so a busy processor causes no new requests.
                     match self.verify_reply(member, query, reply).await {
                         Answer::Pages(pages) => {
-                            let mut ranking = self.lock_ranking();
-                            let earlier = members.iter().take_while(|&&other| other != member);
-                            earlier.for_each(|&other| ranking.demote(other));
                             if is_short(&pages, last_due_batch) {
-                                ranking.demote(member);
-                            } else {
-                                ranking.record_reply(member, is_striped, latency.unwrap_or_default());
+                                self.requests.record_failure(member);
+                            } else if is_long_poll {
+                                self.requests.prefer_member(member);
                             }
-                            if !is_striped && latency > Some(MAX_LONG_POLL_LAG) {
-                                ranking.rotate(member);
-                            }
-                            return BucketEvent::Pages(pages);
+                            return ReadOutcome::Pages(pages);
                         }
-                        Answer::Missing if certified_time.is_none() => waiting.push_front(retry),
-                        Answer::Missing | Answer::Failed => waiting.push_back(retry),
+                        Answer::Missing if self.group.get_latest_batch() < query.batch => {
+                            waiting.push_front(retry);
+                        }
+                        Answer::Missing | Answer::Failed => {
+                            self.requests.record_failure(member);
+                            waiting.push_back(retry);
+                            if self.group.get_latest_batch() >= query.batch {
+                                attempt_count = attempt_count.max(fault_count + 1);
+                            }
+                        }
                         Answer::DeletedThrough(last_batch) => {
-                            deletions.insert(member, last_batch);
-                            start_count = if deletions.len() == 1 { waiting.len() } else { 0 };
-                            if attempts.is_empty() && waiting.is_empty()
-                                && let Some(batch) = find_deleted_batch(&deletions, fault_count)
+                            deletions.push(last_batch);
+                            attempt_count = members.len();
+                            // The others get one hedge delay to serve what a quorum has deleted.
+                            if deletions.len() == self.deletion_quorum {
+                                hedge_start = Some(Instant::now());
+                            }
+                            if deletions.len() == members.len()
+                                && let Some(batch) = self.find_deleted_batch(&mut deletions)
                             {
-                                return BucketEvent::Skipped(batch);
+                                return ReadOutcome::DeletedThrough(batch);
                             }
                         }
                     }
                 }
-                () = self.group.wait_until_certified(batch), if certified_time.is_none() => {
-                    (certified_time, hedge_start) = (Some(Instant::now()), Instant::now());
-                    start_count = 0;
+                time = self.group.wait_until_certified(query.batch), if hedge_start.is_none() => {
+                    hedge_start = Some(time.max(start_time));
                 }
+                () = self.requests.poll_certificates(next_members, query.batch),
+                    if hedge_start.is_none() => {}
                 // The delay is read on each tick, as parallel requests keep refining it.
-                _ = ticks.tick(), if certified_time.is_some() => {
-                    let hedge_delay = self.lock_ranking().get_hedge_delay(is_striped);
-                    if hedge_start.elapsed() < hedge_delay * hedge_factor {
-                        start_count = 0;
+                _ = ticks.tick(), if hedge_start.is_some() => {
+                    let hedge_delay = self.requests.get_hedge_delay() * backoff_factor;
+                    if hedge_start.is_some_and(|time| time.elapsed() < hedge_delay) {
                         continue;
                     }
-                    if let Some(last_batch) = find_deleted_batch(&deletions, fault_count) {
-                        return BucketEvent::Skipped(last_batch);
+                    if let Some(batch) = self.find_deleted_batch(&mut deletions) {
+                        return ReadOutcome::DeletedThrough(batch);
                     }
                     // An honest member is among f+1 attempts, so the local link may be the cause.
-                    if attempts.len() > fault_count && deletions.is_empty() {
-                        hedge_factor = MAX_BACKOFF_FACTOR.min(hedge_factor * 2);
-                    }
-                    hedge_start = Instant::now();
+                    backoff_factor = MAX_BACKOFF_FACTOR.min(backoff_factor * 2);
+                    attempt_count = attempt_count.max(fault_count) + 1;
+                    hedge_start = Some(Instant::now());
                 }
             }
         }
     }
 
-    async fn query_member(
-        &self,
-        member: MemberIndex,
-        query: ReadQuery,
-        earliest_time: Instant,
-        max_duration: Duration,
-    ) -> (MemberIndex, Instant, Option<ReadReply>) {
-        if earliest_time > Instant::now() {
-            sleep_until(earliest_time).await;
-        }
-        let request_time = Instant::now();
-        let reply = timeout(max_duration, self.group.post(member, "read", &query)).await;
-        (member, request_time, reply.ok().and_then(Result::ok))
+    /// Returns the highest batch that a quorum has deleted.
+    fn find_deleted_batch(&self, deletions: &mut [BatchNumber]) -> Option<BatchNumber> {
+        deletions.sort();
+        deletions.iter().rev().nth(self.deletion_quorum - 1).copied()
     }
 
     async fn verify_reply(
@@ -212,14 +223,8 @@ impl Fetcher {
     }
 }
 
-/// Returns the highest batch that more than `fault_count` members have deleted.
-fn find_deleted_batch(
-    deletions: &BTreeMap<MemberIndex, BatchNumber>,
-    fault_count: usize,
-) -> Option<BatchNumber> {
-    let mut last_batches: Vec<_> = deletions.values().copied().collect();
-    last_batches.sort();
-    last_batches.into_iter().rev().nth(fault_count)
+async fn receive_reply(request: Request) -> (MemberIndex, Instant, Option<ReadReply>) {
+    (request.member, request.start_time, request.reply.await.ok().flatten())
 }
 
 pub(super) fn count_entry_bytes(pages: &[VerifiedPage]) -> usize {

@@ -11,14 +11,14 @@ use qmix_protocol::mailbox::{MAX_READ_BATCH_COUNT, TARGET_REPLY_BYTES};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::fetcher::{BucketEvent, Fetcher, TARGET_LATENCY, count_entry_bytes};
+use super::fetcher::{Fetcher, ReadOutcome, Route, TARGET_LATENCY, count_entry_bytes};
 
 const MAX_WINDOW_SIZE: usize = 24;
 
 struct RangeRequest {
     first_batch: u64,
     /// Dropping it cancels the request.
-    task: JoinSet<(BucketEvent, Duration)>,
+    task: JoinSet<(ReadOutcome, Duration)>,
 }
 
 pub(super) struct FirstPages {
@@ -55,26 +55,22 @@ impl FirstPages {
     }
 
     /// Returns the pages of the next batches, or `None` after the last batch.
-    pub async fn read_event(&mut self) -> Option<BucketEvent> {
-        if self.next_batch > self.last_batch {
+    pub async fn read_pages(&mut self) -> Option<ReadOutcome> {
+        if self.is_finished() {
             return None;
         }
         self.fill_window();
-        let (event, latency) = match self.requests.pop_front() {
+        let (outcome, latency) = match self.requests.pop_front() {
             Some(mut request) => request.task.join_next().await?.ok()?,
             None => {
                 let batch_count = limit_batch_count(self.next_batch, self.last_batch);
-                let batch = BatchNumber(self.next_batch);
-                (self.fetcher.fetch(batch, 0, batch_count, false).await, Duration::ZERO)
+                let query = self.fetcher.build_query(self.get_next_batch(), 0, batch_count);
+                (self.fetcher.fetch_pages(query, Route::LongPoll).await, Duration::ZERO)
             }
         };
-        match &event {
-            BucketEvent::Skipped(batch) => {
-                self.next_batch = batch.next().0;
-                self.requests.clear();
-                self.window_size = 1;
-            }
-            BucketEvent::Pages(pages) => {
+        match &outcome {
+            ReadOutcome::DeletedThrough(batch) => self.skip_through(*batch),
+            ReadOutcome::Pages(pages) => {
                 self.next_batch += pages.len() as u64;
                 // Ranges of three quarters of a reply leave room for larger batches.
                 let length =
@@ -86,7 +82,21 @@ impl FirstPages {
                 };
             }
         }
-        Some(event)
+        Some(outcome)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.next_batch > self.last_batch
+    }
+
+    pub fn get_next_batch(&self) -> BatchNumber {
+        BatchNumber(self.next_batch)
+    }
+
+    pub fn skip_through(&mut self, batch: BatchNumber) {
+        self.next_batch = self.next_batch.max(batch.next().0);
+        self.requests.clear();
+        self.window_size = 1;
     }
 
     fn get_last_certified_batch(&self) -> u64 {
@@ -122,8 +132,9 @@ impl FirstPages {
         let mut task = JoinSet::new();
         task.spawn(async move {
             let start_time = Instant::now();
-            let event = fetcher.fetch(BatchNumber(first_batch), 0, batch_count, true).await;
-            (event, start_time.elapsed())
+            let query = fetcher.build_query(BatchNumber(first_batch), 0, batch_count);
+            let outcome = fetcher.fetch_pages(query, Route::Striped).await;
+            (outcome, start_time.elapsed())
         });
         RangeRequest { first_batch, task }
     }

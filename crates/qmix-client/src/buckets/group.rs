@@ -5,27 +5,17 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures_util::StreamExt;
-use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
-use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::RelayDescriptor;
-use qmix_protocol::mailbox::{CertificateQuery, MAX_REPLY_BYTES, MAX_WAIT_MS};
+use qmix_protocol::mailbox::MAX_REPLY_BYTES;
 use qmix_protocol::{BatchNumber, MemberIndex};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::Instant;
 
 use crate::connection::{Connection, ConnectionError};
-use crate::threads::run_computation;
 
 /// An unused connection is closed after this time, which is shorter than the relays' limit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Time that a certificate request may take in addition to its `wait_ms`.
-const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(20);
-const CERTIFICATE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Time for which [`ExitGroup::refresh_latest_batch`] waits for more than f+1 answers.
-const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 struct Endpoint {
@@ -42,7 +32,8 @@ pub struct ExitGroup {
     pub committee: Arc<Committee>,
     endpoints: Vec<Mutex<Endpoint>>,
     proxy: Option<String>,
-    latest_batch: watch::Sender<BatchNumber>,
+    /// With the time at which this process learned of it.
+    latest_batch: watch::Sender<(BatchNumber, Instant)>,
 }
 
 impl ExitGroup {
@@ -60,7 +51,8 @@ impl ExitGroup {
             })
         };
         let endpoints = relays.iter().map(build_endpoint).collect();
-        Self { committee, endpoints, proxy, latest_batch: watch::Sender::default() }
+        let latest_batch = watch::Sender::new((BatchNumber(0), Instant::now()));
+        Self { committee, endpoints, proxy, latest_batch }
     }
 
     /// Applies the addresses of a newer directory.
@@ -72,7 +64,7 @@ impl ExitGroup {
 
     /// Returns the highest batch for which this process has verified a certificate, or 0.
     pub fn get_latest_batch(&self) -> BatchNumber {
-        *self.latest_batch.borrow()
+        self.latest_batch.borrow().0
     }
 
     /// Returns false if more than f members did not answer their last certificate request.
@@ -85,13 +77,18 @@ impl ExitGroup {
     /// Records that `batch` has a verified certificate.
     pub fn record_certified_batch(&self, batch: BatchNumber) {
         if batch > self.get_latest_batch() {
-            self.latest_batch.send_modify(|latest| *latest = batch.max(*latest));
+            self.latest_batch.send_modify(|latest| *latest = (batch, Instant::now()).max(*latest));
         }
     }
 
-    pub(super) async fn wait_until_certified(&self, batch: BatchNumber) {
+    pub(super) fn record_reachability(&self, member: MemberIndex, has_answered: bool) {
+        self.lock_endpoint(member).has_failed = !has_answered;
+    }
+
+    /// Returns a time at which `batch` was known to be certified.
+    pub(super) async fn wait_until_certified(&self, batch: BatchNumber) -> Instant {
         let mut receiver = self.latest_batch.subscribe();
-        receiver.wait_for(|&latest| latest >= batch).await.expect("self holds the sender");
+        receiver.wait_for(|latest| latest.0 >= batch).await.expect("self holds the sender").1
     }
 
     /// Posts `request` to `member` under `buckets/{route}`. The caller sets the timeout.
@@ -131,65 +128,5 @@ impl ExitGroup {
         let connections = &mut endpoint.idle_connections;
         while connections.pop_front_if(|(_, since)| since.elapsed() > IDLE_TIMEOUT).is_some() {}
         endpoint
-    }
-
-    /// Keeps the latest batch current with long polls to f+1 members, of which one is honest. This
-    /// is how readers tell a member that withholds a batch from an idle cascade. Never returns.
-    pub async fn watch_certificates(&self) {
-        let member_count = self.committee.member_count();
-        let watcher_count = self.committee.fault_count() + 1;
-        let rotation = rand::random_range(0..member_count);
-        let run_watcher = async |watcher_index| {
-            // The watchers cycle through disjoint sets of members.
-            for index in (watcher_index..member_count).step_by(watcher_count).cycle() {
-                let member = MemberIndex(((index + rotation) % member_count) as u8);
-                let mut after = self.get_latest_batch();
-                while self.query_latest_batch(member, after, MAX_WAIT_MS).await > Some(after) {
-                    after = self.get_latest_batch();
-                }
-                sleep(CERTIFICATE_RETRY_INTERVAL).await;
-            }
-        };
-        join_all((0..watcher_count).map(run_watcher)).await;
-    }
-
-    /// Asks every member for its latest certificate and returns the highest known batch. It
-    /// retries until f+1 members have answered, and then waits briefly for 2f+1.
-    pub async fn refresh_latest_batch(&self) -> BatchNumber {
-        let query_member = async |member| {
-            while self.query_latest_batch(member, BatchNumber(0), 0).await.is_none() {
-                sleep(CERTIFICATE_RETRY_INTERVAL).await;
-            }
-        };
-        let members = self.committee.members().iter();
-        let mut answers: FuturesUnordered<_> = members.map(query_member).collect();
-        let fault_count = self.committee.fault_count();
-        answers.by_ref().take(fault_count + 1).count().await;
-        let deadline = sleep_until(Instant::now() + QUORUM_TIMEOUT);
-        answers.take(fault_count).take_until(deadline).count().await;
-        self.get_latest_batch()
-    }
-
-    /// Returns the verified latest batch of `member`, or `None` if its answer is missing or invalid.
-    async fn query_latest_batch(
-        &self,
-        member: MemberIndex,
-        after: BatchNumber,
-        wait_ms: u32,
-    ) -> Option<BatchNumber> {
-        let query = CertificateQuery { after, wait_ms };
-        let request = self.post::<Option<BatchCertificate>>(member, "certificate", &query);
-        let duration = CERTIFICATE_TIMEOUT + Duration::from_millis(wait_ms.into());
-        let answer = timeout(duration, request).await.ok().and_then(Result::ok);
-        self.lock_endpoint(member).has_failed = answer.is_none();
-        let Some(certificate) = answer? else {
-            return Some(BatchNumber(0));
-        };
-        let batch = certificate.statement.position.number;
-        let committee = self.committee.clone();
-        run_computation(move || committee.verify_certificate(&certificate)).await.then(|| {
-            self.record_certified_batch(batch);
-            batch
-        })
     }
 }

@@ -3,8 +3,10 @@
 mod fetcher;
 mod first_pages;
 mod group;
-mod ranking;
+mod latencies;
+mod queries;
 mod reader;
+mod requests;
 
 pub use group::ExitGroup;
 pub use reader::{BucketChunk, BucketReader};

@@ -1,8 +1,10 @@
 //! Reads a bucket in order, with many requests in flight.
 //!
 //! The first page of a batch tells how many more there are. Those are fetched in parallel from all
-//! members, while the request for the next first page is under way.
+//! members, while the request for the next first page is under way. A reader that is current also
+//! requests as many pages of the next batch in advance, which saves a round trip.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,18 +18,22 @@ use qmix_protocol::mailbox::{PAGE_ENTRY_COUNT, VerifiedPage};
 use qmix_protocol::{BatchNumber, MemberSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::{JoinSet, unconstrained};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::ExitGroup;
-use super::fetcher::{BucketEvent, Fetcher, TARGET_LATENCY};
+use super::fetcher::{Fetcher, ReadOutcome, Route, TARGET_LATENCY};
 use super::first_pages::FirstPages;
+use super::requests::Request;
 
 /// Memory of a page apart from its entries.
 const PAGE_OVERHEAD_BYTES: usize = 2048;
+const PAGE_BYTES: usize = PAGE_ENTRY_COUNT * BUCKET_ENTRY_BYTES;
 /// A chunk takes no further page once its entries have this size.
 const CHUNK_BYTES: usize = 8 << 20;
 const INITIAL_CONCURRENCY: usize = 48;
 const CONCURRENCY_RANGE: RangeInclusive<usize> = 2..=160;
+/// Without 2f+1 answers in this time, a reader downloads the batches that predate its mailbox.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The next part of a bucket.
 #[derive(Debug, Default)]
@@ -35,10 +41,19 @@ pub struct BucketChunk {
     pub pages: Vec<VerifiedPage>,
     /// Every page up to this batch has now been returned or skipped.
     pub completed_batch: BatchNumber,
-    /// The end of the last range that was skipped in this chunk, because f+1 members have deleted it.
-    pub skipped_batch: Option<BatchNumber>,
+    /// The batches that were skipped because they are deleted, except those that a certificate proves
+    /// to predate the reader's mailbox.
+    pub gaps: Vec<RangeInclusive<BatchNumber>>,
     /// The chunk reached its size limit, so pages arrive faster than they are consumed.
     pub is_full: bool,
+}
+
+/// Together, the events of a reader cover every page in order.
+enum BucketEvent {
+    Page(Box<VerifiedPage>),
+    Gap(RangeInclusive<BatchNumber>),
+    /// No batch up to this one has a tip for the mailbox.
+    BeforeOpening(BatchNumber),
 }
 
 type Slot = (oneshot::Receiver<BucketEvent>, OwnedSemaphorePermit);
@@ -51,7 +66,8 @@ pub struct BucketReader {
 }
 
 impl BucketReader {
-    /// Starts to read `batches` of `bucket` from `members`, which must not be empty.
+    /// Starts to read `batches` of `bucket` from `members`, which must not be empty. It skips what
+    /// f+1 of them have deleted, since every mailbox has then acknowledged it.
     /// `buffer_bytes` limits the pages that are not consumed yet, and must exceed one reply.
     pub fn start(
         group: Arc<ExitGroup>,
@@ -60,18 +76,47 @@ impl BucketReader {
         batches: RangeInclusive<BatchNumber>,
         buffer_bytes: usize,
     ) -> Self {
+        let deletion_quorum = group.committee.fault_count() + 1;
+        let fetcher = Fetcher::new(group, bucket, members, deletion_quorum);
+        Self::start_scheduler(fetcher, None, batches, buffer_bytes)
+    }
+
+    /// Starts to follow `bucket` from `first_batch` on, for a mailbox with `added_version`. It skips
+    /// the batches that predate the mailbox, and those that 2f+1 members have deleted.
+    pub fn start_for_mailbox(
+        group: Arc<ExitGroup>,
+        bucket: BucketIndex,
+        added_version: u64,
+        first_batch: BatchNumber,
+        buffer_bytes: usize,
+    ) -> Self {
+        let (members, fault_count) = (group.committee.members(), group.committee.fault_count());
+        let fetcher = Fetcher::new(group, bucket, members, 2 * fault_count + 1);
+        let batches = first_batch..=BatchNumber(u64::MAX);
+        Self::start_scheduler(fetcher, Some(added_version), batches, buffer_bytes)
+    }
+
+    fn start_scheduler(
+        fetcher: Fetcher,
+        added_version: Option<u64>,
+        batches: RangeInclusive<BatchNumber>,
+        buffer_bytes: usize,
+    ) -> Self {
         let completed_batch = batches.start().previous().unwrap_or_default();
         let (slots, receiver) = mpsc::unbounded_channel::<Slot>();
+        let fetcher = Arc::new(fetcher);
         let scheduler = Scheduler {
-            fetcher: Arc::new(Fetcher::new(group, bucket, members)),
+            first_pages: FirstPages::new(fetcher.clone(), batches, buffer_bytes),
+            fetcher,
+            added_version,
             slots,
             buffer: Arc::new(Semaphore::new(buffer_bytes)),
             concurrency: Arc::new(ConcurrencyLimit::new()),
+            prefetched: BTreeMap::new(),
             page_tasks: JoinSet::new(),
         };
-        let first_pages = FirstPages::new(scheduler.fetcher.clone(), batches, buffer_bytes);
         let mut task = JoinSet::new();
-        task.spawn(scheduler.run(first_pages));
+        task.spawn(scheduler.run());
         let events = stream::unfold(receiver, |mut receiver| async move {
             let (event, _permit) = receiver.recv().await?;
             Some((event.await.ok()?, receiver))
@@ -87,19 +132,21 @@ impl BucketReader {
         let mut byte_count = 0;
         while let Some(event) = next_event.take() {
             match event {
-                BucketEvent::Skipped(batch) => {
+                BucketEvent::BeforeOpening(batch) => {
                     chunk.completed_batch = batch.max(chunk.completed_batch);
-                    chunk.skipped_batch = chunk.skipped_batch.max(Some(batch));
                 }
-                BucketEvent::Pages(pages) => {
-                    for page in pages {
-                        byte_count += page.page().entries.len() + PAGE_OVERHEAD_BYTES;
-                        if page.is_last_of_batch() {
-                            chunk.completed_batch =
-                                page.page().get_batch().max(chunk.completed_batch);
-                        }
-                        chunk.pages.push(page);
+                // Each deleted page of a batch reports the same gap.
+                BucketEvent::Gap(gap) if *gap.end() <= chunk.completed_batch => {}
+                BucketEvent::Gap(gap) => {
+                    chunk.completed_batch = *gap.end();
+                    chunk.gaps.push(gap);
+                }
+                BucketEvent::Page(page) => {
+                    byte_count += page.page().entries.len() + PAGE_OVERHEAD_BYTES;
+                    if page.is_last_of_batch() {
+                        chunk.completed_batch = page.page().get_batch().max(chunk.completed_batch);
                     }
+                    chunk.pages.push(*page);
                 }
             }
             chunk.is_full = byte_count >= CHUNK_BYTES;
@@ -115,29 +162,87 @@ impl BucketReader {
 /// Starts the requests, and queues a slot for each result in the order of the pages.
 struct Scheduler {
     fetcher: Arc<Fetcher>,
+    first_pages: FirstPages,
+    /// That of the mailbox, until a page proves that the mailbox has opened.
+    added_version: Option<u64>,
     slots: mpsc::UnboundedSender<Slot>,
     buffer: Arc<Semaphore>,
     concurrency: Arc<ConcurrencyLimit>,
+    /// The key is a batch and a page index.
+    prefetched: BTreeMap<(BatchNumber, u32), Request>,
     page_tasks: JoinSet<()>,
 }
 
 impl Scheduler {
-    async fn run(mut self, mut first_pages: FirstPages) {
-        while let Some(event) = first_pages.read_event().await {
-            let BucketEvent::Pages(pages) = event else {
-                drop(self.reserve_slot(0).await.send(event));
-                continue;
-            };
-            for page in pages {
-                let (batch, page_count) = (page.page().get_batch(), page.page_count());
-                let slot = self.reserve_slot(page.page().entries.len()).await;
-                drop(slot.send(BucketEvent::Pages(vec![page])));
-                for page_index in 1..page_count {
-                    self.start_page_task(batch, page_index).await;
+    async fn run(mut self) {
+        loop {
+            let first_batch = self.first_pages.get_next_batch();
+            match self.first_pages.read_pages().await {
+                Some(ReadOutcome::Pages(pages)) => self.schedule_batches(pages).await,
+                Some(ReadOutcome::DeletedThrough(last_batch)) => {
+                    let unopened_batch = self.find_unopened_batch().await;
+                    self.skip_unopened_batches(unopened_batch).await;
+                    let gap = first_batch.max(unopened_batch.next())..=last_batch;
+                    if !gap.is_empty() {
+                        drop(self.reserve_slot(0).await.send(BucketEvent::Gap(gap)));
+                    }
                 }
+                None => break,
             }
         }
         self.page_tasks.join_all().await;
+    }
+
+    /// `first_pages` belong to consecutive batches.
+    async fn schedule_batches(&mut self, first_pages: Vec<VerifiedPage>) {
+        let mut page_count = 1;
+        for page in first_pages {
+            let statement = &page.page().certificate.statement;
+            let batch = statement.position.number;
+            self.added_version.take_if(|version| *version <= statement.directory_version);
+            if self.added_version.is_some() {
+                drop(self.reserve_slot(0).await.send(BucketEvent::BeforeOpening(batch)));
+                continue;
+            }
+            page_count = page.page_count();
+            let slot = self.reserve_slot(page.page().entries.len()).await;
+            drop(slot.send(BucketEvent::Page(page.into())));
+            for page_index in 1..page_count {
+                self.start_page_task(batch, page_index).await;
+            }
+        }
+        self.prefetched.clear();
+        let next_batch = self.first_pages.get_next_batch();
+        if next_batch <= self.fetcher.group.get_latest_batch() {
+            if self.added_version.is_some()
+                && let Ok(batch) = timeout(OPENING_TIMEOUT, self.find_unopened_batch()).await
+            {
+                self.skip_unopened_batches(batch).await;
+            }
+        } else if !self.first_pages.is_finished() {
+            let limit =
+                self.concurrency.get_limit().min(self.buffer.available_permits() / PAGE_BYTES);
+            let prefetch =
+                |index| ((next_batch, index), self.fetcher.prefetch_page(next_batch, index));
+            self.prefetched = (1..page_count).take(limit).map(prefetch).collect();
+        }
+    }
+
+    /// The future returns the last batch that is proved to predate the mailbox, or 0.
+    fn find_unopened_batch(&self) -> impl Future<Output = BatchNumber> + use<> {
+        let (group, added_version) = (self.fetcher.group.clone(), self.added_version);
+        async move {
+            let Some(version) = added_version else { return BatchNumber(0) };
+            group
+                .fetch_batch_before_version(version)
+                .await
+                .map_or(BatchNumber(0), |last| last.number)
+        }
+    }
+
+    async fn skip_unopened_batches(&mut self, last_batch: BatchNumber) {
+        self.first_pages.skip_through(last_batch);
+        drop(self.reserve_slot(0).await.send(BucketEvent::BeforeOpening(last_batch)));
     }
 
     async fn reserve_slot(&self, entry_bytes: usize) -> oneshot::Sender<BucketEvent> {
@@ -150,12 +255,18 @@ impl Scheduler {
 
     async fn start_page_task(&mut self, batch: BatchNumber, page_index: u32) {
         while self.page_tasks.try_join_next().is_some() {}
-        let slot = self.reserve_slot(PAGE_ENTRY_COUNT * BUCKET_ENTRY_BYTES).await;
+        let slot = self.reserve_slot(PAGE_BYTES).await;
         self.concurrency.acquire().await;
         let (fetcher, concurrency) = (self.fetcher.clone(), self.concurrency.clone());
+        let route =
+            self.prefetched.remove(&(batch, page_index)).map_or(Route::Striped, Route::Prefetched);
         self.page_tasks.spawn(async move {
             let start_time = Instant::now();
-            let event = fetcher.fetch(batch, page_index, 1, true).await;
+            let event =
+                match fetcher.fetch_pages(fetcher.build_query(batch, page_index, 1), route).await {
+                    ReadOutcome::Pages(mut pages) => BucketEvent::Page(pages.swap_remove(0).into()),
+                    ReadOutcome::DeletedThrough(_) => BucketEvent::Gap(batch..=batch),
+                };
             concurrency.release(start_time.elapsed());
             drop(slot.send(event));
         });
@@ -171,6 +282,10 @@ struct ConcurrencyLimit {
 impl ConcurrencyLimit {
     fn new() -> Self {
         Self { semaphore: Semaphore::new(INITIAL_CONCURRENCY), limit: INITIAL_CONCURRENCY.into() }
+    }
+
+    fn get_limit(&self) -> usize {
+        self.limit.load(Ordering::Relaxed)
     }
 
     async fn acquire(&self) {

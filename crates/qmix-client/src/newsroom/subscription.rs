@@ -89,7 +89,8 @@ impl Subscription {
             self.sink.clone().store_segment(segment).await?;
             self.cursor.send_modify(|cursor| {
                 cursor.stored_batch = completed_batch;
-                cursor.skipped_batch = cursor.skipped_batch.max(chunk.skipped_batch);
+                cursor.skipped_batch =
+                    cursor.skipped_batch.max(chunk.gaps.last().map(|gap| *gap.end()));
             });
         }
     }

@@ -32,9 +32,13 @@ impl AcknowledgementTable {
         }
     }
 
+    pub fn get_latest(&self, key: &[u8; 32]) -> Option<Acknowledgement> {
+        self.latest.get(key).copied().flatten().map(|(item, _)| item)
+    }
+
     /// Returns the batch that the mailbox with `key` has acknowledged, or 0.
     pub fn get_batch(&self, key: &[u8; 32]) -> BatchNumber {
-        self.latest.get(key).copied().flatten().map_or(BatchNumber(0), |(item, _)| item.batch)
+        self.get_latest(key).map_or(BatchNumber(0), |item| item.batch)
     }
 
     fn is_new(&self, acknowledgement: &Acknowledgement) -> bool {

@@ -1,4 +1,4 @@
-//! Raises the floors, deletes what is below them, and moves expired output files to the backlog.
+//! Raises the floors, and moves acknowledged and expired output files to the other tiers.
 
 use std::sync::Arc;
 
@@ -96,12 +96,10 @@ impl BucketStore {
     fn save_state(&self, saved: SavedState, floors: &Floors) -> Result<SavedState> {
         let (acknowledgements, acknowledgement_position) =
             self.lock_acknowledgements().list_after(saved.acknowledgement_position, usize::MAX);
-        let certificates = (self.lock_state().recent.values())
-            .filter_map(|recent| recent.certificate.as_deref().cloned())
-            .collect();
+        let certificates = self.lock_state().list_certificates();
         let mut snapshot = Snapshot { floors: floors.clone(), certificates, acknowledgements };
         if snapshot != saved.snapshot {
-            self.hooks.check_disk_write()?;
+            self.volume.check_writable()?;
             self.backlog.save_snapshot(&snapshot)?;
         }
         snapshot.acknowledgements.clear();
@@ -162,7 +160,7 @@ impl BucketStore {
                 let page = output.read_page(certificate, bucket, page_index);
                 Some((bucket, page.inspect_err(|_| damaged_buckets.push(bucket)).ok()??))
             });
-        self.hooks.check_disk_write()?;
+        self.volume.check_writable()?;
         self.backlog.insert_pages(pages)?;
         for bucket in damaged_buckets {
             let range = BucketRange { bucket, first_batch: batch, last_batch: batch };
@@ -171,8 +169,11 @@ impl BucketStore {
         Ok(())
     }
 
-    /// Removes the file of `batch`, unless the batch has changed since `observed` was read.
+    /// Retains or deletes the file of `batch`, unless the batch has changed since `observed` was read.
     fn remove_batch(&self, batch: BatchNumber, observed: &RecentBatch) -> Result<()> {
+        if let Some((output, certificate)) = observed.get_certified_output() {
+            self.record_outcome("retaining batches", self.retain_file(&output, &certificate));
+        }
         self.outputs.remove_file(batch, || {
             let mut state = self.lock_state();
             if state.get_certified_output(batch).is_some()

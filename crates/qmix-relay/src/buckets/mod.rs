@@ -1,9 +1,9 @@
 //! An exit member's store of bucket entries.
 //!
-//! Data moves in one direction through three tiers, and is deleted from any of them once every
-//! mailbox of its bucket has acknowledged it:
+//! Data moves in one direction through three tiers, until every mailbox of its bucket has
+//! acknowledged it. After that, `retention` keeps it for some days if there is space.
 //!
-//! 1. `outputs`: one file per batch, written once. Most batches are deleted from here.
+//! 1. `outputs`: one file per batch, written once. Most batches are acknowledged here.
 //! 2. `backlog`: a database of the pages that were still unacknowledged when their file expired. So
 //!    an absent newsroom keeps only its own bucket's data.
 //! 3. `archive`: objects with the oldest pages of buckets whose backlog exceeds the quota.
@@ -17,6 +17,7 @@ mod maintenance;
 mod outputs;
 mod read;
 mod refill;
+mod retention;
 mod routes;
 mod state;
 mod status;
@@ -25,7 +26,7 @@ mod sync;
 mod tests;
 mod thread_pool;
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -34,20 +35,21 @@ use object_store::aws::AmazonS3Builder;
 use qmix_client::buckets::ExitGroup;
 use qmix_protocol::blob::Blob;
 use qmix_protocol::certificate::BatchCertificate;
-use qmix_protocol::context::MemberConfig;
+use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::Directory;
-use qmix_protocol::{BatchNumber, MemberSet};
+use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use tokio::sync::{Semaphore, watch};
 
 pub use archive::ArchiveConfig;
 pub use routes::build_router;
 pub use status::{BucketStatus, LaggingMailbox};
 
-use crate::hooks::RelayHooks;
+use crate::storage::Volume;
 use acknowledgements::AcknowledgementTable;
 use archive::Archive;
 use backlog::Backlog;
 use outputs::{OutputDirectory, OutputFile};
+use retention::RetainedFiles;
 use state::State;
 use thread_pool::ThreadPool;
 
@@ -64,29 +66,50 @@ struct Limits {
     /// A missing batch is fetched once it is one to two of these periods old. Until then it may
     /// still arrive, or be acknowledged.
     refill_interval: Duration,
-    /// Period of the search for archive objects that the backlog does not list.
-    orphan_scan_interval: Duration,
+    archive_probe_interval: Duration,
+    /// Period of the comparison of the archive's objects with their index.
+    archive_scan_interval: Duration,
     /// An output file expires at this age, or earlier if the files exceed `max_output_bytes`.
     max_output_age: Duration,
     max_output_bytes: u64,
+    /// Acknowledged data is kept for at most this long.
+    retention: Duration,
+    /// Retained files take at most half of the space beyond this. It is twice the free space below
+    /// which a relay causes refusals.
+    reserved_bytes: u64,
 }
 
 const LIMITS: Limits = Limits {
     maintenance_interval: Duration::from_secs(2),
     refill_interval: Duration::from_secs(10),
-    orphan_scan_interval: Duration::from_secs(3600),
+    archive_probe_interval: Duration::from_secs(60),
+    archive_scan_interval: Duration::from_secs(3600),
     max_output_age: Duration::from_secs(30),
     max_output_bytes: 3 << 29,
+    retention: Duration::from_secs(7 * 24 * 3600),
+    reserved_bytes: 4 << 30,
 };
+
+pub struct StoreConfig {
+    pub path: PathBuf,
+    /// The group that certifies the batches.
+    pub committee: Arc<Committee>,
+    pub member: MemberIndex,
+    pub archive: Option<ArchiveConfig>,
+    pub retention_hours: Option<u32>,
+    pub directory: watch::Receiver<Arc<Directory>>,
+    pub volume: Arc<dyn Volume>,
+}
 
 /// The buckets of one cascade at one exit member.
 pub struct BucketStore {
     group: Arc<ExitGroup>,
     peers: MemberSet,
     directory: watch::Receiver<Arc<Directory>>,
-    hooks: Arc<dyn RelayHooks>,
+    volume: Arc<dyn Volume>,
     limits: Limits,
     outputs: OutputDirectory,
+    retained_files: RetainedFiles,
     backlog: Backlog,
     archive: Option<Archive>,
     state: Mutex<State>,
@@ -104,31 +127,24 @@ pub struct BucketStore {
 }
 
 impl BucketStore {
-    /// Opens or creates the store in the directory `path`. Blocks.
-    pub fn open(
-        path: &Path,
-        archive: Option<&ArchiveConfig>,
-        config: &MemberConfig,
-        directory: watch::Receiver<Arc<Directory>>,
-        hooks: Arc<dyn RelayHooks>,
-    ) -> Result<Arc<Self>> {
-        let open_archive =
-            |archive| Archive::open(archive, &config.signer, AmazonS3Builder::from_env);
-        let archive = archive.map(open_archive).transpose()?;
-        Self::open_with_limits(path, archive, config, directory, hooks, LIMITS)
-            .with_context(|| format!("cannot open the bucket store {}", path.display()))
+    /// Opens or creates the store in the directory `config.path`. Blocks.
+    pub fn open(config: StoreConfig) -> Result<Arc<Self>> {
+        let retention = config.retention_hours.map(|hours| Duration::from_secs(3600) * hours);
+        let limits = Limits { retention: retention.unwrap_or(LIMITS.retention), ..LIMITS };
+        let context = format!("cannot open the bucket store {}", config.path.display());
+        Self::open_with_limits(config, limits, AmazonS3Builder::from_env).context(context)
     }
 
     fn open_with_limits(
-        path: &Path,
-        archive: Option<Archive>,
-        config: &MemberConfig,
-        directory: watch::Receiver<Arc<Directory>>,
-        hooks: Arc<dyn RelayHooks>,
+        StoreConfig { path, committee, member, archive, directory, volume, .. }: StoreConfig,
         limits: Limits,
+        s3_builder: impl FnOnce() -> AmazonS3Builder,
     ) -> Result<Arc<Self>> {
-        let committee = &config.signer.committee;
-        let cascade = config.directory.get_cascade(committee.cascade);
+        let archive = archive
+            .map(|archive| Archive::open(&archive, &committee, member, s3_builder))
+            .transpose()?;
+        let first_directory = directory.borrow().clone();
+        let cascade = first_directory.get_cascade(committee.cascade);
         let relays = cascade.and_then(|cascade| cascade.groups.last());
         let relays = relays.context("the directory does not list the member's cascade")?;
         let outputs = OutputDirectory::open(&path.join("outputs"))?;
@@ -139,11 +155,12 @@ impl BucketStore {
             AcknowledgementTable::new(&directory.borrow(), snapshot.acknowledgements);
         let store = Self {
             group: Arc::new(ExitGroup::new(committee.clone(), relays, None)),
-            peers: committee.members().difference(MemberSet::of(config.signer.index)),
+            peers: committee.members().difference(MemberSet::of(member)),
             directory,
-            hooks,
+            volume,
             limits,
             outputs,
+            retained_files: RetainedFiles::open(&path.join("retained"))?,
             backlog,
             archive,
             state: Mutex::new(State::new(snapshot.floors)),
@@ -169,7 +186,7 @@ impl BucketStore {
 
     /// Makes `output` durable. Blocks.
     pub fn store_output(&self, batch: BatchNumber, output: &Blob) -> Result<()> {
-        self.hooks.check_disk_write()?;
+        self.volume.check_writable()?;
         self.outputs.write_file(batch, output, |file| self.insert_output(file))
     }
 
@@ -185,8 +202,10 @@ impl BucketStore {
         let sync_loops = self.peers.iter().map(|peer| self.run_sync_loop(peer));
         tokio::join!(
             self.run_maintenance_loop(),
+            self.run_retention_loop(),
             self.run_archive_loop(),
-            self.run_orphan_scan_loop(),
+            self.run_archive_probe_loop(),
+            self.run_archive_scan_loop(),
             self.run_refill_loop(),
             futures_util::future::join_all(sync_loops),
         );

@@ -1,9 +1,10 @@
 //! The first tier: one file per exit output.
 //!
-//! A file holds the format version, the Borsh-encoded page headers, and the entries.
+//! A file holds the format version, the Borsh-encoded page headers, and the entries. A retained
+//! file also has the certificate after those.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Seek, Write};
+use std::io::{self, BufReader, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -11,6 +12,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use qmix_client::files::sync_directory;
+use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::blob::Blob;
 use qmix_protocol::certificate::BatchCertificate;
@@ -33,6 +35,50 @@ pub struct OutputFile {
 }
 
 impl OutputFile {
+    /// Returns `None` if the headers in the file at `path` are damaged.
+    pub fn load(path: PathBuf, batch: BatchNumber) -> Result<Option<Self>> {
+        let mut reader = BufReader::new(File::open(&path)?);
+        let version = u32::deserialize_reader(&mut reader).unwrap_or(FORMAT_VERSION);
+        ensure!(
+            version == FORMAT_VERSION,
+            "{} has format version {version}; this program reads version {FORMAT_VERSION}",
+            path.display()
+        );
+        match Vec::<PageHeader>::deserialize_reader(&mut reader) {
+            Ok(headers) => Ok(Some(Self {
+                batch,
+                table: BucketTable::from_headers(headers),
+                byte_count: reader.get_ref().metadata()?.len(),
+                entries_offset: reader.stream_position()?,
+                path,
+            })),
+            Err(error) if error.raw_os_error().is_some() => Err(error.into()),
+            Err(_) => Ok(None),
+        }
+    }
+
+    fn get_certificate_offset(&self) -> u64 {
+        let counts = self.table.headers().iter().map(|header| u64::from(header.entry_count));
+        self.entries_offset + counts.sum::<u64>() * BUCKET_ENTRY_BYTES as u64
+    }
+
+    /// Appends `certificate` without an fsync, and renames the file to `new_path`.
+    pub fn move_with_certificate(
+        &self,
+        certificate: &BatchCertificate,
+        new_path: &Path,
+    ) -> io::Result<()> {
+        let file = File::options().write(true).open(&self.path)?;
+        file.write_all_at(&encode(certificate), self.get_certificate_offset())?;
+        fs::rename(&self.path, new_path)
+    }
+
+    pub fn read_certificate(&self) -> io::Result<BatchCertificate> {
+        let mut file = File::open(&self.path)?;
+        file.seek(SeekFrom::Start(self.get_certificate_offset()))?;
+        BatchCertificate::deserialize_reader(&mut BufReader::new(file))
+    }
+
     /// Returns `None` if `bucket` has no such page, and an error if the file is damaged.
     pub fn read_page(
         &self,
@@ -53,6 +99,21 @@ impl OutputFile {
     }
 }
 
+pub fn get_file_path(directory: &Path, batch: BatchNumber) -> PathBuf {
+    directory.join(format!("{batch}.{EXTENSION}"))
+}
+
+/// Returns the batch and the path of each output file in `directory`.
+pub fn list_files(directory: &Path) -> io::Result<Vec<(BatchNumber, PathBuf)>> {
+    let parse_path = |path: PathBuf| {
+        let batch = BatchNumber(path.file_stem()?.to_str()?.parse().ok()?);
+        (path == get_file_path(directory, batch)).then_some((batch, path))
+    };
+    fs::read_dir(directory)?
+        .filter_map(|entry| entry.map(|entry| parse_path(entry.path())).transpose())
+        .collect()
+}
+
 pub struct OutputDirectory {
     path: PathBuf,
     /// Makes a file's creation or removal atomic with the change of its entry in memory.
@@ -67,39 +128,15 @@ impl OutputDirectory {
         Ok(Self { path: path.into(), change_lock: Mutex::default() })
     }
 
-    fn get_path(&self, batch: BatchNumber) -> PathBuf {
-        self.path.join(format!("{batch}.{EXTENSION}"))
-    }
-
     /// Reads the headers of every file. A file with damaged headers is removed, so that its batch
     /// is refilled.
     pub fn load_files(&self) -> Result<Vec<OutputFile>> {
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let path = entry?.path();
-            let stem = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-            let Some(batch) = stem.map(BatchNumber).filter(|&batch| path == self.get_path(batch))
-            else {
-                continue;
-            };
-            let mut reader = BufReader::new(File::open(&path)?);
-            let version = u32::deserialize_reader(&mut reader).unwrap_or(FORMAT_VERSION);
-            ensure!(
-                version == FORMAT_VERSION,
-                "{} has format version {version}; this program reads version {FORMAT_VERSION}",
-                path.display()
-            );
-            match Vec::<PageHeader>::deserialize_reader(&mut reader) {
-                Ok(headers) => files.push(OutputFile {
-                    batch,
-                    table: BucketTable::from_headers(headers),
-                    byte_count: reader.get_ref().metadata()?.len(),
-                    entries_offset: reader.stream_position()?,
-                    path,
-                }),
-                Err(error) if error.raw_os_error().is_some() => return Err(error.into()),
-                Err(error) => {
-                    tracing::warn!("removing the damaged file {}: {error}", path.display());
+        for (batch, path) in list_files(&self.path)? {
+            match OutputFile::load(path.clone(), batch)? {
+                Some(file) => files.push(file),
+                None => {
+                    tracing::warn!("removing {}, whose page headers are damaged", path.display());
                     fs::remove_file(path)?;
                 }
             }
@@ -116,7 +153,8 @@ impl OutputDirectory {
     ) -> Result<()> {
         let table = BucketTable::build(output);
         let prefix = encode(&(FORMAT_VERSION, table.headers()));
-        let (path, temporary_path) = (self.get_path(batch), self.path.join(TEMPORARY_NAME));
+        let (path, temporary_path) =
+            (get_file_path(&self.path, batch), self.path.join(TEMPORARY_NAME));
         let _guard = self.change_lock.lock().expect("no code panics under the lock");
         let write = || {
             let mut file = File::create(&temporary_path)?;
@@ -139,7 +177,7 @@ impl OutputDirectory {
         if !unregister() {
             return Ok(());
         }
-        let path = self.get_path(batch);
+        let path = get_file_path(&self.path, batch);
         // The open handle defers the slow release of the file's blocks until the lock is free.
         let _file = match File::open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qmix_protocol::BatchNumber;
+use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{
     MAX_READ_BATCH_COUNT, MAX_WAIT_MS, Page, ReadQuery, ReadReply, TARGET_REPLY_BYTES,
@@ -73,10 +74,50 @@ impl BucketStore {
                 break;
             }
         }
-        let pages = reply.pages;
         let floor = get_floor();
-        let is_deleted = pages.is_empty() && query.batch <= floor;
-        Ok(if is_deleted { ReadReply::DeletedThrough(floor) } else { ReadReply::Pages(pages) })
+        if !reply.pages.is_empty() || query.batch > floor {
+            return Ok(ReadReply::Pages(reply.pages));
+        }
+        let find = move |store: &Self| store.find_stored_batch(query.bucket, query.batch.next());
+        let next_batch = self.run_in_pool(&self.read_threads, find).await?;
+        let last_batch = next_batch.and_then(BatchNumber::previous).unwrap_or(floor);
+        Ok(ReadReply::DeletedThrough(last_batch.clamp(query.batch, floor)))
+    }
+
+    /// Returns the first batch from `first_batch` on of which some tier has a page of `bucket`.
+    fn find_stored_batch(
+        &self,
+        bucket: BucketIndex,
+        first_batch: BatchNumber,
+    ) -> Result<Option<BatchNumber>> {
+        let recent = self.lock_state().find_certified_batch(first_batch);
+        let record = self.backlog.list_records(bucket, first_batch, 1)?.pop();
+        let retained = self.retained_files.find_batch(first_batch);
+        Ok([recent, record.map(|record| record.range.first_batch), retained]
+            .into_iter()
+            .flatten()
+            .min())
+    }
+
+    /// Returns the last known certificate that names a directory version below `version`. It proves
+    /// that no batch up to its own has a tip for a mailbox that `version` added.
+    pub(super) fn find_certificate_before(&self, version: u64) -> Result<Option<BatchCertificate>> {
+        let (mut certificates, floors) = {
+            let state = self.lock_state();
+            (state.list_certificates(), state.floors.clone())
+        };
+        certificates.extend(self.backlog.find_certificate_before(version)?);
+        // A store that did not see the version change still has the pages that such a mailbox holds.
+        let directory = self.directory.borrow().clone();
+        let added = directory.mailboxes.iter().filter(|mailbox| mailbox.added_version == version);
+        if let Some((floor, bucket)) =
+            added.map(|item| (floors.get(item.bucket), item.bucket)).min()
+            && let Lookup::Found(page) = self.find_page(bucket, floor.next(), 0)?
+        {
+            certificates.push(page.certificate);
+        }
+        certificates.retain(|item| item.statement.directory_version < version);
+        Ok(certificates.into_iter().max_by_key(|item| item.statement.position.number))
     }
 
     /// Adds the next pages that are on this disk, and returns the archived object that follows them.
@@ -107,7 +148,10 @@ impl BucketStore {
             return Ok(page.map_or(Lookup::Missing, |page| Lookup::Found(page.into())));
         }
         let (record, encoding) = match self.backlog.find_page(bucket, batch, page_index)? {
-            None => return Ok(Lookup::Missing),
+            None => {
+                let page = self.retained_files.read_page(bucket, batch, page_index);
+                return Ok(page.map_or(Lookup::Missing, |page| Lookup::Found(page.into())));
+            }
             Some((object, None)) => return Ok(Lookup::Archived(object)),
             Some((record, Some(encoding))) => (record, encoding),
         };

@@ -100,9 +100,7 @@ impl BucketStore {
             // The tiers are searched in the order in which data moves.
             let state = self.lock_state();
             batch = batch.max(state.floors.get(range.bucket).next());
-            let certified = (state.recent.range(batch..))
-                .find(|(_, recent)| recent.get_certified_output().is_some());
-            let mut gap_end = certified.map_or(BatchNumber(u64::MAX), |(&batch, _)| batch);
+            let mut gap_end = state.find_certified_batch(batch).unwrap_or(BatchNumber(u64::MAX));
             drop(state);
             if batch > range.last_batch {
                 return Ok(None);
@@ -140,14 +138,14 @@ impl BucketStore {
         while let Some(chunk) =
             timeout(STALL_TIMEOUT, reader.read_chunk()).await.with_context(describe_stall)?
         {
-            if let Some(skipped_batch) = chunk.skipped_batch
+            if let Some(gap) = chunk.gaps.last()
                 && let Some(floor) = self.lock_state().floors.listed.get_mut(bucket.index())
             {
-                *floor = skipped_batch.max(*floor);
+                *floor = *gap.end().max(floor);
             }
             let pages = chunk.pages.into_iter().map(move |page| (bucket, page.page().clone()));
             self.run_blocking(|store| {
-                store.hooks.check_disk_write()?;
+                store.volume.check_writable()?;
                 store.backlog.insert_pages(pages)
             })
             .await?;

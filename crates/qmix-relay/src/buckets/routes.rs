@@ -62,6 +62,15 @@ impl BucketStore {
                     _ => Err((StatusCode::BAD_REQUEST, "a signature is invalid".into())),
                 }
             }
+            "acknowledged" => {
+                Ok(encode(&self.lock_acknowledgements().get_latest(&decode_request(body)?)))
+            }
+            "before" => {
+                let version = decode_request(body)?;
+                let find = move |store: &Self| store.find_certificate_before(version);
+                let reply = self.run_in_pool(&self.read_threads, find).await;
+                Ok(encode(&reply.map_err(|error| self.hide_error("reading pages", error))?))
+            }
             "sync" => Ok(encode(&self.answer_sync(&decode_request(body)?))),
             _ => Err((StatusCode::NOT_FOUND, format!("{operation:?} is not an operation"))),
         }

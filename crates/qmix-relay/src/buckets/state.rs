@@ -91,6 +91,16 @@ impl State {
         recent.get_certified_output().is_some()
     }
 
+    /// Returns the first batch from `first_batch` on that has a certified output file.
+    pub fn find_certified_batch(&self, first_batch: BatchNumber) -> Option<BatchNumber> {
+        let mut batches = self.recent.range(first_batch..);
+        batches.find_map(|(&batch, recent)| recent.get_certified_output().map(|_| batch))
+    }
+
+    pub fn list_certificates(&self) -> Vec<BatchCertificate> {
+        self.recent.values().filter_map(|recent| recent.certificate.as_deref().cloned()).collect()
+    }
+
     pub fn get_certified_output(
         &self,
         batch: BatchNumber,

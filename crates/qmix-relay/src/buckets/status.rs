@@ -10,15 +10,23 @@ use serde::{Deserialize, Serialize};
 
 use super::BucketStore;
 use super::archive::DEFAULT_QUOTA_BYTES;
+use super::backlog::BucketUsage;
 
 const MAX_LISTED_MAILBOX_COUNT: usize = 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct BucketStatus {
-    /// Output files and backlog on the relay's disk.
+    /// Output files, retained files and backlog on the relay's disk.
     pub stored_bytes: u64,
     pub archived_bytes: u64,
+    /// The part of `stored_bytes` that no mailbox needs, and that is deleted when space is short.
+    pub retained_bytes: u64,
+    /// The age of the oldest retained file.
+    pub retained_seconds: u64,
     pub latest_batch: BatchNumber,
+    /// Every mailbox has acknowledged the batches up to this one.
+    pub acknowledged_batch: BatchNumber,
     /// The store lacks nothing up to this batch. It is normally up to 20 s behind `latest_batch`.
     pub complete_batch: BatchNumber,
     /// The number of mailboxes that hold back the deletion of their bucket's backlog.
@@ -34,7 +42,7 @@ pub struct LaggingMailbox {
     pub bucket: BucketIndex,
     /// 0 if the mailbox has never acknowledged a batch of this cascade.
     pub acknowledged_batch: BatchNumber,
-    /// The size of the bucket's backlog and archive.
+    /// The size of the bucket's unacknowledged pages in the backlog and the archive.
     pub backlog_bytes: u64,
 }
 
@@ -55,13 +63,15 @@ impl BucketStore {
         let mut lagging_mailboxes: Vec<_> = (directory.mailboxes.iter())
             .filter(|mailbox| mailbox.state != MailboxState::Retired)
             .filter_map(|mailbox| {
-                let usage = usage.get(&mailbox.bucket)?;
+                let backlog_bytes = usage.get(&mailbox.bucket)?.count_unacknowledged_bytes();
                 let acknowledged_batch = table.get_batch(&mailbox.acknowledgement_key);
-                (acknowledged_batch <= floors.get(mailbox.bucket)).then(|| LaggingMailbox {
+                let is_lagging =
+                    backlog_bytes > 0 && acknowledged_batch <= floors.get(mailbox.bucket);
+                is_lagging.then(|| LaggingMailbox {
                     name: mailbox.name.clone(),
                     bucket: mailbox.bucket,
                     acknowledged_batch,
-                    backlog_bytes: usage.local_bytes + usage.archived_bytes,
+                    backlog_bytes,
                 })
             })
             .collect();
@@ -69,7 +79,13 @@ impl BucketStore {
         let lagging_mailbox_count = lagging_mailboxes.len();
         lagging_mailboxes.sort_by_key(|mailbox| Reverse(mailbox.backlog_bytes));
         lagging_mailboxes.truncate(MAX_LISTED_MAILBOX_COUNT);
-        let backlog_bytes: u64 = usage.values().map(|usage| usage.local_bytes).sum();
+        let local_bytes = usage.values().map(|usage| usage.local_bytes).sum::<u64>()
+            + self.retained_files.count_bytes();
+        // The archive takes the oldest pages, so the local ones are the last to be acknowledged.
+        let backlog_bytes: u64 = usage
+            .values()
+            .map(|usage| usage.local_bytes.min(usage.count_unacknowledged_bytes()))
+            .sum();
         let mut alarms = Vec::new();
         let quota_sum = DEFAULT_QUOTA_BYTES * u64::from(directory.bucket_count.max(128));
         if self.archive.is_none() && backlog_bytes > quota_sum {
@@ -78,12 +94,21 @@ impl BucketStore {
                 backlog_bytes >> 20
             ));
         }
+        let archived_bytes = usage.values().map(|usage| usage.archived_bytes).sum();
+        let needs_archive =
+            |usage: &BucketUsage| usage.count_unacknowledged_bytes() > usage.local_bytes;
+        if self.archive.is_none() && usage.values().any(needs_archive) {
+            alarms.push("unfetched entries are archived, but relay.toml has no [archive]".into());
+        }
         let mut state = self.lock_state();
         let files = state.recent.values().filter_map(|recent| recent.output.as_ref());
         state.status = BucketStatus {
-            stored_bytes: backlog_bytes + files.map(|file| file.byte_count).sum::<u64>(),
-            archived_bytes: usage.values().map(|usage| usage.archived_bytes).sum(),
+            stored_bytes: local_bytes + files.map(|file| file.byte_count).sum::<u64>(),
+            archived_bytes,
             latest_batch: self.group.get_latest_batch(),
+            retained_bytes: local_bytes - backlog_bytes,
+            retained_seconds: self.retained_files.get_oldest_age().as_secs(),
+            acknowledged_batch: floors.get_lowest(),
             complete_batch: state.complete_batch,
             lagging_mailbox_count,
             lagging_mailboxes,

@@ -33,6 +33,8 @@ pub struct RelayConfig {
     /// The rate in Mbit/s at which this machine can send to other relays, and receive from them.
     #[serde(default = "get_default_bandwidth")]
     pub bandwidth_mbit: NonZeroU32,
+    /// How long an exit member keeps acknowledged batches, if it has space. The default is 7 days.
+    pub retention_hours: Option<u32>,
     /// The directory's location and the keys that sign it, as in `client.toml`.
     pub network: ClientConfig,
     pub archive: Option<ArchiveConfig>,

@@ -36,6 +36,8 @@ const MEMBER_GAUGES: &[MemberGauge] = &[
     ("lying_members", "Members that attested a wrong digest",
         |m| Some(m.status.lying_members.len() as u64)),
     ("bucket_stored_bytes", "Bucket data on the disk", |m| Some(m.buckets.as_ref()?.stored_bytes)),
+    ("bucket_retained_bytes", "Stored bucket data that is deleted when space is short",
+        |m| Some(m.buckets.as_ref()?.retained_bytes)),
     ("bucket_archived_bytes", "Bucket data in the archive",
         |m| Some(m.buckets.as_ref()?.archived_bytes)),
     ("lagging_mailboxes", "Mailboxes that hold back deletion",

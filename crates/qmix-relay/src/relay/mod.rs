@@ -100,10 +100,15 @@ impl Relay {
         let find_transport = move |cascade| Some(handle.get_member(cascade)?.transport.clone());
         let acceptor = services.tls.build_peer_acceptor();
         scope.spawn_task(serve_peers(peer_listener, acceptor, find_transport));
+        let handle = relay.get_handle();
         scope.spawn_task(async move {
             loop {
                 tokio::time::sleep(DISK_CHECK_INTERVAL).await;
-                services.disk.measure_free_space();
+                let stores =
+                    handle.list_members().into_iter().filter_map(|member| member.buckets.clone());
+                services.disk.measure_free_space(
+                    stores.map(|store| store.get_status().retained_bytes).sum(),
+                );
             }
         });
         Ok(relay)

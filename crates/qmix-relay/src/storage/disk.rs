@@ -45,6 +45,8 @@ pub struct Disk {
 #[derive(Default)]
 struct State {
     free_bytes: u64,
+    /// Free and retained bytes.
+    usable_bytes: u64,
     history: VecDeque<(Instant, u64)>,
     last_error: Option<(Instant, String)>,
 }
@@ -74,7 +76,7 @@ impl Disk {
         }
         let state = Mutex::default();
         let disk = Self { directory: directory.into(), volume, state, _lock_file: lock_file };
-        disk.measure_free_space();
+        disk.measure_free_space(0);
         Ok(disk)
     }
 
@@ -107,12 +109,14 @@ impl Disk {
     }
 
     /// Updates the free space. A file system that cannot be queried counts as full.
-    pub fn measure_free_space(&self) {
+    /// The forecast counts `retained_bytes` as free, since they are deleted when space is short.
+    pub fn measure_free_space(&self, retained_bytes: u64) {
         let free_bytes = self.volume.measure_free_bytes().unwrap_or(0);
+        let usable_bytes = free_bytes.saturating_add(retained_bytes);
         let mut state = self.state.lock();
-        state.free_bytes = free_bytes;
+        (state.free_bytes, state.usable_bytes) = (free_bytes, usable_bytes);
         if state.history.back().is_none_or(|(time, _)| time.elapsed() >= HISTORY_INTERVAL) {
-            state.history.push_back((Instant::now(), free_bytes));
+            state.history.push_back((Instant::now(), usable_bytes));
         }
         if state.history.len() > HISTORY_LENGTH {
             state.history.pop_front();
@@ -126,10 +130,10 @@ impl Disk {
     pub fn get_status(&self) -> DiskStatus {
         let state = self.state.lock();
         let oldest = state.history.front().filter(|_| state.history.len() > 1);
-        let remaining_seconds = oldest.and_then(|(time, free_bytes)| {
+        let remaining_seconds = oldest.and_then(|(time, usable_bytes)| {
             let bytes_per_second =
-                free_bytes.saturating_sub(state.free_bytes) / time.elapsed().as_secs();
-            state.free_bytes.saturating_sub(LOW_FREE_BYTES).checked_div(bytes_per_second)
+                usable_bytes.saturating_sub(state.usable_bytes) / time.elapsed().as_secs();
+            state.usable_bytes.saturating_sub(LOW_FREE_BYTES).checked_div(bytes_per_second)
         });
         DiskStatus {
             free_bytes: state.free_bytes,

@@ -8,16 +8,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use qmix_crypto::IdentitySecret;
-use qmix_protocol::committee::Signer;
+use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{Cascade, Directory};
 use qmix_protocol::member::Member;
-use qmix_protocol::{CascadeId, GroupIndex, Input, Peer, Time};
+use qmix_protocol::{CascadeId, GroupIndex, Input, MemberIndex, Peer, Time};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::MemberHandle;
-use crate::buckets::BucketStore;
+use crate::buckets::{BucketStore, StoreConfig};
 use crate::config::RelayConfig;
 use crate::driver::{DriverParts, InputQueue, start_driver};
 use crate::gossip::Gossip;
@@ -178,21 +178,13 @@ impl Supervisor {
         let path = services.disk.get_cascade_directory(cascade.id);
         let load = {
             let (config, environment) = (config.clone(), services.environment.clone());
-            let (archive, directory) = (self.config.archive.clone(), self.directory.subscribe());
+            let is_exit = position.group.next().index() == config.committees.len();
+            let store = is_exit
+                .then(|| self.build_store_config(config.signer.committee.clone(), position.member));
             move || -> Result<_> {
                 let (storage, state) = MemberStorage::open(&path)
                     .with_context(|| format!("cannot load {}", path.display()))?;
-                let is_exit = position.group.next().index() == config.committees.len();
-                let buckets = is_exit.then(|| {
-                    let path = path.join("buckets");
-                    BucketStore::open(
-                        &path,
-                        archive.as_ref(),
-                        &config,
-                        directory,
-                        Arc::new(environment.volume),
-                    )
-                });
+                let buckets = store.map(BucketStore::open);
                 let member = Member::new(config.clone(), state, rand::random(), Time::default())?;
                 let member = (environment.build_member)(Box::new(member), &config);
                 Ok((storage, buckets.transpose()?, member))
@@ -230,6 +222,18 @@ impl Supervisor {
             member.scope.spawn_task(async move { drop(fetches.await) });
         }
         Ok(member)
+    }
+
+    fn build_store_config(&self, committee: Arc<Committee>, member: MemberIndex) -> StoreConfig {
+        StoreConfig {
+            path: self.services.disk.get_cascade_directory(committee.cascade).join("buckets"),
+            committee,
+            member,
+            archive: self.config.archive.clone(),
+            retention_hours: self.config.retention_hours,
+            directory: self.directory.subscribe(),
+            volume: self.services.environment.volume.clone(),
+        }
     }
 
     pub async fn stop_members(&mut self) {

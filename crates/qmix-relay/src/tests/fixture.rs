@@ -246,6 +246,7 @@ impl Network {
             thread_count: None,
             bandwidth_mbit: DEFAULT_BANDWIDTH_MBIT,
             network: ClientConfig::new(location, authorities),
+            retention_hours: None,
             archive: None,
             link_delay: None,
         }

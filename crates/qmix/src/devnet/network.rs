@@ -197,6 +197,7 @@ impl NetworkSpec {
                 thread_count: NonZeroUsize::new(thread_count.min(core_count)),
                 bandwidth_mbit: self.bandwidth_mbit.unwrap_or(DEFAULT_BANDWIDTH_MBIT),
                 network: build_client_config("../../directory.bin"),
+                retention_hours: None,
                 archive: self.bucket_quota_bytes.map(|bucket_quota_bytes| ArchiveConfig {
                     location: "archive".into(),
                     bucket_quota_bytes,

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rusqlite::{Connection, ErrorCode};
 use tokio::sync::watch;
 
-use super::{FORMAT_VERSION, SCHEMA};
+use super::{FORMAT_VERSION, OPTIONAL_SCHEMA, SCHEMA};
 
 pub struct Database {
     path: PathBuf,
@@ -68,6 +68,7 @@ impl Database {
             "{} has format version {version}; this program reads version {FORMAT_VERSION}",
             self.path.display()
         );
+        connection.execute_batch(OPTIONAL_SCHEMA)?;
         Ok(connection)
     }
 

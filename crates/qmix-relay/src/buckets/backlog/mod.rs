@@ -1,6 +1,7 @@
 //! The second tier, the index of the third, and the store's small durable state, in SQLite.
 
 mod database;
+mod releases;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -45,6 +46,16 @@ const SCHEMA: &str = "
     CREATE TABLE acknowledgements (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
     CREATE TABLE floors (value BLOB NOT NULL);
     CREATE TABLE certificates (value BLOB NOT NULL);";
+/// Tables that a file of the current format may lack. `last_certificates` has the last batch that
+/// names each directory version.
+const OPTIONAL_SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS last_certificates (
+        directory_version INTEGER PRIMARY KEY, batch INTEGER NOT NULL, value BLOB NOT NULL
+    );
+    CREATE TABLE IF NOT EXISTS releases (
+        bucket INTEGER, hour INTEGER, last_batch INTEGER NOT NULL, byte_count INTEGER NOT NULL,
+        unix_seconds INTEGER NOT NULL, PRIMARY KEY (bucket, hour)
+    ) WITHOUT ROWID;";
 const RECORD_COLUMNS: &str =
     "bucket, first_batch, last_batch, page_index, page_count, byte_count, is_archived";
 
@@ -72,6 +83,14 @@ pub struct Snapshot {
 pub struct BucketUsage {
     pub local_bytes: u64,
     pub archived_bytes: u64,
+    /// The part of the two that every mailbox has acknowledged.
+    pub retained_bytes: u64,
+}
+
+impl BucketUsage {
+    pub fn count_unacknowledged_bytes(&self) -> u64 {
+        (self.local_bytes + self.archived_bytes).saturating_sub(self.retained_bytes)
+    }
 }
 
 /// Every method blocks, and every change is durable when it returns. A method that finds the file
@@ -115,7 +134,6 @@ impl Backlog {
         })
     }
 
-    /// Saves `snapshot`, and deletes the local pages up to its floors.
     pub fn save_snapshot(&self, snapshot: &Snapshot) -> Result<()> {
         self.run_transaction(|connection| {
             connection.execute_batch("DELETE FROM floors; DELETE FROM certificates")?;
@@ -123,21 +141,38 @@ impl Backlog {
             connection
                 .execute("INSERT INTO floors VALUES (?1), (?1)", [encode(&snapshot.floors)])?;
             let mut insert = connection.prepare_cached("INSERT INTO certificates VALUES (?1)")?;
+            let mut raise_last = connection.prepare_cached(
+                "INSERT INTO last_certificates VALUES (?1, ?2, ?3)
+                 ON CONFLICT DO UPDATE SET batch = ?2, value = ?3 WHERE batch < ?2",
+            )?;
             for certificate in &snapshot.certificates {
-                insert.execute([encode(certificate)])?;
+                let (statement, value) = (&certificate.statement, encode(certificate));
+                insert.execute([&value])?;
+                raise_last.execute((
+                    statement.directory_version,
+                    statement.position.number.0,
+                    value,
+                ))?;
             }
             let mut insert =
                 connection.prepare_cached("REPLACE INTO acknowledgements VALUES (?1, ?2)")?;
             for acknowledgement in &snapshot.acknowledgements {
                 insert.execute(params![acknowledgement.key, encode(acknowledgement)])?;
             }
-            let mut delete = connection.prepare_cached(
-                "DELETE FROM records WHERE bucket = ?1 AND is_archived = 0 AND last_batch <= ?2",
-            )?;
-            for (bucket, floor) in snapshot.floors.iter() {
-                delete.execute(params![bucket.0, floor.0])?;
-            }
             Ok(())
+        })
+    }
+
+    /// Returns the last saved certificate that names a directory version below `version`.
+    pub fn find_certificate_before(&self, version: u64) -> Result<Option<BatchCertificate>> {
+        self.0.run_operation(|connection| {
+            let mut select = connection.prepare_cached(
+                "SELECT value FROM last_certificates WHERE directory_version < ?1
+                 ORDER BY directory_version DESC LIMIT 1",
+            )?;
+            let value: Option<Vec<u8>> =
+                select.query_row([version.min(i64::MAX as u64)], |row| row.get(0)).optional()?;
+            Ok(value.and_then(|value| borsh::from_slice(&value).ok()))
         })
     }
 
@@ -254,11 +289,16 @@ impl Backlog {
     pub fn get_usage(&self) -> Result<BTreeMap<BucketIndex, BucketUsage>> {
         self.0.run_operation(|connection| {
             let mut select = connection.prepare_cached(
-                "SELECT bucket, sum(byte_count * NOT is_archived), sum(byte_count * is_archived)
+                "SELECT bucket, sum(byte_count * NOT is_archived), sum(byte_count * is_archived),
+                 (SELECT coalesce(sum(byte_count), 0) FROM releases WHERE bucket = usage.bucket)
                  FROM usage WHERE byte_count > 0 GROUP BY bucket",
             )?;
             let read_usage = |row: &Row| {
-                let usage = BucketUsage { local_bytes: row.get(1)?, archived_bytes: row.get(2)? };
+                let usage = BucketUsage {
+                    local_bytes: row.get(1)?,
+                    archived_bytes: row.get(2)?,
+                    retained_bytes: row.get(3)?,
+                };
                 Ok((BucketIndex(row.get(0)?), usage))
             };
             Ok(select.query_map([], read_usage)?.collect::<Result<_, _>>()?)

@@ -105,12 +105,37 @@ async fn objects_of_a_lost_backlog_are_deleted_once_they_are_acknowledged() {
     group.fetch_and_acknowledge(2).await;
     assert!(has_object("member-0/bucket-1"));
 
-    group.limits.orphan_scan_interval = Duration::from_millis(100);
+    group.limits.archive_scan_interval = Duration::from_millis(100);
     // With this quota, the member uploads no object again.
     group.archive.as_mut().unwrap().bucket_quota_bytes = u64::MAX;
     group.start_store(0);
     wait_until("the acknowledged object is deleted", || !has_object("member-0/bucket-1")).await;
     assert!(has_object("member-0/bucket-0"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_archive_is_reported_and_refilled_before_any_read() {
+    let mut group = start_with_archive(1);
+    group.add_batch(&[(0, 20)]);
+    group.wait_until_settled(ALL_MEMBERS).await;
+    group.wait_for_stores("the quota holds", [0], is_within_quota).await;
+    group.stop_store(0).await;
+    let archive = group.archive.take().unwrap();
+    group.start_store(0);
+    let has_alarm =
+        |store: &BucketStore| store.get_status().alarms.concat().contains("no [archive]");
+    group.wait_for_stores("the missing table is reported", [0], has_alarm).await;
+
+    group.stop_store(0).await;
+    let location = group.root.path().join("empty-archive");
+    group.archive = Some(ArchiveConfig { location: location.display().to_string(), ..archive });
+    group.start_store(0);
+    wait_until("the object is uploaded again", || {
+        !list_files(&location).iter().all(|path| path.extension().is_none())
+    })
+    .await;
+    super::refill::stop_other_stores(&mut group).await;
+    group.expect_tips(&mut group.start_newsroom(0)).await;
 }
 
 type Objects = Arc<Mutex<BTreeMap<String, Bytes>>>;

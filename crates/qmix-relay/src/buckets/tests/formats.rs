@@ -9,8 +9,8 @@ use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::Acknowledgement;
 
 use super::harness::{ALL_MEMBERS, CASCADE, Group, TIMEOUT, get_key, list_files, wait_until};
+use crate::buckets::ArchiveConfig;
 use crate::buckets::state::Floors;
-use crate::buckets::{ArchiveConfig, BucketStore};
 
 fn get_sample_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/buckets")
@@ -91,8 +91,7 @@ async fn newer_output_format_is_refused() {
     copy_files(&get_sample_directory(), group.root.path());
     let path = group.get_path(0);
     std::fs::write(path.join("outputs/4.output"), 2u32.to_le_bytes()).unwrap();
-    let (directory, hooks) = (group.directory.subscribe(), group.members[0].clone());
-    let error = BucketStore::open(&path, None, &group.configs[0], directory, hooks).err().unwrap();
+    let error = group.open_store(0).err().unwrap();
     assert!(format!("{error:#}").contains("format version 2"), "{error:#}");
 }
 

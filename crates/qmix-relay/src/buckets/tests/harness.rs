@@ -12,6 +12,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use object_store::aws::AmazonS3Builder;
+use qmix_client::buckets::{BucketChunk, BucketReader, ExitGroup};
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox, NewsroomKey};
 use qmix_crypto::{
     BUCKET_ENTRY_BYTES, Digest, IdentitySecret, SealContext, TipId, aggregate_bls, seal_tip,
@@ -31,12 +32,11 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::buckets::archive::Archive;
-use crate::buckets::{ArchiveConfig, BucketStore, Limits};
-use crate::hooks::RelayHooks;
+use crate::buckets::{ArchiveConfig, BucketStore, Limits, StoreConfig};
 use crate::https::server::{Server, ServerLimits};
 use crate::net::listener::bind_listener;
 use crate::net::tls::TlsIdentity;
+use crate::storage::Volume;
 
 pub const CASCADE: CascadeId = CascadeId(3);
 pub const NETWORK: Digest = Digest([9; 32]);
@@ -48,9 +48,12 @@ pub const TIMEOUT: Duration = Duration::from_secs(90);
 pub const TEST_LIMITS: Limits = Limits {
     maintenance_interval: Duration::from_millis(100),
     refill_interval: Duration::from_millis(200),
-    orphan_scan_interval: Duration::from_secs(3600),
+    archive_probe_interval: Duration::from_secs(3600),
+    archive_scan_interval: Duration::from_secs(3600),
     max_output_age: Duration::from_millis(500),
     max_output_bytes: 1 << 30,
+    retention: Duration::ZERO,
+    reserved_bytes: 0,
 };
 
 /// What a member does to its answers.
@@ -67,7 +70,12 @@ pub enum Behavior {
     OmitBatch,
     /// Serves the next bucket instead of the requested one.
     SwapBucket,
+    /// Also denies that any batch predates a mailbox.
     ClaimDeleted,
+    /// Claims that the latest batch predates every mailbox, with its certificate or a forged one.
+    ClaimUnopened {
+        is_forged: bool,
+    },
     /// Serves one batch of each request.
     Truncate,
     DropAcknowledgements,
@@ -79,11 +87,17 @@ pub struct Member {
     store: Mutex<Option<Arc<BucketStore>>>,
     pub behavior: Mutex<Behavior>,
     pub is_disk_full: AtomicBool,
+    /// `None` is unlimited.
+    pub free_bytes: Mutex<Option<u64>>,
     pub read_count: AtomicUsize,
 }
 
-impl RelayHooks for Member {
-    fn check_disk_write(&self) -> std::io::Result<()> {
+impl Volume for Member {
+    fn measure_free_bytes(&self) -> std::io::Result<u64> {
+        Ok(self.free_bytes.lock().unwrap().unwrap_or(u64::MAX))
+    }
+
+    fn check_writable(&self) -> std::io::Result<()> {
         let is_full = self.is_disk_full.load(Ordering::Relaxed);
         if is_full { Err(std::io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
@@ -112,6 +126,12 @@ async fn serve_request(
         (Behavior::Stale, "certificate") => return Ok(encode(&None::<BatchCertificate>)),
         (Behavior::ClaimDeleted, "read") => {
             return Ok(encode(&ReadReply::DeletedThrough(BatchNumber(u64::MAX))));
+        }
+        (Behavior::ClaimDeleted, "before") => return Ok(encode(&None::<BatchCertificate>)),
+        (Behavior::ClaimUnopened { is_forged }, "before") => {
+            let mut certificate = store.find_certificate_before(u64::MAX).unwrap().unwrap();
+            certificate.statement.directory_version *= u64::from(!is_forged);
+            return Ok(encode(&Some(certificate)));
         }
         (Behavior::DropAcknowledgements, "acknowledge") => return Ok(Vec::new()),
         _ => {}
@@ -254,19 +274,22 @@ impl Group {
         self.root.path().join(format!("member-{member}"))
     }
 
-    pub fn start_store(&mut self, member: usize) {
-        let open_archive = |config| {
-            Archive::open(config, &self.configs[member].signer, || self.s3_builder.clone())
+    pub fn open_store(&self, member: usize) -> anyhow::Result<Arc<BucketStore>> {
+        let signer = &self.configs[member].signer;
+        let config = StoreConfig {
+            path: self.get_path(member),
+            committee: signer.committee.clone(),
+            member: signer.index,
+            archive: self.archive.clone(),
+            retention_hours: None,
+            directory: self.directory.subscribe(),
+            volume: self.members[member].clone(),
         };
-        let store = BucketStore::open_with_limits(
-            &self.get_path(member),
-            self.archive.as_ref().map(open_archive).transpose().unwrap(),
-            &self.configs[member],
-            self.directory.subscribe(),
-            self.members[member].clone(),
-            self.limits,
-        );
-        let store = store.unwrap();
+        BucketStore::open_with_limits(config, self.limits, || self.s3_builder.clone())
+    }
+
+    pub fn start_store(&mut self, member: usize) {
+        let store = self.open_store(member).unwrap();
         self.store_tasks[member].spawn(store.clone().run());
         *self.members[member].store.lock().unwrap() = Some(store);
     }
@@ -370,6 +393,34 @@ impl Group {
         let batch = self.build_batch(tip_counts);
         let is_running = |&member: &usize| !self.store_tasks[member].is_empty();
         self.deliver_batch(&batch, ALL_MEMBERS.filter(is_running));
+    }
+
+    pub fn connect_client(&self) -> Arc<ExitGroup> {
+        let MemberConfig { signer, directory, .. } = &self.configs[0];
+        Arc::new(ExitGroup::new(signer.committee.clone(), &directory.cascades[0].groups[0], None))
+    }
+
+    /// Reads bucket 0 from batch 1 on, for a mailbox with `added_version`.
+    pub fn start_reader(&self, client: Arc<ExitGroup>, added_version: u64) -> BucketReader {
+        BucketReader::start_for_mailbox(
+            client,
+            BucketIndex(0),
+            added_version,
+            BatchNumber(1),
+            128 << 20,
+        )
+    }
+
+    /// Returns what `reader` yields up to the last batch.
+    pub async fn read_to_end(&self, reader: &mut BucketReader) -> BucketChunk {
+        let mut total = BucketChunk::default();
+        while total.completed_batch < self.last_batch {
+            let chunk = timeout(TIMEOUT, reader.read_chunk()).await.unwrap().unwrap();
+            total.completed_batch = chunk.completed_batch;
+            total.pages.extend(chunk.pages);
+            total.gaps.extend(chunk.gaps);
+        }
+        total
     }
 
     pub fn start_newsroom(&self, mailbox: usize) -> Newsroom {

@@ -1,4 +1,4 @@
-//! Prints the catch-up times in `docs/newsrooms.md`, which has the command.
+//! Prints the download times in `docs/newsrooms.md`, which has the command.
 
 use std::time::{Duration, Instant};
 
@@ -52,4 +52,26 @@ async fn measure_catch_up_on_large_batches() {
 #[ignore = "a measurement that writes 5 GB"]
 async fn measure_catch_up_on_small_batches() {
     measure_catch_up(20_000, 50).await;
+}
+
+/// Prints the time from a batch's certificate until a reader has all of its 24 pages. Each request
+/// takes a round trip of 600 ms to reach its store. Two members stall from batch 6 on.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn measure_delivery_past_stalling_members() {
+    let mut group = Group::start_shared(2);
+    let round_trip = Duration::from_millis(600);
+    ALL_MEMBERS.for_each(|member| group.set_behavior(member, Behavior::Delay(round_trip)));
+    let mut reader = group.start_reader(group.connect_client(), 1);
+    for number in 1..=10 {
+        let batch = group.build_batch(&[(0, 6000)]);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if number == 6 {
+            [1, 4].into_iter().for_each(|member| group.set_behavior(member, Behavior::Stall));
+        }
+        group.deliver_batch(&batch, [0]);
+        let start_time = Instant::now();
+        group.read_to_end(&mut reader).await;
+        println!("batch {number}: {:.2?}", start_time.elapsed());
+    }
 }

@@ -8,3 +8,5 @@ mod formats;
 mod harness;
 mod measurements;
 mod refill;
+mod requests;
+mod retention;

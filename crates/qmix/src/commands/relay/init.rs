@@ -1,6 +1,5 @@
 //! `qmix relay init`.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{self, PathBuf};
 
@@ -13,7 +12,10 @@ use qmix_relay::RelayConfig;
 use qmix_relay::config::DEFAULT_BANDWIDTH_MBIT;
 use qmix_relay::identity_file::{read_identity_file, write_identity_file};
 
+use super::host::Host;
+use super::{CONFIG_FILE, DESCRIPTOR_FILE};
 use crate::authority::write_descriptor;
+use crate::outln;
 
 const IDENTITY_FILE: &str = "identity.key";
 
@@ -30,7 +32,7 @@ pub struct Arguments {
     name: String,
     /// The DNS name or IP address at which others reach this machine
     #[arg(long)]
-    host: String,
+    host: Host,
     /// The TCP port for other relays
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     peer_port: u16,
@@ -48,7 +50,7 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> Result<()> {
         let (config_path, identity_path) =
-            (self.dir.join("relay.toml"), self.dir.join(IDENTITY_FILE));
+            (self.dir.join(CONFIG_FILE), self.dir.join(IDENTITY_FILE));
         ensure!(!config_path.exists(), FileError::Exists { path: config_path });
         let config = self.build_config()?;
         let data_directory = path::absolute(self.dir.join(&config.data_directory))?;
@@ -72,26 +74,32 @@ impl Arguments {
         let descriptor = RelayDescriptor {
             name: self.name.clone(),
             identity: identity.get_public(),
-            peer_address: self.format_address(self.peer_port),
-            public_address: self.format_address(self.public_port),
+            peer_address: self.host.format_address(self.peer_port),
+            public_address: self.host.format_address(self.public_port),
         };
         descriptor.validate().map_err(|reason| anyhow!(reason))?;
         if !has_identity {
             write_identity_file(&identity_path, &identity)?;
         }
-        let descriptor_path = self.dir.join("descriptor.toml");
+        let descriptor_path = self.dir.join(DESCRIPTOR_FILE);
         write_descriptor(&descriptor_path, descriptor)?;
         config.save(&config_path)?;
 
-        println!(
+        outln!(
             "Relay {:?} has fingerprint {}.",
             self.name,
             identity.get_public().compute_fingerprint()
         );
-        println!("1. Back up {} and keep it secret.", identity_path.display());
-        println!("2. Send {} to the directory authority.", descriptor_path.display());
-        println!("3. Open TCP ports {} and {}.", self.peer_port, self.public_port);
-        println!("4. Run: qmix relay run --config {}", config_path.display());
+        outln!("1. Back up {} and keep it secret.", identity_path.display());
+        outln!("2. Send {} to the directory authority.", descriptor_path.display());
+        outln!("3. Open TCP ports {} and {}.", self.peer_port, self.public_port);
+        outln!("4. Run: qmix relay run --config {}", config_path.display());
+        if has_identity {
+            outln!(
+                "The new {CONFIG_FILE} has no [archive] or other settings. To keep those of an \
+                 existing relay, use `qmix relay move`."
+            );
+        }
         Ok(())
     }
 
@@ -101,37 +109,20 @@ impl Arguments {
         if let DirectoryLocation::Path(path) = &mut network.directory {
             *path = path::absolute(&path)?;
         }
-        // A public address may be translated, so only a loopback address is bound directly.
-        let listen_ip: IpAddr = match self.parse_host_ip() {
-            Some(ip) if ip.is_loopback() => ip,
-            Some(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
         Ok(RelayConfig {
             identity_key_file: IDENTITY_FILE.into(),
             data_directory: self
                 .data_directory
                 .as_ref()
                 .map_or(Ok("data".into()), path::absolute)?,
-            peer_listen_address: SocketAddr::new(listen_ip, self.peer_port),
-            public_listen_address: SocketAddr::new(listen_ip, self.public_port),
+            peer_listen_address: self.host.get_listen_address(self.peer_port),
+            public_listen_address: self.host.get_listen_address(self.public_port),
             thread_count: None,
             bandwidth_mbit: self.bandwidth_mbit,
             network,
+            retention_hours: None,
             archive: None,
             link_delay: None,
         })
-    }
-
-    fn parse_host_ip(&self) -> Option<IpAddr> {
-        self.host.trim_matches(['[', ']']).parse().ok()
-    }
-
-    fn format_address(&self, port: u16) -> String {
-        self.parse_host_ip().map_or_else(
-            || format!("{}:{port}", self.host),
-            |ip| SocketAddr::new(ip, port).to_string(),
-        )
     }
 }

@@ -1,12 +1,17 @@
 //! `qmix relay`.
 
+mod host;
 mod init;
+mod relocate;
 
 use std::path::PathBuf;
 
 use qmix_relay::{Environment, RelayConfig};
 
 use crate::exit::{ExitStatus, WithExitStatus};
+
+const CONFIG_FILE: &str = "relay.toml";
+const DESCRIPTOR_FILE: &str = "descriptor.toml";
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -18,6 +23,8 @@ pub struct Arguments {
 enum Command {
     /// Create a relay's identity key, configuration and public descriptor
     Init(init::Arguments),
+    /// Change a relay's host or ports, and keep its identity and all other settings
+    Move(relocate::Arguments),
     /// Run a relay until SIGINT or SIGTERM
     Run {
         /// The relay's configuration file
@@ -31,8 +38,17 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         match self.command {
             Command::Init(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
+            Command::Move(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
             Command::Run { config } => {
                 let config = RelayConfig::load(&config).with_exit_status(ExitStatus::BadInput)?;
+                if let Some(archive) = &config.archive {
+                    let runtime =
+                        tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                    let result = runtime.block_on(archive.check_location());
+                    // A write to a network file system may never return.
+                    runtime.shutdown_background();
+                    result.with_exit_status(ExitStatus::BadInput)?;
+                }
                 qmix_relay::run_relay(Environment::new(&config), config)
             }
         }

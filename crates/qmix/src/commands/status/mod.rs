@@ -6,7 +6,6 @@ mod report;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::{console, errln};
 pub use diagnosis::Answers;
 use diagnosis::diagnose_network;
 use report::Health;
@@ -49,7 +49,7 @@ impl Arguments {
         let config = ClientConfig::load(&self.config).with_exit_status(ExitStatus::BadInput)?;
         let loaded = load_directory(&config).await?;
         if let Some(warning) = loaded.warning {
-            eprintln!("warning: using the cached directory: {warning}");
+            errln!("warning: using the cached directory: {warning}");
         }
         let relays = loaded.directory.cascades.iter().flat_map(Cascade::iter_members);
         let answers = query_relays(relays, config.proxy).await;
@@ -58,7 +58,7 @@ impl Arguments {
             true => serde_json::to_string(&report)? + "\n",
             false => report.format_text(self.all),
         };
-        std::io::stdout().write_all(text.as_bytes())?;
+        console::write_output(&text)?;
         let down_count = report.cascades.iter().filter(|item| item.health == Health::Down).count();
         ensure!(down_count == 0, "{down_count} of {} cascades are down", report.cascades.len());
         Ok(())

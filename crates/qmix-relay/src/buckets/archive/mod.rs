@@ -2,61 +2,36 @@
 //!
 //! An object holds the format version and the Borsh-encoded pages of one [`Record`].
 
-use std::path::Path;
+mod health;
+mod location;
+mod scan;
+
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
 use object_store::{ObjectStore, ObjectStoreExt};
-use qmix_client::files::create_directory;
-use qmix_protocol::BatchNumber;
-use qmix_protocol::committee::Signer;
+use qmix_protocol::committee::Committee;
 use qmix_protocol::context::encode;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{MAX_READ_BATCH_COUNT, MAX_REPLY_BYTES, Page, TARGET_REPLY_BYTES};
-use serde::{Deserialize, Serialize};
+use qmix_protocol::{BatchNumber, MemberIndex};
 use tokio::time::sleep;
+
+pub use location::{ArchiveConfig, DEFAULT_QUOTA_BYTES};
 
 use super::BucketStore;
 use super::backlog::Record;
 use super::read::Lookup;
-use super::state::{BucketRange, Floors};
+use super::state::BucketRange;
 
 const FORMAT_VERSION: u32 = 1;
-const S3_SCHEME: &str = "s3://";
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Limits on the work for one bucket in one round, so that a flooded bucket delays no other.
 const ROUND_RECORD_COUNT: usize = 4096;
 const ROUND_OBJECT_COUNT: usize = 256;
-pub(super) const DEFAULT_QUOTA_BYTES: u64 = 8 << 20;
-
-/// The `[archive]` table of a relay's configuration.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ArchiveConfig {
-    /// A directory, or `s3://BUCKET/PREFIX` with the endpoint and the credentials in the `AWS_*`
-    /// environment variables. Several relays may share a location.
-    pub location: String,
-    /// A bucket whose backlog exceeds this size moves its oldest entries to the archive.
-    #[serde(default = "get_default_quota")]
-    pub bucket_quota_bytes: u64,
-}
-
-fn get_default_quota() -> u64 {
-    DEFAULT_QUOTA_BYTES
-}
-
-impl ArchiveConfig {
-    /// Makes a relative path in `location` relative to `base_directory`.
-    pub fn resolve_location(&mut self, base_directory: &Path) {
-        if !self.location.contains("://") {
-            self.location = base_directory.join(&self.location).to_string_lossy().into_owned();
-        }
-    }
-}
 
 pub(super) struct Archive {
     objects: Box<dyn ObjectStore>,
@@ -68,37 +43,24 @@ impl Archive {
     /// `s3_builder` has the endpoint and the credentials for an S3 location.
     pub fn open(
         config: &ArchiveConfig,
-        signer: &Signer,
+        committee: &Committee,
+        member: MemberIndex,
         s3_builder: impl FnOnce() -> AmazonS3Builder,
     ) -> Result<Self> {
-        let location = &config.location;
-        let describe = || format!("cannot use the archive location {location:?}");
-        let (objects, prefix): (Box<dyn ObjectStore>, _) = match location.strip_prefix(S3_SCHEME) {
-            Some(address) => {
-                let (name, prefix) = address.split_once('/').unwrap_or((address, ""));
-                // Not every S3-compatible server has the request that deletes several objects.
-                let builder = s3_builder().with_bucket_name(name).with_disable_bulk_delete(true);
-                (Box::new(builder.build().with_context(describe)?), prefix)
-            }
-            None if location.is_empty() || location.contains("://") => {
-                bail!("the archive location {location:?} is neither a path nor an {S3_SCHEME} URL")
-            }
-            None => {
-                create_directory(location.as_ref(), 0o777).with_context(describe)?;
-                let directory =
-                    LocalFileSystem::new_with_prefix(location).with_context(describe)?;
-                (Box::new(directory.with_fsync(true)), "")
-            }
-        };
-        let (network, cascade) = (signer.committee.network, signer.committee.cascade);
-        let prefix = format!("{prefix}/{network:.16}/cascade-{cascade}/member-{}", signer.index);
+        let objects = config.open_location(s3_builder)?;
+        let prefix =
+            format!("{:.16}/cascade-{}/member-{member}", committee.network, committee.cascade);
         Ok(Self { objects, prefix, quota_bytes: config.bucket_quota_bytes })
+    }
+
+    fn get_bucket_path(&self, bucket: BucketIndex) -> ObjectPath {
+        format!("{}/bucket-{bucket}", self.prefix).into()
     }
 
     fn get_path(&self, object: &Record) -> ObjectPath {
         let BucketRange { bucket, first_batch, last_batch } = object.range;
         let name = format!("{first_batch}-{last_batch}-{}.pages", object.page_index);
-        format!("{}/bucket-{bucket}/{name}", self.prefix).into()
+        self.get_bucket_path(bucket).join(name)
     }
 
     pub async fn download_object(&self, object: &Record) -> Result<Vec<Page>> {
@@ -130,29 +92,6 @@ impl Archive {
             Err(error) => Err(error.into()),
         }
     }
-
-    /// Lists this member's objects, and deletes those that end at or below their bucket's floor.
-    async fn delete_obsolete_objects(&self, floors: &Floors) -> Result<()> {
-        let prefix = ObjectPath::from(self.prefix.as_str());
-        let mut objects = self.objects.list(Some(&prefix));
-        while let Some(object) = objects.try_next().await? {
-            let name = object.location.as_ref().strip_prefix(prefix.as_ref());
-            if let Some((bucket, last_batch)) = name.and_then(parse_object_name)
-                && last_batch <= floors.get(bucket)
-            {
-                self.delete_path(&object.location).await?;
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Returns the bucket and the last batch in the part of [`Archive::get_path`] after the prefix.
-fn parse_object_name(name: &str) -> Option<(BucketIndex, BatchNumber)> {
-    let (bucket, numbers) =
-        name.strip_prefix("/bucket-")?.strip_suffix(".pages")?.split_once('/')?;
-    let last_batch = numbers.split('-').nth(1)?;
-    Some((BucketIndex(bucket.parse().ok()?), BatchNumber(last_batch.parse().ok()?)))
 }
 
 impl BucketStore {
@@ -174,20 +113,7 @@ impl BucketStore {
         let Some(archive) = &self.archive else { return };
         loop {
             sleep(self.limits.maintenance_interval).await;
-            self.record_outcome("archiving", self.update_archive(archive).await);
-        }
-    }
-
-    /// Deletes the objects whose index was lost with a backlog, once no mailbox needs them.
-    pub(super) async fn run_orphan_scan_loop(&self) {
-        let Some(archive) = &self.archive else { return };
-        loop {
-            sleep(self.limits.orphan_scan_interval).await;
-            let floors = self.lock_state().floors.clone();
-            // This raises no alarm: nothing else needs the permission to list objects.
-            if let Err(error) = archive.delete_obsolete_objects(&floors).await {
-                tracing::warn!("cannot delete orphaned archive objects: {error:#}");
-            }
+            self.record_archive_outcome("archiving", self.update_archive(archive).await);
         }
     }
 
@@ -207,7 +133,7 @@ impl BucketStore {
                 uploads.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
             let uploaded: Vec<_> = uploaded.into_iter().flatten().collect();
             self.run_blocking(move |store| {
-                store.hooks.check_disk_write()?;
+                store.volume.check_writable()?;
                 store.backlog.insert_objects(&uploaded)
             })
             .await?;
@@ -222,7 +148,8 @@ impl BucketStore {
         for (bucket, usage) in self.backlog.get_usage()? {
             if usage.archived_bytes > 0 {
                 let objects = self.backlog.list_oldest_records(bucket, true, ROUND_OBJECT_COUNT)?;
-                let is_obsolete = |object: &Record| object.range.last_batch <= floors.get(bucket);
+                let expired_batch = self.backlog.get_expired_batch(bucket)?.min(floors.get(bucket));
+                let is_obsolete = |object: &Record| object.range.last_batch <= expired_batch;
                 obsolete.extend(objects.into_iter().filter(is_obsolete));
             }
             if usage.local_bytes > quota_bytes {

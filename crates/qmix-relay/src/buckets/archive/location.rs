@@ -1,0 +1,135 @@
+//! The archive's configuration, and the check that its location works.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt};
+use qmix_client::files::create_directory;
+use serde::{Deserialize, Serialize};
+
+const S3_SCHEME: &str = "s3://";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const DEFAULT_QUOTA_BYTES: u64 = 8 << 20;
+
+/// The `[archive]` table of a relay's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// A directory, or `s3://BUCKET/PREFIX` with the endpoint and the credentials in the `AWS_*`
+    /// environment variables. Several relays may share a location.
+    pub location: String,
+    /// A bucket whose backlog exceeds this size moves its oldest entries to the archive.
+    #[serde(default = "get_default_quota")]
+    pub bucket_quota_bytes: u64,
+}
+
+fn get_default_quota() -> u64 {
+    DEFAULT_QUOTA_BYTES
+}
+
+impl ArchiveConfig {
+    /// Makes a relative path in `location` relative to `base_directory`.
+    pub fn resolve_location(&mut self, base_directory: &Path) {
+        if !self.location.contains("://") {
+            self.location = base_directory.join(&self.location).to_string_lossy().into_owned();
+        }
+    }
+
+    /// Fails if the location rejects this configuration. An outage is only logged: relays may share a
+    /// location, and must be able to restart without it.
+    pub async fn check_location(&self) -> Result<()> {
+        let objects = self.open_location(AmazonS3Builder::from_env)?;
+        match probe_location(&objects).await.with_context(|| self.describe_failure()) {
+            Err(error) if find_misconfiguration(&error).is_none() => tracing::warn!("{error:#}"),
+            result => result?,
+        }
+        Ok(())
+    }
+
+    fn describe_failure(&self) -> String {
+        format!("cannot use the archive location {:?}", self.location)
+    }
+
+    /// `s3_builder` has the endpoint and the credentials for an S3 location.
+    pub(super) fn open_location(
+        &self,
+        s3_builder: impl FnOnce() -> AmazonS3Builder,
+    ) -> Result<Box<dyn ObjectStore>> {
+        let location = &self.location;
+        let objects = match location.strip_prefix(S3_SCHEME) {
+            Some(address) => open_s3_bucket(s3_builder(), address),
+            None if location.is_empty() || location.contains("://") => {
+                bail!("the archive location {location:?} is neither a path nor an {S3_SCHEME} URL")
+            }
+            None => open_directory(location.as_ref()),
+        };
+        objects.with_context(|| self.describe_failure())
+    }
+}
+
+fn open_directory(path: &Path) -> Result<Box<dyn ObjectStore>> {
+    create_directory(path, 0o777)?;
+    Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+}
+
+/// `address` is `BUCKET/PREFIX`.
+fn open_s3_bucket(builder: AmazonS3Builder, address: &str) -> Result<Box<dyn ObjectStore>> {
+    let get_value = |key| builder.get_config_value(&key).unwrap_or_default();
+    // Without these, the library would use whatever role a cloud provider gives the machine.
+    for key in [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey] {
+        let name = key.as_ref().to_uppercase();
+        ensure!(!get_value(key).is_empty(), "the environment variable {name} is not set");
+    }
+    ensure!(
+        !get_value(AmazonS3ConfigKey::Endpoint).starts_with("http://")
+            || get_value(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp)) != "false",
+        "AWS_ENDPOINT starts with http://, which requires AWS_ALLOW_HTTP=true"
+    );
+    let (name, prefix) = address.split_once('/').unwrap_or((address, ""));
+    // Not every S3-compatible server has the request that deletes several objects.
+    let objects = builder.with_bucket_name(name).with_disable_bulk_delete(true).build()?;
+    Ok(Box::new(PrefixStore::new(objects, prefix)))
+}
+
+/// Writes, reads and deletes one object.
+pub(super) async fn probe_location(objects: &dyn ObjectStore) -> Result<()> {
+    let name = format!("probe-{:016x}", rand::random::<u64>());
+    let path = name.as_str().into();
+    let probe = async {
+        objects.put(&path, name.clone().into()).await?;
+        let content = async { objects.get(&path).await?.bytes().await }.await;
+        objects.delete(&path).await?;
+        ensure!(content? == name, "object {name} has other content than was written");
+        Ok(())
+    };
+    let result = tokio::time::timeout(PROBE_TIMEOUT, probe).await;
+    result.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
+        let summary = summarize_error(&error);
+        error.context(summary)
+    })
+}
+
+/// Returns a description without the location and the access key, which S3 errors contain.
+pub(super) fn summarize_error(error: &anyhow::Error) -> &'static str {
+    find_misconfiguration(error).unwrap_or("the archive is unreachable, full or failing")
+}
+
+fn find_misconfiguration(error: &anyhow::Error) -> Option<&'static str> {
+    use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+    let io_error = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
+    match (error.downcast_ref(), io_error.map(io::Error::kind)) {
+        (Some(PermissionDenied { .. } | Unauthenticated { .. }), _) => {
+            Some("the archive rejects the credentials, or they lack a permission")
+        }
+        (Some(NotFound { .. }), _) => Some("the archive lacks the S3 bucket or the object"),
+        (_, Some(io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem)) => {
+            Some("the archive directory is not writable")
+        }
+        _ => None,
+    }
+}
