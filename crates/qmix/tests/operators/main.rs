@@ -4,6 +4,7 @@ mod authority;
 mod buckets;
 mod fixture;
 mod live_network;
+mod network;
 mod newsroom_list;
 #[path = "../support/mod.rs"]
 mod support;
