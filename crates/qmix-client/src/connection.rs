@@ -1,5 +1,6 @@
 //! One HTTPS connection to one relay.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsFd;
@@ -12,9 +13,12 @@ use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
+use qmix_protocol::CascadeId;
+use qmix_protocol::api::Health;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
 use rustls::{AlertDescription, CertificateError};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
@@ -25,6 +29,9 @@ use crate::tls;
 /// Upper bound on the body of an error response.
 const MAX_ERROR_BYTES: usize = 4096;
 const RECEIVE_BUFFER_BYTES: u32 = 4 << 20;
+
+/// The health of each cascade whose entry group has a relay.
+pub type HealthList = BTreeMap<CascadeId, Health>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -64,6 +71,7 @@ impl From<hyper::Error> for ConnectionError {
 pub struct Connection {
     sender: SendRequest<Full<Bytes>>,
     task: JoinHandle<hyper::Result<()>>,
+    health_list: HealthList,
 }
 
 impl Connection {
@@ -87,6 +95,19 @@ impl Connection {
         Self::open_with(relay, proxy, ConnectOptions { is_bulk: true, ..Default::default() }).await
     }
 
+    /// Like [`Self::open`], and asks for the answers of [`Self::take_health`].
+    pub async fn open_for_health_check(
+        relay: &RelayDescriptor,
+        proxy: Option<&str>,
+    ) -> Result<Self, ConnectionError> {
+        Self::open_with(
+            relay,
+            proxy,
+            ConnectOptions { is_health_check: true, ..Default::default() },
+        )
+        .await
+    }
+
     pub(crate) async fn open_with(
         relay: &RelayDescriptor,
         proxy: Option<&str>,
@@ -96,13 +117,23 @@ impl Connection {
         let stream = connect_socket(address, proxy, options).await?;
         let mut config = tls::build_client_config(relay.identity.signing_key);
         if options.is_health_check {
-            config.alpn_protocols = vec![tls::HEALTH_CHECK_PROTOCOL.into(), b"http/1.1".into()];
+            config.alpn_protocols = vec![tls::HTTP_PROTOCOL.into()];
         }
         let handshake =
             TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
-        let stream = handshake.await.map_err(|cause| classify_handshake_error(address, cause))?;
+        let classify_error = |cause| classify_handshake_error(address, cause);
+        let mut stream = handshake.await.map_err(classify_error)?;
+        let health_list = match stream.get_ref().1.alpn_protocol() {
+            Some(_) => decode_body(&read_health_list(&mut stream).await.map_err(classify_error)?)?,
+            None => HealthList::new(),
+        };
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        Ok(Self { sender, task: tokio::spawn(connection) })
+        Ok(Self { sender, task: tokio::spawn(connection), health_list })
+    }
+
+    /// Removes and returns the health answer for `cascade` that came with the handshake.
+    pub fn take_health(&mut self, cascade: CascadeId) -> Option<Health> {
+        self.health_list.remove(&cascade)
     }
 
     /// Returns the body of a successful `GET`, which has at most `max_bytes`.
@@ -191,7 +222,7 @@ pub(crate) struct ConnectOptions {
     pub local_address: Option<IpAddr>,
     /// A direct connection starts with a large receive window.
     pub is_bulk: bool,
-    /// An overloaded relay may refuse the handshake, with [`ConnectionError::Overloaded`].
+    /// The handshake brings a [`HealthList`], or fails with [`ConnectionError::Overloaded`].
     pub is_health_check: bool,
 }
 
@@ -243,6 +274,12 @@ async fn connect_through_proxy(address: &str, proxy: &str) -> Result<TcpStream, 
         proxy: proxy.into(),
         cause,
     })
+}
+
+async fn read_health_list(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; stream.read_u16_le().await?.into()];
+    stream.read_exact(&mut bytes).await?;
+    Ok(bytes)
 }
 
 fn classify_handshake_error(address: &str, cause: io::Error) -> ConnectionError {

@@ -9,13 +9,13 @@ use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::server::ParsedCertificate;
+use rustls::server::{ClientHello, ParsedCertificate};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, PeerIncompatible, SignatureScheme,
 };
 
-/// A source offers this ALPN name when it connects for a health check. No server selects it.
-pub const HEALTH_CHECK_PROTOCOL: &[u8] = b"qmix-health";
+/// The only ALPN name that a source offers, and only for a health check. It travels in the clear.
+pub const HTTP_PROTOCOL: &[u8] = b"http/1.1";
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
 const ED25519_KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
@@ -33,6 +33,13 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 /// Returns the algorithms of every qmix connection.
 pub fn get_provider() -> Arc<CryptoProvider> {
     PROVIDER.clone()
+}
+
+/// Returns whether a source asks for a health answer. General HTTPS clients offer the same ALPN name,
+/// but more signature schemes.
+pub fn is_health_check(hello: &ClientHello<'_>) -> bool {
+    hello.signature_schemes() == [SignatureScheme::ED25519]
+        && hello.alpn().is_some_and(|names| names.eq([HTTP_PROTOCOL]))
 }
 
 /// Returns the Ed25519 public key of `certificate`.

@@ -116,8 +116,7 @@ fn main() -> Result<()> {
 }
 
 async fn submit_packet(relay: Arc<RelayDescriptor>) -> Result<()> {
-    let mut connection = Connection::open(&relay, None).await?;
-    connection.get("/v1/cascades/0/health", 1 << 16).await?;
+    let mut connection = Connection::open_for_health_check(&relay, None).await?;
     connection.post("/v1/cascades/0/epochs/0/packets", PACKET, 1 << 16).await?;
     Ok(())
 }

@@ -23,6 +23,14 @@ pub(super) enum EpochEvidence {
     Votes,
 }
 
+/// What a source accepts as evidence that a cascade is overloaded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum OverloadEvidence {
+    /// f+1 members refuse or fail.
+    Votes,
+    OneMember,
+}
+
 /// The result of a health check that passed.
 pub(super) struct Admission {
     pub epoch: Arc<VerifiedEpoch>,
@@ -63,6 +71,16 @@ enum HealthFailure {
     InvalidKeys,
 }
 
+impl HealthFailure {
+    fn get_reason(&self) -> Option<RefusalReason> {
+        match self {
+            Self::Refused(reason) => Some(reason.clone()),
+            Self::Connection(ConnectionError::Overloaded { .. }) => Some(RefusalReason::Overloaded),
+            _ => None,
+        }
+    }
+}
+
 impl Source {
     /// Asks entry members in random order until there is `evidence` for an epoch, or until f+1 of
     /// them have refused or failed.
@@ -70,6 +88,15 @@ impl Source {
         &self,
         cascade: &CascadeView,
         evidence: EpochEvidence,
+    ) -> Result<Admission, RefusalError> {
+        self.check_health_with(cascade, evidence, OverloadEvidence::Votes).await
+    }
+
+    pub(super) async fn check_health_with(
+        &self,
+        cascade: &CascadeView,
+        evidence: EpochEvidence,
+        overload_evidence: OverloadEvidence,
     ) -> Result<Admission, RefusalError> {
         let start_time = Instant::now();
         let fault_count = cascade.entry_committee().fault_count();
@@ -96,7 +123,7 @@ impl Source {
                     suspects = suspects.union(awaited);
                     // f+1 members include an honest one. Asking more would only add to an overload.
                     hedge_time = start_time + self.timing.health_timeout;
-                    new_request_count = fault_count;
+                    new_request_count = fault_count - failures.len();
                     continue;
                 }
             };
@@ -121,8 +148,10 @@ impl Source {
                 }
                 Err(failure) => {
                     suspects.insert(member);
+                    let is_conclusive = overload_evidence == OverloadEvidence::OneMember
+                        && failure.get_reason() == Some(RefusalReason::Overloaded);
                     failures.push(failure);
-                    if failures.len() > fault_count {
+                    if is_conclusive || failures.len() > fault_count {
                         break;
                     }
                     new_request_count = 1;
@@ -170,6 +199,9 @@ async fn request_health(
     connection: &mut Connection,
     cascade: &CascadeView,
 ) -> Result<Health, ConnectionError> {
+    if let Some(health) = connection.take_health(cascade.id) {
+        return Ok(health);
+    }
     connection.get_borsh(&format!("/v1/cascades/{}/health", cascade.id), MAX_RESPONSE_BYTES).await
 }
 
@@ -181,13 +213,7 @@ pub(super) fn shuffle_members(members: MemberSet) -> Vec<MemberIndex> {
 
 /// Prefers the most frequently stated reason to a connection error.
 fn summarize_failures(cascade: &CascadeView, failures: &[HealthFailure]) -> RefusalError {
-    let reasons = failures.iter().filter_map(|failure| match failure {
-        HealthFailure::Refused(reason) => Some(reason.clone()),
-        HealthFailure::Connection(ConnectionError::Overloaded { .. }) => {
-            Some(RefusalReason::Overloaded)
-        }
-        _ => None,
-    });
+    let reasons = failures.iter().filter_map(HealthFailure::get_reason);
     match reasons.clone().max_by_key(|reason| reasons.clone().filter(|item| item == reason).count())
     {
         Some(reason) => RefusalError::Refusing { cascade: cascade.id, reason },

@@ -48,7 +48,7 @@ impl Exchange<'_> {
         let mut queue = order_members(committee.members(), gateway, route.suspects);
         let mut attempts = FuturesUnordered::new();
         let (mut attempt_count, mut failure_count, mut closed_count) = (0, 0, 0);
-        let mut attempt_time = Instant::now();
+        let (mut attempt_time, mut connection_lead) = (Instant::now(), Duration::ZERO);
         // A slow health check shortens the hedging delays, but by no more than half.
         let budget_time = (route.start_time + timing.hedge_budget)
             .max(attempt_time + timing.post_hedge_delay / 2);
@@ -56,14 +56,15 @@ impl Exchange<'_> {
             let (member, result) = tokio::select! {
                 biased;
                 Some(answer) = attempts.next() => answer,
-                () = sleep_until(attempt_time), if !queue.is_empty() && closed_count <= fault_count => {
+                () = sleep_until(attempt_time - connection_lead), if !queue.is_empty() && closed_count <= fault_count => {
                     if let Some(member) = queue.pop_front() {
-                        let attempt = self.post_to_member(member, connection.take());
+                        let attempt = self.post_to_member(member, connection.take(), attempt_time);
                         let attempt = timeout(timing.request_timeout, attempt);
                         attempts.push(async move { (member, attempt.await) });
                     }
                     attempt_count += 1;
-                    attempt_time = Instant::now() + timing.post_hedge_delay;
+                    connection_lead = timing.connection_lead;
+                    attempt_time = attempt_time.max(Instant::now()) + timing.post_hedge_delay;
                     if attempt_count + route.suspects.len() <= fault_count {
                         attempt_time = attempt_time.min(budget_time);
                     } else if attempts.len() > fault_count {
@@ -85,6 +86,7 @@ impl Exchange<'_> {
             };
             self.progress.set_reason(format!("entry member {member}: {failure}"));
             failure_count += 1;
+            connection_lead = Duration::ZERO;
             attempt_time = Instant::now() + self.get_retry_delay(failure_count, &failure);
             if matches!(failure, PostFailure::EpochClosed) {
                 closed_count += 1;
@@ -109,13 +111,16 @@ impl Exchange<'_> {
         timing.draw_retry_delay(retry_count).max(requested_delay.min(timing.max_retry_delay))
     }
 
+    /// Connects at once, and posts no earlier than `post_time`.
     async fn post_to_member(
         &self,
         member: MemberIndex,
         connection: Option<Connection>,
+        post_time: Instant,
     ) -> Result<Receipt, PostFailure> {
         let mut connection =
             self.source.ensure_connection(self.cascade, member, connection).await?;
+        sleep_until(post_time).await;
         let Packet { cascade, epoch, bytes } = self.packet;
         let path = format!("/v1/cascades/{cascade}/epochs/{epoch}/packets");
         self.progress.count_post();

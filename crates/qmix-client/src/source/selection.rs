@@ -16,7 +16,7 @@ use qmix_protocol::{CascadeId, MemberIndex};
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
-use super::health::{Admission, EpochEvidence};
+use super::health::{Admission, EpochEvidence, OverloadEvidence};
 use super::network::{CascadeView, DirectoryView};
 use super::{MAX_RESPONSE_BYTES, RefusalError, Source};
 use crate::connection::Connection;
@@ -31,8 +31,8 @@ const REFUSED_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_INACTIVE_RETRY_COUNT: usize = 5;
 /// A retry checks at most this many random active cascades, and as many others.
 const MAX_RETRIED_CASCADE_COUNT: usize = 2;
-/// A source gives up after this many overloaded cascades. Each costs f+1 connections, and the excess
-/// of one would overload the next.
+/// A source gives up after this many overloaded cascades. The first takes f+1 connections,
+/// which proves that the network is short of capacity, and each other one takes one.
 const MAX_OVERLOADED_CASCADE_COUNT: usize = 3;
 
 impl Source {
@@ -105,7 +105,12 @@ impl Source {
             }
             let active_id = segment.last().copied().filter(is_active);
             let Some(cascade) = active_id.and_then(|id| view.get_cascade(id)) else { continue };
-            result = self.check_health(cascade, evidence).await;
+            let overload_evidence = if overloaded_count == 0 {
+                OverloadEvidence::Votes
+            } else {
+                OverloadEvidence::OneMember
+            };
+            result = self.check_health_with(cascade, evidence, overload_evidence).await;
             if let Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) = result {
                 overloaded_count += 1;
             }

@@ -13,6 +13,8 @@ pub struct Timing {
     pub post_hedge_delay: Duration,
     /// Time from the start of the health check by which f+1 members have been tried.
     pub hedge_budget: Duration,
+    /// Time by which the connection for a hedged post precedes it.
+    pub connection_lead: Duration,
     /// Limit on one post or inclusion query, with its connection.
     pub request_timeout: Duration,
     /// The first delay before a retry. It doubles up to `max_retry_delay`.
@@ -21,12 +23,13 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// For round trips of up to 600 ms: a health answer takes three, and a receipt up to 3 s more.
+    /// For round trips of up to 600 ms: a health answer takes two, and a receipt up to 2 s more.
     pub const DIRECT: Self = Self {
-        health_hedge_delay: Duration::from_millis(2500),
+        health_hedge_delay: Duration::from_millis(1500),
         health_timeout: Duration::from_millis(7500),
-        post_hedge_delay: Duration::from_millis(3700),
-        hedge_budget: Duration::from_millis(5400),
+        post_hedge_delay: Duration::from_secs(4),
+        hedge_budget: Duration::from_millis(4200),
+        connection_lead: Duration::from_secs(1),
         request_timeout: Duration::from_secs(20),
         min_retry_delay: Duration::from_millis(400),
         max_retry_delay: Duration::from_secs(5),
@@ -38,6 +41,7 @@ impl Timing {
         health_timeout: Duration::from_secs(40),
         post_hedge_delay: Duration::from_secs(10),
         hedge_budget: Duration::from_secs(25),
+        connection_lead: Duration::from_secs(2),
         request_timeout: Duration::from_secs(60),
         min_retry_delay: Duration::from_secs(1),
         max_retry_delay: Duration::from_secs(10),

@@ -130,3 +130,17 @@ async fn concurrent_tips_get_their_own_packets() {
     network.lock_state().included = saved.into_iter().map(|saved| saved.packet).collect();
     assert_eq!(network.deliver_tips(), tips);
 }
+
+#[tokio::test]
+async fn hedge_connects_to_two_members_before_it_posts() {
+    let network = MockNetwork::start(&[Behavior::Censor]).await;
+    let timing = Timing { connection_lead: TIMEOUT / 2, hedge_budget: TIMEOUT / 2, ..UNHEDGED };
+    let (source, outbox) = (network.open_source().await.with_timing(timing), network.open_outbox());
+    let stop = async {
+        network.wait_until(|state| state.connection_count >= 3 && !state.posts.is_empty()).await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+    };
+    source.send_with_outbox(create_tip(), &outbox, stop).await.unwrap_err();
+    let state = network.lock_state();
+    assert_eq!((state.connection_count, state.posts.len()), (3, 1));
+}

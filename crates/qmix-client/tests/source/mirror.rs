@@ -66,7 +66,7 @@ async fn source_retries_only_a_sample_of_the_inactive_cascades() {
 
 #[tokio::test]
 async fn source_gives_up_after_three_overloaded_cascades() {
-    assert_eq!(count_health_requests(Behavior::Refuse).await, 3 * 3);
+    assert_eq!(count_health_requests(Behavior::Refuse).await, 3 + 1 + 1);
 }
 
 /// An entry in a bucket that nobody else addresses would show that the source's packet was cover.

@@ -9,11 +9,13 @@ use axum::extract::{ConnectInfo, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use qmix_client::connection::{HealthList, decode_body};
 use qmix_protocol::agreement::{self, ViewMessage};
 use qmix_protocol::api::{Health, InclusionResponse, Refusal, RefusalReason, SubmitResponse};
 use qmix_protocol::context::encode;
 use qmix_protocol::report::{Report, ReportBody};
 use qmix_protocol::{Epoch, Input, MemberIndex, Message, Peer, entry};
+use qmix_relay::gateway::HEALTH_LIST_PATH;
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::{ReportPool, alter_report, send_proposal};
@@ -42,6 +44,12 @@ pub(super) async fn censor_request(
     let route = request.uri().path().rsplit('/').next().unwrap_or_default().to_owned();
     let reply = match (route.as_str(), choice) {
         ("health", 0) => None,
+        ("health", 1) if request.uri().path() == HEALTH_LIST_PATH => {
+            let body = to_bytes(next.run(request).await.into_body(), usize::MAX).await;
+            let mut list: HealthList = decode_body(&body.unwrap_or_default()).unwrap_or_default();
+            list.values_mut().for_each(|health| *health = Health::Refusing(FALSE_REFUSAL));
+            Some(encode(&list))
+        }
         ("health", 1) => Some(encode(&Health::Refusing(FALSE_REFUSAL))),
         ("inclusion", _) => Some(encode(&InclusionResponse::Unknown)),
         ("packets", _) => {

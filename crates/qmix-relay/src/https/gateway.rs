@@ -7,6 +7,7 @@ use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
+use qmix_client::connection::HealthList;
 use qmix_crypto::hash_packet;
 use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response};
 use qmix_protocol::context::encode;
@@ -15,6 +16,8 @@ use qmix_protocol::{CascadeId, Epoch, GroupIndex};
 use crate::relay::handle::RETRY_AFTER_MS;
 use crate::{MemberHandle, RelayHandle};
 
+/// The health of every cascade whose entry group has this relay.
+pub const HEALTH_LIST_PATH: &str = "/v1/cascades/health";
 /// Exceeds the packet length of the longest supported cascade.
 const MAX_REQUEST_BYTES: usize = 8192;
 const ENTRY_GROUP: GroupIndex = GroupIndex(0);
@@ -29,6 +32,7 @@ type RouteResult = Result<Vec<u8>, (StatusCode, String)>;
 
 pub fn build_router() -> Router<RelayHandle> {
     Router::new()
+        .route(HEALTH_LIST_PATH, get(list_health))
         .route("/v1/cascades/{cascade}/health", get(get_health))
         .route("/v1/cascades/{cascade}/epoch", get(get_epoch))
         .route("/v1/cascades/{cascade}/timestamp", get(get_timestamp))
@@ -60,14 +64,26 @@ async fn get_health(
     Path(cascade): Path<CascadeId>,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
+    Ok(encode(&build_health(&relay, &member)))
+}
+
+async fn list_health(State(relay): State<RelayHandle>) -> Vec<u8> {
+    let members = relay.members.borrow().clone();
+    let entry_members = members.iter().filter(|(_, member)| is_entry_member(member));
+    let answers = entry_members.map(|(&cascade, member)| (cascade, build_health(&relay, member)));
+    encode(&answers.collect::<HealthList>())
+}
+
+fn build_health(relay: &RelayHandle, member: &MemberHandle) -> Health {
+    let cascade = member.config.signer.committee.cascade;
     let (status, directory) = (member.get_status(), relay.get_directory());
     let offer = status.submission_epoch.and_then(|epoch| status.epoch_keys.get_key_value(&epoch));
-    Ok(encode(&match (&status.refusal, offer) {
+    match (&status.refusal, offer) {
         // A member accepts until its group has decided the deactivation.
         (Some(_), _) if !directory.is_cascade_active(cascade) => Health::Refusing(INACTIVE),
         (Some(refusal), _) => Health::Refusing(refusal.clone()),
         (None, None) => Health::Refusing(NOT_READY),
-        _ if has_too_few_links(&member) => Health::Refusing(NO_QUORUM),
+        _ if has_too_few_links(member) => Health::Refusing(NO_QUORUM),
         (None, Some((&epoch, keys))) => Health::Accepting {
             epoch,
             keys: keys.clone(),
@@ -75,7 +91,7 @@ async fn get_health(
             timestamps: member.select_timestamps(epoch),
             directory_version: directory.version,
         },
-    }))
+    }
 }
 
 async fn get_timestamp(

@@ -1,7 +1,7 @@
 //! The HTTPS port: its server, its limits and the routes for sources.
 
 pub mod gateway;
-pub(crate) mod overload;
+pub(crate) mod handshake;
 mod response_budget;
 pub(crate) mod server;
 pub(crate) mod timestamps;

@@ -19,10 +19,10 @@ use qmix_client::directory::RELAY_FILE_PATH;
 use qmix_protocol::directory::MAX_DIRECTORY_BYTES;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
+use crate::https::handshake::PublicAcceptor;
 use crate::https::response_budget::ResponseBudget;
 use crate::monitoring::metrics::Metrics;
 use crate::net::listener::accept_connections;
@@ -65,7 +65,7 @@ const MAX_HEADER_BYTES: usize = 8192;
 const MIN_CHARGED_BYTES: u64 = 16 << 10;
 
 pub struct Server {
-    pub acceptor: TlsAcceptor,
+    pub acceptor: PublicAcceptor,
     pub router: Router,
     pub limits: ServerLimits,
     pub metrics: Arc<Metrics>,
@@ -98,7 +98,8 @@ impl Server {
         address: SocketAddr,
         budget: Arc<ResponseBudget>,
     ) {
-        let Ok(Ok(stream)) = timeout(self.limits.read_timeout, self.acceptor.accept(stream)).await
+        let Ok(Some(stream)) =
+            timeout(self.limits.read_timeout, self.acceptor.accept(stream, &self.router)).await
         else {
             return;
         };

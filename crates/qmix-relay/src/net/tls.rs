@@ -19,7 +19,7 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zeroize::Zeroizing;
 
-use crate::https::overload::OverloadResolver;
+use crate::https::handshake::PublicAcceptor;
 
 /// The ALPN name of the protocol between relays, with its version.
 const PEER_PROTOCOL: &[u8] = b"qmix-peer/3";
@@ -44,11 +44,11 @@ impl TlsIdentity {
     pub fn build_public_acceptor(
         &self,
         is_overloaded: impl Fn() -> bool + Send + Sync + 'static,
-    ) -> TlsAcceptor {
-        let mut config = self.build_server_config(Arc::new(NoClientAuth));
-        config.cert_resolver =
-            Arc::new(OverloadResolver { certificate: self.0.clone(), is_overloaded });
-        Arc::new(config).into()
+    ) -> PublicAcceptor {
+        PublicAcceptor::new(
+            self.build_server_config(Arc::new(NoClientAuth)),
+            Box::new(is_overloaded),
+        )
     }
 
     /// Accepts any client that proves an Ed25519 key. The caller looks that key up.
