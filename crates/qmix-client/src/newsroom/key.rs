@@ -44,15 +44,21 @@ impl NewsroomKey {
     /// Reads a file that [`NewsroomKey::save`] wrote.
     pub fn load(path: &Path) -> Result<Self, NewsroomError> {
         let text = Zeroizing::new(read_bytes(path, MAX_KEY_FILE_BYTES)?);
-        let text = String::from_utf8_lossy(&text);
-        let seed = decode_token::<32>(SECRET_PREFIX, &text)
-            .map_err(|cause| NewsroomError::InvalidKeyFile { path: path.into(), cause })?;
-        Ok(Self::from_seed(*seed))
+        Self::parse_token(&String::from_utf8_lossy(&text))
+            .map_err(|cause| NewsroomError::InvalidKeyFile { path: path.into(), cause })
+    }
+
+    pub(super) fn parse_token(text: &str) -> Result<Self, KeyFormatError> {
+        decode_token::<32>(SECRET_PREFIX, text).map(|seed| Self::from_seed(*seed))
+    }
+
+    pub(super) fn expose_token(&self) -> Zeroizing<String> {
+        Zeroizing::new(encode_token(SECRET_PREFIX, &*self.0.seed))
     }
 
     /// Creates `path`, readable by its owner only. Fails if `path` exists.
     pub fn save(&self, path: &Path) -> Result<(), NewsroomError> {
-        let token = Zeroizing::new(encode_token(SECRET_PREFIX, &*self.0.seed));
+        let token = self.expose_token();
         Ok(write_secret_file(path, &Zeroizing::new([token.as_bytes(), b"\n"].concat()))?)
     }
 
