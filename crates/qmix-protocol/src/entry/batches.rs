@@ -7,6 +7,7 @@ use super::ledger::{EntryBatch, EntryLedger, EntryReport, EpochVote, LaneRange};
 use super::message::Message;
 use super::timing::Demand;
 use super::{Entry, View};
+use crate::blob::BlobId;
 use crate::certificate::BatchPosition;
 use crate::context::Context;
 use crate::driver::Event;
@@ -47,8 +48,6 @@ impl Entry {
             stage: self.ledger.stage,
             has_next_epoch_keys: view.epoch_keys.contains_key(&open.epoch.next()),
             is_batch_requested: view.is_batch_requested,
-            has_queued_batches: self.admission.mixing_load.has_queue(),
-            is_congested: self.admission.is_congested(context.now),
             is_epoch_end_requested: view.is_epoch_end_requested,
             is_draining: self.activity.is_draining(),
             is_activating: self.is_activating(),
@@ -79,6 +78,7 @@ impl Entry {
     /// Adopts the certificates of a valid report for the open batch.
     pub fn handle_report(&mut self, context: &mut Context, report: &Report) {
         let ReportBody::Entry(body) = &report.body else { return };
+        self.covers.require_block(&body.cover.statement);
         for certificate in &body.certificates {
             let Some(lanes) = self.epochs.get_mut(&certificate.header.epoch) else { continue };
             lanes.insert_certificate(context, certificate);
@@ -114,10 +114,11 @@ impl Entry {
             let (gateway, lane) = lanes.borrow_gateway();
             gateway.close_above(context, lane.decided.height);
         }
+        content.covers.iter().for_each(|cover| self.covers.require_block(&cover.statement));
         let lane_heights = content.lanes.iter().map(|range| range.tip.height).collect();
         context.emit(Event::LanesDecided { batch: number, epoch, lane_heights });
         let packet_counts = content.lanes.iter().map(LaneRange::count_packets).collect();
-        self.admission.handle_decision(context.now, number, packet_counts);
+        self.admission.handle_decision(number, packet_counts);
         self.batches.push_back(DecidedBatch { position, content, is_popped: false });
         self.advance_open_batch(context, number.next(), ledger);
     }
@@ -179,9 +180,15 @@ impl Entry {
         self.prune_covers(context);
     }
 
+    /// Iterates over the cover blocks of the decided, unretired batches.
+    pub(super) fn iter_decided_covers(&self) -> impl Iterator<Item = BlobId> {
+        let covers = self.batches.iter().flat_map(|batch| &batch.content.covers);
+        covers.map(|cover| cover.statement.to_blob_id())
+    }
+
     fn prune_covers(&mut self, context: &mut Context) {
         let ids: Vec<_> =
-            self.iter_decided_covers().map(|cover| cover.statement.to_blob_id()).collect();
+            self.iter_decided_covers().collect();
         self.covers.prune(context, self.open_batch, |id| ids.contains(&id));
     }
 

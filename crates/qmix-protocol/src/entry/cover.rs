@@ -1,6 +1,6 @@
 //! Building, certifying and storing the cover blocks of the next batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qmix_crypto::{Chunk, Digest, Signature};
 use rand::Rng;
@@ -16,6 +16,7 @@ use crate::committee::SignatureSet;
 use crate::context::Context;
 use crate::driver::{self, Action, Job};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet};
+use crate::transfer::ObjectId;
 
 /// Cover is certified for the open batch and for this many later ones.
 const COVER_LOOKAHEAD: u64 = 2;
@@ -54,6 +55,8 @@ pub(super) struct Covers {
     pub first_signing_batch: BatchNumber,
     offers: BTreeMap<CoverSlot, Offer>,
     blocks: BTreeMap<BlobId, HeldCover>,
+    /// The blocks that a report names and `blocks` lacks.
+    missing_blocks: BTreeSet<BlobId>,
     is_building: bool,
 }
 
@@ -68,6 +71,7 @@ impl Covers {
             first_signing_batch: BatchNumber(first_voting_batch.0 + lookahead),
             offers: BTreeMap::new(),
             blocks: BTreeMap::new(),
+            missing_blocks: BTreeSet::new(),
             is_building: false,
         }
     }
@@ -89,12 +93,37 @@ impl Covers {
     }
 
     /// `id` must have the digest of `ciphertext`.
-    pub fn insert_block(&mut self, context: &mut Context, id: BlobId, ciphertext: Chunk) {
+    fn insert_block(&mut self, context: &mut Context, id: BlobId, ciphertext: Chunk) {
+        self.missing_blocks.remove(&id);
         self.blocks.entry(id).or_insert_with(|| {
             let blob = Blob { chunks: vec![ciphertext.clone()] };
             context.actions.push(Action::StoreBlob { id, blob });
             HeldCover { ciphertext, is_stored: false }
         });
+    }
+
+    /// Records that a valid report names the block of `statement`.
+    pub fn require_block(&mut self, statement: &CoverStatement) {
+        let id = statement.to_blob_id();
+        if !self.blocks.contains_key(&id) {
+            self.missing_blocks.insert(id);
+        }
+    }
+
+    pub fn iter_missing(&self) -> impl Iterator<Item = ObjectId> {
+        self.missing_blocks.iter().filter_map(|&id| match id {
+            BlobId::Cover { batch, owner, digest } => Some(ObjectId::Cover { batch, owner, digest }),
+            _ => None,
+        })
+    }
+
+    pub fn handle_fetched_block(&mut self, context: &mut Context, batch: BatchNumber, owner: MemberIndex, blob: &Blob) {
+        if let [ciphertext] = blob.chunks.as_slice() {
+            let id = BlobId::Cover { batch, owner, digest: ciphertext.digest() };
+            if self.missing_blocks.contains(&id) {
+                self.insert_block(context, id, ciphertext.clone());
+            }
+        }
     }
 
     pub fn handle_block_stored(&mut self, id: BlobId) {
@@ -267,10 +296,11 @@ impl Covers {
         for (slot, _) in self.offers.extract_if(.., |slot, _| slot.batch < open_batch) {
             Key::Cover(slot).delete(context);
         }
-        let is_obsolete = |&id: &BlobId, _: &mut HeldCover| {
+        let is_obsolete = |id: BlobId| {
             matches!(id, BlobId::Cover { batch, .. } if batch < open_batch) && !is_decided(id)
         };
-        let ids = self.blocks.extract_if(.., is_obsolete).map(|(id, _)| id);
+        self.missing_blocks.retain(|&id| !is_obsolete(id));
+        let ids = self.blocks.extract_if(.., |&id, _| is_obsolete(id)).map(|(id, _)| id);
         context.actions.extend(ids.map(Action::DeleteBlob));
     }
 }

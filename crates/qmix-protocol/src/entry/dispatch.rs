@@ -1,16 +1,17 @@
 //! Routing of peer messages, stored blobs and job results.
 
-use super::block::BlockHeader;
+use super::block::Block;
 use super::cover_block::CoverSlot;
 use super::epoch::{EpochLanes, OutsideWindow};
 use super::message::Message;
-use super::retrieval::MAX_HEADER_COUNT;
+use super::lane::{BUFFER_FACTOR, Lane, MAX_UNBATCHED_BLOCK_COUNT};
 use super::{Entry, JobOutput};
 use crate::api::Response;
-use crate::blob::BlobId;
+use crate::blob::{Blob, BlobId};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::{Epoch, MemberIndex};
+use crate::transfer::ObjectId;
 
 impl Entry {
     pub fn handle_message(&mut self, context: &mut Context, from: MemberIndex, message: Message) {
@@ -52,7 +53,7 @@ impl Entry {
                 }
             }
             Message::RequestReceipts { certificate, mut ancestors } => {
-                ancestors.truncate(MAX_HEADER_COUNT as usize);
+                ancestors.truncate((BUFFER_FACTOR * MAX_UNBATCHED_BLOCK_COUNT) as usize);
                 if certificate.header.lane == from
                     && let Some(lanes) = self.find_epoch(certificate.header.epoch)?
                 {
@@ -79,38 +80,6 @@ impl Entry {
                 self.covers.handle_acknowledgement(context, from, slot, signature);
             }
             Message::RequestResend => self.handle_connected(context, from),
-            Message::FetchHeaders { epoch, lane, low_height, high_height } => {
-                self.serve_headers(context, from, (epoch, lane), low_height..=high_height);
-            }
-            Message::Headers(mut headers) => {
-                headers.truncate(MAX_HEADER_COUNT as usize);
-                if let Some(&BlockHeader { epoch, lane, .. }) = headers.first()
-                    && let Some(lane) = self.get_lane_mut(epoch, lane)
-                {
-                    lane.insert_ancestors(context, &headers);
-                }
-            }
-            Message::Fetch(id) => self.serve_blob(context, from, id),
-            Message::FetchedBlock(block) => {
-                let id = block.header.to_blob_id();
-                let lanes = self.epochs.get_mut(&block.header.epoch);
-                let fetcher = &mut self.retrieval.fetcher;
-                if fetcher.is_requested(id)
-                    && lanes.is_some_and(|lanes| lanes.handle_fetched_block(context, block))
-                {
-                    fetcher.handle_delivery(from, id);
-                } else {
-                    fetcher.handle_failure(context.now, from, id);
-                }
-            }
-            Message::FetchedCover { batch, owner, ciphertext } => {
-                let id = BlobId::Cover { batch, owner, digest: ciphertext.digest() };
-                if self.retrieval.fetcher.is_requested(id) {
-                    self.retrieval.fetcher.handle_delivery(from, id);
-                    self.covers.insert_block(context, id, ciphertext);
-                }
-            }
-            Message::NotFound(id) => self.retrieval.fetcher.handle_failure(context.now, from, id),
             Message::FetchArchive { epoch, request } => {
                 self.archive_uploader.handle_request(from, epoch, request);
             }
@@ -119,6 +88,43 @@ impl Entry {
             }
         }
         Ok(())
+    }
+
+    /// Lists the lane and cover blocks that a valid report names and the member lacks.
+    pub fn list_missing(&self) -> Vec<ObjectId> {
+        let lanes = self.epochs.values().flat_map(|epoch| &epoch.lanes);
+        lanes.flat_map(Lane::iter_missing).chain(self.covers.iter_missing()).collect()
+    }
+
+    pub fn get_object(&self, id: ObjectId) -> Option<Blob> {
+        match id {
+            ObjectId::Block { epoch, lane, height } => {
+                self.get_lane(epoch, lane)?.get_block(height).map(Block::to_blob)
+            }
+            ObjectId::Cover { batch, owner, digest } => {
+                let ciphertext = self.covers.get_ciphertext(BlobId::Cover { batch, owner, digest })?;
+                Some(Blob { chunks: vec![ciphertext.clone()] })
+            }
+            ObjectId::Batch(..) => None,
+        }
+    }
+
+    /// Keeps a fetched block only if it matches its certified hash.
+    pub fn handle_object(&mut self, context: &mut Context, id: ObjectId, blob: Blob) {
+        match id {
+            ObjectId::Block { epoch, lane, .. } => {
+                if let Some(lane) = self.get_lane_mut(epoch, lane)
+                    && let Some(block) = Block::from_blob(&blob)
+                {
+                    lane.handle_fetched_block(block);
+                    lane.adopt_fetched_blocks(context);
+                }
+            }
+            ObjectId::Cover { batch, owner, .. } => {
+                self.covers.handle_fetched_block(context, batch, owner, &blob);
+            }
+            ObjectId::Batch(..) => {}
+        }
     }
 
     /// Ignores the blobs of other modules.

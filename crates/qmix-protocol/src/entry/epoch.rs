@@ -93,7 +93,6 @@ impl EpochLanes {
         block: Block,
     ) -> Result<(), OutsideWindow> {
         let lane = &mut self.lanes[block.header.lane.index()];
-        lane.is_withheld = false;
         if !lane.is_vacant(block.header.height) {
             return Ok(());
         }
@@ -108,19 +107,6 @@ impl EpochLanes {
             lane.insert_block(context, block);
         }
         Ok(())
-    }
-
-    /// Returns whether `block` was certified and missing.
-    pub fn handle_fetched_block(&mut self, context: &mut Context, block: Block) -> bool {
-        let Some(lane) = self.lanes.get_mut(block.header.lane.index()) else { return false };
-        let is_required = lane.is_vacant(block.header.height)
-            && lane.is_certified(&block.header)
-            && block.verify_packets(self.packet_length);
-        if is_required {
-            lane.is_withheld = true;
-            lane.insert_block(context, block);
-        }
-        is_required
     }
 
     /// Adopts a verified certificate of this epoch.

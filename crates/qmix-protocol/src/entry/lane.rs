@@ -9,10 +9,10 @@ use qmix_crypto::Digest;
 
 use super::block::{Block, BlockCertificate, BlockHeader, LaneTip};
 use super::record::{Key, Record};
-use crate::blob::BlobId;
 use crate::context::Context;
 use crate::driver::Action;
-use crate::ids::{Epoch, MemberIndex, MemberSet, Time};
+use crate::ids::{Epoch, MemberIndex};
+use crate::transfer::ObjectId;
 
 /// Cap on the blocks of one lane that are not in a batch yet.
 pub const MAX_UNBATCHED_BLOCK_COUNT: u64 = 128;
@@ -24,14 +24,6 @@ struct HeldBlock {
     block: Block,
     digest: Digest,
     is_stored: bool,
-}
-
-/// What a member lacks of a certified prefix of a lane.
-#[derive(Debug, Default)]
-pub(super) struct MissingData {
-    pub blocks: Vec<BlobId>,
-    /// The lowest and the highest height whose header is unknown.
-    pub header_range: Option<(u64, u64)>,
 }
 
 #[derive(Debug)]
@@ -58,12 +50,8 @@ pub(super) struct Lane {
     signed_receipts: BTreeSet<u64>,
     /// The highest height that a report named.
     pub reported_height: u64,
-    /// The time since which a reported block is missing.
-    pub missing_since: Option<Time>,
-    /// The signers of the latest certificate.
-    pub signers: MemberSet,
-    /// The latest block came from a fetch and not from the gateway.
-    pub is_withheld: bool,
+    /// Fetched blocks that the certified chain does not reach yet, by height and digest.
+    fetched_blocks: BTreeMap<(u64, Digest), Block>,
 }
 
 impl Lane {
@@ -83,9 +71,7 @@ impl Lane {
             requested_receipts: BTreeSet::new(),
             signed_receipts: BTreeSet::new(),
             reported_height: 0,
-            missing_since: None,
-            signers: MemberSet::EMPTY,
-            is_withheld: false,
+            fetched_blocks: BTreeMap::new(),
         }
     }
 
@@ -235,7 +221,6 @@ impl Lane {
         is_reportable: bool,
     ) {
         self.insert_certified_header(context, certificate.header);
-        self.signers = certificate.signatures.0.keys().copied().collect();
         if is_reportable && certificate.header.height > self.get_certified_tip().height {
             self.restore_record(self.acknowledged, Some(certificate.clone()));
             self.write_record(context);
@@ -292,22 +277,31 @@ impl Lane {
         self.headers.get(&height).copied()
     }
 
-    /// `max_height` must be the height of a certificate that the lane has seen.
-    pub fn find_missing_data(&self, max_height: u64) -> MissingData {
-        let mut missing = MissingData::default();
-        for height in self.complete_height + 1..=max_height {
-            if !self.headers.contains_key(&height) {
-                let low_height = missing.header_range.map_or(height, |range| range.0);
-                missing.header_range = Some((low_height, height));
-            }
-            if self.is_vacant(height)
-                && let Some(digest) = self.get_certified_digest(height)
-            {
-                let (epoch, lane) = (self.epoch, self.owner);
-                missing.blocks.push(BlobId::Block { epoch, lane, height, digest });
+    /// Iterates over the reported heights whose certified block the member lacks. A held block that
+    /// the chain does not reach may be a fork, and counts as missing, which saves a round trip.
+    pub fn iter_missing(&self) -> impl Iterator<Item = ObjectId> {
+        (self.complete_height + 1..=self.reported_height.max(self.decided.height))
+            .filter(|height| !self.headers.contains_key(height) || self.is_vacant(*height))
+            .map(|height| ObjectId::Block { epoch: self.epoch, lane: self.owner, height })
+    }
+
+    pub fn handle_fetched_block(&mut self, block: Block) {
+        if block.verify_packets(self.packet_length) {
+            self.fetched_blocks.insert((block.header.height, block.header.compute_digest()), block);
+        }
+    }
+
+    /// Stores the fetched blocks that the certified chain confirms, and drops those it contradicts.
+    pub fn adopt_fetched_blocks(&mut self, context: &mut Context) {
+        for ((height, digest), block) in mem::take(&mut self.fetched_blocks).into_iter().rev() {
+            match self.get_certified_digest(height) {
+                Some(_) if self.is_vacant(height) => self.insert_block(context, block),
+                None if height > self.complete_height => {
+                    self.fetched_blocks.insert((height, digest), block);
+                }
+                _ => {}
             }
         }
-        missing
     }
 
     /// Iterates over the packets of the blocks above `low_height`, up to `high_height`.

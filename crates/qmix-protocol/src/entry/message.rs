@@ -5,7 +5,6 @@ use qmix_crypto::{BlsSignature, Chunk, Signature};
 
 use super::archive::{ArchiveRequest, ArchiveResponse};
 use super::block::{Block, BlockCertificate, BlockHeader};
-use crate::blob::BlobId;
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -44,24 +43,6 @@ pub enum Message {
     },
     /// The sender dropped a message that was too far ahead of its decisions.
     RequestResend,
-    /// Requests the headers of the heights `low_height..=high_height`.
-    FetchHeaders {
-        epoch: Epoch,
-        lane: MemberIndex,
-        low_height: u64,
-        high_height: u64,
-    },
-    /// Headers of one lane, in descending order of height.
-    Headers(Vec<BlockHeader>),
-    /// Requests a lane block or a cover block.
-    Fetch(BlobId),
-    FetchedBlock(Block),
-    FetchedCover {
-        batch: BatchNumber,
-        owner: MemberIndex,
-        ciphertext: Chunk,
-    },
-    NotFound(BlobId),
     /// Requests a part of the packet hashes of a closed epoch.
     FetchArchive {
         epoch: Epoch,
@@ -79,8 +60,6 @@ impl Message {
             self,
             Self::Block(_)
                 | Self::Cover { .. }
-                | Self::FetchedBlock(_)
-                | Self::FetchedCover { .. }
                 | Self::FetchedArchive { .. }
         )
     }

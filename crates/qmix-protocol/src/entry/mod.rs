@@ -14,16 +14,13 @@ mod cover_block;
 mod dispatch;
 mod drain;
 mod epoch;
-mod fetch;
 mod gateway;
 mod lane;
 mod ledger;
 mod message;
-mod mixing_load;
 pub mod opening;
 mod record;
 mod requests;
-mod retrieval;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -49,7 +46,6 @@ use self::drain::Activity;
 use self::epoch::{EpochLanes, Phase};
 use self::lane::Lane;
 use self::record::{Key, Record};
-use self::retrieval::Retrieval;
 use self::timing::Timing;
 use crate::api::{EpochKeys, InclusionResponse, RefusalReason};
 use crate::blob::BlobId;
@@ -70,8 +66,6 @@ pub struct View<'a> {
     /// Set while a group lacks a quorum or disk space.
     pub unavailable: Option<RefusalReason>,
     pub reachable_members: MemberSet,
-    /// The processors or links of some group are saturated.
-    pub is_saturated: bool,
     /// The highest batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     /// A recovering member of any group asks for batches.
@@ -103,7 +97,6 @@ pub struct Entry {
     epochs: BTreeMap<Epoch, EpochLanes>,
     batches: VecDeque<DecidedBatch>,
     covers: Covers,
-    retrieval: Retrieval,
     archive_downloader: ArchiveDownloader,
     archive_uploader: ArchiveUploader,
     admission: Admission,
@@ -142,7 +135,6 @@ impl Entry {
             epochs: BTreeMap::new(),
             batches: VecDeque::new(),
             covers: Covers::new(context, packet_length, first_voting_batch),
-            retrieval: Retrieval::default(),
             archive_downloader: ArchiveDownloader::default(),
             archive_uploader: ArchiveUploader::default(),
             admission: Admission::new(parameters.clone(), committee.member_count()),
@@ -269,20 +261,13 @@ impl Entry {
         self.resend_members = self.resend_members.intersection(context.other_members());
     }
 
-    /// `get_progress` returns the fraction of this group's work on a batch that is done.
-    pub fn poll(
-        &mut self,
-        context: &mut Context,
-        view: &View,
-        get_progress: impl Fn(BatchNumber) -> f64,
-    ) {
+    pub fn poll(&mut self, context: &mut Context, view: &View) {
         let open = self.get_open_position();
         self.update_activity(context, view);
         let peers = view.reachable_members.intersection(context.other_members());
         self.poll_resends(context);
 
-        self.admission.mixing_load.sample_progress(context.now, view.is_saturated, get_progress);
-        self.admission.handle_delivery(context.now, view.delivered_batch);
+        self.admission.handle_delivery(view.delivered_batch);
         let count_unbatched_packets =
             |owner| self.epochs.values().map(|lanes| lanes.count_unbatched_packets(owner)).sum();
         let unbatched_counts = context.committee().members().iter().map(count_unbatched_packets);
@@ -292,14 +277,12 @@ impl Entry {
             self.admission.compute_headroom(unbatched_counts, active_lane_count, own_lane);
         self.own_headroom = headroom[own_lane];
         let own_count = count_unbatched_packets(context.own_index());
-        // No batch starts while an epoch closes, and an overloaded cascade is too slow for the large
-        // one that would follow.
-        self.has_used_share = self.admission.has_used_share(own_count, active_lane_count, own_lane)
-            || (self.timing.is_epoch_closing() && self.admission.mixing_load.is_overloaded());
+        self.has_used_share = self.admission.has_used_share(own_count, active_lane_count, own_lane);
 
         let active_epochs = [open.epoch, open.epoch.next()]
             .map(|epoch| self.is_epoch_active(epoch).then_some(epoch));
         for (&epoch, lanes) in &mut self.epochs {
+            lanes.lanes.iter_mut().for_each(|lane| lane.adopt_fetched_blocks(context));
             if active_epochs.contains(&Some(epoch)) {
                 lanes.poll_blocks(context, &mut headroom, peers);
             }
@@ -309,7 +292,6 @@ impl Entry {
         self.timing.update_agreement_lag(context.now, view.undecided_batch_count);
         self.timing.update_waiting(context.now, self.count_waiting_packets() > 0);
         self.covers.poll(context, view, open);
-        self.poll_retrieval(context, peers);
         self.archive_downloader.poll(context, view.filter, peers);
         self.archive_uploader.poll(context);
     }

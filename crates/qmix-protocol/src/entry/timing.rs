@@ -35,10 +35,6 @@ pub(super) struct Demand {
     pub stage: EpochStage,
     pub has_next_epoch_keys: bool,
     pub is_batch_requested: bool,
-    /// Batches queue in the cascade.
-    pub is_congested: bool,
-    /// The next batch would wait in the entry group, so a few packets can wait for more.
-    pub has_queued_batches: bool,
     pub is_epoch_end_requested: bool,
     pub is_draining: bool,
     pub is_activating: bool,
@@ -200,19 +196,13 @@ impl Timing {
         let max_wait = get_max_batch_wait(parameters);
         let min_interval = self.get_min_interval(context, demand.stage);
         let min_batch_size = u64::from(parameters.min_batch_size);
-        // Under congestion, larger batches leave less of the capacity to cover. An epoch's last
-        // batch grows during its grace period anyway.
-        let needs_large_batch = demand.is_congested && !demand.stage.is_last_batch();
-        let threshold = if needs_large_batch { 4 * min_batch_size } else { min_batch_size / 2 };
-        let has_many_packets = demand.waiting_packet_count > threshold;
-        let is_worthwhile =
-            !demand.has_queued_batches || demand.waiting_packet_count > min_batch_size;
+        let has_many_packets = demand.waiting_packet_count > min_batch_size / 2;
         context.is_due(self.last_report_at + min_interval)
             && (has_many_packets
                 || demand.is_activating
                 || self
                     .waiting_since
-                    .is_some_and(|since| is_worthwhile && context.is_due(since + max_wait))
+                    .is_some_and(|since| context.is_due(since + max_wait))
                 || ((demand.stage.is_last_batch()
                     || (demand.has_next_epoch_keys && self.is_epoch_end_due(context, demand))
                     || demand.is_batch_requested)

@@ -1,20 +1,11 @@
 //! Limits on the backlog of each lane: its packets that the exit group has not certified yet.
 
-mod congestion;
-
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use self::congestion::{Congestion, Delivery};
-use super::mixing_load::MixingLoad;
+use crate::committee::select_vouched;
 use crate::directory::Parameters;
-use crate::health::select_vouched;
-use crate::ids::{BatchNumber, Time};
+use crate::ids::BatchNumber;
 
-/// A lower mixing limit applies to health checks at once, and to packets after this time.
-const POST_GRACE: Duration = Duration::from_secs(2);
-/// Packets are admitted up to this much of the mixing limit, at which health checks fail.
-const POST_PERCENT: u64 = 120;
 /// Health checks fail at this much of the backlog limit, up to which packets are admitted.
 const HEALTH_CHECK_PERCENT: u64 = 95;
 /// A lane may exceed the others by the directory's cap divided by this.
@@ -27,93 +18,34 @@ const MAX_UNDELIVERED_BATCH_COUNT: usize = 32;
 #[derive(Debug)]
 struct UndeliveredBatch {
     number: BatchNumber,
-    decided_at: Time,
     lane_packet_counts: Vec<u64>,
-    /// The packets of this batch and of those ahead of it, when it was decided.
-    queued_packet_count: u64,
-}
-
-impl UndeliveredBatch {
-    /// Returns the sample that a delivery at `now` gives, unless the latency is zero.
-    fn measure_delivery(&self, now: Time) -> Option<Delivery> {
-        let latency = now.since(self.decided_at);
-        (!latency.is_zero()).then(|| Delivery {
-            delivered_at: now,
-            latency,
-            packet_count: self.lane_packet_counts.iter().sum(),
-            drain_rate: self.queued_packet_count as f64 / latency.as_secs_f64(),
-        })
-    }
 }
 
 #[derive(Debug)]
 pub(super) struct Admission {
-    pub mixing_load: MixingLoad,
     parameters: Parameters,
     batches: VecDeque<UndeliveredBatch>,
     /// The packets of each lane in `batches`.
     lane_packet_counts: Vec<u64>,
-    congestion: Congestion,
-    /// The backlog of all lanes that would drain in time.
-    backlog_limit: u64,
-    /// The descending maxima of the backlog that `mixing_load` allowed within [`POST_GRACE`].
-    mixing_limits: VecDeque<(Time, u64)>,
 }
 
 impl Admission {
     pub fn new(parameters: Parameters, member_count: usize) -> Self {
-        Self {
-            mixing_load: MixingLoad::default(),
-            backlog_limit: parameters.max_undelivered_packet_count.into(),
-            mixing_limits: VecDeque::new(),
-            parameters,
-            batches: VecDeque::new(),
-            lane_packet_counts: vec![0; member_count],
-            congestion: Congestion::default(),
-        }
+        Self { parameters, batches: VecDeque::new(), lane_packet_counts: vec![0; member_count] }
     }
 
-    pub fn handle_decision(
-        &mut self,
-        now: Time,
-        number: BatchNumber,
-        lane_packet_counts: Vec<u64>,
-    ) {
+    pub fn handle_decision(&mut self, number: BatchNumber, lane_packet_counts: Vec<u64>) {
         (self.lane_packet_counts.iter_mut().zip(&lane_packet_counts))
             .for_each(|(total, count)| *total += count);
-        let lane_count = lane_packet_counts.len();
-        let cover_count = lane_count * self.parameters.get_cover_packet_count((lane_count - 1) / 3);
-        let packet_count = lane_packet_counts.iter().sum::<u64>() + cover_count as u64;
-        self.mixing_load.handle_decision(now, number, packet_count);
-        let queued_packet_count = self.lane_packet_counts.iter().sum();
-        let batch =
-            UndeliveredBatch { number, decided_at: now, lane_packet_counts, queued_packet_count };
-        self.batches.push_back(batch);
+        self.batches.push_back(UndeliveredBatch { number, lane_packet_counts });
     }
 
     /// Records that the exit group has certified every batch up to `delivered_batch`.
-    pub fn handle_delivery(&mut self, now: Time, delivered_batch: BatchNumber) {
+    pub fn handle_delivery(&mut self, delivered_batch: BatchNumber) {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.number <= delivered_batch) {
             (self.lane_packet_counts.iter_mut().zip(&batch.lane_packet_counts))
                 .for_each(|(total, count)| *total -= count);
-            self.congestion.deliveries.extend(batch.measure_delivery(now));
         }
-        let batched_count: u64 = self.lane_packet_counts.iter().sum();
-        let mixing_limit =
-            self.mixing_load.estimate_unbatched_limit().map(|limit| batched_count + limit);
-        let cap = self.parameters.max_undelivered_packet_count.into();
-        let limit = mixing_limit.unwrap_or(cap);
-        self.mixing_limits
-            .retain(|&(time, earlier)| earlier > limit && now.since(time) < POST_GRACE);
-        self.mixing_limits.push_back((now, limit));
-        let oldest = self.batches.front().and_then(|batch| batch.measure_delivery(now));
-        self.backlog_limit =
-            self.congestion.estimate_backlog_limit(now, oldest, &self.mixing_load, cap);
-    }
-
-    /// Returns whether the cascade is short of capacity, of which larger batches spend less on cover.
-    pub fn is_congested(&self, now: Time) -> bool {
-        self.congestion.is_slow(now) || self.mixing_load.is_overloaded()
     }
 
     pub fn is_pipeline_full(&self) -> bool {
@@ -133,8 +65,7 @@ impl Admission {
         active_lane_count: usize,
         lane: usize,
     ) -> bool {
-        let mixing_limit = self.mixing_limits.back().map_or(u64::MAX, |item| item.1);
-        let limit = mixing_limit.min(self.backlog_limit * HEALTH_CHECK_PERCENT / 100);
+        let limit = u64::from(self.parameters.max_undelivered_packet_count) * HEALTH_CHECK_PERCENT / 100;
         self.lane_packet_counts[lane] + unbatched_count
             >= self.compute_share(limit, active_lane_count)
     }
@@ -160,10 +91,8 @@ impl Admission {
             .map(|(left, right)| left + right)
             .collect();
         let min_limit = self.parameters.min_batch_size.into();
-        let mixing_limit =
-            self.mixing_limits.front().map_or(u64::MAX, |item| item.1 * POST_PERCENT / 100);
         let backlog_limit = self
-            .compute_share(self.backlog_limit.min(mixing_limit), active_lane_count)
+            .compute_share(cap, active_lane_count)
             .min(select_honest_count(&backlogs) + cap / IMBALANCE_DIVISOR);
         // A large batch is slow, and delays all later ones.
         let unbatched_limit =
