@@ -187,8 +187,7 @@ impl Entry {
     }
 
     fn prune_covers(&mut self, context: &mut Context) {
-        let ids: Vec<_> =
-            self.iter_decided_covers().collect();
+        let ids: Vec<_> = self.iter_decided_covers().collect();
         self.covers.prune(context, self.open_batch, |id| ids.contains(&id));
     }
 

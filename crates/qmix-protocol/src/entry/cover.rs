@@ -14,7 +14,7 @@ use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::committee::SignatureSet;
 use crate::context::Context;
-use crate::driver::{self, Action, Job};
+use crate::driver::{self, Action, Job, Work};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet};
 use crate::transfer::ObjectId;
 
@@ -112,12 +112,20 @@ impl Covers {
 
     pub fn iter_missing(&self) -> impl Iterator<Item = ObjectId> {
         self.missing_blocks.iter().filter_map(|&id| match id {
-            BlobId::Cover { batch, owner, digest } => Some(ObjectId::Cover { batch, owner, digest }),
+            BlobId::Cover { batch, owner, digest } => {
+                Some(ObjectId::Cover { batch, owner, digest })
+            }
             _ => None,
         })
     }
 
-    pub fn handle_fetched_block(&mut self, context: &mut Context, batch: BatchNumber, owner: MemberIndex, blob: &Blob) {
+    pub fn handle_fetched_block(
+        &mut self,
+        context: &mut Context,
+        batch: BatchNumber,
+        owner: MemberIndex,
+        blob: &Blob,
+    ) {
         if let [ciphertext] = blob.chunks.as_slice() {
             let id = BlobId::Cover { batch, owner, digest: ciphertext.digest() };
             if self.missing_blocks.contains(&id) {
@@ -242,7 +250,8 @@ impl Covers {
         let (key, seed) = (CoverKey(context.rng.random()), context.rng.random());
         let (committee, packet_count) = (context.committee().clone(), self.packet_count);
         let bucket_count = context.config.directory.bucket_count;
-        context.run_job(Job::URGENT, move |_| {
+        let work = Work { wrapped_packet_count: packet_count, ..Work::default() };
+        context.run_job(Job::URGENT, work, move |_| {
             let packets = build_cover_packets(
                 &committee,
                 slot.epoch,

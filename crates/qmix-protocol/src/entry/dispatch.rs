@@ -3,8 +3,8 @@
 use super::block::Block;
 use super::cover_block::CoverSlot;
 use super::epoch::{EpochLanes, OutsideWindow};
-use super::message::Message;
 use super::lane::{BUFFER_FACTOR, Lane, MAX_UNBATCHED_BLOCK_COUNT};
+use super::message::Message;
 use super::{Entry, JobOutput};
 use crate::api::Response;
 use crate::blob::{Blob, BlobId};
@@ -102,7 +102,8 @@ impl Entry {
                 self.get_lane(epoch, lane)?.get_block(height).map(Block::to_blob)
             }
             ObjectId::Cover { batch, owner, digest } => {
-                let ciphertext = self.covers.get_ciphertext(BlobId::Cover { batch, owner, digest })?;
+                let ciphertext =
+                    self.covers.get_ciphertext(BlobId::Cover { batch, owner, digest })?;
                 Some(Blob { chunks: vec![ciphertext.clone()] })
             }
             ObjectId::Batch(..) => None,

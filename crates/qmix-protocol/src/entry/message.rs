@@ -56,11 +56,6 @@ pub enum Message {
 
 impl Message {
     pub fn is_bulk(&self) -> bool {
-        matches!(
-            self,
-            Self::Block(_)
-                | Self::Cover { .. }
-                | Self::FetchedArchive { .. }
-        )
+        matches!(self, Self::Block(_) | Self::Cover { .. } | Self::FetchedArchive { .. })
     }
 }

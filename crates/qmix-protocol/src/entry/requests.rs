@@ -14,7 +14,7 @@ use crate::api::{
 };
 use crate::committee::Signer;
 use crate::context::Context;
-use crate::driver::{self, Action, BlobReader, Job, RequestId};
+use crate::driver::{self, Action, BlobReader, Job, RequestId, Work};
 use crate::filter::{Lookup, search_archive};
 use crate::ids::{Epoch, Time};
 
@@ -130,7 +130,7 @@ impl Entry {
             lookup => {
                 self.inclusion_job_count += 1;
                 let signer = context.signer().clone();
-                return context.run_job(Job::BACKGROUND, move |reader| {
+                return context.run_job(Job::BACKGROUND, Work::default(), move |reader| {
                     let response = sign_inclusion(&signer, reader, query, lookup);
                     driver::JobOutput::Entry(JobOutput::Inclusion { id, response })
                 });

@@ -200,9 +200,7 @@ impl Timing {
         context.is_due(self.last_report_at + min_interval)
             && (has_many_packets
                 || demand.is_activating
-                || self
-                    .waiting_since
-                    .is_some_and(|since| context.is_due(since + max_wait))
+                || self.waiting_since.is_some_and(|since| context.is_due(since + max_wait))
                 || ((demand.stage.is_last_batch()
                     || (demand.has_next_epoch_keys && self.is_epoch_end_due(context, demand))
                     || demand.is_batch_requested)

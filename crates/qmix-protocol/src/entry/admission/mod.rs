@@ -65,7 +65,8 @@ impl Admission {
         active_lane_count: usize,
         lane: usize,
     ) -> bool {
-        let limit = u64::from(self.parameters.max_undelivered_packet_count) * HEALTH_CHECK_PERCENT / 100;
+        let limit =
+            u64::from(self.parameters.max_undelivered_packet_count) * HEALTH_CHECK_PERCENT / 100;
         self.lane_packet_counts[lane] + unbatched_count
             >= self.compute_share(limit, active_lane_count)
     }

@@ -6,8 +6,7 @@ use std::time::Duration;
 use super::{ArchiveRequest, ArchiveResponse};
 use crate::blob::BlobId;
 use crate::context::Context;
-use crate::driver::BlobReader;
-use crate::driver::Job;
+use crate::driver::{BlobReader, Job, Work};
 use crate::entry::{JobOutput, Message};
 use crate::filter::read_archive_chunk;
 use crate::ids::{Epoch, MemberIndex, Time};
@@ -39,7 +38,7 @@ impl ArchiveUploader {
                 peer.request.take_if(|_| !peer.is_reading && context.is_due(peer.next_read_time))
             {
                 peer.is_reading = true;
-                context.run_job(Job::BACKGROUND, move |reader| {
+                context.run_job(Job::BACKGROUND, Work::default(), move |reader| {
                     let response = read_response(reader, epoch, request);
                     JobOutput::ArchiveRead { member, epoch, response }.into()
                 });

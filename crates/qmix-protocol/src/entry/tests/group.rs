@@ -132,7 +132,6 @@ macro_rules! build_view {
             reachable_members: ((0..).map(MemberIndex).zip(&$group.nodes))
                 .filter_map(|(member, node)| node.is_running.then_some(member))
                 .collect(),
-            is_saturated: false,
             delivered_batch: $group.retired_batch,
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,
@@ -426,7 +425,7 @@ impl Group {
             disk.blobs.insert(id, blob);
             entry.handle_blob_stored(context, id);
         }
-        entry.poll(context, &view, |_| 1.0);
+        entry.poll(context, &view);
         let member = context.own_index();
         if batch >= *first_voting_batch
             && !self.reports.contains_key(&member)

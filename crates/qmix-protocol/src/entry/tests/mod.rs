@@ -1,8 +1,6 @@
-mod admission;
 mod batch_wait;
 mod drain;
 mod epochs;
 mod faults;
 mod group;
-mod mixing_load;
 mod receipts;
