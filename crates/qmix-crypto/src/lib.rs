@@ -33,6 +33,6 @@ pub use mailbox::{
     get_entry_bucket, open_entries, seal_cover, seal_tip, seal_tip_v2,
 };
 pub use merkle::{MerkleProof, MerkleTree};
-pub use peel::{Peeled, peel_layers, peel_packet};
+pub use peel::{Peeled, Peeler, gather_chunks, peel_layers, peel_packet, sort_packets};
 pub use wrap::wrap_packets;
 pub use x25519::get_x25519_backend_name;

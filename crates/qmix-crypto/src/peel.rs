@@ -1,9 +1,12 @@
 //! Removal of layers from a batch, and the sort that shuffles it.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use rayon::prelude::*;
+use zeroize::Zeroizing;
 
-use crate::layer_cipher::derive_layer_cipher;
+use crate::layer_cipher::{OneTimeCipher, derive_layer_cipher};
 use crate::layout::{ELEMENT_BYTES, TAG_BYTES};
 use crate::secret::run_and_erase_stack;
 use crate::x25519::{BLOCK_POINT_COUNT, Point, get_backend, is_zero, read_point};
@@ -20,56 +23,20 @@ pub struct Peeled {
 /// rest into chunks of `chunk_packet_count` packets (the last may have fewer). The result equals
 /// that of one call per layer. Equal outputs are all kept.
 ///
-/// Each input holds whole packets of `packet_length` bytes; an incomplete last one is dropped.
-/// More than 64 packets are processed on the current rayon pool.
-///
 /// # Panics
-/// If `secrets` are not consecutive layers of one group and epoch, or if `packet_length` or
-/// `chunk_packet_count` is 0.
+/// As [`Peeler::new`] does, or if `chunk_packet_count` is 0.
 pub fn peel_layers(
     secrets: &[LayerSecret],
     inputs: &[Bytes],
     packet_length: usize,
     chunk_packet_count: usize,
 ) -> Peeled {
-    assert!(
-        secrets.is_sorted_by(|earlier, later| {
-            earlier.context() == later.context() && earlier.layer() + 1 == later.layer()
-        }),
-        "secrets must be consecutive layers with one context"
-    );
-    let packets: Vec<&[u8]> =
-        inputs.iter().flat_map(|input| input.chunks_exact(packet_length)).collect();
-    let is_parallel = packets.len() > BLOCK_POINT_COUNT;
-    let blocks = map_chunks(&packets, BLOCK_POINT_COUNT, is_parallel, |block| {
-        PeeledBlock::new(secrets, block, packet_length)
-    });
-
-    // The prefix decides nearly all comparisons without a cache miss. Packets that share it are
-    // compared in full, so the worst case remains O(n log n) comparisons.
-    let mut outputs: Vec<(u64, &[u8])> = (blocks.iter().flat_map(PeeledBlock::get_outputs))
-        .map(|packet| (read_prefix(packet), packet))
-        .collect();
-    if is_parallel {
-        outputs.par_sort_unstable();
-    } else {
-        outputs.sort_unstable();
+    let mut peeler = Peeler::new(secrets, inputs, packet_length);
+    secrets.iter().for_each(|_| peeler.peel_next_layer());
+    Peeled {
+        chunks: peeler.visit_sorted(|packets| gather_chunks(packets, chunk_packet_count).collect()),
+        packet_length: packet_length.saturating_sub(count_removed_bytes(secrets)),
     }
-
-    let packet_length = packet_length.saturating_sub(count_removed_bytes(secrets));
-    let chunks = map_chunks(&outputs, chunk_packet_count, is_parallel, |chunk_outputs| {
-        let mut buffer = Vec::with_capacity(chunk_outputs.len() * packet_length);
-        for (_, packet) in chunk_outputs {
-            buffer.extend_from_slice(packet);
-        }
-        Chunk::new(buffer.into())
-    });
-    // The addresses of the sorted packets give the permutation.
-    erase_items(&mut outputs, (0, &[]));
-    if is_parallel {
-        blocks.into_par_iter().for_each(drop);
-    }
-    Peeled { chunks, packet_length }
 }
 
 /// Peels one layer from one packet, exactly as [`peel_layers`] does.
@@ -78,80 +45,160 @@ pub fn peel_layers(
 /// last layer. It is `None` if the packet is too short, the shared secret is all zeros or the body
 /// is not authentic.
 pub fn peel_packet(secret: &LayerSecret, packet: &[u8]) -> Option<Vec<u8>> {
-    let block = PeeledBlock::new(std::slice::from_ref(secret), &[packet], packet.len());
+    let mut block = PeeledBlock::new(std::slice::from_ref(secret), &[packet], packet.len());
+    block.peel_next_layer();
     block.get_outputs().next().map(<[u8]>::to_vec)
 }
 
-/// A few packets, peeled in place through all layers while they are in the processor's cache.
+/// Packets on their way through consecutive layers, which can be read after each layer.
+pub struct Peeler {
+    blocks: Vec<PeeledBlock>,
+}
+
+impl Peeler {
+    /// Computes the key exchanges of all layers, which is cheaper than one layer at a time.
+    ///
+    /// Each input holds whole packets of `packet_length` bytes; an incomplete last one is dropped.
+    /// More than 64 packets are processed on the current rayon pool.
+    ///
+    /// # Panics
+    /// If `secrets` are not consecutive layers of one group and epoch, or if `packet_length` is 0.
+    pub fn new(secrets: &[LayerSecret], inputs: &[Bytes], packet_length: usize) -> Self {
+        assert!(
+            secrets.is_sorted_by(|earlier, later| {
+                earlier.context() == later.context() && earlier.layer() + 1 == later.layer()
+            }),
+            "secrets must be consecutive layers with one context"
+        );
+        let packets: Vec<&[u8]> =
+            inputs.iter().flat_map(|input| input.chunks_exact(packet_length)).collect();
+        let blocks = packets.par_chunks(BLOCK_POINT_COUNT);
+        Self {
+            blocks: blocks.map(|block| PeeledBlock::new(secrets, block, packet_length)).collect(),
+        }
+    }
+
+    /// Removes the next layer, if there is one, and drops the packets that fail.
+    pub fn peel_next_layer(&mut self) {
+        self.blocks.par_iter_mut().for_each(PeeledBlock::peel_next_layer);
+    }
+
+    /// Calls `visitor` with the packets, sorted as byte strings.
+    pub fn visit_sorted<Output>(&self, visitor: impl FnOnce(&[&[u8]]) -> Output) -> Output {
+        sort_packets(self.blocks.iter().flat_map(PeeledBlock::get_outputs), visitor)
+    }
+}
+
+/// Calls `visitor` with `packets` sorted as byte strings, and erases the permutation.
+pub fn sort_packets<'a, Output>(
+    packets: impl Iterator<Item = &'a [u8]>,
+    visitor: impl FnOnce(&[&[u8]]) -> Output,
+) -> Output {
+    // The prefix decides nearly all comparisons without a cache miss. Packets that share it are
+    // compared in full, so the worst case remains O(n log n) comparisons.
+    let mut keyed: Vec<(u64, &[u8])> =
+        packets.map(|packet| (read_prefix(packet), packet)).collect();
+    keyed.sort_unstable();
+    let mut sorted: Vec<&[u8]> = keyed.iter().map(|&(_, packet)| packet).collect();
+    let output = visitor(&sorted);
+    // The addresses of the sorted packets give the permutation.
+    erase_items(&mut keyed, (0, &[]));
+    erase_items(&mut sorted, &[]);
+    output
+}
+
+/// Copies `packets` into chunks of `chunk_packet_count` packets; the last may have fewer.
+pub fn gather_chunks(
+    packets: &[&[u8]],
+    chunk_packet_count: usize,
+) -> impl IndexedParallelIterator<Item = Chunk> {
+    packets.par_chunks(chunk_packet_count).map(|packets| Chunk::new(packets.concat().into()))
+}
+
+/// What takes the packets of a block through one layer.
+struct BlockKeys {
+    /// `None` for a packet whose shared secret is all zeros.
+    ciphers: Vec<Option<OneTimeCipher>>,
+    /// The elements for the next layer; `None` after a group's last layer.
+    blinded_elements: Option<Zeroizing<Vec<Point>>>,
+}
+
+/// Returns the keys of `packets` for each of `secrets`.
+fn derive_block_keys(secrets: &[LayerSecret], packets: &[&[u8]]) -> Vec<BlockKeys> {
+    let (Some(first_secret), Some(last_secret)) = (secrets.first(), secrets.last()) else {
+        return Vec::new();
+    };
+    let elements = packets.iter().map(|packet| read_point(packet)).collect();
+    let multiplication_count = 2 * secrets.len() - usize::from(last_secret.is_last);
+    let mut chain =
+        get_backend().start_peeling(elements, &first_secret.scalar.0, multiplication_count);
+    let mut blinding_scalars = Zeroizing::new(vec![[0; 32]; packets.len()]);
+    let derive_layer_keys = |(secret_index, secret): (usize, &LayerSecret)| {
+        let exchanges = chain.get_exchanges();
+        let derive_cipher = |index: usize| {
+            let shared_secret = &exchanges.shared_secrets[index];
+            let (cipher, blinding_scalar) =
+                derive_layer_cipher(&secret.binding, &exchanges.elements[index], shared_secret);
+            blinding_scalars[index] = blinding_scalar;
+            (!is_zero(shared_secret)).then_some(cipher)
+        };
+        let ciphers = (0..packets.len()).map(derive_cipher).collect();
+        let blinded_elements = (!secret.is_last).then(|| {
+            let next_scalar = secrets.get(secret_index + 1).map(|next| &*next.scalar.0);
+            chain.blind_elements(&blinding_scalars, next_scalar);
+            chain.get_exchanges().elements.clone()
+        });
+        BlockKeys { ciphers, blinded_elements }
+    };
+    secrets.iter().enumerate().map(derive_layer_keys).collect()
+}
+
+/// A few packets, peeled in place.
 struct PeeledBlock {
     buffer: Vec<u8>,
-    /// Offset in `buffer` of each output that was authentic at every layer.
-    output_offsets: Vec<usize>,
-    output_length: usize,
+    input_length: usize,
+    remaining_keys: std::vec::IntoIter<BlockKeys>,
+    /// The indexes of the packets that were authentic at every layer so far.
+    authentic_indexes: Vec<usize>,
+    /// The part of each input that holds the peeled packet.
+    output_range: Range<usize>,
 }
 
 impl PeeledBlock {
     fn new(secrets: &[LayerSecret], packets: &[&[u8]], packet_length: usize) -> Self {
-        let mut block = Self {
-            buffer: Vec::with_capacity(packets.len() * packet_length),
-            output_offsets: Vec::with_capacity(packets.len()),
-            output_length: packet_length,
-        };
-        if packet_length >= ELEMENT_BYTES + secrets.len() * TAG_BYTES {
-            for packet in packets {
-                block.output_offsets.push(block.buffer.len());
-                block.buffer.extend_from_slice(packet);
-            }
-            run_and_erase_stack(|| block.peel_in_place(secrets));
+        let is_long_enough = packet_length >= ELEMENT_BYTES + secrets.len() * TAG_BYTES;
+        let (secrets, packets) =
+            if is_long_enough { (secrets, packets) } else { Default::default() };
+        Self {
+            buffer: packets.concat(),
+            input_length: packet_length,
+            remaining_keys: run_and_erase_stack(|| derive_block_keys(secrets, packets)).into_iter(),
+            authentic_indexes: (0..packets.len()).collect(),
+            output_range: 0..packet_length,
         }
-        block
     }
 
-    fn peel_in_place(&mut self, secrets: &[LayerSecret]) {
-        let (Some(first_secret), Some(last_secret)) = (secrets.first(), secrets.last()) else {
-            return;
-        };
-        let (buffer, offsets) = (&mut self.buffer, &self.output_offsets);
-        let elements: Vec<Point> =
-            offsets.iter().map(|&offset| read_point(&buffer[offset..])).collect();
-        let multiplication_count = 2 * secrets.len() - usize::from(last_secret.is_last);
-        let mut chain =
-            get_backend().start_peeling(elements, &first_secret.scalar.0, multiplication_count);
-        let mut is_authentic = vec![true; offsets.len()];
-        let mut blinding_scalars = zeroize::Zeroizing::new(vec![[0; 32]; offsets.len()]);
-
-        for (secret_index, secret) in secrets.iter().enumerate() {
-            let exchanges = chain.get_exchanges();
-            for (index, &offset) in offsets.iter().enumerate() {
-                let shared_secret = &exchanges.shared_secrets[index];
-                let (cipher, blinding_scalar) =
-                    derive_layer_cipher(&secret.binding, &exchanges.elements[index], shared_secret);
-                blinding_scalars[index] = blinding_scalar;
-                let body = &mut buffer[offset + ELEMENT_BYTES..offset + self.output_length];
-                is_authentic[index] =
-                    is_authentic[index] && !is_zero(shared_secret) && cipher.open(body);
-            }
-            self.output_length -= TAG_BYTES;
-            if !secret.is_last {
-                let next_scalar = secrets.get(secret_index + 1).map(|next| &*next.scalar.0);
-                chain.blind_elements(&blinding_scalars, next_scalar);
-            }
+    fn peel_next_layer(&mut self) {
+        let Some(keys) = self.remaining_keys.next() else { return };
+        run_and_erase_stack(|| {
+            self.authentic_indexes.retain(|&index| {
+                let packet = &mut self.buffer[index * self.input_length..][..self.output_range.end];
+                let (element, body) = packet.split_at_mut(ELEMENT_BYTES);
+                if let Some(elements) = &keys.blinded_elements {
+                    element.copy_from_slice(&elements[index]);
+                }
+                keys.ciphers[index].as_ref().is_some_and(|cipher| cipher.open(body))
+            });
+        });
+        self.output_range.end -= TAG_BYTES;
+        if keys.blinded_elements.is_none() {
+            self.output_range.start = ELEMENT_BYTES;
         }
-
-        if last_secret.is_last {
-            self.output_length -= ELEMENT_BYTES;
-            self.output_offsets.iter_mut().for_each(|offset| *offset += ELEMENT_BYTES);
-        } else {
-            for (&offset, element) in offsets.iter().zip(chain.get_exchanges().elements.iter()) {
-                buffer[offset..offset + ELEMENT_BYTES].copy_from_slice(element);
-            }
-        }
-        let mut is_authentic = is_authentic.into_iter();
-        self.output_offsets.retain(|_| is_authentic.next() == Some(true));
     }
 
     fn get_outputs(&self) -> impl Iterator<Item = &[u8]> {
-        self.output_offsets.iter().map(|&offset| &self.buffer[offset..][..self.output_length])
+        (self.authentic_indexes.iter())
+            .map(|index| &self.buffer[index * self.input_length..][self.output_range.clone()])
     }
 }
 
@@ -177,17 +224,4 @@ fn count_removed_bytes(secrets: &[LayerSecret]) -> usize {
 /// Returns the first 8 bytes as a big-endian number, or 0 if `packet` is shorter.
 fn read_prefix(packet: &[u8]) -> u64 {
     packet.first_chunk().map_or(0, |prefix| u64::from_be_bytes(*prefix))
-}
-
-fn map_chunks<Input: Sync, Output: Send>(
-    items: &[Input],
-    chunk_length: usize,
-    is_parallel: bool,
-    operation: impl Fn(&[Input]) -> Output + Send + Sync,
-) -> Vec<Output> {
-    if is_parallel {
-        items.par_chunks(chunk_length).map(operation).collect()
-    } else {
-        items.chunks(chunk_length).map(operation).collect()
-    }
 }

@@ -229,8 +229,12 @@ pub struct MemberStatus {
     /// Every batch up to this one is accepted downstream, or certified at the exit.
     pub retired_batch: BatchNumber,
     pub unreachable_members: MemberSet,
+    /// Reachable members that have stopped sending their fragments.
     pub slow_members: MemberSet,
+    /// Members that have recently sent a wrong fragment or attestation.
     pub lying_members: MemberSet,
+    /// The packets per second that the relay's processor and link carry.
+    pub capacity: Option<u32>,
     pub suspended_leaders: MemberSet,
     /// Members whose seed dealing is missing while the key ceremony runs.
     pub missing_dealers: MemberSet,

@@ -90,6 +90,24 @@ impl Committee {
         MemberSet(self.layout.get_holder_mask(layer))
     }
 
+    /// Returns the holders of the last layer, which compute the group's output.
+    pub fn get_last_holders(&self) -> MemberSet {
+        self.get_holders(self.layout.layer_count() - 1)
+    }
+
+    /// Returns the one member that holds the layer after `step` layers but not the layer before.
+    pub fn get_joiner(&self, step: usize) -> Option<MemberIndex> {
+        let is_between_layers = (1..self.layout.layer_count()).contains(&step);
+        let joiners = is_between_layers
+            .then(|| self.get_holders(step).difference(self.get_holders(step - 1)));
+        joiners?.iter().next()
+    }
+
+    /// Iterates over the steps at which `member` is the joiner.
+    pub fn iter_joins(&self, member: MemberIndex) -> impl Iterator<Item = usize> {
+        (1..self.layout.layer_count()).filter(move |&step| self.get_joiner(step) == Some(member))
+    }
+
     /// Returns the digest that a signature on `statement` covers.
     pub fn hash_statement<S: Statement>(&self, statement: &S) -> Digest {
         hash_value(S::DOMAIN, &(self.network, self.cascade, self.group, statement))

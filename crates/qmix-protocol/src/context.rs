@@ -10,12 +10,14 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::committee::{Committee, Signer};
 use crate::directory::{Directory, Parameters};
-use crate::driver::{Action, BlobReader, Event, Job, JobOutput, RecordKey, Table};
+use crate::driver::{Action, BlobReader, Event, Job, JobOutput, RecordKey, Table, Work};
 use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 use crate::message::Message;
 
 /// Upper bound on the time between two polls of a member.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Time for which the status names a member that sent wrong data.
+const LIAR_DISPLAY_DURATION: Duration = Duration::from_secs(250);
 
 /// A member's identity and its view of the network.
 #[derive(Clone, Debug)]
@@ -37,6 +39,8 @@ pub struct Context {
     pub actions: Vec<Action>,
     deadline: Time,
     stage_start_times: BTreeMap<BatchNumber, Time>,
+    /// The time of each member's latest lie.
+    lie_times: BTreeMap<MemberIndex, Time>,
 }
 
 impl Context {
@@ -44,7 +48,15 @@ impl Context {
     pub fn new(config: MemberConfig, seed: [u8; 32], now: Time) -> Self {
         let rng = ChaCha20Rng::from_seed(seed);
         let deadline = now + MAX_POLL_INTERVAL;
-        Self { config, now, rng, actions: Vec::new(), deadline, stage_start_times: BTreeMap::new() }
+        Self {
+            config,
+            now,
+            rng,
+            actions: Vec::new(),
+            deadline,
+            stage_start_times: BTreeMap::new(),
+            lie_times: BTreeMap::new(),
+        }
     }
 
     pub fn signer(&self) -> &Signer {
@@ -61,6 +73,16 @@ impl Context {
 
     pub fn own_group(&self) -> GroupIndex {
         self.committee().group
+    }
+
+    pub fn own_position(&self) -> Peer {
+        Peer { group: self.own_group(), member: self.own_index() }
+    }
+
+    /// Returns the length of the packets of this group after `step` layers.
+    pub fn get_packet_length(&self, step: usize) -> usize {
+        let envelope_count = self.config.committees.len() - self.own_group().index();
+        self.committee().layout.get_peeled_length(envelope_count, step)
     }
 
     /// Returns the other members of this group.
@@ -84,7 +106,7 @@ impl Context {
 
     /// Returns the other members of this group and those of the adjacent groups.
     pub fn list_linked_peers(&self) -> Vec<Peer> {
-        let own = Peer { group: self.own_group(), member: self.own_index() };
+        let own = self.own_position();
         let peers = self.list_linked_groups().into_iter().flat_map(|group| {
             let members = self.config.committees[group.index()].members();
             members.iter().map(move |member| Peer { group, member })
@@ -136,13 +158,29 @@ impl Context {
     pub fn run_job(
         &mut self,
         priority: u64,
+        work: Work,
         function: impl FnOnce(&dyn BlobReader) -> JobOutput + Send + 'static,
     ) {
-        self.actions.push(Action::RunJob(Job { priority, function: Box::new(function) }));
+        self.actions.push(Action::RunJob(Job { priority, work, function: Box::new(function) }));
     }
 
     pub fn emit(&mut self, event: Event) {
         self.actions.push(Action::Emit(event));
+    }
+
+    /// Records for the status that `member` sent wrong data. Nothing else follows from it.
+    pub fn report_liar(&mut self, member: MemberIndex, reason: &str) {
+        if !self.get_liars().contains(member) {
+            self.emit(Event::Suspected { member, reason: reason.into() });
+        }
+        self.lie_times.insert(member, self.now);
+    }
+
+    /// Returns the members of this group that have recently sent wrong data.
+    pub fn get_liars(&self) -> MemberSet {
+        let recent =
+            self.lie_times.iter().filter(|item| self.now.since(*item.1) < LIAR_DISPLAY_DURATION);
+        recent.map(|(&member, _)| member).collect()
     }
 
     /// Emits the time since the previous stage of `batch` finished. The first call starts the clock.

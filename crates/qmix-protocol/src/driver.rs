@@ -57,6 +57,8 @@ pub enum Input {
     Directory(Arc<Directory>),
     /// Whether free disk space is too low to admit packets.
     DiskLow(bool),
+    /// The packets per second that the machine's processor and link carry.
+    Capacity(u32),
 }
 
 /// Records and secrets become durable in order. The driver executes `Send`, `Respond`,
@@ -98,8 +100,8 @@ pub enum Action {
     /// Gives a verified exit certificate to the bucket store. Certificates may repeat or skip
     /// batches, and the output may follow later or never; the store refills gaps from its peers.
     PublishOutput(BatchCertificate),
-    /// Drops the chunks of `object` that still wait to be sent to `to`. A driver may ignore it.
-    CancelChunks {
+    /// Drops the shards of `object` that earlier actions queued for `to`. A driver may ignore it.
+    CancelShards {
         to: Peer,
         object: ObjectId,
     },
@@ -180,10 +182,21 @@ pub trait BlobReader {
 
 type JobFunction = dyn FnOnce(&dyn BlobReader) -> JobOutput + Send;
 
+/// The size of a job, from which a simulated driver derives its duration.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    /// The number of packets times the number of layers that they pass.
+    pub peeled_packet_count: usize,
+    pub wrapped_packet_count: usize,
+    /// The bytes that are hashed, coded or copied.
+    pub byte_count: usize,
+}
+
 /// A deterministic computation that is too slow for the member's thread. It may use rayon.
 pub struct Job {
     /// Waiting jobs start in ascending order of this value.
     pub priority: u64,
+    pub work: Work,
     pub function: Box<JobFunction>,
 }
 
@@ -204,6 +217,7 @@ impl fmt::Debug for Job {
 pub enum JobOutput {
     Mixing(crate::mixing::JobOutput),
     Entry(crate::entry::JobOutput),
+    Transfer(crate::transfer::JobOutput),
 }
 
 /// Per-batch facts for logs and metrics. No event describes a single packet.
@@ -219,7 +233,9 @@ pub enum Event {
     Certified { batch: BatchNumber, epoch: Epoch, packet_count: u32, digest: Digest },
     /// The time that the member spent in one stage of a batch.
     StageFinished { batch: BatchNumber, stage: String, duration: Duration },
-    /// A member of this group misbehaved or stalled.
+    /// `batch` has been the oldest open one for far longer than a batch takes.
+    Stuck { batch: BatchNumber },
+    /// A member of this group sent wrong data.
     Suspected { member: MemberIndex, reason: String },
     /// A condition that needs an operator's attention.
     Alarm { reason: String },

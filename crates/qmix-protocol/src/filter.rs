@@ -35,10 +35,16 @@ pub enum Lookup {
 /// The packets of one batch that passed the filter.
 #[derive(Debug)]
 pub struct FilteredBatch {
-    /// Slices of the input, each holding whole packets.
+    /// In the order of their hashes.
     pub packets: Vec<Bytes>,
     /// Their hashes, sorted.
     pub hashes: Blob,
+}
+
+impl FilteredBatch {
+    pub fn iter_hashes(&self) -> impl Iterator<Item = &[u8; HASH_BYTES]> {
+        iter_hashes(&self.hashes)
+    }
 }
 
 /// The hash lists of one epoch. Jobs and the member share it.
@@ -105,36 +111,20 @@ impl ReplayFilter {
         input: &[Bytes],
         packet_length: usize,
     ) -> FilteredBatch {
-        let packets: Vec<&[u8]> =
-            input.iter().flat_map(|slice| slice.chunks_exact(packet_length)).collect();
-        let hashed = packets.par_iter().with_min_len(256).map(|packet| hash_packet(packet).0);
-        let mut entries: Vec<(Hash, usize)> = hashed.zip(0..packets.len()).collect();
-        entries.sort_unstable();
+        let packets = (input.iter())
+            .flat_map(|bytes| bytes.chunks_exact(packet_length).map(|item| bytes.slice_ref(item)));
+        let packets = packets.collect::<Vec<_>>().into_par_iter().with_min_len(256);
+        let mut entries: Vec<_> = packets.map(|packet| (hash_packet(&packet).0, packet)).collect();
+        entries.sort_unstable_by_key(|entry| entry.0);
         entries.dedup_by_key(|entry| entry.0);
         let lists = self.0.read().expect(LOCK_INVARIANT);
         entries.retain(|(hash, _)| !lists.contains(hash, batch));
         drop(lists);
 
-        let mut is_kept = vec![false; packets.len()];
-        entries.iter().for_each(|&(_, index)| is_kept[index] = true);
-        let hashes = build_list(entries.into_iter().map(|entry| entry.0).collect());
+        let (hashes, packets) = entries.into_iter().unzip();
+        let hashes = build_list(hashes);
         self.insert(batch, hashes.clone());
-
-        let mut kept_packets = Vec::new();
-        let mut remaining_flags = is_kept.as_slice();
-        for slice in input {
-            let flags;
-            (flags, remaining_flags) = remaining_flags.split_at(slice.len() / packet_length);
-            let mut offset = 0;
-            for run in flags.chunk_by(PartialEq::eq) {
-                let end = offset + run.len() * packet_length;
-                if run[0] {
-                    kept_packets.push(slice.slice(offset..end));
-                }
-                offset = end;
-            }
-        }
-        FilteredBatch { packets: kept_packets, hashes }
+        FilteredBatch { packets, hashes }
     }
 
     /// Merges all lists into one sorted blob, for [`search_archive`].

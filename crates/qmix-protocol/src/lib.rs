@@ -23,11 +23,11 @@ pub mod mailbox;
 pub mod member;
 pub mod message;
 pub mod mixing;
-mod moving_average;
 mod rate_limit;
 pub mod recovery;
 pub mod report;
 pub mod transfer;
+pub mod window;
 
 pub use driver::{Action, Input};
 pub use ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet, Peer, Time};

@@ -17,7 +17,7 @@ pub enum Message {
     Entry(entry::Message),
     Opening(entry::opening::OpeningSignature),
     Keys(keys::Message),
-    Attestations(mixing::Attestations),
+    Attestation(mixing::Attestation),
     Transfer(transfer::Message),
     Handoff(Box<handoff::Message>),
     Heartbeat(health::Heartbeat),
@@ -36,8 +36,16 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Entry(message) => message.is_bulk(),
-            Self::Transfer(message) => message.is_bulk(),
-            _ => false,
+            _ => self.get_shard_object().is_some(),
+        }
+    }
+
+    /// Returns the object of a shard. A peer's bulk messages leave in ascending order of this value,
+    /// so lane blocks, for which sources wait, go first, and then the oldest batch.
+    pub fn get_shard_object(&self) -> Option<transfer::ObjectId> {
+        match self {
+            Self::Transfer(transfer::Message::Shard { object, .. }) => Some(*object),
+            _ => None,
         }
     }
 }

@@ -1,47 +1,35 @@
-//! The receiving side of handoff: fetches, stores and accepts the upstream group's batches.
+//! The receiving side of handoff: stores and accepts the upstream group's batches.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use qmix_crypto::{BlsSignature, Digest};
 
-use super::{Message, REPEAT_INTERVAL, Record, RecordKey};
+use super::{Message, Record, RecordKey};
 use crate::blob::{Blob, BlobId};
 use crate::certificate::{
     AcceptanceCertificate, AcceptanceStatement, BatchCertificate, BatchPosition,
 };
-use crate::committee::{CertificateCollector, Committee};
+use crate::committee::CertificateCollector;
 use crate::context::Context;
 use crate::driver::{Action, DiskState, RecordError, Table};
-use crate::health::Health;
-use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
-use crate::mixing::{BATCH_WINDOW, is_in_window};
-use crate::transfer::{FetchPlan, ObjectId, ObjectKind, Transfers};
+use crate::ids::{BatchNumber, MemberIndex, Peer};
+use crate::transfer::{Missing, ObjectId, Part};
+use crate::window::is_in_window;
 
 /// A member signs acceptances at most this many batches ahead of agreement. That bounds what a
 /// member with an old disk may have signed.
 pub const ACCEPTANCE_WINDOW: u64 = 3;
-/// Number of batches without data that are requested at once, whether or not they exist yet.
-const SUBSCRIPTION_COUNT: usize = 4;
-/// The entry group's links also carry sources and lanes. After a batch of this size, only the first
-/// layer's workers fetch from it, and forward the batch to the other members.
-const MIN_FORWARDED_PACKET_COUNT: u32 = 8000;
-/// Time that a forwarding member gets for its own download.
-const FORWARDING_GRACE: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 struct Incoming {
     /// What the first verified upstream certificate, or the member's earlier signature, names.
     offer: Option<AcceptanceStatement>,
-    /// Upstream members that have the output.
-    upstream_holders: MemberSet,
-    /// The members of this group from which to fetch the batch, if any.
-    forwarders: MemberSet,
+    /// The size of the batch according to the upstream certificate, or 0.
+    packet_count: u32,
     data: Option<(Digest, Blob)>,
     pending_store_count: usize,
-    signature: Option<BlsSignature>,
-    next_send: Time,
+    own_signature: Option<Message>,
     collector: CertificateCollector<AcceptanceStatement>,
     certificate: Option<AcceptanceCertificate>,
 }
@@ -66,7 +54,6 @@ pub struct Acceptor {
     /// The acceptance certificate of the newest retired batch that had one here.
     retired_certificate: Option<AcceptanceCertificate>,
     first_signing_batch: BatchNumber,
-    last_packet_count: u32,
 }
 
 impl Acceptor {
@@ -108,13 +95,8 @@ impl Acceptor {
         window.filter(|(_, incoming)| incoming.certificate.is_some()).count() as u8
     }
 
-    /// Returns whether `member` has signed that it stores the upstream output of `batch`.
-    pub fn is_signer(&self, batch: BatchNumber, member: MemberIndex) -> bool {
-        self.get_certificate(batch).is_some_and(|item| item.signature.signers.contains(member))
-    }
-
     /// Returns the upstream output of `batch` for a member of this group.
-    pub fn get_releasable(&self, batch: BatchNumber) -> Option<&Blob> {
+    pub fn get_input(&self, batch: BatchNumber) -> Option<&Blob> {
         self.batches.get(&batch)?.get_data()
     }
 
@@ -124,7 +106,6 @@ impl Acceptor {
         context: &mut Context,
         from: Peer,
         certificate: BatchCertificate,
-        has_output: bool,
     ) -> bool {
         let statement = &certificate.statement;
         let batch = statement.position.number;
@@ -134,8 +115,7 @@ impl Acceptor {
             return true;
         }
         let Some(incoming) = self.get_incoming(batch) else { return true };
-        let is_first_offer = incoming.offer.is_none();
-        if is_first_offer {
+        if incoming.offer.is_none() {
             if statement.packet_count < context.config.parameters.min_batch_size
                 || !context.upstream().is_some_and(|group| group.verify_certificate(&certificate))
             {
@@ -143,15 +123,25 @@ impl Acceptor {
             }
             let (position, digest) = (statement.position, statement.output_digest);
             incoming.offer = Some(AcceptanceStatement { position, digest });
+            incoming.packet_count = statement.packet_count;
             context.finish_stage(batch, "offer");
         }
-        if has_output {
-            incoming.upstream_holders.insert(from.member);
-        }
-        if is_first_offer {
-            self.last_packet_count = statement.packet_count;
-        }
         true
+    }
+
+    /// Stores the upstream output of `batch` if a certificate names it.
+    pub fn handle_input(&mut self, context: &mut Context, batch: BatchNumber, blob: Blob) {
+        let digest = blob.compute_digest();
+        if let Some(incoming) = self.batches.get_mut(&batch)
+            && incoming.get_data().is_none()
+            && incoming.get_expected().is_some_and(|statement| statement.digest == digest)
+        {
+            let id = BlobId::Input { batch };
+            context.actions.push(Action::StoreBlob { id, blob: blob.clone() });
+            context.finish_stage(batch, "download");
+            incoming.pending_store_count += 1;
+            incoming.data = Some((digest, blob));
+        }
     }
 
     pub fn handle_signature(
@@ -183,7 +173,6 @@ impl Acceptor {
         let is_valid = context.committee().verify_certificate(&certificate);
         if is_valid {
             Record::AcceptanceCertificate(certificate.clone()).store(context);
-            context.finish_stage(batch, "acceptance");
             let message = Message::AcceptanceCertificate(certificate.clone());
             if let Some(upstream) = context.own_group().previous() {
                 context.send_to_group(upstream, message.clone());
@@ -194,10 +183,20 @@ impl Acceptor {
         is_valid
     }
 
-    /// Sends a member of this group the acceptance certificates that it may have missed.
-    pub fn handle_connected(&self, context: &mut Context, member: MemberIndex) {
-        for certificate in self.batches.values().filter_map(|batch| batch.certificate.clone()) {
-            context.send_to_member(member, Message::AcceptanceCertificate(certificate));
+    /// Sends `member` the acceptance certificate of each open batch, or else this member's signature.
+    pub fn resend(&self, context: &mut Context, member: MemberIndex) {
+        for incoming in self.batches.values() {
+            let certificate = incoming.certificate.clone().map(Message::AcceptanceCertificate);
+            if let Some(message) = certificate.or_else(|| incoming.own_signature.clone()) {
+                context.send_to_member(member, message);
+            }
+        }
+    }
+
+    /// Makes room for the signatures of members that signed wrongly and have corrected themselves.
+    pub fn forget_signatures(&mut self) {
+        for incoming in self.batches.values_mut() {
+            (incoming.collector, incoming.own_signature) = (CertificateCollector::default(), None);
         }
     }
 
@@ -225,49 +224,42 @@ impl Acceptor {
         }
     }
 
-    /// Returns the packets of the next batch once the group has accepted it.
+    /// Returns the packets of the next batch. The upstream certificate is unique, so the member mixes
+    /// them while its group accepts and decides the batch.
     pub fn pop_input(&mut self) -> Option<(BatchPosition, Vec<Bytes>)> {
         let incoming = self.batches.get(&self.last_input_batch.next())?;
-        let position = incoming.certificate.as_ref()?.statement.position;
+        let position = incoming.get_expected()?.position;
         let packets = incoming.get_data()?.to_slices();
         self.last_input_batch = position.number;
         Some((position, packets))
     }
 
-    /// `open_batch` is the first batch that this group has not decided.
-    pub fn poll(
-        &mut self,
-        context: &mut Context,
-        health: &Health,
-        transfers: &mut Transfers,
-        open_batch: BatchNumber,
-        first_workers: MemberSet,
-    ) {
-        let Some(upstream) = context.upstream().cloned() else { return };
-        let is_forwarded = upstream.group == GroupIndex(0)
-            && self.last_packet_count >= MIN_FORWARDED_PACKET_COUNT
-            && !first_workers.contains(context.own_index());
-        let mut download_count = 0;
-        let first_batch = self.retired_batch.next().0;
-        for batch in (first_batch..first_batch + BATCH_WINDOW).map(BatchNumber) {
-            let incoming = self.batches.entry(batch).or_default();
-            if incoming.offer.is_none() {
-                incoming.forwarders = if is_forwarded { first_workers } else { MemberSet::EMPTY };
-            }
-            if incoming.get_data().is_none() {
-                fetch_batch(context, health, transfers, &upstream, batch, incoming);
-                download_count += 1;
-            }
-            if batch >= self.first_signing_batch && batch.0 <= open_batch.0 + ACCEPTANCE_WINDOW {
-                self.sign(context, batch);
-            }
-            if download_count == SUBSCRIPTION_COUNT {
-                break;
+    /// Appends the upstream outputs that a certificate names and the member lacks.
+    pub fn list_missing(&self, context: &Context, missing: &mut Vec<Missing>) {
+        for (&batch, incoming) in &self.batches {
+            if is_in_window(self.retired_batch, batch)
+                && incoming.get_expected().is_some()
+                && incoming.get_data().is_none()
+            {
+                let byte_count = incoming.packet_count as usize * context.get_packet_length(0);
+                missing.push(Missing::pushed(ObjectId::Batch(batch, Part::Handoff), byte_count));
+                // The upstream group retires an accepted batch, and may never send the rest of it.
+                if incoming.certificate.is_some() {
+                    missing.push(Missing::certified(ObjectId::Batch(batch, Part::Input)));
+                }
             }
         }
     }
 
-    fn sign(&mut self, context: &mut Context, batch: BatchNumber) {
+    /// `open_batch` is the first batch that this group has not decided.
+    pub fn poll(&mut self, context: &mut Context, open_batch: BatchNumber) {
+        let first_batch = self.first_signing_batch.max(self.retired_batch.next());
+        for batch in first_batch.0..=open_batch.0 + ACCEPTANCE_WINDOW {
+            self.sign_batch(context, BatchNumber(batch));
+        }
+    }
+
+    fn sign_batch(&mut self, context: &mut Context, batch: BatchNumber) {
         let previous = batch.previous().unwrap_or_default();
         let is_next = previous <= self.retired_batch || self.get_certificate(previous).is_some();
         let Some(incoming) = self.batches.get_mut(&batch) else { return };
@@ -276,52 +268,14 @@ impl Acceptor {
             && is_next
             && is_durable
             && incoming.certificate.is_none()
-            && context.is_due(incoming.next_send)
+            && incoming.own_signature.is_none()
         {
-            let signature = *incoming.signature.get_or_insert_with(|| {
-                Record::SignedAcceptance(statement.clone()).store(context);
-                context.signer().sign_bls(&statement)
-            });
-            incoming.next_send = context.now + REPEAT_INTERVAL;
-            context.broadcast(Message::AcceptanceSignature {
-                statement: statement.clone(),
-                signature,
-            });
+            Record::SignedAcceptance(statement.clone()).store(context);
+            let signature = context.signer().sign_bls(&statement);
+            let message = Message::AcceptanceSignature { statement: statement.clone(), signature };
+            context.broadcast(message.clone());
+            incoming.own_signature = Some(message);
             self.handle_signature(context, context.own_index(), statement, signature);
         }
-    }
-}
-
-fn fetch_batch(
-    context: &mut Context,
-    health: &Health,
-    transfers: &mut Transfers,
-    upstream: &Committee,
-    batch: BatchNumber,
-    incoming: &mut Incoming,
-) {
-    let own_group = context.own_group();
-    let holders = (upstream.group, incoming.upstream_holders);
-    let producers = (upstream.group, upstream.get_holders(upstream.layout.layer_count() - 1));
-    let (sources, producers) = if let Some(certificate) = &incoming.certificate {
-        let signers = (own_group, certificate.signature.signers);
-        ([signers, signers], (own_group, context.other_members()))
-    } else if !incoming.forwarders.is_empty() {
-        ([(own_group, incoming.forwarders), holders], producers)
-    } else if incoming.offer.is_some() && !incoming.upstream_holders.is_empty() {
-        ([holders, holders], producers)
-    } else {
-        ([(upstream.group, health.get_output_sources(upstream)), holders], producers)
-    };
-    let digest = incoming.get_expected().map(|statement| statement.digest);
-    let grace = if incoming.forwarders.is_empty() { Duration::ZERO } else { FORWARDING_GRACE };
-    let plan =
-        FetchPlan { digest, max_untrusted_bytes: 0, sources, producers, is_urgent: false, grace };
-    let object = ObjectId { batch, kind: ObjectKind::Output(upstream.group) };
-    if let (Some(blob), Some(digest)) = (transfers.fetch(context, health, object, &plan), digest) {
-        context.actions.push(Action::StoreBlob { id: BlobId::Input { batch }, blob: blob.clone() });
-        context.finish_stage(batch, "download");
-        incoming.pending_store_count += 1;
-        incoming.data = Some((digest, blob));
     }
 }

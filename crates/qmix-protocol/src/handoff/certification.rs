@@ -1,32 +1,22 @@
 //! The sending side of handoff: batch certificates, retirement and checkpoints.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use qmix_crypto::BlsSignature;
 
-use super::{Checkpoint, Message, REPEAT_INTERVAL, Record, RecordKey};
+use super::{Checkpoint, Message, Record, RecordKey};
 use crate::certificate::{AcceptanceCertificate, BatchCertificate, BatchPosition, BatchStatement};
 use crate::committee::CertificateCollector;
 use crate::context::Context;
 use crate::driver::{Action, DiskState, Event, RecordError, Table};
-use crate::health::Health;
-use crate::ids::{BatchNumber, MemberIndex, Peer, Time};
+use crate::ids::{BatchNumber, MemberIndex, Peer};
 use crate::ledger::Ledger;
-use crate::mixing::{BATCH_WINDOW, Mixer, is_in_window};
-
-/// Time after which a member hands off a batch that its leader has not.
-const LEADER_DELAY: Duration = Duration::from_millis(500);
-/// Time for which a peer must be ahead before the member asks for its checkpoint.
-const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
-/// Minimum time between two answers to one member's requests.
-const ANSWER_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_REQUESTED_CERTIFICATE_COUNT: usize = 64;
+use crate::mixing::{MixResult, Mixer};
+use crate::window::{BATCH_WINDOW, is_in_window};
 
 struct Decision {
     position: BatchPosition,
     ledger: Ledger,
-    leader: Option<MemberIndex>,
 }
 
 /// A batch that is not retired.
@@ -34,11 +24,9 @@ struct Decision {
 struct OpenBatch {
     decision: Option<Decision>,
     collector: CertificateCollector<BatchStatement>,
-    own_signature: Option<(BatchStatement, BlsSignature)>,
+    signed_result: Option<MixResult>,
+    own_signature: Option<Message>,
     acceptance: Option<AcceptanceCertificate>,
-    /// When the signature or the certificate is sent next.
-    next_send: Time,
-    has_announced_output: bool,
 }
 
 #[derive(Default)]
@@ -47,10 +35,6 @@ pub struct Certifier {
     /// The certificates of open batches and of those whose hashes are kept.
     certificates: BTreeMap<BatchNumber, BatchCertificate>,
     open: BTreeMap<BatchNumber, OpenBatch>,
-    next_checkpoint_request: Time,
-    next_certificate_request: Time,
-    request_count: usize,
-    next_answers: BTreeMap<(MemberIndex, bool), Time>,
     /// Set while an output is held because it is too small.
     pub alarm: Option<String>,
 }
@@ -93,6 +77,11 @@ impl Certifier {
         self.certificates.get(&batch)
     }
 
+    /// Iterates over the certified statements of the batches that are not retired.
+    pub fn iter_open_statements(&self) -> impl Iterator<Item = &BatchStatement> {
+        self.certificates.range(self.retired_batch().next()..).map(|(_, item)| &item.statement)
+    }
+
     pub fn find_first_uncertified_batch(&self) -> BatchNumber {
         let mut batch = self.retired_batch().next();
         while self.certificates.contains_key(&batch) {
@@ -105,15 +94,10 @@ impl Certifier {
         is_in_window(self.retired_batch(), batch).then(|| self.open.entry(batch).or_default())
     }
 
-    /// `ledger` is the state after the decision; `leader` hands the batch off.
-    pub fn handle_decision(
-        &mut self,
-        position: BatchPosition,
-        ledger: Ledger,
-        leader: Option<MemberIndex>,
-    ) {
+    /// `ledger` is the state after the decision.
+    pub fn handle_decision(&mut self, position: BatchPosition, ledger: Ledger) {
         if position.number > self.retired_batch() {
-            let decision = Decision { position, ledger, leader };
+            let decision = Decision { position, ledger };
             self.open.entry(position.number).or_default().decision = Some(decision);
         }
     }
@@ -166,14 +150,12 @@ impl Certifier {
         }
         if batch > self.retired_batch() {
             context.finish_stage(batch, "certificate");
-            let open = self.open.entry(batch).or_default();
-            let is_leader =
-                open.decision.as_ref().is_some_and(|d| d.leader == Some(context.own_index()));
-            open.next_send = if is_leader { context.now } else { context.now + LEADER_DELAY };
-            context.broadcast(Message::BatchCertificate {
-                certificate: certificate.clone(),
-                has_output: false,
-            });
+            self.open.entry(batch).or_default();
+            let message = Message::BatchCertificate(certificate.clone());
+            if context.downstream().is_some() {
+                context.send_to_group(context.own_group().next(), message.clone());
+            }
+            context.broadcast(message);
         }
         self.certificates.insert(batch, certificate);
     }
@@ -192,50 +174,6 @@ impl Certifier {
         is_valid
     }
 
-    fn may_answer(&mut self, now: Time, member: MemberIndex, is_checkpoint: bool) -> bool {
-        let next_answer = self.next_answers.entry((member, is_checkpoint)).or_default();
-        let is_due = *next_answer <= now;
-        if is_due {
-            *next_answer = now + ANSWER_INTERVAL;
-        }
-        is_due
-    }
-
-    pub fn answer_certificate_request(
-        &mut self,
-        context: &mut Context,
-        from: MemberIndex,
-        batches: &[BatchNumber],
-    ) {
-        if self.may_answer(context.now, from, false) {
-            let batches = batches.iter().take(MAX_REQUESTED_CERTIFICATE_COUNT);
-            for certificate in batches.filter_map(|batch| self.certificates.get(batch)).cloned() {
-                context.send_to_member(
-                    from,
-                    Message::BatchCertificate { certificate, has_output: false },
-                );
-            }
-        }
-    }
-
-    pub fn answer_checkpoint_request(&mut self, context: &mut Context, from: MemberIndex) {
-        if self.may_answer(context.now, from, true)
-            && let Some(checkpoint) = self.checkpoint.clone()
-        {
-            context.send_to_member(from, Message::Checkpoint(Box::new(checkpoint)));
-        }
-    }
-
-    /// Asks the group for the certificates of retired `batches` that are missing.
-    pub fn request_certificates(&mut self, context: &mut Context, batches: &[BatchNumber]) {
-        let missing = batches.iter().filter(|batch| !self.certificates.contains_key(batch));
-        let missing: Vec<_> = missing.copied().collect();
-        if !missing.is_empty() && context.is_due(self.next_certificate_request) {
-            self.next_certificate_request = context.now + REPEAT_INTERVAL / 2;
-            context.broadcast(Message::CertificateRequest(missing));
-        }
-    }
-
     /// Retires every batch up to that of the verified `checkpoint`.
     pub fn set_checkpoint(&mut self, context: &mut Context, checkpoint: Checkpoint) {
         let batch = checkpoint.batch();
@@ -249,7 +187,6 @@ impl Certifier {
             self.insert_certificate(context, certificate);
         }
         self.open = self.open.split_off(&batch.next());
-        self.next_checkpoint_request = context.now + CHECKPOINT_DELAY;
         self.alarm = None;
     }
 
@@ -278,10 +215,8 @@ impl Certifier {
         })
     }
 
-    pub fn poll(&mut self, context: &mut Context, mixer: &Mixer, health: &Health) {
+    pub fn poll(&mut self, context: &mut Context, mixer: &Mixer) {
         while self.sign_next_batch(context, mixer) {}
-        self.send_pending(context, mixer);
-        self.request_checkpoint(context, health);
         let window_start = BatchNumber(self.retired_batch().0.saturating_sub(2 * BATCH_WINDOW));
         let end = mixer.history.get_first_retained_batch().min(window_start);
         while let Some(entry) = self.certificates.first_entry().filter(|entry| *entry.key() < end) {
@@ -295,14 +230,11 @@ impl Certifier {
     /// Returns whether it signed.
     fn sign_next_batch(&mut self, context: &mut Context, mixer: &Mixer) -> bool {
         let batch = self.find_first_uncertified_batch();
-        let Some(open) = self.open.get_mut(&batch).filter(|open| open.own_signature.is_none())
-        else {
-            return false;
-        };
-        let (Some(decision), Some(result)) = (&open.decision, mixer.get_result(context, batch))
-        else {
-            return false;
-        };
+        let Some(open) = self.open.get_mut(&batch) else { return false };
+        // The result changes only if more than f members lied and have since corrected themselves.
+        let result =
+            mixer.get_result(context, batch).filter(|&item| open.signed_result != Some(item));
+        let (Some(decision), Some(result)) = (&open.decision, result) else { return false };
         let (packet_count, min_batch_size) =
             (result.summary.packet_count, context.config.parameters.min_batch_size);
         if packet_count < min_batch_size {
@@ -327,51 +259,34 @@ impl Certifier {
             bucket_root: result.bucket_root,
         };
         let signature = context.signer().sign_bls(&statement);
-        open.own_signature = Some((statement.clone(), signature));
-        open.next_send = context.now;
+        let message = Message::BatchSignature { statement: statement.clone(), signature };
+        context.broadcast(message.clone());
+        (open.signed_result, open.own_signature) = (Some(result), Some(message));
         self.handle_signature(context, context.own_index(), statement, signature);
         true
     }
 
-    fn send_pending(&mut self, context: &mut Context, mixer: &Mixer) {
-        let last_step = context.committee().layout.layer_count();
-        let downstream = context.downstream().map(|committee| committee.group);
-        for (&batch, open) in self.open.iter_mut().take(BATCH_WINDOW as usize) {
-            if let Some(certificate) = self.certificates.get(&batch) {
-                let has_output = mixer.get_releasable(batch, last_step).is_some();
-                if has_output && !open.has_announced_output || context.is_due(open.next_send) {
-                    open.has_announced_output = has_output;
-                    open.next_send = context.now + REPEAT_INTERVAL;
-                    let message =
-                        Message::BatchCertificate { certificate: certificate.clone(), has_output };
-                    context.broadcast(message.clone());
-                    if let Some(group) = downstream {
-                        context.send_to_group(group, message);
-                    }
+    /// Sends `peer` the certificates of the open batches, and a member of this group the signature
+    /// on the batch that has none.
+    pub fn resend(&self, context: &mut Context, peer: Peer) {
+        for (batch, open) in self.open.iter().take(BATCH_WINDOW as usize) {
+            let message = match self.certificates.get(batch) {
+                Some(certificate) if peer.group >= context.own_group() => {
+                    Some(Message::BatchCertificate(certificate.clone()))
                 }
-            } else if let Some((statement, signature)) = &open.own_signature
-                && context.is_due(open.next_send)
-            {
-                open.next_send = context.now + REPEAT_INTERVAL;
-                let (statement, signature) = (statement.clone(), *signature);
-                context.broadcast(Message::BatchSignature { statement, signature });
+                None if peer.group == context.own_group() => open.own_signature.clone(),
+                _ => None,
+            };
+            if let Some(message) = message {
+                context.send(peer, message);
             }
         }
     }
 
-    fn request_checkpoint(&mut self, context: &mut Context, health: &Health) {
-        let retired_batch = self.retired_batch();
-        let ahead = health.select_members(context.own_group(), |s| s.retired_batch > retired_batch);
-        if ahead.is_empty() {
-            self.next_checkpoint_request = context.now + CHECKPOINT_DELAY;
-        } else if context.is_due(self.next_checkpoint_request) {
-            self.next_checkpoint_request = context.now + CHECKPOINT_DELAY;
-            // Among any f+1 members, one that is really ahead answers.
-            let count = ahead.len().min(context.committee().fault_count() + 1);
-            self.request_count += 1;
-            for member in ahead.iter().cycle().skip(self.request_count % ahead.len()).take(count) {
-                context.send_to_member(member, Message::CheckpointRequest);
-            }
+    /// Makes room for the signatures of members that signed wrongly and have corrected themselves.
+    pub fn forget_signatures(&mut self) {
+        for open in self.open.values_mut() {
+            (open.collector, open.signed_result) = (CertificateCollector::default(), None);
         }
     }
 }

@@ -1,16 +1,17 @@
 //! Certifies a group's output, hands it to the next group, and retires it once accepted.
 
 mod acceptance;
+mod catch_up;
 mod certification;
 mod checkpoint;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::BlsSignature;
 
 pub use acceptance::{ACCEPTANCE_WINDOW, Acceptor};
+pub use catch_up::CatchUp;
 pub use certification::Certifier;
 pub use checkpoint::Checkpoint;
 
@@ -20,9 +21,6 @@ use crate::certificate::{
 use crate::driver::{DiskState, RecordError, Table};
 use crate::ids::BatchNumber;
 
-/// Interval at which unanswered signatures, certificates and requests are sent again.
-const REPEAT_INTERVAL: Duration = Duration::from_millis(1500);
-
 /// Unless stated otherwise, a certificate in a message belongs to the sender's group.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -30,11 +28,7 @@ pub enum Message {
         statement: BatchStatement,
         signature: BlsSignature,
     },
-    /// `has_output` states that the sender can serve the batch.
-    BatchCertificate {
-        certificate: BatchCertificate,
-        has_output: bool,
-    },
+    BatchCertificate(BatchCertificate),
     AcceptanceSignature {
         statement: AcceptanceStatement,
         signature: BlsSignature,

@@ -1,11 +1,9 @@
-//! Derives the availability and the load of the cascade from the heartbeats of this group and the next.
+//! Derives the availability and the progress of the cascade from the heartbeats of this group and the next.
 
-use super::saturation::is_group_saturated;
-use super::{CascadeHealth, Health, select_vouched};
+use super::{CascadeHealth, Health};
 use crate::api::RefusalReason;
-use crate::committee::Committee;
+use crate::committee::{Committee, select_vouched};
 use crate::context::Context;
-use crate::ids::Peer;
 
 impl Health {
     fn evaluate_group(&self, context: &Context, committee: &Committee) -> Option<RefusalReason> {
@@ -18,7 +16,9 @@ impl Health {
         let signers = states.filter(|state| !state.is_abstaining);
         if signers.clone().count() < committee.quorum_size() {
             Some(RefusalReason::NoQuorum { group })
-        } else if signers.filter(|state| !state.is_disk_low).count() < committee.quorum_size() {
+        } else if signers.filter(|state| !state.resources.is_disk_low).count()
+            < committee.quorum_size()
+        {
             Some(RefusalReason::DiskLow { group })
         } else {
             None
@@ -27,13 +27,7 @@ impl Health {
 
     pub(super) fn evaluate_cascade(&self, context: &Context) -> CascadeHealth {
         let mut own_group = self.iter_heartbeats(context, context.own_group());
-        let get_state = |member| match self.peers.get(&Peer { group: context.own_group(), member })
-        {
-            Some(health) => health.is_reachable.then_some(&health.heartbeat.state),
-            None => (member == context.own_index()).then_some(&self.own.state),
-        };
         let mut health = CascadeHealth {
-            is_saturated: is_group_saturated(context.committee().fault_count(), get_state),
             unavailable: self.evaluate_group(context, context.committee()),
             delivered_batch: self.own.state.retired_batch,
             undecided_batch_count: self.own.state.undecided_batch_count,
@@ -52,10 +46,6 @@ impl Health {
             health.undecided_batch_count = health
                 .undecided_batch_count
                 .max(select_vouched(downstream.fault_count(), undecided_counts));
-            health.is_saturated |= select_vouched(
-                downstream.fault_count(),
-                views.clone().map(|view| view.is_saturated),
-            );
             health.is_batch_requested |=
                 select_vouched(downstream.fault_count(), views.map(|view| view.is_batch_requested));
         }

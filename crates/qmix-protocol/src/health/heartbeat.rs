@@ -1,10 +1,9 @@
-//! The message in which a member describes itself, its peers and the cascade.
+//! The message in which a member describes itself and the cascade.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Rank;
 use crate::api::RefusalReason;
-use crate::ids::{BatchNumber, MemberSet};
+use crate::ids::BatchNumber;
 
 /// What a member states about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -12,23 +11,17 @@ pub struct OwnState {
     pub retired_batch: BatchNumber,
     /// It does not sign everything yet, and needs further batches to get there.
     pub is_abstaining: bool,
-    /// It lacks keys or hashes, and cannot mix.
-    pub is_lagging: bool,
-    pub is_disk_low: bool,
-    /// The size of its largest batch that is not retired, rounded up.
-    pub max_batch_megabyte_count: u16,
-    /// It computes nearly all the time, or f+1 members of the previous group are slow sources.
-    pub is_saturated: bool,
-    /// The members of its group from which it recently had a slow transfer.
-    pub slow_sources: MemberSet,
-    /// Its downloads take so long that its links could not carry twice as many.
-    pub has_slow_links: bool,
+    pub resources: Resources,
     /// The batches that its group has accepted and it has not decided.
     pub undecided_batch_count: u8,
-    /// The members that its plan assigns to the last layer.
-    pub output_sources: MemberSet,
-    /// The length of its transfer timeouts, in percent of their base value.
-    pub timeout_percent: u16,
+}
+
+/// What the driver reports about the member's machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resources {
+    pub is_disk_low: bool,
+    /// The packets per second that its processor and link carry, if the driver has measured that.
+    pub capacity: Option<u32>,
 }
 
 /// What a member concludes about its own group and all later ones.
@@ -38,8 +31,6 @@ pub struct CascadeHealth {
     /// The last batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     pub is_batch_requested: bool,
-    /// A group has more saturated members and slow transfers than f faulty members can cause.
-    pub is_saturated: bool,
     /// The highest [`OwnState::undecided_batch_count`] of a group.
     pub undecided_batch_count: u8,
 }
@@ -48,9 +39,6 @@ pub struct CascadeHealth {
 pub struct Heartbeat {
     pub state: OwnState,
     pub cascade: CascadeHealth,
-    /// For each member of the sender's group, how strongly the sender wants it off the mixing plan.
-    pub ranks: [Rank; 7],
     /// The sender receives no heartbeats, so it counts as unreachable although its own arrive.
     pub is_isolated: bool,
-    pub requests_spare_workers: bool,
 }

@@ -10,9 +10,8 @@ use crate::driver::{Action, Input, JobOutput};
 use crate::handoff;
 use crate::ids::Peer;
 use crate::message::Message;
-use crate::mixing::Mixer;
 use crate::report::Report;
-use crate::transfer::{ObjectId, ObjectKind};
+use crate::window::RETRY_INTERVAL;
 
 /// A resynchronization resends blocks and certificates, so a peer gets at most one in this time.
 const RESYNCHRONIZATION_INTERVAL: Duration = Duration::from_millis(500);
@@ -26,6 +25,22 @@ impl RunningMember {
                 self.resynchronization_requests.remove(&peer);
                 self.handle_connected(context, peer);
             }
+        }
+    }
+
+    /// Repeats this member's attestations, signatures and certificates of the open batches.
+    fn resend(&self, context: &mut Context, peer: Peer) {
+        if peer.group == context.own_group() {
+            self.acceptor.resend(context, peer.member);
+            self.mixer.resend(context, peer.member);
+        }
+        self.certifier.resend(context, peer);
+    }
+
+    pub fn poll_retry(&mut self, context: &mut Context) {
+        if context.is_due(self.next_retry) {
+            self.next_retry = context.now + RETRY_INTERVAL;
+            context.list_linked_peers().into_iter().for_each(|peer| self.resend(context, peer));
         }
     }
 
@@ -53,7 +68,12 @@ impl RunningMember {
             (Input::BlobStored(id), Some(entry)) => entry.handle_blob_stored(context, id),
             (Input::OutputStored(batch), _) => self.mixer.handle_output_stored(batch),
             (Input::JobFinished(JobOutput::Mixing(output)), _) => {
-                self.mixer.handle_job(context, output)
+                self.mixer.handle_job(context, &mut self.transfers, output)
+            }
+            (Input::JobFinished(JobOutput::Transfer(output)), _) => {
+                if let Some((object, blob)) = self.transfers.handle_job(context, output) {
+                    self.handle_object(context, object, blob);
+                }
             }
             (Input::JobFinished(JobOutput::Entry(output)), Some(entry)) => {
                 entry.handle_job(context, output)
@@ -67,8 +87,6 @@ impl RunningMember {
             self.watermarks.handle_connected(context, peer.member);
             self.agreement.handle_connected(context, peer.member);
             self.opening.handle_connected(context, peer.member);
-            self.acceptor.handle_connected(context, peer.member);
-            self.mixer.handle_connected(peer.member);
             if let Some(entry) = &mut self.entry {
                 entry.handle_connected(context, peer.member);
             }
@@ -77,6 +95,7 @@ impl RunningMember {
         self.keys.handle_connected(context, peer);
         self.transfers.handle_connected(context, peer);
         self.certifier.return_acceptance(context, peer);
+        self.resend(context, peer);
     }
 
     fn handle_message(&mut self, context: &mut Context, from: Peer, message: Message) {
@@ -95,20 +114,15 @@ impl RunningMember {
                     self.forgers.record_forgery(context.now, from);
                 }
             }
-            Message::Transfer(message) => {
-                let mixer = &self.mixer;
-                self.transfers.handle_message(context, from, message, |context, object| {
-                    may_request(context, mixer, from, object)
-                });
-            }
+            Message::Transfer(message) => self.handle_transfer(context, from, message),
             _ if from.group != context.own_group() => {}
             Message::Recovery(message) => {
                 let proof = self.agreement.get_latest_proof();
                 self.watermarks.handle_message(context, from.member, message, proof);
             }
             Message::Opening(signed) => self.opening.handle_signature(context, from.member, signed),
-            Message::Attestations(message) => {
-                self.mixer.handle_attestations(context, from.member, message)
+            Message::Attestation(message) => {
+                self.mixer.handle_attestation(context, from.member, message)
             }
             Message::Entry(message) => {
                 if let Some(entry) = &mut self.entry {
@@ -135,13 +149,13 @@ impl RunningMember {
         use std::cmp::Ordering::{Equal, Greater, Less};
 
         match (from.group.cmp(&context.own_group()), message) {
-            (Less, BatchCertificate { certificate, has_output }) => {
-                return self.acceptor.handle_offer(context, from, certificate, has_output);
+            (Less, BatchCertificate(certificate)) => {
+                return self.acceptor.handle_offer(context, from, certificate);
             }
             (Greater, AcceptanceCertificate(certificate)) => {
                 return self.certifier.handle_acceptance(context, certificate);
             }
-            (Equal, BatchCertificate { certificate, .. }) => {
+            (Equal, BatchCertificate(certificate)) => {
                 let first_retained_batch = self.mixer.history.get_first_retained_batch();
                 return self.certifier.handle_certificate(
                     context,
@@ -168,35 +182,18 @@ impl RunningMember {
                 self.acceptor.handle_signature(context, from.member, statement, signature);
             }
             (Equal, CertificateRequest(batches)) => {
-                self.certifier.answer_certificate_request(context, from.member, &batches);
+                self.catch_up.answer_certificate_request(
+                    context,
+                    &self.certifier,
+                    from.member,
+                    &batches,
+                );
             }
             (Equal, CheckpointRequest) => {
-                self.certifier.answer_checkpoint_request(context, from.member)
+                self.catch_up.answer_checkpoint_request(context, &self.certifier, from.member)
             }
             _ => {}
         }
         true
     }
-}
-
-/// Returns whether the protocol ever has `peer` fetch `object` from this member.
-fn may_request(context: &Context, mixer: &Mixer, peer: Peer, object: ObjectId) -> bool {
-    let committee = context.committee();
-    let is_own_group = peer.group == committee.group;
-    let is_entitled = match object.kind {
-        ObjectKind::Hashes => {
-            return is_own_group && mixer.history.get_list(object.batch).is_some();
-        }
-        ObjectKind::Output(group) => {
-            group.next() == peer.group && (is_own_group || group == committee.group)
-        }
-        ObjectKind::Step(step) => {
-            let (step, layer_count) = (usize::from(step), committee.layout.layer_count());
-            let is_next_holder = (1..layer_count).contains(&step)
-                && committee.get_holders(step).contains(peer.member);
-            is_own_group
-                && (is_next_holder || step == layer_count && context.downstream().is_none())
-        }
-    };
-    is_entitled && mixer.is_active(object.batch)
 }

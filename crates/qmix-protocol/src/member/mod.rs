@@ -1,13 +1,16 @@
 //! One member of one group: the state machine that the relay and the simulator drive.
 
 mod dispatch;
+mod objects;
 mod running;
+mod watchdog;
 
 use crate::api::{
     InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse,
 };
 use crate::context::{Context, MemberConfig};
 use crate::driver::{Action, DiskState, Event, Input, RecordError, StateMachine};
+use crate::health::Resources;
 use crate::ids::Time;
 use crate::message::Message;
 use crate::recovery::RecoveryCheck;
@@ -30,7 +33,7 @@ enum Phase {
 pub struct Member {
     context: Context,
     phase: Phase,
-    is_disk_low: bool,
+    resources: Resources,
 }
 
 impl Member {
@@ -43,7 +46,11 @@ impl Member {
     ) -> Result<Self, RecordError> {
         let mut context = Context::new(config, seed, now);
         let check = Box::new(RecoveryCheck::new(&mut context, &disk)?);
-        Ok(Self { context, phase: Phase::Recovering { check, disk }, is_disk_low: false })
+        Ok(Self {
+            context,
+            phase: Phase::Recovering { check, disk },
+            resources: Resources::default(),
+        })
     }
 
     fn poll_recovery(&mut self) {
@@ -80,7 +87,8 @@ impl StateMachine for Member {
         context.now = now;
         match (&mut self.phase, input) {
             (_, Input::Directory(directory)) => context.config.directory = directory,
-            (_, Input::DiskLow(is_disk_low)) => self.is_disk_low = is_disk_low,
+            (_, Input::DiskLow(is_disk_low)) => self.resources.is_disk_low = is_disk_low,
+            (_, Input::Capacity(capacity)) => self.resources.capacity = Some(capacity),
             (Phase::Running(running), input) => running.handle_input(context, input),
             (
                 Phase::Recovering { check, .. },
@@ -99,7 +107,7 @@ impl StateMachine for Member {
         self.context.now = now;
         self.poll_recovery();
         if let Phase::Running(running) = &mut self.phase {
-            running.poll(&mut self.context, self.is_disk_low);
+            running.poll(&mut self.context, self.resources);
         }
         self.context.take_actions()
     }
@@ -110,6 +118,7 @@ impl StateMachine for Member {
             cascade: committee.cascade,
             group: committee.group,
             member: self.context.own_index(),
+            capacity: self.resources.capacity,
             ..MemberStatus::default()
         };
         if let Phase::Running(running) = &self.phase {

@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use super::watchdog::Watchdog;
 use crate::agreement::{self, Agreement};
 use crate::api::MemberStatus;
-use crate::certificate::BatchPosition;
 use crate::context::Context;
 use crate::driver::{DiskState, RecordError, Table};
 use crate::entry::opening::EpochOpening;
 use crate::entry::{self, Entry};
 use crate::forgers::Forgers;
-use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, Certifier, Checkpoint};
-use crate::health::{Health, Offense, OwnState, Saturation};
+use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, CatchUp, Certifier, Checkpoint};
+use crate::health::{Health, OwnState, Resources};
 use crate::ids::{BatchNumber, MemberSet, Peer, Time};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
@@ -20,10 +20,8 @@ use crate::message::Message;
 use crate::mixing::Mixer;
 use crate::recovery::Watermarks;
 use crate::report::{Report, ReportBody, Value};
-use crate::transfer::{FetchPlan, ObjectId, ObjectKind, Transfers};
-
-/// An entry member that lacks the packets of more decided batches gets no layers to compute.
-const MAX_INCOMPLETE_BATCH_COUNT: usize = 2;
+use crate::transfer::Transfers;
+use crate::window::RETRY_INTERVAL;
 
 pub struct RunningMember {
     pub ledger: Ledger,
@@ -42,11 +40,11 @@ pub struct RunningMember {
     pub health: Health,
     /// The peers whose handoff messages are ignored.
     pub forgers: Forgers,
-    saturation: Saturation,
+    pub catch_up: CatchUp,
+    watchdog: Watchdog,
+    pub next_retry: Time,
     pub resynchronization_requests: BTreeSet<Peer>,
     pub next_resynchronizations: BTreeMap<Peer, Time>,
-    /// The positions of decided entry batches whose packets are not complete yet.
-    entry_positions: BTreeMap<BatchNumber, BatchPosition>,
     /// The member signs everything once this batch is open.
     first_signing_batch: BatchNumber,
     has_coin_signer: Option<bool>,
@@ -67,7 +65,6 @@ pub fn build_entry_view<'a>(
         filter: &mixer.history.hashes,
         unavailable: health.cascade().unavailable.clone(),
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
-        is_saturated: health.cascade().is_saturated,
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
         is_batch_requested: health.cascade().is_batch_requested,
@@ -106,15 +103,16 @@ impl RunningMember {
                 .transpose()?,
             opening: EpochOpening::default(),
             acceptor: Acceptor::new(disk, first_signing_batch)?,
-            mixer: Mixer::new(context, disk),
+            mixer: Mixer::new(disk),
             certifier,
             transfers: Transfers::default(),
             health: Health::default(),
             forgers: Forgers::default(),
-            saturation: Saturation::default(),
+            catch_up: CatchUp::default(),
+            watchdog: Watchdog::default(),
+            next_retry: context.now + RETRY_INTERVAL,
             resynchronization_requests: BTreeSet::new(),
             next_resynchronizations: BTreeMap::new(),
-            entry_positions: BTreeMap::new(),
             first_signing_batch,
             has_coin_signer: None,
             ledger,
@@ -158,16 +156,14 @@ impl RunningMember {
         value: &Value,
         schedule: agreement::Schedule,
     ) {
-        let leader = self.ledger.schedule.get_leader(self.ledger.next_batch, 0);
         let decided = self.ledger.apply(&context.config, value, schedule);
         self.keys.handle_decision(context, &self.ledger.keys);
         let Some(decided) = decided else { return };
         let position = decided.position;
-        self.mixer.history.announce_batch(position);
-        self.certifier.handle_decision(position, self.ledger.clone(), leader);
+        self.mixer.announce_batch(position);
+        self.certifier.handle_decision(position, self.ledger.clone());
         if let (Some(entry), Some(batch)) = (&mut self.entry, decided.entry) {
             context.finish_stage(position.number, "agreement");
-            self.entry_positions.insert(position.number, position);
             entry.handle_decision(context, position, batch, &self.ledger.entry);
         } else {
             self.handle_report(context, &value.reports[0].report);
@@ -204,53 +200,31 @@ impl RunningMember {
             entry.handle_retired(context, batch);
         }
         self.acceptor.handle_retired(context, batch);
-        self.mixer.handle_retired(context.now, batch);
-        self.entry_positions = self.entry_positions.split_off(&batch.next());
-        let (mixer, history) = (&self.mixer, &self.mixer.history);
-        self.transfers.uploads.prune(batch, |object| match object.kind {
-            ObjectKind::Hashes => history.get_list(object.batch).is_some(),
-            _ => mixer.is_active(object.batch),
-        });
+        self.mixer.handle_retired(batch);
+        self.release_fragments(context, batch);
         context.prune_stages(batch);
     }
 
-    pub fn poll(&mut self, context: &mut Context, is_disk_low: bool) {
+    pub fn poll(&mut self, context: &mut Context, resources: Resources) {
         let retired_batch = self.certifier.retired_batch();
-        let is_processor_saturated = self.saturation.poll(context.now, self.mixer.is_busy());
-        let slow_sources = self.transfers.iter_slow_sources(context.now);
-        self.saturation.record_slow_sources(context.now, slow_sources);
-        let is_handoff_slow = context.upstream().is_some_and(|upstream| {
-            self.saturation.get_slow_sources(upstream.group).len() > upstream.fault_count()
-        });
         let state = OwnState {
             retired_batch,
             is_abstaining: self.is_abstaining(),
-            is_lagging: self.mixer.is_lagging()
-                || self.entry_positions.len() > MAX_INCOMPLETE_BATCH_COUNT,
-            is_disk_low,
-            max_batch_megabyte_count: self.mixer.get_max_open_byte_count().div_ceil(1_000_000)
-                as u16,
-            is_saturated: is_processor_saturated || is_handoff_slow,
-            slow_sources: self.saturation.get_slow_sources(context.own_group()),
-            has_slow_links: self.transfers.has_slow_links(),
+            resources,
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
-            timeout_percent: self.transfers.get_timeout_percent(),
-            output_sources: self.mixer.get_output_sources(context),
         };
         self.health.poll(context, state);
+        let ahead = (self.health)
+            .select_members(context.own_group(), |state| state.retired_batch > retired_batch);
+        self.catch_up.request_checkpoint(context, retired_batch, ahead);
         self.answer_resynchronization_requests(context);
+        self.poll_retry(context);
+        self.poll_watchdog(context);
         self.poll_keys(context);
-        self.acceptor.poll(
-            context,
-            &self.health,
-            &mut self.transfers,
-            self.ledger.next_batch,
-            self.mixer.get_first_workers(),
-        );
+        self.acceptor.poll(context, self.ledger.next_batch);
         if let Some(entry) = &mut self.entry {
             let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
-            let fault_count = context.committee().fault_count();
-            entry.poll(context, &view, |batch| self.mixer.get_progress(batch, fault_count));
+            entry.poll(context, &view);
             if let Some(epoch) = entry.get_opening_epoch() {
                 self.opening.poll(context, epoch);
             }
@@ -260,23 +234,9 @@ impl RunningMember {
         self.drain_agreement(context);
 
         self.collect_inputs(context);
-        self.fetch_hash_lists(context);
-        let first_uncertified_batch = self.certifier.find_first_uncertified_batch();
-        self.mixer.poll(
-            context,
-            &mut self.health,
-            &mut self.transfers,
-            &self.keys,
-            first_uncertified_batch,
-        );
-        self.certifier.poll(context, &self.mixer, &self.health);
-        self.serve_requests(context);
-        self.transfers.cancel_unused(context);
-        for peer in self.transfers.take_offenders() {
-            if peer.group == context.own_group() {
-                self.health.penalize(context, peer.member, Offense::Withheld);
-            }
-        }
+        self.mixer.poll(context, &self.keys);
+        self.certifier.poll(context, &self.mixer);
+        self.poll_transfers(context);
         if let Some(checkpoint) = self.certifier.find_next_checkpoint(context) {
             self.advance_checkpoint(context, checkpoint);
         }
@@ -284,6 +244,20 @@ impl RunningMember {
         // Each module may have enabled one that was polled before it.
         if !context.actions.is_empty() {
             context.request_poll();
+        }
+    }
+
+    /// A stuck batch may rest on what more than f members said while they cheated, so the member
+    /// forgets that and hears them again.
+    fn poll_watchdog(&mut self, context: &mut Context) {
+        let oldest_batch = self.certifier.retired_batch().next();
+        if self
+            .watchdog
+            .poll(context, self.mixer.is_announced(oldest_batch).then_some(oldest_batch))
+        {
+            self.mixer.recompute_steps(self.certifier.find_first_uncertified_batch());
+            self.certifier.forget_signatures();
+            self.acceptor.forget_signatures();
         }
     }
 
@@ -327,64 +301,12 @@ impl RunningMember {
 
     fn collect_inputs(&mut self, context: &mut Context) {
         while let Some((batch, packets)) = self.entry.as_mut().and_then(Entry::pop_input) {
-            if let Some(position) = self.entry_positions.remove(&batch) {
-                context.finish_stage(batch, "fetch");
-                self.mixer.add_input(context, position, packets);
-            }
+            context.finish_stage(batch, "fetch");
+            self.mixer.add_input(batch, packets);
         }
         while let Some((position, packets)) = self.acceptor.pop_input() {
-            self.mixer.add_input(context, position, packets);
-        }
-    }
-
-    /// Fetches the hashes of the retired batches that this member did not filter itself.
-    fn fetch_hash_lists(&mut self, context: &mut Context) {
-        let batches = self.mixer.history.list_missing(self.certifier.retired_batch());
-        self.certifier.request_certificates(context, &batches);
-        for batch in batches {
-            let Some(certificate) = self.certifier.get_certificate(batch) else { continue };
-            let signers = (context.own_group(), certificate.signature.signers);
-            let plan = FetchPlan {
-                digest: Some(certificate.statement.hashes_digest),
-                max_untrusted_bytes: 0,
-                sources: [signers, signers],
-                producers: (context.own_group(), context.other_members()),
-                is_urgent: false,
-                grace: std::time::Duration::ZERO,
-            };
-            let object = ObjectId { batch, kind: ObjectKind::Hashes };
-            if let Some(list) = self.transfers.fetch(context, &self.health, object, &plan) {
-                self.mixer.history.insert_list(context, batch, list);
-            }
-        }
-    }
-
-    fn serve_requests(&mut self, context: &mut Context) {
-        let own_group = context.own_group();
-        let last_step = context.committee().layout.layer_count();
-        let get_releasable = |ObjectId { batch, kind }| match kind {
-            ObjectKind::Step(step) => self.mixer.get_releasable(batch, step.into()),
-            // No packet leaves the group before its batch is certified.
-            ObjectKind::Output(group) if group == own_group => {
-                self.certifier.get_certificate(batch)?;
-                self.mixer.get_releasable(batch, last_step)
-            }
-            ObjectKind::Output(_) => self.acceptor.get_releasable(batch),
-            ObjectKind::Hashes => self.mixer.history.get_list(batch),
-        };
-        let is_expected = |ObjectId { batch, kind }, peer: Peer| match kind {
-            ObjectKind::Step(step) => {
-                self.mixer.is_expected_receiver(batch, step.into(), peer.member)
-            }
-            ObjectKind::Output(group) => {
-                group == own_group || !self.acceptor.is_signer(batch, peer.member)
-            }
-            ObjectKind::Hashes => true,
-        };
-        for peer in self.transfers.uploads.serve(context, get_releasable, is_expected) {
-            if peer.group == own_group {
-                self.health.penalize(context, peer.member, Offense::Flooded);
-            }
+            self.mixer.announce_batch(position);
+            self.mixer.add_input(position.number, packets);
         }
     }
 
@@ -396,7 +318,11 @@ impl RunningMember {
         status.retired_batch = self.certifier.retired_batch();
         status.suspended_leaders = self.ledger.schedule.suspended();
         status.alarms.extend(self.certifier.alarm.clone());
-        self.health.update_status(context, status);
+        status.alarms.extend(self.watchdog.get_alarm());
+        let reachable = self.health.select_members(context.own_group(), |_| true);
+        status.unreachable_members = context.other_members().difference(reachable);
+        status.slow_members = self.transfers.get_silent_members().intersection(reachable);
+        status.lying_members = context.get_liars();
         self.keys.update_status(status);
         if let Some(entry) = &self.entry {
             let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);

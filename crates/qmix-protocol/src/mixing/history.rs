@@ -7,7 +7,7 @@ use super::JobOutput;
 use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
-use crate::driver::{Action, DiskState, Job};
+use crate::driver::{Action, DiskState, Job, Work};
 use crate::filter::{EpochHashes, OpenEpoch, ReplayFilter};
 use crate::ids::{BatchNumber, Epoch, Time};
 use crate::ledger::Ledger;
@@ -119,12 +119,6 @@ impl History {
         missing.take(FETCH_WINDOW).collect()
     }
 
-    /// Returns the number of retired batches that the newest epoch's filter lacks, at most.
-    pub fn count_filter_lag(&self, retired_batch: BatchNumber) -> u64 {
-        let newest = self.hashes.open.values().next_back();
-        newest.map_or(0, |open| retired_batch.next().0.saturating_sub(open.first_missing_batch.0))
-    }
-
     pub fn handle_blob_stored(&mut self, id: BlobId) {
         match id {
             BlobId::Hashes { batch } if self.lists.contains_key(&batch) => {
@@ -157,7 +151,7 @@ impl History {
                 && self.archiving.insert(epoch)
             {
                 let filter = open.filter.clone();
-                context.run_job(Job::BACKGROUND, move |_| {
+                context.run_job(Job::BACKGROUND, Work::default(), move |_| {
                     JobOutput::Archived { epoch, hashes: filter.build_archive() }.into()
                 });
             }

@@ -1,75 +1,276 @@
-//! The chunks received for one manifest.
+//! Collects the fragments of one object, and decodes those under a header that f+1 senders attest.
 
-use qmix_crypto::{Chunk, Digest};
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{STRIPE_COUNT, iter_stripes};
-use crate::blob::{Blob, Manifest};
+use bytes::Bytes;
+use qmix_crypto::{Chunk, LayerLayout};
+use rayon::prelude::*;
+
+use super::Header;
+use super::code::decode_chunk;
+use crate::blob::Blob;
+use crate::ids::{MemberIndex, MemberSet};
+
+/// The memory that a stored shard takes beyond its bytes.
+const SHARD_OVERHEAD_BYTES: usize = 128;
+/// A thread decodes this many chunks in sequence, so that it finds each liar only once.
+const CHUNKS_PER_TASK: usize = 8;
+
+/// What one sender has sent.
+#[derive(Debug, Default)]
+struct Slot {
+    header: Option<Header>,
+    shards: BTreeMap<u32, Bytes>,
+    shard_byte_count: usize,
+    /// Each new shard or header can cost a decoding, so the sender may replace only what it was
+    /// asked for again.
+    replaceable_shards: BTreeSet<u32>,
+    is_header_replaceable: bool,
+    /// The sender has sent a wrong shard, and is ignored until it is asked again.
+    is_refuted: bool,
+}
+
+/// The progress under one attested header.
+#[derive(Debug)]
+struct Decoding {
+    header: Header,
+    senders: MemberSet,
+    chunks: Vec<Option<Chunk>>,
+    /// The chunks that got no new shard since a job tried them.
+    tried: BTreeSet<u32>,
+    is_running: bool,
+    is_delivered: bool,
+}
+
+impl Decoding {
+    fn iter_undecoded(&self) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_none()).map(|(index, _)| index)
+    }
+}
+
+/// The shards of the undecoded chunks, for a job.
+pub struct DecodingTask {
+    layout: LayerLayout,
+    header: Header,
+    shards: Vec<(u32, Vec<(MemberIndex, Bytes)>)>,
+}
+
+#[derive(Debug)]
+pub struct DecodingResult {
+    header: Header,
+    /// The chunks that were tried, by index; `None` if too few of the shards were right.
+    chunks: Vec<(u32, Option<Chunk>)>,
+    skipped: Vec<u32>,
+    pub liars: MemberSet,
+}
+
+impl DecodingTask {
+    pub fn count_bytes(&self) -> usize {
+        self.shards.iter().map(|(index, _)| self.header.0[*index as usize].length as usize).sum()
+    }
+
+    pub fn decode_chunks(mut self) -> DecodingResult {
+        let (layout, header) = (self.layout, &self.header);
+        let create_result = || DecodingResult {
+            header: header.clone(),
+            chunks: Vec::new(),
+            skipped: Vec::new(),
+            liars: MemberSet::EMPTY,
+        };
+        let results = self.shards.par_chunks_mut(CHUNKS_PER_TASK).map(|task| {
+            let mut result = create_result();
+            for (index, shards) in task {
+                // After a failure the object needs another sender anyway.
+                if matches!(result.chunks.last(), Some((_, None))) {
+                    result.skipped.push(*index);
+                    continue;
+                }
+                shards.retain(|(sender, _)| !result.liars.contains(*sender));
+                let (chunk, liars) =
+                    decode_chunk(layout, header.0[*index as usize], shards).unzip();
+                result.liars = result.liars.union(liars.unwrap_or_default());
+                result.chunks.push((*index, chunk));
+            }
+            result
+        });
+        results.reduce(create_result, |mut result, other| {
+            result.chunks.extend(other.chunks);
+            result.skipped.extend(other.skipped);
+            result.liars = result.liars.union(other.liars);
+            result
+        })
+    }
+}
 
 #[derive(Debug)]
 pub struct Assembly {
-    manifest: Manifest,
-    pub digest: Digest,
-    chunks: Vec<Option<Chunk>>,
-    missing_counts: [usize; STRIPE_COUNT],
-    pub byte_count: usize,
-    max_chunk_length: usize,
+    layout: LayerLayout,
+    slots: BTreeMap<MemberIndex, Slot>,
+    /// Only a forked lane block gives two: honest members may hold either fork.
+    decodings: Vec<Decoding>,
+    reserved_bytes: usize,
+    has_new_data: bool,
 }
 
 impl Assembly {
-    pub fn new(manifest: Manifest, digest: Digest) -> Self {
-        let chunk_count = manifest.0.len();
+    pub fn new(layout: LayerLayout) -> Self {
         Self {
-            manifest,
-            digest,
-            chunks: vec![None; chunk_count],
-            missing_counts: std::array::from_fn(|stripe| {
-                chunk_count.saturating_sub(stripe).div_ceil(STRIPE_COUNT)
-            }),
-            byte_count: 0,
-            max_chunk_length: 0,
+            layout,
+            slots: BTreeMap::new(),
+            decodings: Vec::new(),
+            reserved_bytes: 0,
+            has_new_data: false,
         }
     }
 
-    pub fn chunk_count(&self) -> usize {
-        self.chunks.len()
+    /// Reserves memory for each sender's fragment of an object of `object_byte_count`.
+    pub fn reserve_bytes(&mut self, object_byte_count: usize) {
+        // A quarter more covers the header, padding and bookkeeping.
+        let byte_count = object_byte_count / (self.layout.fault_count() + 1) * 5 / 4;
+        self.reserved_bytes = self.reserved_bytes.max(byte_count);
     }
 
-    /// Returns 0 before the first chunk.
-    pub fn estimate_total_bytes(&self) -> usize {
-        self.max_chunk_length * self.chunks.len()
+    /// Returns by how much the messages of `sender`, with `added_bytes`, exceed its reservation.
+    pub fn count_unreserved_bytes(&self, sender: MemberIndex, added_bytes: usize) -> usize {
+        let stored_bytes = self.slots.get(&sender).map_or(0, |slot| {
+            slot.shard_byte_count + slot.header.as_ref().map_or(0, Header::count_own_bytes)
+        });
+        (stored_bytes + added_bytes).saturating_sub(self.reserved_bytes)
     }
 
-    pub fn matches_chunk(&self, index: usize, chunk: &Chunk) -> bool {
-        self.manifest.0.get(index) == Some(&chunk.digest())
+    pub fn has_delivered(&self) -> bool {
+        self.decodings.iter().any(|decoding| decoding.is_delivered)
     }
 
-    /// `chunk` must match the manifest.
-    pub fn insert_chunk(&mut self, index: usize, chunk: Chunk) {
-        let length = chunk.bytes().len();
-        if self.chunks[index].replace(chunk).is_none() {
-            self.missing_counts[index % STRIPE_COUNT] -= 1;
-            self.byte_count += length;
-            self.max_chunk_length = self.max_chunk_length.max(length);
+    /// Returns the senders of headers that fewer than f+1 attest.
+    pub fn get_dissenters(&self) -> MemberSet {
+        let is_attested = |sender| self.decodings.iter().any(|item| item.senders.contains(sender));
+        let senders = self.slots.iter().filter(|(_, slot)| slot.header.is_some());
+        senders.map(|(&sender, _)| sender).filter(|&sender| !is_attested(sender)).collect()
+    }
+
+    fn withdraw_attestation(&mut self, sender: MemberIndex) {
+        self.decodings.iter_mut().for_each(|decoding| decoding.senders.remove(sender));
+        self.decodings.retain(|decoding| decoding.senders.len() > self.layout.fault_count());
+    }
+
+    pub fn insert_header(&mut self, sender: MemberIndex, header: Header) {
+        let slot = self.slots.entry(sender).or_default();
+        match &slot.header {
+            None => slot.header = Some(header.clone()),
+            Some(previous) if *previous != header && slot.is_header_replaceable => {
+                *slot = Slot { header: Some(header.clone()), ..Slot::default() };
+                self.withdraw_attestation(sender);
+            }
+            Some(_) => return,
+        }
+        self.has_new_data = true;
+        let equal = self.slots.iter().filter(|(_, slot)| slot.header.as_ref() == Some(&header));
+        let senders: MemberSet = equal.map(|(&sender, _)| sender).collect();
+        if let Some(decoding) = self.decodings.iter_mut().find(|item| item.header == header) {
+            decoding.senders = senders;
+            decoding.tried.retain(|index| !self.slots[&sender].shards.contains_key(index));
+        } else if senders.len() > self.layout.fault_count() {
+            self.reserve_bytes(header.0.iter().map(|chunk| chunk.length as usize).sum());
+            self.decodings.push(Decoding {
+                chunks: vec![None; header.0.len()],
+                header,
+                senders,
+                tried: BTreeSet::new(),
+                is_running: false,
+                is_delivered: false,
+            });
         }
     }
 
-    pub fn count_missing_chunks(&self, stripes: u32) -> usize {
-        iter_stripes(stripes).map(|stripe| self.missing_counts[stripe]).sum()
+    pub fn insert_shard(&mut self, sender: MemberIndex, index: u32, bytes: Bytes) {
+        let slot = self.slots.entry(sender).or_default();
+        let is_new = (slot.shards.get(&index))
+            .is_none_or(|previous| slot.replaceable_shards.remove(&index) && *previous != bytes);
+        if is_new && !slot.is_refuted {
+            slot.shard_byte_count += bytes.len() + SHARD_OVERHEAD_BYTES;
+            if let Some(previous) = slot.shards.insert(index, bytes) {
+                slot.shard_byte_count -= previous.len() + SHARD_OVERHEAD_BYTES;
+            }
+            for decoding in self.decodings.iter_mut().filter(|item| item.senders.contains(sender)) {
+                decoding.tried.remove(&index);
+            }
+            self.has_new_data = true;
+        }
     }
 
-    pub fn get_incomplete_stripes(&self) -> u32 {
-        let counts = self.missing_counts.iter().enumerate();
-        counts.filter(|(_, count)| **count > 0).fold(0, |mask, (stripe, _)| mask | 1 << stripe)
+    /// Lets `sender` replace what may be wrong, and returns the chunks that it need not send.
+    pub fn prepare_request(&mut self, sender: MemberIndex) -> Vec<u32> {
+        // The object is still missing, so its owner has rejected or dropped what was delivered.
+        if self.decodings.iter().any(|item| item.is_delivered && item.senders.contains(sender)) {
+            let delivered = self.decodings.extract_if(.., |item| item.is_delivered);
+            for decoding in delivered {
+                self.slots.retain(|&member, _| !decoding.senders.contains(member));
+            }
+        }
+        let slot = self.slots.entry(sender).or_default();
+        (slot.is_header_replaceable, slot.is_refuted) = (true, false);
+        let mut received: BTreeSet<u32> = slot.shards.keys().copied().collect();
+        if let Some(decoding) = self.decodings.iter().find(|item| item.senders.contains(sender))
+            && !decoding.is_running
+        {
+            let failed = decoding.iter_undecoded().filter(|index| decoding.tried.contains(index));
+            slot.replaceable_shards = failed.collect();
+            received = &received - &slot.replaceable_shards;
+        }
+        received.into_iter().collect()
     }
 
-    pub fn build_received_bitmap(&self) -> Vec<u8> {
-        let to_byte = |chunks: &[Option<Chunk>]| {
-            chunks.iter().rev().fold(0, |byte, chunk| byte << 1 | u8::from(chunk.is_some()))
-        };
-        self.chunks.chunks(8).map(to_byte).collect()
+    /// Returns a task for each header under which every undecoded chunk has f+1 untried shards.
+    pub fn take_tasks(&mut self) -> Vec<DecodingTask> {
+        let mut tasks = Vec::new();
+        if !std::mem::take(&mut self.has_new_data) {
+            return tasks;
+        }
+        for decoding in &mut self.decodings {
+            let iter_shards = |index: u32| {
+                let slots = self.slots.iter().filter(|item| decoding.senders.contains(*item.0));
+                slots.filter_map(move |(&sender, slot)| Some((sender, slot.shards.get(&index)?)))
+            };
+            let is_ready = |index| {
+                !decoding.tried.contains(&index)
+                    && iter_shards(index).count() > self.layout.fault_count()
+            };
+            if !decoding.is_running
+                && !decoding.is_delivered
+                && decoding.iter_undecoded().all(is_ready)
+            {
+                let copy_shards = |index| {
+                    let shards = iter_shards(index).map(|(sender, bytes)| (sender, bytes.clone()));
+                    (index, shards.collect())
+                };
+                let shards: Vec<_> = decoding.iter_undecoded().map(copy_shards).collect();
+                decoding.tried.extend(shards.iter().map(|(index, _)| index));
+                decoding.is_running = true;
+                let header = decoding.header.clone();
+                tasks.push(DecodingTask { layout: self.layout, header, shards });
+            }
+        }
+        tasks
     }
 
-    pub fn into_blob(self) -> Blob {
-        Blob { chunks: self.chunks.into_iter().flatten().collect() }
+    /// Returns the blob if `result` completes it.
+    pub fn handle_result(&mut self, result: DecodingResult) -> Option<Blob> {
+        let mut decodings = self.decodings.iter_mut();
+        let decoding = decodings.find(|item| item.header == result.header && !item.is_delivered)?;
+        for (_, slot) in self.slots.iter_mut().filter(|item| result.liars.contains(*item.0)) {
+            *slot = Slot { header: slot.header.take(), is_refuted: true, ..Slot::default() };
+        }
+        for (index, chunk) in result.chunks.into_iter().filter(|(_, chunk)| chunk.is_some()) {
+            decoding.chunks[index as usize] = chunk;
+        }
+        for index in &result.skipped {
+            decoding.tried.remove(index);
+        }
+        (decoding.is_running, self.has_new_data) = (false, true);
+        decoding.is_delivered = decoding.chunks.iter().all(Option::is_some);
+        decoding
+            .is_delivered
+            .then(|| Blob { chunks: decoding.chunks.drain(..).flatten().collect() })
     }
 }

@@ -1,0 +1,92 @@
+//! Connects the transfers to the modules that need and keep their objects.
+
+use super::running::RunningMember;
+use crate::blob::Blob;
+use crate::context::Context;
+use crate::entry::Entry;
+use crate::handoff::Acceptor;
+use crate::ids::{BatchNumber, Peer};
+use crate::mixing::Mixer;
+use crate::transfer::{self, Missing, ObjectId, Part};
+use crate::window::is_output_retained;
+
+/// Returns `object` if the member keeps all of it. Of the other objects it keeps only its fragment.
+fn get_object(
+    entry: Option<&Entry>,
+    acceptor: &Acceptor,
+    mixer: &Mixer,
+    object: ObjectId,
+) -> Option<Blob> {
+    match object {
+        ObjectId::Block { .. } | ObjectId::Cover { .. } => entry?.get_object(object),
+        ObjectId::Batch(batch, Part::Hashes) => mixer.history.get_list(batch).cloned(),
+        ObjectId::Batch(batch, Part::Input) => acceptor.get_input(batch).cloned(),
+        ObjectId::Batch(batch, Part::Output) => mixer.get_output(batch).cloned(),
+        ObjectId::Batch(_, Part::Step { .. } | Part::Handoff) => None,
+    }
+}
+
+impl RunningMember {
+    pub fn handle_transfer(
+        &mut self,
+        context: &mut Context,
+        from: Peer,
+        message: transfer::Message,
+    ) {
+        self.transfers.handle_message(context, from, message, |object| {
+            get_object(self.entry.as_ref(), &self.acceptor, &self.mixer, object)
+        });
+    }
+
+    /// Gives a decoded object to its module, unless it contradicts a certificate.
+    pub fn handle_object(&mut self, context: &mut Context, object: ObjectId, blob: Blob) {
+        let ObjectId::Batch(batch, part) = object else {
+            if let Some(entry) = &mut self.entry {
+                entry.handle_object(context, object, blob);
+            }
+            return;
+        };
+        let statement = self.certifier.get_certificate(batch).map(|item| &item.statement);
+        let digest = blob.compute_digest();
+        match part {
+            Part::Step { step, slice } => self.mixer.handle_step(batch, step, slice, &blob),
+            Part::Input | Part::Handoff => self.acceptor.handle_input(context, batch, blob),
+            Part::Hashes if statement.is_some_and(|item| item.hashes_digest == digest) => {
+                self.mixer.history.insert_list(context, batch, blob);
+            }
+            Part::Output if statement.is_none_or(|item| item.output_digest == digest) => {
+                self.mixer.handle_output(context, batch, blob);
+            }
+            Part::Hashes | Part::Output => {}
+        }
+    }
+
+    pub fn poll_transfers(&mut self, context: &mut Context) {
+        // No packet leaves the group before its batch is certified.
+        for statement in self.certifier.iter_open_statements() {
+            if let Some(fragment) = self.mixer.take_handoff_fragment(context, statement) {
+                let object = ObjectId::Batch(statement.position.number, Part::Handoff);
+                self.transfers.push_fragment(context, object, fragment);
+            }
+        }
+        // The hashes of the retired batches that this member did not filter itself.
+        let unfiltered = self.mixer.history.list_missing(self.certifier.retired_batch());
+        let (certified, uncertified): (Vec<_>, _) = (unfiltered.into_iter())
+            .partition(|&batch| self.certifier.get_certificate(batch).is_some());
+        self.catch_up.request_certificates(context, uncertified);
+        let hash_lists = certified.into_iter().map(|batch| ObjectId::Batch(batch, Part::Hashes));
+        let blocks = self.entry.iter().flat_map(Entry::list_missing);
+        let mut missing: Vec<_> = blocks.chain(hash_lists).map(Missing::certified).collect();
+        self.acceptor.list_missing(context, &mut missing);
+        self.mixer.list_missing(context, &mut missing);
+        self.transfers.poll(context, &missing);
+    }
+
+    /// Drops the fragments that no member needs once `retired_batch` is retired.
+    pub fn release_fragments(&mut self, context: &mut Context, retired_batch: BatchNumber) {
+        self.transfers.handle_retired(context, retired_batch, |object| match object {
+            ObjectId::Batch(batch, Part::Handoff) => is_output_retained(retired_batch, batch),
+            _ => get_object(self.entry.as_ref(), &self.acceptor, &self.mixer, object).is_some(),
+        });
+    }
+}

@@ -1,0 +1,33 @@
+//! Cuts a filtered batch into slices, which pass through the layers independently.
+
+use bytes::Bytes;
+use qmix_crypto::hash_value;
+
+use crate::filter::FilteredBatch;
+use crate::window::MAX_SLICE_COUNT;
+
+/// A slice hides a packet only among its own packets. In a cascade of this many groups, the other
+/// groups' cuts make up for that.
+const MIN_SLICED_GROUP_COUNT: usize = 3;
+
+/// Returns the packets of each slice. The slices differ in size by at most one packet, and each has at
+/// least `min_batch_size` unless it is the only one.
+///
+/// The order comes from a hash that is keyed by the whole input, so nobody chooses a packet's slice.
+pub fn cut_slices(
+    batch: &FilteredBatch,
+    min_batch_size: u32,
+    group_count: usize,
+) -> Vec<Vec<Bytes>> {
+    let packet_count = batch.packets.len();
+    let max_count = if group_count < MIN_SLICED_GROUP_COUNT { 1 } else { MAX_SLICE_COUNT.into() };
+    let slice_count = (packet_count / min_batch_size as usize).clamp(1, max_count);
+    let key = batch.hashes.compute_digest();
+    let mut packets: Vec<_> = batch.iter_hashes().zip(&batch.packets).collect();
+    packets.sort_by_cached_key(|(packet_hash, _)| hash_value("qmix/slice", &(key, packet_hash)));
+    let get_slice = |slice| {
+        let members = packets.iter().skip(slice).step_by(slice_count);
+        members.map(|(_, packet)| Bytes::clone(packet)).collect()
+    };
+    (0..slice_count).map(get_slice).collect()
+}

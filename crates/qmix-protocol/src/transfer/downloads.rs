@@ -1,0 +1,173 @@
+//! The receiving side: bounds what each sender may store, and requests what is missing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::assembly::{Assembly, DecodingResult};
+use super::route::{Senders, get_senders, is_pushed};
+use super::{JobOutput, Message, Missing, ObjectId, Part};
+use crate::blob::Blob;
+use crate::context::Context;
+use crate::driver::{Job, Work};
+use crate::ids::{BatchNumber, MemberIndex, Peer, Time};
+use crate::window::{RETRY_INTERVAL, is_in_window};
+
+/// Time for which data in flight can arrive before the member fetches the object from its group.
+const FETCH_DELAY: Duration = Duration::from_millis(300);
+/// The bytes that one peer may store beyond the fragments whose size the member knows.
+const UNRESERVED_BYTES_PER_PEER: usize = 64 << 20;
+
+#[derive(Debug)]
+struct Download {
+    senders: Senders,
+    /// `None` once the object is not missing any more, so that late shards are dropped.
+    assembly: Option<Assembly>,
+    missing_since: Option<Time>,
+    /// When each sender is asked next. A sender without an entry has neither sent nor been asked.
+    request_times: BTreeMap<MemberIndex, Time>,
+}
+
+fn create_assembly(context: &Context, senders: Senders) -> Assembly {
+    Assembly::new(context.config.committees[senders.group.index()].layout)
+}
+
+impl Download {
+    fn new(context: &Context, senders: Senders) -> Self {
+        Self {
+            senders,
+            assembly: Some(create_assembly(context, senders)),
+            missing_since: None,
+            request_times: BTreeMap::new(),
+        }
+    }
+
+    /// Returns by how much the bytes of `sender`, with `added_bytes`, exceed an honest fragment.
+    fn count_unreserved_bytes(&self, sender: Peer, added_bytes: usize) -> usize {
+        let assembly = self.assembly.as_ref().filter(|_| self.senders.contains(sender));
+        assembly.map_or(0, |assembly| assembly.count_unreserved_bytes(sender.member, added_bytes))
+    }
+
+    fn send_due_requests(&mut self, context: &mut Context, missing: &Missing) {
+        let assembly = self.assembly.get_or_insert_with(|| create_assembly(context, self.senders));
+        assembly.reserve_bytes(missing.byte_count);
+        let first_delay = if missing.is_pushed { RETRY_INTERVAL } else { FETCH_DELAY };
+        let first_time = *self.missing_since.get_or_insert(context.now) + first_delay;
+        for sender in self.senders.iter() {
+            if context.is_due(*self.request_times.get(&sender.member).unwrap_or(&first_time)) {
+                self.request_times.insert(sender.member, context.now + RETRY_INTERVAL);
+                let received = assembly.prepare_request(sender.member);
+                context.send(sender, Message::Request { object: missing.object, received });
+            }
+        }
+    }
+
+    fn finish(&mut self, context: &mut Context, object: ObjectId, is_pushed: bool) {
+        for sender in self.senders.iter() {
+            if is_pushed || self.request_times.contains_key(&sender.member) {
+                context.send(sender, Message::Done { object });
+            }
+        }
+        (self.assembly, self.missing_since) = (None, None);
+        self.request_times.clear();
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Downloads {
+    downloads: BTreeMap<ObjectId, Download>,
+}
+
+/// Returns whether fragments of `object` may arrive without a request.
+fn is_push_expected(context: &Context, retired_batch: BatchNumber, object: ObjectId) -> bool {
+    matches!(object, ObjectId::Batch(batch, _) if is_in_window(retired_batch, batch))
+        && is_pushed(context, object, context.own_position())
+}
+
+impl Downloads {
+    /// Returns the assembly for a header or a shard that `from` has sent, or `None` to drop it. The
+    /// member requests later what it dropped and turns out to need.
+    pub fn admit_message(
+        &mut self,
+        context: &Context,
+        retired_batch: BatchNumber,
+        from: Peer,
+        object: ObjectId,
+        byte_count: usize,
+    ) -> Option<&mut Assembly> {
+        let senders = get_senders(context, object, context.own_position())?;
+        if !senders.contains(from) {
+            return None;
+        }
+        if is_push_expected(context, retired_batch, object) {
+            self.downloads.entry(object).or_insert_with(|| Download::new(context, senders));
+        }
+        let unreserved = self.downloads.values().map(|item| item.count_unreserved_bytes(from, 0));
+        if self.downloads.get(&object)?.count_unreserved_bytes(from, byte_count) > 0
+            && unreserved.sum::<usize>() + byte_count > UNRESERVED_BYTES_PER_PEER
+        {
+            return None;
+        }
+        let download = self.downloads.get_mut(&object)?;
+        let assembly = download.assembly.as_mut()?;
+        download.request_times.insert(from.member, context.now + RETRY_INTERVAL);
+        Some(assembly)
+    }
+
+    /// Makes every request to `peer` due.
+    pub fn handle_connected(&mut self, now: Time, peer: Peer) {
+        for download in self.downloads.values_mut() {
+            if download.missing_since.is_some() && download.senders.contains(peer) {
+                download.request_times.insert(peer.member, now);
+            }
+        }
+    }
+
+    /// Returns the blob if `result` completes it.
+    pub fn handle_decoded(
+        &mut self,
+        context: &mut Context,
+        object: ObjectId,
+        result: DecodingResult,
+    ) -> Option<Blob> {
+        let download = self.downloads.get_mut(&object)?;
+        let assembly = download.assembly.as_mut()?;
+        let mut liars = result.liars;
+        let blob = assembly.handle_result(result);
+        if blob.is_some() && matches!(object, ObjectId::Batch(_, Part::Step { .. })) {
+            liars = liars.union(assembly.get_dissenters());
+        }
+        if download.senders.group == context.own_group() {
+            liars.iter().for_each(|member| context.report_liar(member, "it sent a wrong fragment"));
+        }
+        blob
+    }
+
+    /// Requests the `missing` objects when that is due, starts decoding, and ends the downloads that
+    /// are not needed any more.
+    pub fn poll(&mut self, context: &mut Context, retired_batch: BatchNumber, missing: &[Missing]) {
+        let missing: BTreeMap<_, _> = missing.iter().map(|item| (item.object, item)).collect();
+        for &object in missing.keys() {
+            if let Some(senders) = get_senders(context, object, context.own_position()) {
+                self.downloads.entry(object).or_insert_with(|| Download::new(context, senders));
+            }
+        }
+        self.downloads.retain(|&object, download| {
+            let is_push_expected = is_push_expected(context, retired_batch, object);
+            let missing = missing.get(&object);
+            if let Some(missing) = missing {
+                download.send_due_requests(context, missing);
+            } else if download.missing_since.is_some()
+                || download.assembly.as_ref().is_some_and(Assembly::has_delivered)
+            {
+                download.finish(context, object, is_push_expected);
+            }
+            for task in download.assembly.iter_mut().flat_map(Assembly::take_tasks) {
+                let work = Work { byte_count: 2 * task.count_bytes(), ..Work::default() };
+                context.run_job(Job::URGENT, work, move |_| {
+                    JobOutput::Decoded { object, result: task.decode_chunks() }.into()
+                });
+            }
+            missing.is_some() || is_push_expected
+        });
+    }
+}
