@@ -31,6 +31,8 @@ pub struct CascadeHealth {
     /// The last batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     pub is_batch_requested: bool,
+    /// The packets per second, cover included, that 2f+1 members of every group declare to carry.
+    pub capacity: Option<u32>,
     /// The highest [`OwnState::undecided_batch_count`] of a group.
     pub undecided_batch_count: u8,
 }

@@ -78,8 +78,9 @@ impl Health {
         self.own.state = state;
         let cascade = self.evaluate_cascade(context);
         let has_recovered = self.own.cascade.unavailable.is_some() && cascade.unavailable.is_none();
+        let has_delivered = cascade.delivered_batch > self.own.cascade.delivered_batch;
         self.own.cascade = cascade;
-        if is_heartbeat_due || has_recovered {
+        if is_heartbeat_due || has_recovered || has_delivered {
             self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
             context.is_due(self.next_heartbeat);
             for group in context.list_linked_groups() {
