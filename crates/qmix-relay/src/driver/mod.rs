@@ -176,8 +176,8 @@ impl Driver {
                 Action::Send { to, message } => {
                     effects.push(Effect::Transport(to, Command::Send(message)))
                 }
-                Action::CancelChunks { to, object } => {
-                    effects.push(Effect::Transport(to, Command::CancelChunks(object)))
+                Action::CancelShards { to, object } => {
+                    effects.push(Effect::Transport(to, Command::CancelShards(object)))
                 }
                 Action::Respond { id, response } => {
                     let responder = self.responders.remove(&id);

@@ -38,10 +38,10 @@ fn load_state(network: &Network) -> DiskState {
 fn build_job(priority: u64, function: impl FnOnce() + Send + 'static) -> Action {
     let function = Box::new(move |_: &dyn BlobReader| -> JobOutput {
         function();
-        let (batch, bucket_root) = (BatchNumber(priority), Digest::default());
-        mixing::JobOutput::Indexed { batch, bucket_root }.into()
+        let (batch, digest) = (BatchNumber(priority), Digest::default());
+        mixing::JobOutput::Indexed { batch, digest, bucket_root: digest }.into()
     });
-    Action::RunJob(Job { priority, function })
+    Action::RunJob(Job { priority, work: Default::default(), function })
 }
 
 #[tokio::test(flavor = "multi_thread")]

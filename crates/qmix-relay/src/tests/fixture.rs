@@ -15,13 +15,13 @@ use parking_lot::Mutex;
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::directory::RELAY_VERSION_PATH;
 use qmix_client::files::write_public_file;
-use qmix_crypto::{Chunk, Digest, IdentitySecret};
+use qmix_crypto::{Digest, IdentitySecret};
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::directory::{
     Authorities, Cascade, CascadeState, Directory, RelayDescriptor, SignedDirectory,
 };
 use qmix_protocol::driver::{Event, StateMachine};
-use qmix_protocol::transfer::{self, ObjectId, ObjectKind};
+use qmix_protocol::transfer::{self, ObjectId, Part};
 use qmix_protocol::{
     Action, BatchNumber, CascadeId, GroupIndex, Input, MemberIndex, Message, Peer, Time,
 };
@@ -51,12 +51,12 @@ pub fn get_peer(index: usize) -> Peer {
 
 /// Returns a control message, or a bulk message of `bulk_bytes`, that carries `sequence_number`.
 pub fn build_message(sequence_number: u64, bulk_bytes: Option<usize>) -> Message {
-    let object = ObjectId { batch: BatchNumber(sequence_number), kind: ObjectKind::Hashes };
+    let object = ObjectId::Batch(BatchNumber(sequence_number), Part::Hashes);
     Message::Transfer(match bulk_bytes {
-        None => transfer::Message::Cancel { object },
+        None => transfer::Message::Done { object },
         Some(length) => {
-            let chunk = Chunk::new(Bytes::from(vec![sequence_number as u8; length]));
-            transfer::Message::Chunk { object, index: 0, chunk }
+            let bytes = Bytes::from(vec![sequence_number as u8; length]);
+            transfer::Message::Shard { object, index: 0, bytes }
         }
     })
 }
@@ -99,10 +99,14 @@ impl Probe {
                 if *from == get_peer(index) =>
             {
                 match message {
-                    transfer::Message::Cancel { object } if !is_bulk => Some(object.batch.0),
-                    transfer::Message::Chunk { object, chunk, .. } if is_bulk => {
-                        let number = object.batch.0;
-                        chunk.bytes().iter().all(|&byte| byte == number as u8).then_some(number)
+                    transfer::Message::Done { object: ObjectId::Batch(batch, _) } if !is_bulk => {
+                        Some(batch.0)
+                    }
+                    transfer::Message::Shard {
+                        object: ObjectId::Batch(batch, _), bytes, ..
+                    } if is_bulk => {
+                        let number = batch.0;
+                        bytes.iter().all(|&byte| byte == number as u8).then_some(number)
                     }
                     _ => None,
                 }

@@ -50,7 +50,7 @@ static SECRET_PADDING: [u8; 32 << 10] = [0; _];
 /// A change to a link's send queues.
 pub enum Command {
     Send(Message),
-    CancelChunks(ObjectId),
+    CancelShards(ObjectId),
 }
 
 impl Link {
@@ -84,8 +84,8 @@ impl Link {
     fn execute_command(&self, command: Command) {
         match command {
             Command::Send(message) => self.enqueue_message(message),
-            Command::CancelChunks(object) => {
-                self.queues[Class::Bulk as usize].remove_chunks(object)
+            Command::CancelShards(object) => {
+                self.queues[Class::Bulk as usize].remove_shards(object)
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use qmix_protocol::Message;
-use qmix_protocol::transfer::{self, ObjectId};
+use qmix_protocol::transfer::ObjectId;
 use tokio::sync::Notify;
 
 pub struct QueuedMessage {
@@ -18,14 +18,8 @@ impl QueuedMessage {
     }
 }
 
-/// Messages leave in ascending order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Priority {
-    /// A source waits for its block's receipt, so blocks pass the chunks of whole batches.
-    Sequence(u64),
-    /// Batches are certified in order, so the oldest goes first. A chunk is queued at most once.
-    Chunk(ObjectId, u32),
-}
+/// The object of a shard, and a sequence number. Messages leave in ascending order.
+type Priority = (Option<ObjectId>, u64);
 
 pub struct SendQueue {
     max_bytes: usize,
@@ -53,23 +47,18 @@ impl SendQueue {
         if byte_count > self.max_bytes {
             return false;
         }
-        let priority = match message.message {
-            Message::Transfer(transfer::Message::Chunk { object, index, .. }) => {
-                Priority::Chunk(object, index)
-            }
-            _ => Priority::Sequence(state.next_sequence_number),
-        };
+        let priority = (message.message.get_shard_object(), state.next_sequence_number);
         state.next_sequence_number += 1;
-        let replaced = state.messages.insert(priority, message);
-        state.byte_count = byte_count - replaced.as_ref().map_or(0, QueuedMessage::count_bytes);
+        state.messages.insert(priority, message);
+        state.byte_count = byte_count;
         drop(state);
         self.available.notify_one();
         true
     }
 
-    pub fn remove_chunks(&self, object: ObjectId) {
+    pub fn remove_shards(&self, object: ObjectId) {
         let mut state = self.state.lock();
-        let range = Priority::Chunk(object, 0)..=Priority::Chunk(object, u32::MAX);
+        let range = (Some(object), 0)..=(Some(object), u64::MAX);
         let removed = state.messages.extract_if(range, |_, _| true);
         let removed_bytes: usize = removed.map(|(_, message)| message.count_bytes()).sum();
         state.byte_count -= removed_bytes;
@@ -106,50 +95,51 @@ impl SendQueue {
 
 #[cfg(test)]
 mod tests {
-    use qmix_crypto::Chunk;
     use qmix_protocol::BatchNumber;
-    use qmix_protocol::transfer::ObjectKind;
+    use qmix_protocol::transfer::{self, Part};
 
     use super::*;
 
     fn build_object(batch: u64) -> ObjectId {
-        ObjectId { batch: BatchNumber(batch), kind: ObjectKind::Step(1) }
+        ObjectId::Batch(BatchNumber(batch), Part::Input)
     }
 
-    fn build_chunk(batch: u64, index: u32) -> QueuedMessage {
-        let (object, chunk) = (build_object(batch), Chunk::new(vec![0].into()));
-        let message = transfer::Message::Chunk { object, index, chunk }.into();
+    fn build_shard(batch: u64, index: u32) -> QueuedMessage {
+        let (object, bytes) = (build_object(batch), vec![0].into());
+        let message = transfer::Message::Shard { object, index, bytes }.into();
         QueuedMessage { message, encoded_length: 100 }
     }
 
-    fn drain_chunks(queue: &SendQueue) -> Vec<Option<(u64, u32)>> {
+    fn drain_shards(queue: &SendQueue) -> Vec<Option<(u64, u32)>> {
         let describe = |queued: QueuedMessage| match queued.message {
-            Message::Transfer(transfer::Message::Chunk { object, index, .. }) => {
-                Some((object.batch.0, index))
-            }
+            Message::Transfer(transfer::Message::Shard {
+                object: ObjectId::Batch(batch, _),
+                index,
+                ..
+            }) => Some((batch.0, index)),
             _ => None,
         };
         std::iter::from_fn(|| queue.pop_message(usize::MAX)).map(describe).collect()
     }
 
     #[test]
-    fn other_messages_precede_chunks_and_old_batches_precede_new_ones() {
+    fn other_messages_precede_shards_and_old_batches_precede_new_ones() {
         let queue = SendQueue::new(usize::MAX);
         let other = QueuedMessage { message: Message::Resynchronize, encoded_length: 1 };
-        for message in [build_chunk(2, 0), build_chunk(1, 1), build_chunk(1, 0), other] {
+        for message in [build_shard(2, 0), build_shard(1, 1), build_shard(1, 0), other] {
             assert!(queue.push_message(message));
         }
-        assert_eq!(drain_chunks(&queue), [None, Some((1, 0)), Some((1, 1)), Some((2, 0))]);
+        assert_eq!(drain_shards(&queue), [None, Some((1, 1)), Some((1, 0)), Some((2, 0))]);
     }
 
     #[test]
-    fn repeated_and_removed_chunks_take_no_capacity() {
-        let queue = SendQueue::new(3 * build_chunk(0, 0).count_bytes());
-        assert!((0..10).all(|_| queue.push_message(build_chunk(1, 0))));
-        assert!(queue.push_message(build_chunk(2, 0)) && queue.push_message(build_chunk(2, 1)));
-        assert!(!queue.push_message(build_chunk(3, 0)));
-        queue.remove_chunks(build_object(2));
-        assert!(queue.push_message(build_chunk(3, 0)));
-        assert_eq!(drain_chunks(&queue), [Some((1, 0)), Some((3, 0))]);
+    fn removed_shards_take_no_capacity() {
+        let queue = SendQueue::new(3 * build_shard(0, 0).count_bytes());
+        assert!(queue.push_message(build_shard(1, 0)));
+        assert!(queue.push_message(build_shard(2, 0)) && queue.push_message(build_shard(2, 1)));
+        assert!(!queue.push_message(build_shard(3, 0)));
+        queue.remove_shards(build_object(2));
+        assert!(queue.push_message(build_shard(3, 0)));
+        assert_eq!(drain_shards(&queue), [Some((1, 0)), Some((3, 0))]);
     }
 }
