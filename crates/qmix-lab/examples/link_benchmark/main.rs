@@ -16,8 +16,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use qmix_crypto::Chunk;
-use qmix_protocol::transfer::{self, ObjectId, ObjectKind};
+use qmix_protocol::transfer::{self, ObjectId, Part};
 use qmix_protocol::{BatchNumber, Message};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
@@ -84,16 +83,16 @@ fn read_cpu_seconds() -> f64 {
 
 /// Prints the time from each burst's scheduled start to its acknowledgement.
 async fn send_bursts(arguments: &Arguments, mut link: Link, chunk_count: usize) -> Result<()> {
-    let chunk = Chunk::new(vec![7; CHUNK_BYTES].into());
+    let chunk = bytes::Bytes::from(vec![7; CHUNK_BYTES]);
     let (start, interval) = (Instant::now() + SETTLING_TIME, arguments.interval_ms);
     let get_start_time = |burst: u64| start + Duration::from_millis(burst * interval);
     let send = async {
         for burst in 0..arguments.burst_count.into() {
             sleep_until(get_start_time(burst)).await;
-            let object = ObjectId { batch: BatchNumber(burst), kind: ObjectKind::Hashes };
+            let object = ObjectId::Batch(BatchNumber(burst), Part::Hashes);
             for index in 0..chunk_count as u32 {
-                let chunk = chunk.clone();
-                link.outgoing.send(transfer::Message::Chunk { object, index, chunk }.into())?;
+                let bytes = chunk.clone();
+                link.outgoing.send(transfer::Message::Shard { object, index, bytes }.into())?;
             }
         }
         anyhow::Ok(())
@@ -101,10 +100,11 @@ async fn send_bursts(arguments: &Arguments, mut link: Link, chunk_count: usize) 
     let receive = async {
         let mut seconds = BTreeMap::new();
         while seconds.len() < arguments.burst_count as usize
-            && let Some(Message::Transfer(transfer::Message::Cancel { object })) =
-                link.incoming.recv().await
+            && let Some(Message::Transfer(transfer::Message::Done {
+                object: ObjectId::Batch(batch, _),
+            })) = link.incoming.recv().await
         {
-            seconds.insert(object.batch, get_start_time(object.batch.0).elapsed().as_secs_f64());
+            seconds.insert(batch, get_start_time(batch.0).elapsed().as_secs_f64());
         }
         println!("burst_seconds {:.2?}", Vec::from_iter(seconds.values()));
     };
@@ -119,13 +119,13 @@ async fn acknowledge_bursts(
     let mut counts = BTreeMap::<_, usize>::new();
     let mut remaining_count = arguments.burst_count;
     while remaining_count > 0
-        && let Some(Message::Transfer(transfer::Message::Chunk { object, .. })) =
+        && let Some(Message::Transfer(transfer::Message::Shard { object, .. })) =
             link.incoming.recv().await
     {
         let count = counts.entry(object).or_default();
         *count += 1;
         if *count == chunk_count {
-            link.outgoing.send(transfer::Message::Cancel { object }.into())?;
+            link.outgoing.send(transfer::Message::Done { object }.into())?;
             remaining_count -= 1;
         }
     }
