@@ -16,8 +16,9 @@ fn encode_packets(packets: impl IntoIterator<Item = u32>) -> Bytes {
 }
 
 fn filter_packets(filter: &ReplayFilter, batch: u64, input: &[Bytes]) -> Vec<u32> {
-    let bytes = filter.filter_batch(BatchNumber(batch), input, PACKET_LENGTH).packets.concat();
-    bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect()
+    let mut packets = filter.filter_batch(BatchNumber(batch), input, PACKET_LENGTH).packets;
+    packets.sort();
+    packets.concat().as_chunks().0.iter().copied().map(u32::from_be_bytes).collect()
 }
 
 #[test]

@@ -23,6 +23,7 @@ struct Download {
     /// `None` once the object is not missing any more, so that late shards are dropped.
     assembly: Option<Assembly>,
     missing_since: Option<Time>,
+    is_pushed: bool,
     /// When each sender is asked next. A sender without an entry has neither sent nor been asked.
     request_times: BTreeMap<MemberIndex, Time>,
 }
@@ -37,6 +38,7 @@ impl Download {
             senders,
             assembly: Some(create_assembly(context, senders)),
             missing_since: None,
+            is_pushed: true,
             request_times: BTreeMap::new(),
         }
     }
@@ -50,6 +52,10 @@ impl Download {
     fn send_due_requests(&mut self, context: &mut Context, missing: &Missing) {
         let assembly = self.assembly.get_or_insert_with(|| create_assembly(context, self.senders));
         assembly.reserve_bytes(missing.byte_count);
+        if std::mem::replace(&mut self.is_pushed, missing.is_pushed) != missing.is_pushed {
+            self.missing_since = None;
+            self.request_times.clear();
+        }
         let first_delay = if missing.is_pushed { RETRY_INTERVAL } else { FETCH_DELAY };
         let first_time = *self.missing_since.get_or_insert(context.now) + first_delay;
         for sender in self.senders.iter() {

@@ -1,0 +1,7 @@
+//! Transfers of erasure-coded fragments between the members of one group.
+
+mod code;
+mod fetch;
+mod group;
+mod limits;
+mod push;

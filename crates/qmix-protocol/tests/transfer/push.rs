@@ -1,0 +1,98 @@
+//! A joiner gets its step from any three honest holders, without a request or a timer.
+
+use qmix_protocol::transfer::{Fragment, Message, Missing};
+use qmix_protocol::window::RETRY_INTERVAL;
+use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
+
+use crate::group::{Group, HOLDERS, JOINER, OUTSIDER, STEP, build_blob, encode_fragment};
+
+#[test]
+fn third_fragment_completes_the_step_and_stops_the_other_holders() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 19_200, 1920));
+    group.push_blob(&[6, 4], STEP, &blob);
+    assert_eq!(group.get_node(JOINER).decoded, []);
+    group.push_blob(&[1, 0, 3], STEP, &blob);
+    assert_eq!(group.get_node(JOINER).received_shard_bytes, blob.byte_count());
+    assert_eq!(group.get_node(JOINER).decoded, [blob]);
+    assert_eq!(group.get_node(6).cancellations, [(JOINER, STEP)]);
+}
+
+#[test]
+fn two_cheaters_that_send_first_neither_change_nor_delay_the_step() {
+    let (blob, forged) = (build_blob(1, 40_000, 2000), build_blob(2, 40_000, 2000));
+    let forgeries: [&dyn Fn(u8) -> Fragment; 3] = [
+        &|sender| encode_fragment(&forged, sender),
+        &|sender| Fragment {
+            shards: encode_fragment(&forged, sender).shards,
+            ..encode_fragment(&blob, sender)
+        },
+        &|sender| {
+            let mut fragment = encode_fragment(&blob, sender);
+            fragment.shards.swap(sender.into(), 19);
+            fragment
+        },
+    ];
+    for forge_fragment in forgeries {
+        let mut group = Group::new();
+        for cheater in [0, 1] {
+            group.push_fragment(cheater, STEP, forge_fragment(cheater));
+        }
+        group.push_blob(&[3, 4, 6], STEP, &blob);
+        let joiner = group.get_node(JOINER);
+        assert_eq!(joiner.decoded, std::slice::from_ref(&blob));
+        assert_eq!(joiner.context.get_liars(), MemberSet::from_iter([0, 1].map(MemberIndex)));
+    }
+}
+
+#[test]
+fn member_that_holds_neither_layer_can_neither_attest_nor_request_the_step() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 1000, 1000));
+    group.push_blob(&[0, 1], STEP, &blob);
+    let Fragment { header, mut shards } = encode_fragment(&blob, OUTSIDER);
+    group.deliver_message(OUTSIDER, JOINER, Message::Header { object: STEP, header });
+    let shard = Message::Shard { object: STEP, index: 0, bytes: shards.remove(0) };
+    group.deliver_message(OUTSIDER, JOINER, shard);
+    group.deliver_message(OUTSIDER, 0, Message::Request { object: STEP, received: vec![] });
+    group.run_until_idle();
+    assert_eq!(group.get_node(JOINER).decoded, []);
+    assert_eq!(group.get_node(OUTSIDER).received_shard_bytes, 0);
+}
+
+#[test]
+fn lost_fragments_are_sent_again_until_the_batch_is_retired() {
+    for is_retired in [false, true] {
+        let (mut group, blob) = (Group::new(), build_blob(1, 5000, 1000));
+        group.get_node(JOINER).is_disconnected = true;
+        group.push_blob(&HOLDERS, STEP, &blob);
+        for holder in HOLDERS.into_iter().filter(|_| is_retired) {
+            let node = group.get_node(holder);
+            node.transfers.handle_retired(&mut node.context, BatchNumber(1), |_| false);
+        }
+        group.get_node(JOINER).is_disconnected = false;
+        group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
+        group.run_for(RETRY_INTERVAL);
+        assert_eq!(group.get_node(JOINER).decoded.contains(&blob), !is_retired);
+        assert!(group.get_node(0).cancellations.contains(&(JOINER, STEP)));
+    }
+}
+
+#[test]
+fn step_arrives_once_more_than_f_liars_have_corrected_themselves() {
+    let blob = build_blob(1, 3000, 1000);
+    for has_true_header in [false, true] {
+        let mut group = Group::new();
+        group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
+        for holder in HOLDERS {
+            let mut fragment =
+                encode_fragment(&build_blob(10 + u64::from(holder), 3000, 1000), holder);
+            if has_true_header {
+                fragment.header = encode_fragment(&blob, holder).header;
+            }
+            group.push_fragment(holder, STEP, fragment);
+        }
+        group.push_blob(&HOLDERS, STEP, &blob);
+        assert_eq!(group.get_node(JOINER).decoded, []);
+        group.run_for(3 * RETRY_INTERVAL);
+        assert_eq!(group.get_node(JOINER).decoded, std::slice::from_ref(&blob));
+    }
+}
