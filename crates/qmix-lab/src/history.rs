@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use qmix::devnet::RelayId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +43,15 @@ pub enum Event {
         sha256: String,
     },
     Batch(Batch),
+    /// An honest member finished a stage of batch `number` after `seconds`. No check reads it.
+    Stage {
+        time: f64,
+        #[serde(flatten)]
+        relay: RelayId,
+        number: u64,
+        stage: String,
+        seconds: f64,
+    },
 }
 
 /// A batch certificate that an honest member accepted.
@@ -60,6 +70,12 @@ pub struct Batch {
     /// The time of the first report of an honest member for an entry batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_report_time: Option<f64>,
+    /// When the first honest member decided the batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decision_time: Option<f64>,
+    /// When the first honest member retired the batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retirement_time: Option<f64>,
 }
 
 pub struct HistoryWriter(BufWriter<File>);

@@ -114,6 +114,27 @@ fn deadline_is_waived_only_with_more_than_f_faults() {
     assert_eq!(check_fault("[0, 1, 2]", 40), [ViolationKind::Late]);
 }
 
+/// Checks a history in which group 1 has batch 4 from 6 s to `retirement_time`, and tip 0 is late.
+/// Two of its members have a fault of `kind` until `end_seconds`, and two others tamper from 9 s.
+fn check_moving_faults(kind: &str, end_seconds: u32, retirement_time: f64) -> Vec<ViolationKind> {
+    let times = format!("\"e4\",\"decision_time\":6,\"retirement_time\":{retirement_time}");
+    let history = HISTORY.replace("\"time\":12,", "\"time\":60,").replace("\"e4\"", &times);
+    let faults = format!(
+        "[[faults]]\nat_seconds = 0\nduration_seconds = {end_seconds}\ncascade = 0\ngroup = 1\n\
+         members = [0, 1]\nkind = '{kind}'\n\
+         [[faults]]\nat_seconds = 9\ncascade = 0\ngroup = 1\nmembers = [2, 3]\nkind = 'tamper'"
+    );
+    list_kinds(&check_history(&faults, &history))
+}
+
+#[test]
+fn liar_counts_as_faulty_from_the_decision_of_a_batch_to_its_retirement() {
+    assert_eq!(check_moving_faults("tamper", 7, 10.0), []);
+    assert_eq!(check_moving_faults("tamper", 5, 10.0), [ViolationKind::Late]);
+    assert_eq!(check_moving_faults("tamper", 7, 8.5), [ViolationKind::Late]);
+    assert_eq!(check_moving_faults("stall", 7, 10.0), [ViolationKind::Late]);
+}
+
 #[test]
 fn tip_left_out_of_its_next_batch_fails() {
     let history = HISTORY.replace("[8,7,9,9,8,6,9]", "[8,7,8,9,8,6,9]");

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{ReceiptPosition, Violations};
 use crate::history::Batch;
 use crate::report::{Report, ViolationKind};
+use crate::scenario::Scenario;
 
 /// The first certificate of each (cascade, group, number).
 #[derive(Default)]
@@ -46,6 +47,18 @@ impl Batches {
             }
         }
         EntryBatches(epochs)
+    }
+
+    /// Returns the `(start, end)` intervals in which `cascade` is beyond its fault assumption. A
+    /// batch with more than f liars holds up the later ones until it is retired.
+    pub fn list_outages(&self, scenario: &Scenario, cascade: u32) -> Vec<(f64, f64)> {
+        let find_outage = |batch: &Batch| {
+            let end_time = batch.retirement_time.unwrap_or(batch.time);
+            let lifetime = batch.decision_time?..end_time;
+            Some((scenario.find_excess_time(cascade, batch.group, lifetime)?, end_time))
+        };
+        let batches = self.0.values().filter(|batch| batch.cascade == cascade);
+        batches.filter_map(find_outage).chain(scenario.list_outages(cascade)).collect()
     }
 
     pub fn fill_report(&self, report: &mut Report) {

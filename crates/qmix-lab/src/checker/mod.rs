@@ -146,12 +146,13 @@ impl<'a> Checker<'a> {
                 let min_batch_size = self.scenario.parameters.min_batch_size;
                 self.batches.insert(batch, min_batch_size, &mut self.violations);
             }
+            Event::Stage { .. } => {}
         }
     }
 
     /// Checks what needs the whole history. `measurements` is the default for a bare history.
     pub fn finish(mut self, measurements: Measurements) -> Report {
-        let mut summary = Summary::new(self.scenario, self.batches.index_entry_batches());
+        let mut summary = Summary::new(self.scenario, &self.batches);
         for (page_index, page) in self.pages {
             for (offset, state) in (0..).zip(&page) {
                 summary.check_tip(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::batches::EntryBatches;
+use super::batches::{Batches, EntryBatches};
 use super::{TipState, Violations};
 use crate::report::{Percentiles, Report, TimelineRow, TipCounts, ViolationKind};
 use crate::scenario::Scenario;
@@ -32,11 +32,12 @@ struct Second {
 }
 
 impl<'a> Summary<'a> {
-    pub fn new(scenario: &'a Scenario, entry_batches: EntryBatches) -> Self {
+    pub fn new(scenario: &'a Scenario, batches: &Batches) -> Self {
+        let list_outages = |cascade| (cascade, batches.list_outages(scenario, cascade));
         Self {
             scenario,
-            entry_batches,
-            outages: BTreeMap::new(),
+            entry_batches: batches.index_entry_batches(),
+            outages: (0..scenario.topology.cascades).map(list_outages).collect(),
             delivered_counts: BTreeMap::new(),
             tips: TipCounts::default(),
             outage_tip_count: 0,
@@ -132,10 +133,8 @@ impl<'a> Summary<'a> {
 
     /// Whether the tip's cascade had more than f faults in a group between the tip's submission
     /// and its deadline.
-    fn overlaps_outage(&mut self, state: &TipState) -> bool {
-        let cascade = state.position.cascade;
-        let outages =
-            self.outages.entry(cascade).or_insert_with(|| self.scenario.list_outages(cascade));
+    fn overlaps_outage(&self, state: &TipState) -> bool {
+        let Some(outages) = self.outages.get(&state.position.cascade) else { return false };
         let deadline =
             f64::from(state.receipt_time) + self.scenario.expectations.max_delivery_seconds;
         let end_time = deadline.min(state.delivery_time.into());

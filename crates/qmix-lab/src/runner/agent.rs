@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use qmix::devnet::process::raise_open_file_limit;
 use qmix_client::config::ClientConfig;
 use qmix_relay::process::wait_for_shutdown;
@@ -131,7 +131,14 @@ impl Agent {
         tokio::select! {
             result = workload => result,
             () = watch_startup => bail!("a relay failed before the load started"),
-            () = wait_for_shutdown() => bail!("machine {} received a signal to stop", self.machine),
+            () = wait_for_shutdown() => {
+                // The clients' histories show whether a relay machine stopped too early.
+                let is_expected = !self.placement.is_local
+                    && !self.placement.client_machines.contains(&self.machine)
+                    && self.clock.get_seconds() >= self.scenario.duration_seconds;
+                ensure!(is_expected, "machine {} received a signal to stop", self.machine);
+                Ok(())
+            }
         }
     }
 

@@ -46,6 +46,7 @@ pub fn merge_histories(
         emit_events(expand_source_record(&workload, record)?)?;
     }
     emit_events(collect_batches(records()))?;
+    emit_events(records().filter_map(build_stage).collect())?;
     for record in records() {
         emit_events(expand_newsroom_record(&workload, record)?)?;
     }
@@ -160,25 +161,43 @@ fn expand_newsroom_record(workload: &Workload, record: &Record) -> Result<Vec<Ev
     }
 }
 
+fn build_stage(record: &Record) -> Option<Event> {
+    let &Record::Event { relay, time_ms, ref event } = record else { return None };
+    let RelayEvent::StageFinished { batch, stage, duration } = event.clone() else { return None };
+    let (time, seconds) = (to_seconds(time_ms), duration.as_secs_f64());
+    Some(Event::Stage { time, relay, number: batch.0, stage, seconds })
+}
+
 /// What the honest members of one group recorded for one batch.
 #[derive(Default)]
 struct BatchRecords<'a> {
     first_report_ms: Option<u32>,
+    decision_ms: Option<u32>,
+    retirement_ms: Option<u32>,
     lane_heights: BTreeSet<&'a Vec<u64>>,
     /// The first time of each distinct (epoch, packet count, digest).
     certificates: BTreeMap<(u64, u32, [u8; 32]), u32>,
 }
 
+fn keep_earliest(earliest_ms: &mut Option<u32>, time_ms: u32) {
+    *earliest_ms = Some(earliest_ms.unwrap_or(time_ms).min(time_ms));
+}
+
 /// Returns one event for each distinct certificate and each distinct decision of lane heights.
-fn collect_batches<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<Event> {
+fn collect_batches<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> Vec<Event> {
     let mut batches = BTreeMap::<_, BatchRecords>::new();
-    for record in records {
+    for record in records.clone() {
         let &Record::Event { relay, time_ms, ref event } = record else { continue };
         let get_key = |batch| (relay.cascade, relay.group, batch);
         match *event {
             RelayEvent::Reported { batch } => {
-                let first = &mut batches.entry(get_key(batch)).or_default().first_report_ms;
-                *first = Some(first.unwrap_or(time_ms).min(time_ms));
+                keep_earliest(
+                    &mut batches.entry(get_key(batch)).or_default().first_report_ms,
+                    time_ms,
+                );
+            }
+            RelayEvent::Decided { batch, .. } => {
+                keep_earliest(&mut batches.entry(get_key(batch)).or_default().decision_ms, time_ms);
             }
             RelayEvent::LanesDecided { batch, ref lane_heights, .. } => {
                 batches.entry(get_key(batch)).or_default().lane_heights.insert(lane_heights);
@@ -190,6 +209,15 @@ fn collect_batches<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<Event> 
                 *first = time_ms.min(*first);
             }
             _ => {}
+        }
+    }
+    let mut retired_batches = BTreeMap::new();
+    for record in records {
+        let &Record::Retired { relay, time_ms, batch } = record else { continue };
+        let previous = retired_batches.insert(relay, batch).unwrap_or_default().min(batch);
+        let keys = (relay.cascade, relay.group, previous)..=(relay.cascade, relay.group, batch);
+        for (_, records) in batches.range_mut(keys) {
+            keep_earliest(&mut records.retirement_ms, time_ms);
         }
     }
     let mut events = Vec::new();
@@ -211,6 +239,8 @@ fn collect_batches<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<Event> 
                         .first_report_ms
                         .filter(|_| group == 0)
                         .map(to_seconds),
+                    decision_time: records.decision_ms.map(to_seconds),
+                    retirement_time: records.retirement_ms.map(to_seconds),
                 })
             }));
         }

@@ -11,6 +11,7 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result, ensure};
 use qmix::devnet::RelayId;
 use qmix_crypto::Digest;
+use qmix_protocol::BatchNumber;
 use qmix_protocol::driver::Event;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,7 @@ use super::table::Table;
 use crate::report::{DelayModel, ResourceRow};
 
 pub const FILE_EXTENSION: &str = "history";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {
@@ -37,6 +38,12 @@ pub enum Record {
         relay: RelayId,
         time_ms: u32,
         event: Event,
+    },
+    /// A member without an active Byzantine fault has retired every batch up to `batch`.
+    Retired {
+        relay: RelayId,
+        time_ms: u32,
+        batch: BatchNumber,
     },
     Usage {
         relay: RelayId,

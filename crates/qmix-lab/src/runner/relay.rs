@@ -37,7 +37,7 @@ pub enum Control {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Notice {
     Event { monotonic_seconds: f64, event: Event },
-    Leader { open_batch: u64, leader: MemberIndex },
+    Status { open_batch: u64, leader: MemberIndex, retired_batch: BatchNumber },
     Egress { byte_count: u64 },
     FaultActions { fault: usize, count: u64 },
 }
@@ -155,10 +155,14 @@ impl LabHooks {
         }
     }
 
-    fn send_leader(&self) {
+    fn send_status(&self) {
         for member in self.relay.get().map(RelayHandle::list_members).unwrap_or_default() {
             let status = member.get_status();
-            send_notice(&Notice::Leader { open_batch: status.open_batch.0, leader: status.leader });
+            send_notice(&Notice::Status {
+                open_batch: status.open_batch.0,
+                leader: status.leader,
+                retired_batch: status.retired_batch,
+            });
         }
     }
 
@@ -169,7 +173,7 @@ impl LabHooks {
             let total = self.relay.get().map_or(0, RelayHandle::get_egress_byte_count);
             let byte_count = total - std::mem::replace(&mut previous_total, total);
             send_notice(&Notice::Egress { byte_count });
-            self.send_leader();
+            self.send_status();
             self.send_action_counts();
         }
     }

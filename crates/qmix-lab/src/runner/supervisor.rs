@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qmix::devnet::{RelayId, RelayProcess};
-use qmix_protocol::MemberIndex;
 use qmix_protocol::driver::Event;
+use qmix_protocol::{BatchNumber, MemberIndex};
 use rustix::process::Signal;
 
 use super::agent::Agent;
@@ -277,6 +277,7 @@ impl Supervisor {
 /// Returns when the relay's process has exited.
 fn read_notices(agent: &Agent, relay: RelayId, observations: &Observations, output: ChildStdout) {
     let notices = serde_json::Deserializer::from_reader(BufReader::new(output)).into_iter();
+    let mut retired_batch = BatchNumber(0);
     for notice in notices.map_while(Result::ok) {
         match notice {
             Notice::Event { .. } if observations.is_byzantine.load(Relaxed) => {}
@@ -293,9 +294,14 @@ fn read_notices(agent: &Agent, relay: RelayId, observations: &Observations, outp
                 }
                 agent.recorder.record(Record::Event { relay, time_ms, event });
             }
-            Notice::Leader { open_batch, leader } => {
+            Notice::Status { open_batch, leader, retired_batch: batch } => {
                 agent.fault_plan.observe_leader(relay, open_batch, leader);
                 observations.is_leader.store(leader.0 == relay.member, Relaxed);
+                if batch > retired_batch && !observations.is_byzantine.load(Relaxed) {
+                    let time_ms = (agent.clock.get_seconds() * 1e3) as u32;
+                    agent.recorder.record(Record::Retired { relay, time_ms, batch });
+                    retired_batch = batch;
+                }
             }
             Notice::Egress { byte_count } => {
                 _ = observations.egress_bytes.fetch_add(byte_count, Relaxed)

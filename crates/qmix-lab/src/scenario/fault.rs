@@ -74,6 +74,11 @@ impl FaultKind {
     pub fn is_byzantine(self) -> bool {
         self >= Self::SlowLeader
     }
+
+    /// Whether the member makes false statements about a batch, which outlast the fault.
+    pub fn is_lying(self) -> bool {
+        matches!(self, Self::Equivocate | Self::Tamper)
+    }
 }
 
 impl Scope {

@@ -3,6 +3,7 @@
 mod fault;
 
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -272,21 +273,39 @@ impl Scenario {
             .flat_map(|fault| [fault.at_seconds, fault.get_end_seconds()])
             .collect();
         boundaries.sort_by(f64::total_cmp);
-        let count_faulty = |group: u8, time: f64| {
-            let mut selectors: Vec<MemberSelector> = (self.faults.iter())
-                .filter(|fault| fault.applies_to(cascade, group) && fault.is_active(time))
-                .flat_map(|fault| fault.members.iter().copied())
-                .collect();
-            selectors.sort();
-            selectors.dedup_by(|a, b| a == b && matches!(a, MemberSelector::Index(_)));
-            selectors.len()
-        };
         let intervals = boundaries.windows(2).map(|pair| (pair[0], pair[1]));
         intervals
             .filter(|&(start, _)| {
                 (0..self.topology.groups_per_cascade)
-                    .any(|group| count_faulty(group, start) > self.topology.fault_count())
+                    .any(|group| self.exceeds_fault_count(cascade, group, start, start))
             })
             .collect()
+    }
+
+    /// Returns the first time in `lifetime`, from a batch's decision to its retirement, at which
+    /// more than f members of its group are faulty or have lied about it.
+    pub fn find_excess_time(&self, cascade: u32, group: u8, lifetime: Range<f64>) -> Option<f64> {
+        (self.faults.iter().map(|fault| fault.at_seconds))
+            .filter(|time| lifetime.contains(time))
+            .filter(|&time| self.exceeds_fault_count(cascade, group, lifetime.start, time))
+            // `list_outages` covers simultaneous faults, and only for as long as they last.
+            .filter(|&time| !self.exceeds_fault_count(cascade, group, time, time))
+            .reduce(f64::min)
+    }
+
+    /// Whether more than f members of a group are faulty at `time` or have lied since `start_time`.
+    fn exceeds_fault_count(&self, cascade: u32, group: u8, start_time: f64, time: f64) -> bool {
+        let is_counted = |fault: &&Fault| {
+            let start_time = if fault.kind.is_lying() { start_time } else { time };
+            fault.applies_to(cascade, group)
+                && fault.at_seconds <= time
+                && start_time < fault.get_end_seconds()
+        };
+        let mut selectors: Vec<MemberSelector> = (self.faults.iter().filter(is_counted))
+            .flat_map(|fault| fault.members.iter().copied())
+            .collect();
+        selectors.sort();
+        selectors.dedup_by(|a, b| a == b && matches!(a, MemberSelector::Index(_)));
+        selectors.len() > self.topology.fault_count()
     }
 }
