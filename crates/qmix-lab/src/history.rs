@@ -76,6 +76,9 @@ pub struct Batch {
     /// When the first honest member retired the batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retirement_time: Option<f64>,
+    /// When the first honest member raised the alarm that the batch is stuck.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub alarm_time: Option<f64>,
 }
 
 pub struct HistoryWriter(BufWriter<File>);

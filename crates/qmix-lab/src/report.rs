@@ -131,6 +131,7 @@ pub enum ViolationKind {
     InsufficientSigners,
     UndersizedBatch,
     CompetingBatch,
+    MissingAlarm,
     NoSavedTip,
     InconsistentHistory,
     InactiveFault,

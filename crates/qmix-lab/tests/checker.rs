@@ -136,6 +136,13 @@ fn liar_counts_as_faulty_from_the_decision_of_a_batch_to_its_retirement() {
 }
 
 #[test]
+fn stuck_batch_needs_an_alarm() {
+    let history = HISTORY.replace(r#""e4""#, r#""e4","decision_time":6,"retirement_time":32"#);
+    assert_violation(&history, ViolationKind::MissingAlarm);
+    assert!(check_history("", &history.replace(":32", r#":32,"alarm_time":26"#)).passed);
+}
+
+#[test]
 fn tip_left_out_of_its_next_batch_fails() {
     let history = HISTORY.replace("[8,7,9,9,8,6,9]", "[8,7,8,9,8,6,9]");
     assert_eq!(assert_violation(&history, ViolationKind::LateInclusion).late_inclusions, 1);

@@ -7,6 +7,9 @@ use crate::history::Batch;
 use crate::report::{Report, ViolationKind};
 use crate::scenario::Scenario;
 
+/// Members raise the alarm after 20 s. The rest allows for those that decide or retire late.
+const MAX_SECONDS_WITHOUT_ALARM: f64 = 25.0;
+
 /// The first certificate of each (cascade, group, number).
 #[derive(Default)]
 pub(super) struct Batches(BTreeMap<(u32, u8, u64), Batch>);
@@ -59,6 +62,29 @@ impl Batches {
         };
         let batches = self.0.values().filter(|batch| batch.cascade == cascade);
         batches.filter_map(find_outage).chain(scenario.list_outages(cascade)).collect()
+    }
+
+    /// Requires an alarm for each batch that was its group's oldest for too long, unless every
+    /// member of the group was killed or paused in that time.
+    pub fn check_alarms(&self, scenario: &Scenario, violations: &mut Violations) {
+        for (&(cascade, group, number), batch) in &self.0 {
+            let previous = self.0.get(&(cascade, group, number.wrapping_sub(1)));
+            let Some(decision_time) = batch.decision_time else { continue };
+            let start_time =
+                previous.and_then(|batch| batch.retirement_time).unwrap_or(0.0).max(decision_time);
+            let end_time = batch.retirement_time.unwrap_or(batch.time);
+            if end_time - start_time > MAX_SECONDS_WITHOUT_ALARM
+                && batch.alarm_time.is_none()
+                && scenario.has_running_member(cascade, group, start_time..end_time)
+            {
+                violations.add(ViolationKind::MissingAlarm, || {
+                    format!(
+                        "batch {number} of cascade {cascade} group {group} was the oldest from \
+                         {start_time} s to {end_time} s"
+                    )
+                });
+            }
+        }
     }
 
     pub fn fill_report(&self, report: &mut Report) {

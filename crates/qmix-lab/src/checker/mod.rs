@@ -168,6 +168,7 @@ impl<'a> Checker<'a> {
             measurements,
             ..Report::default()
         };
+        self.batches.check_alarms(self.scenario, &mut self.violations);
         self.batches.fill_report(&mut report);
         summary.fill_report(&mut report, &self.violations);
         expectations::check_report(self.scenario, &report, &mut self.violations);

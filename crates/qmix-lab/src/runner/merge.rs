@@ -174,6 +174,7 @@ struct BatchRecords<'a> {
     first_report_ms: Option<u32>,
     decision_ms: Option<u32>,
     retirement_ms: Option<u32>,
+    alarm_ms: Option<u32>,
     lane_heights: BTreeSet<&'a Vec<u64>>,
     /// The first time of each distinct (epoch, packet count, digest).
     certificates: BTreeMap<(u64, u32, [u8; 32]), u32>,
@@ -198,6 +199,9 @@ fn collect_batches<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> Vec
             }
             RelayEvent::Decided { batch, .. } => {
                 keep_earliest(&mut batches.entry(get_key(batch)).or_default().decision_ms, time_ms);
+            }
+            RelayEvent::Stuck { batch } => {
+                keep_earliest(&mut batches.entry(get_key(batch)).or_default().alarm_ms, time_ms);
             }
             RelayEvent::LanesDecided { batch, ref lane_heights, .. } => {
                 batches.entry(get_key(batch)).or_default().lane_heights.insert(lane_heights);
@@ -241,6 +245,7 @@ fn collect_batches<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> Vec
                         .map(to_seconds),
                     decision_time: records.decision_ms.map(to_seconds),
                     retirement_time: records.retirement_ms.map(to_seconds),
+                    alarm_time: records.alarm_ms.map(to_seconds),
                 })
             }));
         }
@@ -281,6 +286,9 @@ fn collect_measurements<'a>(
                     let group_views = views.entry((relay.cascade, relay.group)).or_default();
                     let highest_view = group_views.entry(batch).or_default();
                     *highest_view = view.max(*highest_view);
+                }
+                RelayEvent::Stuck { .. } => {
+                    *result.alarms.entry("a batch is stuck".into()).or_default() += 1
                 }
                 RelayEvent::Alarm { reason } => {
                     *result.alarms.entry(reason.clone()).or_default() += 1

@@ -128,6 +128,11 @@ impl Fault {
         (self.at_seconds..self.get_end_seconds()).contains(&time)
     }
 
+    /// Whether the fault is active at some time from `start_time` to `end_time`, inclusive.
+    pub fn overlaps(&self, start_time: f64, end_time: f64) -> bool {
+        self.at_seconds <= end_time && start_time < self.get_end_seconds()
+    }
+
     pub fn applies_to(&self, cascade: u32, group: u8) -> bool {
         self.cascade.contains(cascade) && self.group.contains(group.into())
     }

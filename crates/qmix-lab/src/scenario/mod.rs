@@ -295,17 +295,29 @@ impl Scenario {
 
     /// Whether more than f members of a group are faulty at `time` or have lied since `start_time`.
     fn exceeds_fault_count(&self, cascade: u32, group: u8, start_time: f64, time: f64) -> bool {
-        let is_counted = |fault: &&Fault| {
-            let start_time = if fault.kind.is_lying() { start_time } else { time };
-            fault.applies_to(cascade, group)
-                && fault.at_seconds <= time
-                && start_time < fault.get_end_seconds()
+        let is_counted = |fault: &Fault| {
+            fault.overlaps(if fault.kind.is_lying() { start_time } else { time }, time)
         };
-        let mut selectors: Vec<MemberSelector> = (self.faults.iter().filter(is_counted))
+        self.count_members(cascade, group, is_counted) > self.topology.fault_count()
+    }
+
+    /// Whether some member of a group is neither killed nor paused in `interval`.
+    pub fn has_running_member(&self, cascade: u32, group: u8, interval: Range<f64>) -> bool {
+        let is_counted = |fault: &Fault| {
+            (fault.kind.kills_process() || fault.kind == FaultKind::Pause)
+                && fault.overlaps(interval.start, interval.end)
+        };
+        self.count_members(cascade, group, is_counted) < self.topology.group_size.into()
+    }
+
+    /// Counts the members of a group that have a fault for which `is_counted` holds.
+    fn count_members(&self, cascade: u32, group: u8, is_counted: impl Fn(&Fault) -> bool) -> usize {
+        let mut selectors: Vec<MemberSelector> = (self.faults.iter())
+            .filter(|fault| fault.applies_to(cascade, group) && is_counted(fault))
             .flat_map(|fault| fault.members.iter().copied())
             .collect();
         selectors.sort();
         selectors.dedup_by(|a, b| a == b && matches!(a, MemberSelector::Index(_)));
-        selectors.len() > self.topology.fault_count()
+        selectors.len()
     }
 }

@@ -1,6 +1,6 @@
 //! Guesses which packet before a hidden layer is which packet after it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use serde::Serialize;
 
@@ -43,6 +43,10 @@ pub struct Track {
     pub length: usize,
     pub first: Sample,
     pub last: Sample,
+    /// Its slice in the hidden layer before the track, if there is one.
+    pub first_slice: Option<usize>,
+    /// Its slice in the hidden layer after the track, if there is one.
+    pub last_slice: Option<usize>,
     /// The index of the tip that it ends in, if it reaches the exit and is not cover.
     pub tip: Option<usize>,
 }
@@ -90,7 +94,7 @@ impl Strategy {
         self.match_tracks(&tracks, &tips).into_iter().map(|index| tips[index].tip).collect()
     }
 
-    /// Returns an index into `after` for each track of `before`.
+    /// Returns an index into `after` for each track of `before`, in the same slice if possible.
     fn match_tracks(self, before: &[Track], after: &[Track]) -> Vec<usize> {
         let get_position = |track: &Track| track.position;
         let (before_order, after_order) = match self {
@@ -113,7 +117,11 @@ impl Strategy {
             }
         };
         let mut matches = vec![0; before.len()];
-        before_order.into_iter().zip(after_order).for_each(|(from, to)| matches[from] = to);
+        for slice in BTreeSet::from_iter(before.iter().map(|track| track.last_slice)) {
+            let inputs = before_order.iter().filter(|&&index| before[index].last_slice == slice);
+            let outputs = after_order.iter().filter(|&&index| after[index].first_slice == slice);
+            inputs.zip(outputs).for_each(|(&from, &to)| matches[from] = to);
+        }
         if self == Self::SharedBytes {
             let indexes_by_word: HashMap<u64, usize> = (after.iter().enumerate())
                 .flat_map(|(index, track)| track.first.0.map(|word| (word, index)))

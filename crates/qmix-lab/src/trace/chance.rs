@@ -3,6 +3,8 @@
 //! The adversary knows each source's batch. Any one strategy therefore links one tip per batch on
 //! average, and the best of several links somewhat more.
 
+use std::collections::BTreeSet;
+
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -11,11 +13,25 @@ const SHUFFLE_COUNT: usize = 200;
 /// Bound on the probability that one strategy exceeds the limit. A run scores about 500.
 const FALSE_ALARM_PROBABILITY: f64 = 1e-9;
 
-/// The guessed and the true tip of each source of one batch.
+/// The guessed and the true tip of each source of one batch or slice.
 #[derive(Clone)]
 pub struct Guesses {
     pub by_strategy: Vec<Vec<Option<usize>>>,
     pub truth: Vec<usize>,
+}
+
+impl Guesses {
+    /// Returns the guesses for each set of sources that share a key.
+    pub fn split_by<Key: Ord>(&self, get_key: impl Fn(usize) -> Key) -> Vec<Self> {
+        let select_sources = |key: Key| {
+            let sources = || (0..self.truth.len()).filter(|&source| get_key(source) == key);
+            let select = |guesses: &Vec<_>| sources().map(|source| guesses[source]).collect();
+            let truth = sources().map(|source| self.truth[source]).collect();
+            Self { by_strategy: self.by_strategy.iter().map(select).collect(), truth }
+        };
+        let keys: BTreeSet<_> = (0..self.truth.len()).map(&get_key).collect();
+        keys.into_iter().map(select_sources).collect()
+    }
 }
 
 /// Returns each strategy's number of correct guesses over all `batches`.

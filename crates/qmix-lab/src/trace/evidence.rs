@@ -1,29 +1,21 @@
 //! What the adversary knows about each batch.
 //!
 //! It knows more than its members could see: the plaintext and time of every batch transfer on
-//! every link, each source's packet, time and batch, and every newsroom's key. Coalitions therefore
-//! differ only in their layer keys.
+//! every link, each source's packet, time and batch, every packet's slice, and every newsroom's key.
+//! Coalitions therefore differ only in their layer keys.
 
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use qmix::devnet::NetworkSpec;
-use qmix_crypto::{
-    Digest, LayerSecret, SealContext, TipId, get_entry_bucket, open_entries, peel_packet,
-};
-use qmix_protocol::BatchNumber;
+use qmix_crypto::{LayerSecret, SealContext, TipId, get_entry_bucket, open_entries, peel_packet};
 use qmix_protocol::api::Receipt;
-use qmix_protocol::blob::Manifest;
 use rayon::prelude::*;
 
 use super::adversary::{Sample, Track};
-use super::disks::get_peer;
 use super::experiment::{Run, SentTip};
-use super::recorder::Record;
-
-/// A packet on a link, with the Unix time in microseconds.
-type Sighting = (Bytes, u64);
+use super::transfers::{Sighting, Steps, read_transfers};
 
 pub(super) struct Batch {
     /// The packets on a link by step, in order. Step 0 has the sources' packets in lane order.
@@ -31,6 +23,8 @@ pub(super) struct Batch {
     /// For each layer, the result of `peel_packet` by the key of the input's sample. All coalitions
     /// share this cache, and each reads only the layers whose keys it has.
     peeled: Vec<HashMap<u64, Sample>>,
+    /// For each group, the slice of a packet by the key of its sample at any step.
+    slices: Vec<HashMap<u64, usize>>,
     /// The index and length of each tip, by the key of its bucket entry's sample.
     tips: HashMap<u64, (usize, usize)>,
     /// The index of each source's tip. Only the scoring reads it.
@@ -40,7 +34,11 @@ pub(super) struct Batch {
 impl Batch {
     /// Peels as far as `held_layers` allows, and resumes at the first link after each hidden layer.
     pub fn follow_packets(&self, held_layers: &[bool]) -> Vec<Vec<Track>> {
-        let (mut segments, mut start) = (Vec::new(), 0);
+        let (mut segments, mut start) = (Vec::new(), 0_usize);
+        let layer_count = self.peeled.len() / self.slices.len();
+        let get_slice = |layer: usize, sample: Sample| {
+            self.slices.get(layer / layer_count)?.get(&sample.get_key()).copied()
+        };
         while let Some((&step, tracks)) = self.steps.range(start..).next() {
             let end = step + held_layers[step..].iter().take_while(|is_held| **is_held).count();
             let follow = |track: &Track| {
@@ -49,7 +47,17 @@ impl Batch {
                     *layers.try_fold(&track.first, |sample, layer| layer.get(&sample.get_key()))?;
                 let tip = self.tips.get(&last.get_key());
                 let length = tip.map_or(track.length, |tip| tip.1);
-                Some(Track { last, length, tip: tip.map(|tip| tip.0), ..*track })
+                let first_slice =
+                    start.checked_sub(1).and_then(|layer| get_slice(layer, track.first));
+                let last_slice = get_slice(end, last);
+                Some(Track {
+                    last,
+                    first_slice,
+                    last_slice,
+                    length,
+                    tip: tip.map(|tip| tip.0),
+                    ..*track
+                })
             };
             segments.push(tracks.iter().filter_map(follow).collect());
             start = end + 1;
@@ -64,7 +72,9 @@ pub(super) fn build_batches(spec: &NetworkSpec, run: &Run) -> Result<Vec<Batch>>
     let keys = keys.context("the disks lack a layer key")?;
     let sent_tips: HashMap<_, _> = run.tips.iter().map(|tip| (tip.id, tip)).collect();
     let mut batches = Vec::new();
-    for mut steps in read_transfers(spec, run)?.into_values() {
+    for sliced_steps in read_transfers(spec, run)? {
+        let mut steps: BTreeMap<_, _> =
+            sliced_steps.iter().map(|(&step, slices)| (step, slices.concat())).collect();
         let Some(output) = steps.get(&keys.len()) else { continue };
         let delivered = open_tips(spec, run, output);
         if delivered.is_empty() {
@@ -78,8 +88,10 @@ pub(super) fn build_batches(spec: &NetworkSpec, run: &Run) -> Result<Vec<Batch>>
         steps.insert(0, posts.collect());
         let tips =
             delivered.iter().enumerate().map(|(index, &(key, _, length))| (key, (index, length)));
+        let peeled = peel_steps(&steps, &keys);
         batches.push(Batch {
-            peeled: peel_steps(&steps, &keys),
+            slices: find_slices(&sliced_steps, &peeled, run.open_disks.layout.layer_count()),
+            peeled,
             steps: steps.iter().map(|(&step, packets)| (step, start_tracks(packets))).collect(),
             tips: tips.collect(),
             truth: sources.iter().map(|&(index, _)| index).collect(),
@@ -106,54 +118,12 @@ fn start_tracks(packets: &[Sighting]) -> Vec<Track> {
             length: packet.len(),
             first: sample,
             last: sample,
+            first_slice: None,
+            last_slice: None,
             tip: None,
         }
     };
     packets.iter().enumerate().map(start_track).collect()
-}
-
-/// Returns every step of every batch that crossed the links in full.
-fn read_transfers(
-    spec: &NetworkSpec,
-    run: &Run,
-) -> Result<BTreeMap<BatchNumber, BTreeMap<usize, Vec<Sighting>>>> {
-    let (mut manifests, mut times) = (BTreeMap::new(), BTreeMap::<Digest, u64>::new());
-    for relay in spec.list_relays() {
-        for record in run.recording.read_records(get_peer(relay))? {
-            match record {
-                Record::Manifest { batch, step, manifest } => {
-                    manifests.insert((batch, step), manifest);
-                }
-                Record::Chunk { digest, time } => {
-                    times
-                        .entry(digest)
-                        .and_modify(|first| *first = time.min(*first))
-                        .or_insert(time);
-                }
-                Record::KeyMessage(_) => {}
-            }
-        }
-    }
-    let layout = run.open_disks.layout;
-    let read_step = |step: usize, Manifest(digests)| {
-        let envelope_count = usize::from(spec.group_count) - step / layout.layer_count();
-        let length = layout.get_peeled_length(envelope_count, step % layout.layer_count());
-        let mut packets = Vec::new();
-        for digest in digests {
-            let (chunk, time) = (run.recording.read_chunk(digest)?, *times.get(&digest)?);
-            let bytes = chunk.bytes();
-            packets.extend(bytes.chunks(length).map(|packet| (bytes.slice_ref(packet), time)));
-        }
-        Some(packets)
-    };
-    let mut batches = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for ((batch, step), manifest) in manifests {
-        batches
-            .entry(batch)
-            .or_default()
-            .extend(read_step(step, manifest).map(|packets| (step, packets)));
-    }
-    Ok(batches)
 }
 
 /// Returns the sample key, identifier and length of each tip of epoch 0 in `output`.
@@ -170,6 +140,32 @@ fn open_tips(spec: &NetworkSpec, run: &Run, output: &[Sighting]) -> Vec<(u64, Ti
         Some((Sample::new(entry).get_key(), id, body.len()))
     };
     output.par_iter().filter_map(open_entry).collect()
+}
+
+/// Extends the slices of the steps inside each group to all its steps, input and output included.
+fn find_slices(
+    steps: &Steps,
+    peeled: &[HashMap<u64, Sample>],
+    layer_count: usize,
+) -> Vec<HashMap<u64, usize>> {
+    let find_in_group = |(first_step, layers): (usize, &[HashMap<u64, Sample>])| {
+        let mut slices = HashMap::new();
+        for (_, step) in steps.range(first_step + 1..first_step + layer_count) {
+            for (slice, packets) in step.iter().enumerate() {
+                slices.extend(
+                    packets.iter().map(|(packet, _)| (Sample::new(packet).get_key(), slice)),
+                );
+            }
+        }
+        for (&input, output) in layers.iter().chain(layers.iter().rev()).flatten() {
+            let keys = [input, output.get_key()];
+            if let Some(&slice) = keys.iter().find_map(|key| slices.get(key)) {
+                slices.extend(keys.map(|key| (key, slice)));
+            }
+        }
+        slices
+    };
+    (0..).step_by(layer_count).zip(peeled.chunks(layer_count)).map(find_in_group).collect()
 }
 
 /// Peels each recorded step as far as the next one.

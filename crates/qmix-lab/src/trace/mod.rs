@@ -10,6 +10,7 @@ mod memory;
 pub mod recorder;
 pub mod repeated_sender;
 mod report;
+mod transfers;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -113,9 +114,14 @@ impl Attacker<'_> {
         let guess_batch = |batch: &Batch| {
             let segments = batch.follow_packets(&held_layers);
             let by_strategy = Strategy::ALL.map(|strategy| strategy.guess_links(&segments)).into();
-            Guesses { by_strategy, truth: batch.truth.clone() }
+            let guesses = Guesses { by_strategy, truth: batch.truth.clone() };
+            match &segments[..] {
+                // A single hidden layer hides a packet only within its slice.
+                [sources, _] => guesses.split_by(|source| sources[source].last_slice),
+                _ => vec![guesses],
+            }
         };
-        let guesses: Vec<_> = self.batches.iter().map(guess_batch).collect();
+        let guesses: Vec<_> = self.batches.iter().flat_map(guess_batch).collect();
         let counts = chance::count_links(&guesses);
         let tip_count = guesses.iter().map(|batch| batch.truth.len()).sum();
         let linked_count = counts.iter().copied().max().unwrap_or(0);
@@ -125,7 +131,8 @@ impl Attacker<'_> {
         Attack {
             members: coalition.iter().map(|set| set.iter().collect()).collect(),
             hidden_layer_count: held_layers.iter().filter(|is_held| !**is_held).count(),
-            batch_count: guesses.len(),
+            batch_count: self.batches.len(),
+            anonymity_set_count: guesses.len(),
             tip_count,
             linked_count,
             chance_count: estimate_chance_count(&guesses),

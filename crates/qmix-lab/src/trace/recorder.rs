@@ -1,21 +1,20 @@
 //! A relay that runs the production member and records its traffic.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix::devnet::process::ChildArguments;
-use qmix_crypto::{Chunk, Digest};
 use qmix_protocol::api::MemberStatus;
-use qmix_protocol::blob::Manifest;
 use qmix_protocol::context::{MemberConfig, encode};
 use qmix_protocol::driver::StateMachine;
-use qmix_protocol::transfer::{self, ObjectId, ObjectKind};
-use qmix_protocol::{Action, BatchNumber, Input, Message, Peer, Time};
+use qmix_protocol::transfer::{self, ObjectId, Part};
+use qmix_protocol::{Action, Input, Message, Peer, Time};
 use qmix_relay::Environment;
 
 #[derive(Debug, clap::Args)]
@@ -28,18 +27,16 @@ pub struct Arguments {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Record {
-    /// The member sent or stored `batch` after `step` layers of the whole cascade.
-    Manifest { batch: BatchNumber, step: usize, manifest: Manifest },
-    /// The member sent or stored the chunk, whose bytes are in the recording.
-    Chunk { digest: Digest, time: u64 },
+    /// The member sent this header or shard of a batch's packets, at a Unix time in microseconds.
+    Transfer { message: transfer::Message, time: u64 },
     /// The member received this encoded message about keys.
     KeyMessage(Vec<u8>),
 }
 
 /// The index of [`Record::KeyMessage`].
-const KEY_MESSAGE_TAG: u8 = 2;
+const KEY_MESSAGE_TAG: u8 = 1;
 
-/// A directory with one file of records for each member and one file for each chunk.
+/// A directory with one file of records for each member.
 #[derive(Clone)]
 pub(super) struct Recording(pub PathBuf);
 
@@ -48,21 +45,11 @@ impl Recording {
         self.0.join(format!("member-{}-{}", peer.group, peer.member))
     }
 
-    fn get_chunk_path(&self, digest: Digest) -> PathBuf {
-        self.0.join(hex::encode(digest.0))
-    }
-
     /// Ignores a last record that the end of the process cut off.
     pub fn read_records(&self, peer: Peer) -> Result<Vec<Record>> {
         let bytes = fs::read(self.get_records_path(peer))?;
         let mut remaining = bytes.as_slice();
         Ok(std::iter::from_fn(|| Record::deserialize(&mut remaining).ok()).collect())
-    }
-
-    /// Returns `None` if the chunk was not recorded in full.
-    pub fn read_chunk(&self, digest: Digest) -> Option<Chunk> {
-        let chunk = Chunk::new(fs::read(self.get_chunk_path(digest)).ok()?.into());
-        (chunk.digest() == digest).then_some(chunk)
     }
 }
 
@@ -91,20 +78,17 @@ impl Recording {
         let peer = Peer { group: committee.group, member: config.signer.index };
         Box::new(RecordingMember {
             member,
-            peer,
-            layer_count: committee.layout.layer_count(),
             records: File::create(self.get_records_path(peer)).expect("the recording is writable"),
-            recording: self.clone(),
+            recorded_transfers: BTreeSet::new(),
         })
     }
 }
 
 struct RecordingMember {
     member: Box<dyn StateMachine>,
-    peer: Peer,
-    layer_count: usize,
     records: File,
-    recording: Recording,
+    /// Each object with the index of a shard, or with `None` for its header.
+    recorded_transfers: BTreeSet<(ObjectId, Option<u32>)>,
 }
 
 impl RecordingMember {
@@ -112,28 +96,21 @@ impl RecordingMember {
         self.records.write_all(&encode(record)).expect("the recording is writable");
     }
 
-    fn write_manifest(&mut self, ObjectId { batch, kind }: ObjectId, manifest: Manifest) {
-        let step = match kind {
-            ObjectKind::Step(step) => {
-                self.peer.group.index() * self.layer_count + usize::from(step)
-            }
-            ObjectKind::Output(group) => group.next().index() * self.layer_count,
-            ObjectKind::Hashes => return,
+    /// Records the first copy of each header and shard.
+    fn write_transfer(&mut self, message: &transfer::Message) {
+        let (object, index) = match *message {
+            transfer::Message::Header { object, .. } => (object, None),
+            transfer::Message::Shard { object, index, .. } => (object, Some(index)),
+            _ => return,
         };
-        self.write_record(&Record::Manifest { batch, step, manifest });
-    }
-
-    fn write_chunk(&mut self, chunk: &Chunk) {
-        self.write_record(&Record::Chunk { digest: chunk.digest(), time: get_unix_time() });
-        write_once(&self.recording.get_chunk_path(chunk.digest()), chunk.bytes())
-            .expect("the recording is writable");
-    }
-}
-
-fn write_once(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    match File::create_new(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
-        file => file?.write_all(bytes),
+        if matches!(object, ObjectId::Batch(_, Part::Step { .. } | Part::Output | Part::Handoff))
+            && self.recorded_transfers.insert((object, index))
+        {
+            self.write_record(&Record::Transfer {
+                message: message.clone(),
+                time: get_unix_time(),
+            });
+        }
     }
 }
 
@@ -152,21 +129,8 @@ impl StateMachine for RecordingMember {
     fn poll_actions(&mut self, now: Time) -> (Vec<Action>, Time) {
         let (actions, deadline) = self.member.poll_actions(now);
         for action in &actions {
-            match action {
-                Action::Send { message: Message::Transfer(message), .. } => match message {
-                    transfer::Message::Manifest { object, manifest } => {
-                        self.write_manifest(*object, manifest.clone());
-                    }
-                    transfer::Message::Chunk { chunk, .. } => self.write_chunk(chunk),
-                    _ => {}
-                },
-                Action::StoreOutput { batch, output } => {
-                    let object =
-                        ObjectId { batch: *batch, kind: ObjectKind::Output(self.peer.group) };
-                    self.write_manifest(object, output.get_manifest());
-                    output.chunks.iter().for_each(|chunk| self.write_chunk(chunk));
-                }
-                _ => {}
+            if let Action::Send { message: Message::Transfer(message), .. } = action {
+                self.write_transfer(message);
             }
         }
         (actions, deadline)

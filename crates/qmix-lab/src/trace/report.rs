@@ -17,10 +17,12 @@ pub struct Attack {
     /// Layers of the cascade whose key is on none of the members' disks.
     pub hidden_layer_count: usize,
     pub batch_count: usize,
+    /// The number of batches, or of slices if only one layer is hidden.
+    pub anonymity_set_count: usize,
     pub tip_count: usize,
     /// The correct links of the best strategy.
     pub linked_count: usize,
-    /// The mean of `linked_count` if each batch's tips left in random order.
+    /// The mean of `linked_count` if each anonymity set's tips left in random order.
     pub chance_count: f64,
     /// Chance practically never links more.
     pub chance_limit: usize,
