@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::block::{BlockCertificate, LaneTip};
-use super::cover_block::RevealedCover;
+use super::cover::RevealedCover;
+use super::lanes::{BlockCertificate, LaneRange, LaneTip};
 use crate::certificate::BatchPosition;
 use crate::committee::Committee;
 use crate::directory::Parameters;
@@ -84,21 +84,6 @@ impl EpochStage {
     }
 }
 
-/// The blocks of one lane in one batch: those above `previous`, up to and including `tip`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LaneRange {
-    pub previous: LaneTip,
-    pub tip: LaneTip,
-    /// The certificate of `tip`, unless the range is empty.
-    pub certificate: Option<BlockCertificate>,
-}
-
-impl LaneRange {
-    pub fn count_packets(&self) -> u64 {
-        self.tip.total_packet_count.saturating_sub(self.previous.total_packet_count)
-    }
-}
-
 /// What a decided batch holds. Both lists are empty for the key ceremony.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EntryBatch {
@@ -148,7 +133,7 @@ impl EntryLedger {
             && certificates.is_sorted_by(|left, right| left.header.lane < right.header.lane)
             && committee.verify_quorum(&cover.statement, &cover.signatures)
             && (certificates.iter())
-                .all(|item| item.header.epoch == self.epoch && item.verify(committee))
+                .all(|item| item.header.epoch == self.epoch && item.verify(committee).is_some())
     }
 
     /// Advances past the open batch, whose reports must be valid. The key ceremony changes nothing.

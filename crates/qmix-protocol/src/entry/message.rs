@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{BlsSignature, Chunk, Signature};
 
 use super::archive::{ArchiveRequest, ArchiveResponse};
-use super::block::{Block, BlockCertificate, BlockHeader};
-use crate::ids::{BatchNumber, Epoch, MemberIndex};
+use super::lanes::{Block, BlockCertificate, BlockHeader};
+use crate::ids::{BatchNumber, Epoch};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {

@@ -1,119 +1,80 @@
-//! Lanes, receipts, cover and admission control.
+//! The part of an entry member that comes before agreement and mixing.
 //!
-//! A gateway puts packets into the blocks of its lane. 2f+1 acknowledgements certify a block. A
-//! member signs the block's receipt only if its report for the epoch's last batch covers the block
-//! or will do so, as will each of its reports until then. The 2f+1 signers of a receipt and the
-//! 2f+1 reporters of a batch share an honest member, so no leader can leave a saved packet out.
+//! A packet passes `admission`, gets its receipt in `lanes`, and waits there until `batch_timer`
+//! makes a report due. The report also reveals a block of `cover`. `ledger` turns the decided
+//! reports into a batch, whose packets `batches` assembles. [`Entry`] only connects these parts.
 
+mod activity;
 mod admission;
 mod archive;
+mod batch_timer;
 mod batches;
-mod block;
 mod cover;
-mod cover_block;
-mod dispatch;
-mod drain;
-mod epoch;
-mod gateway;
-mod lane;
+mod epoch_timer;
+mod inclusion;
+mod job;
+mod lanes;
 mod ledger;
 mod message;
 pub mod opening;
 mod record;
-mod requests;
+mod resends;
+mod restore;
 #[cfg(test)]
 mod tests;
-mod timing;
+mod view;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::time::Duration;
-
-use qmix_crypto::Chunk;
+use bytes::Bytes;
 
 pub use archive::{ArchiveRequest, ArchiveResponse};
-pub use block::{Block, BlockCertificate, BlockHeader, LaneTip, MAX_BLOCK_PACKET_COUNT};
-pub use cover_block::{CoverKey, CoverSlot, CoverStatement, RevealedCover, build_cover_packets};
-pub use lane::MAX_UNBATCHED_BLOCK_COUNT;
-pub use ledger::{EntryBatch, EntryLedger, EntryReport, EpochStage, EpochVote, LaneRange};
+pub use cover::{CoverKey, CoverSlot, CoverStatement, RevealedCover, build_cover_packets};
+pub use job::JobOutput;
+pub use lanes::{
+    Block, BlockCertificate, BlockHeader, LaneRange, LaneTip, MAX_BLOCK_PACKET_COUNT,
+    MAX_UNBATCHED_BLOCK_COUNT,
+};
+pub use ledger::{EntryBatch, EntryLedger, EntryReport, EpochStage, EpochVote};
 pub use message::Message;
+pub use view::View;
 
-use self::admission::Admission;
+use self::activity::Activity;
+use self::admission::{Admission, Check};
 use self::archive::{ArchiveDownloader, ArchiveUploader};
-use self::batches::DecidedBatch;
+use self::batch_timer::{BatchTimer, Demand};
+use self::batches::{DecidedBatch, DecidedBatches};
 use self::cover::Covers;
-use self::drain::Activity;
-use self::epoch::{EpochLanes, Phase};
-use self::lane::Lane;
-use self::record::{Key, Record};
-use self::timing::Timing;
-use crate::api::{EpochKeys, InclusionResponse, RefusalReason};
-use crate::blob::BlobId;
+use self::epoch_timer::EpochTimer;
+use self::inclusion::InclusionQueries;
+use self::lanes::{Lanes, Phase, build_refusal, respond_to_submit};
+use self::resends::{Resends, TooFarAhead};
+use crate::api::{MemberStatus, RefusalReason, Request, SubmitResponse};
+use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
-use crate::driver::{Action, DiskState, RecordError, RequestId, Table};
-use crate::filter::EpochHashes;
-use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Time};
+use crate::driver::{DiskState, Event, RecordError, RequestId};
+use crate::ids::{BatchNumber, Epoch, MemberIndex, Time};
+use crate::report::{Report, ReportBody};
+use crate::transfer::ObjectId;
 
-/// Minimum time between two resends to one member.
-const RESEND_INTERVAL: Duration = Duration::from_secs(1);
-
-/// What the entry reads from the member's other modules.
-#[derive(Debug)]
-pub struct View<'a> {
-    pub epoch_keys: &'a BTreeMap<Epoch, Arc<EpochKeys>>,
-    pub filter: &'a EpochHashes,
-    /// Set while a group lacks a quorum or disk space.
-    pub unavailable: Option<RefusalReason>,
-    pub reachable_members: MemberSet,
-    /// The highest batch that the exit group has certified.
-    pub delivered_batch: BatchNumber,
-    /// A recovering member of any group asks for batches.
-    pub is_batch_requested: bool,
-    /// The batches that wait for the agreement of the slowest later group.
-    pub undecided_batch_count: u8,
-    /// Another entry member is recovering, and needs a new epoch.
-    pub is_epoch_end_requested: bool,
-}
-
-#[derive(Debug)]
-pub enum JobOutput {
-    Cover { slot: CoverSlot, key: CoverKey, ciphertext: Chunk },
-    Inclusion { id: RequestId, response: InclusionResponse },
-    ArchiveRead { member: MemberIndex, epoch: Epoch, response: ArchiveResponse },
-}
-
-/// The part of an entry member that comes before agreement.
 #[derive(Debug)]
 pub struct Entry {
-    packet_length: usize,
-    max_lane_backlog: u64,
-    first_voting_batch: BatchNumber,
+    own_index: MemberIndex,
     /// The first undecided batch after the key ceremony.
-    open_batch: BatchNumber,
-    /// The state before `open_batch`.
-    ledger: EntryLedger,
-    /// Every epoch from that of the first unretired batch to the successor of `ledger.epoch`.
-    epochs: BTreeMap<Epoch, EpochLanes>,
-    batches: VecDeque<DecidedBatch>,
+    open: BatchPosition,
+    activity: Activity,
+    admission: Admission,
+    lanes: Lanes,
     covers: Covers,
+    batch_timer: BatchTimer,
+    epoch_timer: EpochTimer,
+    batches: DecidedBatches,
+    inclusion_queries: InclusionQueries,
     archive_downloader: ArchiveDownloader,
     archive_uploader: ArchiveUploader,
-    admission: Admission,
-    /// The number of further packets that the gateway may admit.
-    own_headroom: u64,
-    /// The gateway admits only the packets of sources that have passed a health check already.
-    has_used_share: bool,
-    timing: Timing,
-    activity: Activity,
-    /// Members whose messages were too far ahead. They are asked to resend at the next decision.
-    dropped_senders: MemberSet,
-    /// Members that may have missed messages.
-    resend_members: MemberSet,
-    next_resend_times: Vec<Time>,
-    inclusion_job_count: usize,
+    resends: Resends,
 }
 
+/// Start, timers and inputs from the driver.
 impl Entry {
     /// `ledger` is the checkpoint: the state before `next_batch`. The later stored decisions must
     /// be replayed before the first poll.
@@ -124,186 +85,429 @@ impl Entry {
         ledger: &EntryLedger,
         first_voting_batch: BatchNumber,
     ) -> Result<Self, RecordError> {
-        let (committee, parameters) = (context.committee(), &context.config.parameters);
-        let packet_length = committee.layout.get_packet_length(context.config.committees.len());
+        let packet_length =
+            context.committee().layout.get_packet_length(context.config.committees.len());
         let mut entry = Self {
-            packet_length,
-            max_lane_backlog: parameters.max_lane_backlog.into(),
-            first_voting_batch,
-            open_batch: next_batch.max(BatchNumber::CEREMONY.next()),
-            ledger: ledger.clone(),
-            epochs: BTreeMap::new(),
-            batches: VecDeque::new(),
+            own_index: context.own_index(),
+            open: ledger.get_position(next_batch.max(BatchNumber::CEREMONY.next())),
+            activity: Activity::new(context, ledger),
+            admission: Admission::new(context),
+            lanes: Lanes::new(packet_length, first_voting_batch),
             covers: Covers::new(context, packet_length, first_voting_batch),
+            batch_timer: BatchTimer::new(context.now),
+            epoch_timer: EpochTimer::new(context.now),
+            batches: DecidedBatches::default(),
+            inclusion_queries: InclusionQueries::default(),
             archive_downloader: ArchiveDownloader::default(),
             archive_uploader: ArchiveUploader::default(),
-            admission: Admission::new(parameters.clone(), committee.member_count()),
-            own_headroom: 0,
-            has_used_share: false,
-            timing: Timing::new(context.now),
-            activity: Activity::new(context),
-            dropped_senders: MemberSet::EMPTY,
-            resend_members: context.other_members(),
-            next_resend_times: vec![Time::default(); committee.member_count()],
-            inclusion_job_count: 0,
+            resends: Resends::default(),
         };
-        entry.restore(context, disk)?;
-        entry.update_phases(context);
+        let Self { lanes, covers, activity, .. } = &mut entry;
+        restore::restore_state(context, disk, lanes, covers, activity)?;
+        entry.lanes.handle_batch_opened(context, entry.open, ledger.first_batch);
         entry.install_checkpoint(context, next_batch, ledger);
+        entry.resends.receivers = context.other_members();
         Ok(entry)
-    }
-
-    fn restore(&mut self, context: &mut Context, disk: &DiskState) -> Result<(), RecordError> {
-        for item in disk.decode_table::<Key, Record>(Table::Entry)? {
-            match item {
-                (Key::Lane(epoch, owner), Record::Lane { acknowledged, certificate }) => {
-                    let lanes = &mut self.get_or_create_epoch(context, epoch).lanes;
-                    if let Some(lane) = lanes.get_mut(owner.index()) {
-                        lane.restore_record(acknowledged, certificate);
-                    }
-                }
-                (Key::Sealed(epoch), Record::Sealed) => {
-                    self.get_or_create_epoch(context, epoch).advance_phase(Phase::Sealed);
-                }
-                (Key::Cover(slot), Record::Cover { digest, key }) => {
-                    self.covers.restore_offer(slot, digest, key);
-                }
-                (Key::ActiveVersion, Record::ActiveVersion(version)) => {
-                    self.activity.active_version = Some(version);
-                }
-                (key, _) => {
-                    let source =
-                        std::io::Error::other(format!("{key:?} has a value of another kind"));
-                    return Err(RecordError { table: Table::Entry, source });
-                }
-            }
-        }
-        for (&id, blob) in &disk.blobs {
-            let is_retained = match (id, blob.chunks.as_slice()) {
-                (BlobId::Block { .. }, _) => {
-                    Block::from_blob(blob).is_some_and(|block| self.restore_block(context, block))
-                }
-                (BlobId::Cover { .. }, [ciphertext]) => {
-                    self.covers.restore_block(id, ciphertext.clone());
-                    true
-                }
-                _ => true,
-            };
-            if !is_retained {
-                context.actions.push(Action::DeleteBlob(id));
-            }
-        }
-        for lane in self.epochs.values_mut().flat_map(|lanes| &mut lanes.lanes) {
-            if let Some(certificate) = lane.certificate.clone() {
-                lane.insert_certificate(context, &certificate, false);
-            }
-        }
-        Ok(())
-    }
-
-    /// Drops a block of the member's own lane that is not logged: no peer has seen it.
-    fn restore_block(&mut self, context: &Context, block: Block) -> bool {
-        let lanes = &mut self.get_or_create_epoch(context, block.header.epoch).lanes;
-        lanes.get_mut(block.header.lane.index()).is_some_and(|lane| {
-            let is_unsent =
-                lane.owner == context.own_index() && block.header.height > lane.get_head().height;
-            !is_unsent && lane.restore_block(block)
-        })
-    }
-
-    fn get_or_create_epoch(&mut self, context: &Context, epoch: Epoch) -> &mut EpochLanes {
-        let build = || EpochLanes::new(context, epoch, self.packet_length);
-        self.epochs.entry(epoch).or_insert_with(build)
-    }
-
-    fn get_open_position(&self) -> BatchPosition {
-        self.ledger.get_position(self.open_batch)
-    }
-
-    fn get_open_lanes(&self) -> &EpochLanes {
-        &self.epochs[&self.ledger.epoch]
-    }
-
-    fn get_lane(&self, epoch: Epoch, owner: MemberIndex) -> Option<&Lane> {
-        self.epochs.get(&epoch)?.lanes.get(owner.index())
-    }
-
-    fn get_lane_mut(&mut self, epoch: Epoch, owner: MemberIndex) -> Option<&mut Lane> {
-        self.epochs.get_mut(&epoch)?.lanes.get_mut(owner.index())
-    }
-
-    /// Derives the phases of the open epoch and of its successor from the ledger.
-    ///
-    /// An epoch's lanes open with the previous epoch's last batch. A member that lost its disk had
-    /// opened no batch from `first_voting_batch` on, so it signed nothing in lanes that open then.
-    fn update_phases(&mut self, context: &Context) {
-        let (open, first_voting_batch) = (self.get_open_position(), self.first_voting_batch);
-        let first_batch = self.ledger.first_batch;
-        let lanes = self.get_or_create_epoch(context, open.epoch);
-        lanes.advance_phase(Phase::Reporting);
-        lanes.is_abstaining = first_batch <= first_voting_batch;
-        let is_sealed = lanes.phase == Phase::Sealed;
-        let next_lanes = self.get_or_create_epoch(context, open.epoch.next());
-        if open.is_last_of_epoch {
-            next_lanes.advance_phase(if is_sealed { Phase::Reporting } else { Phase::Overlapping });
-            next_lanes.is_abstaining = open.number < first_voting_batch;
-        }
     }
 
     /// Returns whether the member, having lost its disk, still needs batches or a new epoch before
     /// it signs everything again.
     pub fn is_abstaining(&self) -> bool {
-        self.get_open_lanes().is_abstaining || self.open_batch < self.covers.first_signing_batch
-    }
-
-    pub fn handle_connected(&mut self, context: &mut Context, member: MemberIndex) {
-        self.resend_members = self.resend_members.union(MemberSet::of(member));
-        self.resend_members = self.resend_members.intersection(context.other_members());
+        self.lanes.get_open_epoch().is_abstaining
+            || self.open.number < self.covers.first_signing_batch
     }
 
     pub fn poll(&mut self, context: &mut Context, view: &View) {
-        let open = self.get_open_position();
-        self.update_activity(context, view);
+        self.update_activity(context, |activity, context| activity.poll(context, view));
+        while let Some(member) = self.resends.pop_due_receiver(context) {
+            self.lanes.iter_epochs_mut().for_each(|lanes| lanes.resend(context, member));
+            self.covers.resend(context, member);
+        }
+        self.admission.poll(context, view, |lane| self.lanes.count_unbatched_packets(lane));
         let peers = view.reachable_members.intersection(context.other_members());
-        self.poll_resends(context);
-
-        self.admission.handle_delivery(view.delivered_batch);
-        let count_unbatched_packets =
-            |owner| self.epochs.values().map(|lanes| lanes.count_unbatched_packets(owner)).sum();
-        let unbatched_counts = context.committee().members().iter().map(count_unbatched_packets);
-        let active_lane_count = context.committee().quorum_size().max(peers.len() + 1);
-        let own_lane = context.own_index().index();
-        let mut headroom =
-            self.admission.compute_headroom(unbatched_counts, active_lane_count, own_lane);
-        self.own_headroom = headroom[own_lane];
-        let own_count = count_unbatched_packets(context.own_index());
-        self.has_used_share = self.admission.has_used_share(own_count, active_lane_count, own_lane);
-
-        let active_epochs = [open.epoch, open.epoch.next()]
-            .map(|epoch| self.is_epoch_active(epoch).then_some(epoch));
-        for (&epoch, lanes) in &mut self.epochs {
-            lanes.lanes.iter_mut().for_each(|lane| lane.adopt_fetched_blocks(context));
-            if active_epochs.contains(&Some(epoch)) {
-                lanes.poll_blocks(context, &mut headroom, peers);
+        for lanes in self.lanes.iter_epochs_mut() {
+            lanes.adopt_fetched_blocks(context);
+            if self.activity.is_epoch_active(lanes.epoch) {
+                lanes.poll_blocks(context, peers, |lane, count| {
+                    self.admission.try_admit_block(lane, count)
+                });
             }
             lanes.poll_receipts(context);
             lanes.gateway.expire_requests(context, view.unavailable.as_ref());
         }
-        self.timing.update_agreement_lag(context.now, view.undecided_batch_count);
-        self.timing.update_waiting(context.now, self.count_waiting_packets() > 0);
-        self.covers.poll(context, view, open);
+        let waiting_count = self.lanes.get_open_epoch().count_waiting_packets();
+        self.batch_timer.update_waiting(context.now, waiting_count > 0);
+        self.covers.poll(context, view, self.open);
         self.archive_downloader.poll(context, view.filter, peers);
         self.archive_uploader.poll(context);
     }
 
-    fn poll_resends(&mut self, context: &mut Context) {
-        for member in self.resend_members.iter() {
-            if context.is_due(self.next_resend_times[member.index()]) {
-                self.next_resend_times[member.index()] = context.now + RESEND_INTERVAL;
-                self.resend_members.remove(member);
-                self.epochs.values_mut().for_each(|lanes| lanes.resend(context, member));
-                self.covers.resend(context, member);
+    /// Applies `update`, and restarts the batch wait if the member begins to take packets.
+    fn update_activity(
+        &mut self,
+        context: &mut Context,
+        update: impl FnOnce(&mut Activity, &mut Context),
+    ) {
+        let was_active = self.activity.is_epoch_active(self.open.epoch);
+        update(&mut self.activity, context);
+        if !was_active && self.activity.is_epoch_active(self.open.epoch) {
+            self.batch_timer.restart_wait(context.now);
+        }
+    }
+
+    pub fn handle_connected(&mut self, context: &mut Context, member: MemberIndex) {
+        if context.other_members().contains(member) {
+            self.resends.receivers.insert(member);
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, from: MemberIndex, message: Message) {
+        if context.other_members().contains(from)
+            && let Err(TooFarAhead) = self.dispatch_message(context, from, message)
+        {
+            self.resends.dropped_senders.insert(from);
+        }
+    }
+
+    fn dispatch_message(
+        &mut self,
+        context: &mut Context,
+        from: MemberIndex,
+        message: Message,
+    ) -> Result<(), TooFarAhead> {
+        match message {
+            Message::Block(block) => {
+                if block.header.lane == from
+                    && let Some(lanes) = self.lanes.find_epoch(block.header.epoch)?
+                {
+                    lanes.handle_block(context, block)?;
+                }
+            }
+            Message::AcknowledgeBlock { epoch, height, signature } => {
+                if let Some(lanes) = self.lanes.find_epoch(epoch)? {
+                    lanes.handle_acknowledgement(context, from, height, signature);
+                }
+            }
+            Message::RequestReceipts { certificate, ancestors } => {
+                if certificate.header.lane == from
+                    && let Some(lanes) = self.lanes.find_epoch(certificate.header.epoch)?
+                {
+                    lanes.handle_receipt_request(context, &certificate, &ancestors)?;
+                }
+            }
+            Message::ReceiptShare { epoch, height, signature } => {
+                if let Some(lanes) = self.lanes.find_epoch(epoch)? {
+                    lanes.gateway.handle_receipt_share(context, from, height, signature);
+                }
+            }
+            Message::Cover { epoch, batch, ciphertext } => {
+                let slot = CoverSlot { batch, epoch, owner: from };
+                self.covers.handle_offer(context, self.open, slot, ciphertext, None)?;
+            }
+            Message::AcknowledgeCover { epoch, batch, signature } => {
+                let slot = CoverSlot { batch, epoch, owner: self.own_index };
+                self.covers.handle_acknowledgement(context, from, slot, signature);
+            }
+            Message::RequestResend => self.resends.receivers.insert(from),
+            Message::FetchArchive { epoch, request } => {
+                self.archive_uploader.handle_request(from, epoch, request);
+            }
+            Message::FetchedArchive { epoch, response } => {
+                self.archive_downloader.handle_response(context, from, epoch, response);
             }
         }
+        Ok(())
+    }
+
+    /// Ignores the blobs of other modules.
+    pub fn handle_blob_stored(&mut self, _: &mut Context, id: BlobId) {
+        match id {
+            BlobId::Block { epoch, lane, height, digest } => {
+                if let Some(lane) = self.lanes.get_lane_mut(epoch, lane) {
+                    lane.handle_block_stored(height, digest);
+                }
+            }
+            _ => self.covers.handle_block_stored(id),
+        }
+    }
+
+    pub fn handle_job(&mut self, context: &mut Context, output: JobOutput) {
+        match output {
+            JobOutput::Cover { slot, key, ciphertext } => {
+                self.covers.handle_built_cover(context, self.open, slot, key, ciphertext);
+            }
+            JobOutput::ArchiveRead { member, epoch, response } => {
+                self.archive_uploader.send_response(context, member, epoch, response);
+            }
+            JobOutput::Inclusion { id, response } => {
+                self.inclusion_queries.handle_signed_response(context, id, response);
+            }
+        }
+    }
+
+    /// Lists the lane and cover blocks that a valid report names and the member lacks.
+    pub fn list_missing(&self) -> Vec<ObjectId> {
+        self.lanes.iter_missing().chain(self.covers.iter_missing()).collect()
+    }
+
+    pub fn get_object(&self, id: ObjectId) -> Option<Blob> {
+        match id {
+            ObjectId::Block { epoch, lane, height } => {
+                self.lanes.get_lane(epoch, lane)?.get_block(height).map(Block::to_blob)
+            }
+            ObjectId::Cover { batch, owner, digest } => {
+                let ciphertext =
+                    self.covers.get_ciphertext(BlobId::Cover { batch, owner, digest })?;
+                Some(Blob { chunks: vec![ciphertext.clone()] })
+            }
+            ObjectId::Batch(..) => None,
+        }
+    }
+
+    /// Keeps a fetched block only if it matches its certified hash.
+    pub fn handle_object(&mut self, context: &mut Context, id: ObjectId, blob: Blob) {
+        match id {
+            ObjectId::Block { epoch, lane, .. } => {
+                if let Some(lane) = self.lanes.get_lane_mut(epoch, lane)
+                    && let Some(block) = Block::from_blob(&blob)
+                {
+                    lane.handle_fetched_block(context, block);
+                }
+            }
+            ObjectId::Cover { batch, owner, .. } => {
+                self.covers.handle_fetched_block(context, batch, owner, &blob);
+            }
+            ObjectId::Batch(..) => {}
+        }
+    }
+}
+
+/// The answers to sources.
+impl Entry {
+    /// A repeated packet is admitted like a new one; the replay filter drops the copy.
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        request: Request,
+        view: &View,
+    ) {
+        match request {
+            Request::Submit { epoch, packet, packet_hash } => {
+                if let Some(response) = self.find_rejection(context.now, view, epoch, &packet) {
+                    return respond_to_submit(context, id, response);
+                }
+                self.admission.record_packet(self.own_index);
+                let lanes = self.lanes.get_or_create_epoch(context, epoch);
+                lanes.gateway.enqueue_packet(id, packet, packet_hash);
+            }
+            Request::QueryInclusion(query) => {
+                self.inclusion_queries.handle_query(context, view.filter, id, query);
+            }
+        }
+    }
+
+    fn find_rejection(
+        &self,
+        now: Time,
+        view: &View,
+        epoch: Epoch,
+        packet: &[u8],
+    ) -> Option<SubmitResponse> {
+        let (length, expected_length) = (packet.len() as u32, self.lanes.packet_length as u32);
+        let reason = if length != expected_length {
+            RefusalReason::WrongLength { length, expected_length }
+        } else if epoch < self.get_first_unsealed_epoch() {
+            return Some(SubmitResponse::EpochClosed);
+        } else {
+            self.find_refusal(now, view, epoch, Check::PACKET)?
+        };
+        Some(SubmitResponse::Refused(build_refusal(reason)))
+    }
+
+    fn find_refusal(
+        &self,
+        now: Time,
+        view: &View,
+        epoch: Epoch,
+        check: Check,
+    ) -> Option<RefusalReason> {
+        let Some(lanes) = self.lanes.get_epoch(epoch).filter(|lanes| lanes.phase > Phase::Upcoming)
+        else {
+            return Some(RefusalReason::UnknownEpoch { epoch });
+        };
+        let is_active = self.activity.is_epoch_active(epoch);
+        if !is_active && self.activity.is_draining() {
+            Some(RefusalReason::Inactive)
+        } else if view.unavailable.is_some() {
+            view.unavailable.clone()
+        } else if !lanes.is_acknowledging() || !view.epoch_keys.contains_key(&epoch) {
+            Some(RefusalReason::NotReady)
+        } else if !is_active {
+            // The reasons above tell the authority that a standby cascade cannot be activated yet.
+            Some(RefusalReason::Inactive)
+        } else if !self.admission.is_admitting(self.own_index, check)
+            || lanes.is_gateway_stalled(now)
+        {
+            Some(RefusalReason::Overloaded)
+        } else {
+            None
+        }
+    }
+
+    fn get_first_unsealed_epoch(&self) -> Epoch {
+        let is_sealed = self.lanes.get_open_epoch().phase >= Phase::Sealed;
+        Epoch(self.open.epoch.0 + u64::from(is_sealed))
+    }
+
+    /// Returns the epoch whose opening proof the member signs. With an earlier proof, a gateway could
+    /// make a source wait for its receipt during the whole last batch of the previous epoch.
+    pub fn get_opening_epoch(&self) -> Option<Epoch> {
+        let is_closing = self.batch_timer.is_epoch_closing();
+        let epoch =
+            if is_closing { self.open.epoch.next() } else { self.get_first_unsealed_epoch() };
+        self.activity.is_epoch_active(epoch).then_some(epoch)
+    }
+
+    pub fn update_status(&self, now: Time, view: &View, status: &mut MemberStatus) {
+        let next_epoch = self.open.epoch.next();
+        let is_next_advertised = self.batch_timer.is_next_epoch_advertised(now)
+            && view.epoch_keys.contains_key(&next_epoch);
+        let epoch = if is_next_advertised { next_epoch } else { self.get_first_unsealed_epoch() };
+        status.epoch = self.open.epoch;
+        status.is_abstaining |= self.is_abstaining();
+        status.submission_epoch = view.epoch_keys.contains_key(&epoch).then_some(epoch);
+        status.refusal = self.find_refusal(now, view, epoch, Check::HEALTH).map(build_refusal);
+        status.is_drained =
+            self.activity.is_drained(now) && !self.lanes.get_open_epoch().is_abstaining;
+        status.epoch_keys = view.epoch_keys.clone();
+        status.alarms.extend(self.admission.describe_shortage(view.capacity));
+    }
+}
+
+/// The life of a batch: report, decision, input and retirement.
+impl Entry {
+    /// Returns the member's report for the open batch once it is due. The caller must submit it
+    /// before it returns the queued actions.
+    pub fn poll_report(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        other_report_count: usize,
+    ) -> Option<EntryReport> {
+        let (open, activity, admission) = (self.open, &self.activity, &self.admission);
+        let lanes = self.lanes.get_open_epoch();
+        // Without the next epoch's keys, sources could build no packets after the last batch.
+        let is_flagged = !open.is_last_of_epoch
+            && view.epoch_keys.contains_key(&open.epoch.next())
+            && self.epoch_timer.is_end_due(
+                context,
+                view,
+                activity,
+                lanes.count_certified_packets(),
+            );
+        let demand = Demand {
+            stage: activity.stage,
+            min_interval: admission.interval.get_minimum(view.undecided_batch_count),
+            is_full: admission.interval.is_batch_full(lanes.count_waiting_packets())
+                || activity.is_activating(),
+            is_required: open.is_last_of_epoch
+                || is_flagged
+                || view.is_batch_requested
+                || (activity.is_active() && admission.needs_probe_batch()),
+        };
+        let is_due = other_report_count > context.committee().fault_count()
+            || (!admission.is_pipeline_full() && self.batch_timer.is_report_due(context, &demand));
+        let cover = is_due.then(|| self.covers.reveal_cover(context, open))??;
+        let vote = EpochVote::new(activity.is_active(), is_flagged);
+        let report = EntryReport { certificates: lanes.list_waiting_certificates(), cover, vote };
+        self.batch_timer.handle_report(context.now);
+        if open.is_last_of_epoch {
+            self.lanes.seal_open_epoch(context);
+        }
+        Some(report)
+    }
+
+    /// Adopts the certificates of a valid report for the open batch.
+    pub fn handle_report(&mut self, context: &mut Context, report: &Report) {
+        let ReportBody::Entry(body) = &report.body else { return };
+        self.covers.require_block(&body.cover.statement);
+        for certificate in &body.certificates {
+            if let Ok(Some(lanes)) = self.lanes.find_epoch(certificate.header.epoch) {
+                lanes.handle_reported_certificate(context, certificate);
+            }
+        }
+    }
+
+    /// `ledger` is the state after the batch at `position`.
+    pub fn handle_decision(
+        &mut self,
+        context: &mut Context,
+        position: BatchPosition,
+        content: EntryBatch,
+        ledger: &EntryLedger,
+    ) {
+        let BatchPosition { number, epoch, is_last_of_epoch } = position;
+        if number < self.open.number {
+            return;
+        }
+        let lanes = self.lanes.get_or_create_epoch(context, epoch);
+        lanes.handle_decision(context, &content.lanes, is_last_of_epoch);
+        content.covers.iter().for_each(|cover| self.covers.require_block(&cover.statement));
+        let lane_heights = content.lanes.iter().map(|range| range.tip.height).collect();
+        context.emit(Event::LanesDecided { batch: number, epoch, lane_heights });
+        let packet_counts = content.lanes.iter().map(LaneRange::count_packets).collect();
+        self.admission.handle_decision(number, packet_counts);
+        self.batches.push(position, content);
+        self.open_batch(context, number.next(), ledger);
+        self.prune_covers(context);
+    }
+
+    fn open_batch(&mut self, context: &mut Context, batch: BatchNumber, ledger: &EntryLedger) {
+        self.batch_timer.handle_batch_opened(context.now);
+        self.epoch_timer.handle_batch_opened(context, ledger.epoch != self.open.epoch);
+        self.open = ledger.get_position(batch);
+        self.update_activity(context, |activity, _| activity.handle_batch_opened(ledger));
+        self.lanes.handle_batch_opened(context, self.open, ledger.first_batch);
+        self.resends.request_dropped_messages(context);
+    }
+
+    /// Returns the packets of the next decided batch once all of them are fsynced.
+    pub fn pop_input(&mut self) -> Option<(BatchNumber, Vec<Bytes>)> {
+        self.batches.pop_input(&self.lanes, &self.covers)
+    }
+
+    /// Deletes the data of every batch up to `batch`.
+    pub fn handle_retired(&mut self, context: &mut Context, batch: BatchNumber) {
+        while let Some(DecidedBatch { position, content, .. }) =
+            self.batches.pop_below(batch.next())
+        {
+            if position.is_last_of_epoch {
+                self.lanes.retire_through(context, position.epoch.next(), []);
+            } else {
+                let tips = content.lanes.iter().map(|range| range.tip);
+                self.lanes.retire_through(context, position.epoch, tips);
+            }
+        }
+        self.prune_covers(context);
+    }
+
+    /// Skips the batches below `next_batch`, which are retired. `ledger` is the state after them.
+    pub fn install_checkpoint(
+        &mut self,
+        context: &mut Context,
+        next_batch: BatchNumber,
+        ledger: &EntryLedger,
+    ) {
+        if next_batch > self.open.number {
+            self.open_batch(context, next_batch, ledger);
+        }
+        self.lanes.retire_through(context, ledger.epoch, ledger.tips.iter().copied());
+        while self.batches.pop_below(next_batch).is_some() {}
+        self.prune_covers(context);
+    }
+
+    fn prune_covers(&mut self, context: &mut Context) {
+        self.covers.prune(context, self.open.number, |id| self.batches.contains_cover(id));
     }
 }

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::Digest;
 
-use super::block::{BlockCertificate, LaneTip};
-use super::cover_block::{CoverKey, CoverSlot};
+use super::cover::{CoverKey, CoverSlot};
+use super::lanes::{BlockCertificate, LaneTip};
 use crate::context::Context;
 use crate::driver::Table;
 use crate::ids::{Epoch, MemberIndex};

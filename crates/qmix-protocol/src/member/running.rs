@@ -65,6 +65,7 @@ pub fn build_entry_view<'a>(
         filter: &mixer.history.hashes,
         unavailable: health.cascade().unavailable.clone(),
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
+        capacity: health.cascade().capacity,
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
         is_batch_requested: health.cascade().is_batch_requested,

@@ -1,116 +1,271 @@
-//! Limits on the backlog of each lane: its packets that the exit group has not certified yet.
+//! Admission control: how many packets each lane may take.
+//!
+//! - **Rate.** Any 2f+1 lanes together may take the directory's `admission_rate`. All lanes
+//!   together may take no more than the capacity that the members declare.
+//! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
+//! - **No hoarding.** A lane has only a few seconds of packets that are in no batch.
+//! - **Window.** After a late batch, the backlog is limited to what the cascade delivers in time.
+//! - **Interval.** Batches wait until cover is a small part of them.
+//!
+//! A gateway may cheat, so every member tracks every lane and applies the same limits.
 
-use std::collections::VecDeque;
+mod interval;
+mod window;
 
+use std::time::Duration;
+
+use self::interval::BatchInterval;
+use self::window::Window;
+use super::lanes::MAX_BLOCK_PACKET_COUNT;
+use super::view::View;
 use crate::committee::select_vouched;
-use crate::directory::Parameters;
-use crate::ids::BatchNumber;
+use crate::context::Context;
+use crate::ids::{BatchNumber, MemberIndex, Time};
 
-/// Health checks fail at this much of the backlog limit, up to which packets are admitted.
-const HEALTH_CHECK_PERCENT: u64 = 95;
-/// A lane may exceed the others by the directory's cap divided by this.
-const IMBALANCE_DIVISOR: u64 = 128;
-/// A lane's packets in no batch may exceed twice those of the others by the cap divided by this.
-const BATCH_IMBALANCE_DIVISOR: u64 = 512;
+/// The part of the declared capacity that is admitted. Queues grow too long above it.
+const MAX_UTILIZATION: f64 = 0.8;
+/// A lane's recent rate is an exponential average with this time constant.
+const RATE_TIME_CONSTANT: Duration = Duration::from_secs(3);
+/// The longest time from a report to its decision, with f faulty leaders.
+const MAX_AGREEMENT_TIME: Duration = Duration::from_secs(5);
+/// Limits that are given in seconds assume at least this rate, so that random bursts fit.
+const MIN_BURST_RATE: f64 = 16.0;
+/// A lane's backlog may be this multiple of that of the (f+1)-th busiest lane, plus the reserve.
+const MAX_BACKLOG_RATIO: f64 = 1.2;
+/// The same for its unbatched packets, whose number varies more.
+const MAX_UNBATCHED_RATIO: f64 = 2.0;
+/// The backlog that a lane may have while all others are idle.
+const RESERVE_PACKET_COUNT: f64 = 1500.0;
 /// With this many undelivered batches, a member starts no further one.
-const MAX_UNDELIVERED_BATCH_COUNT: usize = 32;
+const MAX_UNDELIVERED_BATCH_COUNT: u64 = 32;
 
-#[derive(Debug)]
-struct UndeliveredBatch {
-    number: BatchNumber,
-    lane_packet_counts: Vec<u64>,
+/// The limits grow along a packet's path, so that a packet which passed one check passes the next.
+/// A failed health check is cheap, a refused packet is posted again, and a deferred block is late.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Check {
+    /// A lane may be this many seconds ahead of its rate.
+    burst_seconds: f64,
+    /// The other limits are multiplied by this factor, and then raised by `extra_packet_count`.
+    limit_factor: f64,
+    extra_packet_count: usize,
+}
+
+impl Check {
+    pub const HEALTH: Self = Self { burst_seconds: 1.0, limit_factor: 0.95, extra_packet_count: 0 };
+    pub const PACKET: Self = Self { burst_seconds: 2.0, limit_factor: 1.0, extra_packet_count: 0 };
+    /// With the extra packets, members whose window is closed cannot stop the other members' lanes.
+    const BLOCK: Self =
+        Self { burst_seconds: 4.0, limit_factor: 1.05, extra_packet_count: MAX_BLOCK_PACKET_COUNT };
+
+    fn is_below(self, count: u64, limit: f64) -> bool {
+        (count as f64) < limit * self.limit_factor + self.extra_packet_count as f64
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct LaneUsage {
+    /// The packets by which the lane is ahead of its rate: the level of a leaky bucket.
+    burst_count: f64,
+    /// In packets per second.
+    recent_rate: f64,
+    unbatched_count: u64,
+}
+
+impl LaneUsage {
+    fn add_packets(&mut self, packet_count: u64) {
+        self.burst_count += packet_count as f64;
+        self.recent_rate += packet_count as f64 / RATE_TIME_CONSTANT.as_secs_f64();
+        self.unbatched_count += packet_count;
+    }
+
+    /// Counts the packets that were certified without this member. A gateway could otherwise exceed
+    /// its rate by turning to different members.
+    fn raise_unbatched_count(&mut self, unbatched_count: u64) {
+        self.add_packets(unbatched_count.saturating_sub(self.unbatched_count));
+    }
+}
+
+/// The limits of one lane. All lanes have the same.
+#[derive(Debug, Default)]
+struct Limits {
+    /// In packets per second.
+    rate: f64,
+    unbatched_count: f64,
+    /// Packets that are admitted and not delivered.
+    backlog: f64,
+}
+
+impl Limits {
+    fn count_packets_in(&self, seconds: f64) -> f64 {
+        self.rate.max(MIN_BURST_RATE) * seconds
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct Admission {
-    parameters: Parameters,
-    batches: VecDeque<UndeliveredBatch>,
-    /// The packets of each lane in `batches`.
-    lane_packet_counts: Vec<u64>,
+    pub interval: BatchInterval,
+    window: Window,
+    lanes: Vec<LaneUsage>,
+    limits: Limits,
+    max_lane_backlog: u64,
+    updated_at: Time,
 }
 
 impl Admission {
-    pub fn new(parameters: Parameters, member_count: usize) -> Self {
-        Self { parameters, batches: VecDeque::new(), lane_packet_counts: vec![0; member_count] }
+    pub fn new(context: &Context) -> Self {
+        let (interval, lane_count) =
+            (BatchInterval::new(context), context.committee().member_count());
+        Self {
+            window: Window::new(lane_count, interval.cover_count),
+            interval,
+            lanes: vec![LaneUsage::default(); lane_count],
+            limits: Limits::default(),
+            max_lane_backlog: context.config.parameters.max_lane_backlog.into(),
+            updated_at: context.now,
+        }
     }
 
     pub fn handle_decision(&mut self, number: BatchNumber, lane_packet_counts: Vec<u64>) {
-        (self.lane_packet_counts.iter_mut().zip(&lane_packet_counts))
-            .for_each(|(total, count)| *total += count);
-        self.batches.push_back(UndeliveredBatch { number, lane_packet_counts });
+        for (usage, &packet_count) in self.lanes.iter_mut().zip(&lane_packet_counts) {
+            usage.raise_unbatched_count(packet_count);
+            usage.unbatched_count -= packet_count;
+        }
+        self.window.handle_decision(number, lane_packet_counts);
     }
 
-    /// Records that the exit group has certified every batch up to `delivered_batch`.
-    pub fn handle_delivery(&mut self, delivered_batch: BatchNumber) {
-        while let Some(batch) = self.batches.pop_front_if(|batch| batch.number <= delivered_batch) {
-            (self.lane_packet_counts.iter_mut().zip(&batch.lane_packet_counts))
-                .for_each(|(total, count)| *total -= count);
+    /// `count_unbatched` returns the number of admitted packets of a lane that are in no batch.
+    pub fn poll(
+        &mut self,
+        context: &Context,
+        view: &View,
+        count_unbatched: impl Fn(MemberIndex) -> u64,
+    ) {
+        let elapsed = context.now.since(std::mem::replace(&mut self.updated_at, context.now));
+        // A member that catches up sees the packets of a long time at once.
+        let max_burst_count = self.limits.count_packets_in(Check::BLOCK.burst_seconds)
+            + MAX_BLOCK_PACKET_COUNT as f64;
+        let decay_factor = (-elapsed.div_duration_f64(RATE_TIME_CONSTANT)).exp();
+        for (lane, usage) in context.committee().members().iter().zip(&mut self.lanes) {
+            let check = if lane == context.own_index() { Check::PACKET } else { Check::BLOCK };
+            let drained_count = self.limits.rate * check.limit_factor * elapsed.as_secs_f64();
+            usage.burst_count = (usage.burst_count - drained_count).clamp(0.0, max_burst_count);
+            usage.recent_rate *= decay_factor;
+            let unbatched_count = count_unbatched(lane);
+            usage.raise_unbatched_count(unbatched_count);
+            usage.unbatched_count = unbatched_count;
         }
+        // Neither an outage nor a pause of this process says anything about the capacity.
+        let is_measurable = view.unavailable.is_none() && elapsed < RATE_TIME_CONSTANT;
+        self.window.advance_clock(elapsed * is_measurable.into(), view.delivered_batch);
+        self.limits.rate = self.compute_rate_limit(context, view.capacity);
+        self.update_count_limits(context);
+    }
+
+    /// f flooding lanes look like f busy ones. So the others keep `admission_rate` only if no lane's
+    /// part of it depends on what the rest take.
+    fn compute_rate_limit(&self, context: &Context, capacity: Option<u32>) -> f64 {
+        let (config, committee) = (&context.config, context.committee());
+        let cascade = config.directory.get_cascade(committee.cascade);
+        let parameters = cascade.map_or(&config.parameters, |cascade| &cascade.parameters);
+        let rate =
+            f64::from(parameters.max_undelivered_packet_count) / committee.quorum_size() as f64;
+        let Some(capacity) = capacity else { return rate };
+        let recent_rates = self.lanes.iter().map(|usage| usage.recent_rate);
+        let total = self.interval.subtract_cover_rate(f64::from(capacity) * MAX_UTILIZATION);
+        rate.min(compute_fair_share(total, committee.fault_count(), recent_rates))
+    }
+
+    fn update_count_limits(&mut self, context: &Context) {
+        let fault_count = context.committee().fault_count();
+        let unbatched_counts = self.lanes.iter().map(|usage| usage.unbatched_count);
+        let honest_count = select_vouched(fault_count, unbatched_counts) as f64;
+        let max_wait = self.interval.max + MAX_AGREEMENT_TIME;
+        self.limits.unbatched_count = (self.limits.count_packets_in(max_wait.as_secs_f64()))
+            .min(honest_count * MAX_UNBATCHED_RATIO + RESERVE_PACKET_COUNT);
+
+        let backlogs = (0..self.lanes.len()).map(|lane| self.count_backlog(lane));
+        let honest_backlog = select_vouched(fault_count, backlogs.clone());
+        let cap = context.config.parameters.max_undelivered_packet_count.into();
+        let total = self.window.get_limit().map_or(cap, |limit| limit.min(cap)) as f64;
+        let share = compute_fair_share(total, fault_count, backlogs.map(|count| count as f64));
+        self.limits.backlog =
+            share.min(honest_backlog as f64 * MAX_BACKLOG_RATIO + RESERVE_PACKET_COUNT);
+        if self.window.get_limit().is_some() && !Check::HEALTH.is_below(honest_backlog, share) {
+            self.window.renew();
+        }
+    }
+
+    fn count_backlog(&self, lane: usize) -> u64 {
+        self.lanes[lane].unbatched_count + self.window.count_lane_packets(lane)
+    }
+
+    fn is_within_limits(&self, lane: MemberIndex, packet_count: u64, check: Check) -> bool {
+        let usage = &self.lanes[lane.index()];
+        usage.burst_count < self.limits.count_packets_in(check.burst_seconds)
+            && check.is_below(usage.unbatched_count, self.limits.unbatched_count)
+            && check.is_below(self.count_backlog(lane.index()), self.limits.backlog)
+            && usage.unbatched_count + packet_count <= self.max_lane_backlog
+    }
+
+    /// Returns whether the gateway of `own_lane` may take one more packet.
+    pub fn is_admitting(&self, own_lane: MemberIndex, check: Check) -> bool {
+        self.limits.rate > 0.0
+            && !self.is_pipeline_full()
+            && self.is_within_limits(own_lane, 1, check)
+    }
+
+    pub fn record_packet(&mut self, own_lane: MemberIndex) {
+        self.lanes[own_lane.index()].add_packets(1);
+    }
+
+    /// Returns whether the member may acknowledge another member's block now, and if so counts it.
+    pub fn try_admit_block(&mut self, lane: MemberIndex, packet_count: u64) -> bool {
+        let is_admitted = self.is_within_limits(lane, packet_count, Check::BLOCK);
+        if is_admitted {
+            self.lanes[lane.index()].add_packets(packet_count);
+        }
+        is_admitted
     }
 
     pub fn is_pipeline_full(&self) -> bool {
-        self.batches.len() >= MAX_UNDELIVERED_BATCH_COUNT
+        self.window.count_batches() >= MAX_UNDELIVERED_BATCH_COUNT
     }
 
-    /// Returns each lane's equal share of `limit`.
-    fn compute_share(&self, limit: u64, active_lane_count: usize) -> u64 {
-        (limit / active_lane_count as u64).max(self.parameters.min_batch_size.into())
+    /// Returns whether only the timely delivery of a batch of cover can open the window again.
+    pub fn needs_probe_batch(&self) -> bool {
+        self.window.get_limit() == Some(0) && self.window.count_batches() == 0
     }
 
-    /// Returns whether the gateway of `lane` should fail health checks. Its headroom lasts longer,
-    /// because a refused packet is posted again and again, whereas a failed check ends a submission.
-    pub fn has_used_share(
-        &self,
-        unbatched_count: u64,
-        active_lane_count: usize,
-        lane: usize,
-    ) -> bool {
-        let limit =
-            u64::from(self.parameters.max_undelivered_packet_count) * HEALTH_CHECK_PERCENT / 100;
-        self.lane_packet_counts[lane] + unbatched_count
-            >= self.compute_share(limit, active_lane_count)
-    }
-
-    /// Returns the number of further packets that each lane may take. `unbatched_counts` has the
-    /// admitted packets of each lane that are in no batch yet.
-    ///
-    /// Each of `active_lane_count` lanes gets an equal share. Sources spread over the gateways
-    /// evenly, so a lane is also held close to the (f+1)-th largest, which no flood can raise.
-    /// Other lanes than `own_lane` get 25% more, so that the gateway refuses before a peer defers.
-    pub fn compute_headroom(
-        &self,
-        unbatched_counts: impl Iterator<Item = u64>,
-        active_lane_count: usize,
-        own_lane: usize,
-    ) -> Vec<u64> {
-        let cap = u64::from(self.parameters.max_undelivered_packet_count);
-        if self.lane_packet_counts.iter().sum::<u64>() >= cap {
-            return vec![0; self.lane_packet_counts.len()];
+    /// Tells the operator why the cascade admits less than it is configured to.
+    pub fn describe_shortage(&self, capacity: Option<u32>) -> Option<String> {
+        let required = (self.interval.get_min_cover_rate() / MAX_UTILIZATION) as u32;
+        if let Some(capacity) = capacity.filter(|&capacity| capacity <= required) {
+            return Some(format!(
+                "the cascade refuses all tips: the links or processors of one group carry \
+                 {capacity} packets/s, and the cover alone needs {required}; see bandwidth_mbit"
+            ));
         }
-        let unbatched_counts: Vec<u64> = unbatched_counts.collect();
-        let backlogs: Vec<u64> = (unbatched_counts.iter().zip(&self.lane_packet_counts))
-            .map(|(left, right)| left + right)
-            .collect();
-        let min_limit = self.parameters.min_batch_size.into();
-        let backlog_limit = self
-            .compute_share(cap, active_lane_count)
-            .min(select_honest_count(&backlogs) + cap / IMBALANCE_DIVISOR);
-        // A large batch is slow, and delays all later ones.
-        let unbatched_limit =
-            2 * select_honest_count(&unbatched_counts) + cap / BATCH_IMBALANCE_DIVISOR;
-        let get_headroom = |lane: usize| {
-            let subtract = |limit: u64, count| {
-                let limit = limit.max(min_limit);
-                (if lane == own_lane { limit } else { limit + limit / 4 }).saturating_sub(count)
-            };
-            subtract(backlog_limit, backlogs[lane])
-                .min(subtract(unbatched_limit, unbatched_counts[lane]))
-        };
-        (0..backlogs.len()).map(get_headroom).collect()
+        self.window.get_limit().map(|_| {
+            "the cascade limits new tips because batches were late: if this lasts, admission_rate \
+             or the bandwidth_mbit of some relays is too high"
+                .into()
+        })
     }
 }
 
-/// Returns the (f+1)-th largest of the counts of 3f+1 lanes.
-fn select_honest_count(counts: &[u64]) -> u64 {
-    select_vouched((counts.len() - 1) / 3, counts.iter().copied())
+/// Divides `total` equally among the lanes. What up to `fault_count` of them leave unused goes to
+/// the others.
+fn compute_fair_share(
+    mut total: f64,
+    fault_count: usize,
+    usages: impl Iterator<Item = f64>,
+) -> f64 {
+    let mut usages: Vec<f64> = usages.collect();
+    usages.sort_unstable_by(f64::total_cmp);
+    let mut lane_count = usages.len() as f64;
+    for usage in &usages[..fault_count] {
+        total -= usage.min(total / lane_count);
+        lane_count -= 1.0;
+    }
+    total / lane_count
 }

@@ -60,7 +60,7 @@ impl ArchiveDownloader {
 
 /// A member that has not failed in this download.
 #[derive(Debug, Default)]
-struct Source {
+struct Holder {
     manifest_digest: Option<Digest>,
     /// The unanswered request, and its deadline.
     request: Option<(ArchiveRequest, Time)>,
@@ -69,7 +69,7 @@ struct Source {
 #[derive(Debug, Default)]
 struct Download {
     epoch: Epoch,
-    sources: BTreeMap<MemberIndex, Source>,
+    holders: BTreeMap<MemberIndex, Holder>,
     /// The manifest that f+1 members sent, and its digest.
     manifest: Option<(Manifest, Digest)>,
     chunks: BTreeMap<u32, Chunk>,
@@ -88,25 +88,25 @@ impl Download {
 
     fn send_request(&mut self, context: &mut Context, to: MemberIndex, request: ArchiveRequest) {
         let deadline = context.now + RESPONSE_TIMEOUT;
-        self.sources.entry(to).or_default().request = Some((request, deadline));
+        self.holders.entry(to).or_default().request = Some((request, deadline));
         context.send_to_member(to, Message::FetchArchive { epoch: self.epoch, request });
     }
 
-    fn remove_source(&mut self, member: MemberIndex) {
-        let request = self.sources.remove(&member).and_then(|source| source.request);
+    fn remove_holder(&mut self, member: MemberIndex) {
+        let request = self.holders.remove(&member).and_then(|holder| holder.request);
         if let Some((ArchiveRequest::Chunk { index }, _)) = request {
             self.unrequested_indexes.push(index);
         }
     }
 
     fn handle_response(&mut self, context: &Context, from: MemberIndex, response: ArchiveResponse) {
-        let Some(source) = self.sources.get_mut(&from) else { return };
-        let Some((request, _)) = source.request else { return };
+        let Some(holder) = self.holders.get_mut(&from) else { return };
+        let Some((request, _)) = holder.request else { return };
         match (request, response, &self.manifest) {
             (ArchiveRequest::Manifest, ArchiveResponse::Manifest(manifest), _) => {
                 let digest = manifest.compute_digest();
-                *source = Source { manifest_digest: Some(digest), request: None };
-                let matching = self.sources.values().filter(|s| s.manifest_digest == Some(digest));
+                *holder = Holder { manifest_digest: Some(digest), request: None };
+                let matching = self.holders.values().filter(|s| s.manifest_digest == Some(digest));
                 if self.manifest.is_none() && matching.count() > context.committee().fault_count() {
                     self.unrequested_indexes = (0..manifest.0.len() as u32).collect();
                     self.manifest = Some((manifest, digest));
@@ -117,10 +117,10 @@ impl Download {
                 ArchiveResponse::Chunk(chunk),
                 Some((manifest, _)),
             ) if manifest.0[index as usize] == chunk.digest() => {
-                source.request = None;
+                holder.request = None;
                 self.chunks.insert(index, chunk);
             }
-            _ => self.remove_source(from),
+            _ => self.remove_holder(from),
         }
     }
 
@@ -130,22 +130,22 @@ impl Download {
             return true;
         }
         let trusted_digest = self.manifest.as_ref().map(|(_, digest)| *digest);
-        for member in self.sources.keys().copied().collect::<MemberSet>().iter() {
-            let source = &self.sources[&member];
-            if let Some((_, deadline)) = source.request {
+        for member in self.holders.keys().copied().collect::<MemberSet>().iter() {
+            let holder = &self.holders[&member];
+            if let Some((_, deadline)) = holder.request {
                 if context.is_due(deadline) {
-                    self.remove_source(member);
+                    self.remove_holder(member);
                     context.request_poll();
                 }
-            } else if source.manifest_digest == trusted_digest
+            } else if holder.manifest_digest == trusted_digest
                 && let Some(index) = self.unrequested_indexes.pop()
             {
                 self.send_request(context, member, ArchiveRequest::Chunk { index });
             }
         }
         let Some((manifest, _)) = &self.manifest else {
-            return self.sources.len() > context.committee().fault_count()
-                && self.sources.values().any(|source| source.request.is_some());
+            return self.holders.len() > context.committee().fault_count()
+                && self.holders.values().any(|holder| holder.request.is_some());
         };
         if self.chunks.len() == manifest.0.len() {
             self.is_storing = true;
@@ -153,6 +153,6 @@ impl Download {
             let id = BlobId::EpochHashes { epoch: self.epoch };
             context.actions.push(Action::StoreBlob { id, blob });
         }
-        self.is_storing || self.sources.values().any(|item| item.manifest_digest == trusted_digest)
+        self.is_storing || self.holders.values().any(|item| item.manifest_digest == trusted_digest)
     }
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use qmix_crypto::{Chunk, MerkleTree, hash_packet};
 use rand::Rng;
 
-use super::group::{Group, MEMBER_COUNT, build_parameters};
+use super::group::{FETCH_DELAY, Group, MEMBER_COUNT, build_parameters};
 use crate::blob::BlobId;
 use crate::directory::Parameters;
 use crate::entry::{Block, LaneTip, MAX_UNBATCHED_BLOCK_COUNT, Message};
@@ -52,23 +52,26 @@ fn equivocating_gateway_does_not_block_the_member_with_the_fork() {
 }
 
 #[test]
-fn withheld_blocks_and_cover_are_fetched_and_a_silent_holder_is_demoted() {
-    let mut group = Group::new(2, build_parameters());
-    let request_count = Rc::new(Cell::new(0));
-    let shared_count = request_count.clone();
-    group.link_filter = Box::new(move |from, to, message| {
-        shared_count
-            .update(|count| count + u64::from(to == 1 && matches!(message, Message::Fetch(_))));
-        let is_fetched = matches!(message, Message::FetchedBlock(_) | Message::FetchedCover { .. });
-        (from, to) != (0, 3) && !(from == 1 && is_fetched)
-    });
-    for _ in 0..100 {
-        group.submit_new_packet(0);
-        group.run_for_ms(200);
+fn withheld_blocks_and_cover_are_fetched_in_one_round_trip_despite_a_fork() {
+    let mut group = Group::new(2, Parameters { min_batch_size: 100, ..build_parameters() });
+    group.link_filter = Box::new(|from, to, _| (from, to) != (0, 3));
+    let mut parent = LaneTip::default();
+    for _ in 0..3 {
+        let fork = build_block(&mut group, Epoch(0), 0, parent);
+        parent = fork.header.to_tip();
+        group.send_message(0, 3, Message::Block(fork));
     }
+    while group.reports.len() < 3 {
+        group.submit_new_packet(0);
+        group.run_for_ms(20);
+    }
+    group.run_for_ms(FETCH_DELAY.as_millis() as u64 + 50);
+    assert_eq!(
+        group.nodes[3].inputs.get(&BatchNumber(1)),
+        Some(&group.nodes[0].inputs[&BatchNumber(1)])
+    );
     group.verify_promises();
-    assert!((0..100).all(|index| group.is_saved(index)));
-    assert!((1..=8).contains(&request_count.get()), "{} requests", request_count.get());
+    assert!((0..group.submissions.len()).all(|index| group.is_saved(index)));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! An entry group in memory, with random link delays and an ideal agreement.
+//! An entry group in memory, with random link delays and an ideal agreement and fetcher.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -25,10 +25,12 @@ use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet, Time};
 use crate::keys::KeysReport;
 use crate::report::{Report, ReportBody, SignedReport, Value};
+use crate::transfer::ObjectId;
 
 pub const MEMBER_COUNT: usize = 4;
 const STEP: Duration = Duration::from_millis(10);
 const AGREEMENT_DELAY: Duration = Duration::from_millis(500);
+pub const FETCH_DELAY: Duration = Duration::from_millis(600);
 const EPOCH_COUNT: u64 = 16;
 
 /// Returns false to drop a message from the first member to the second.
@@ -43,6 +45,8 @@ pub struct Node {
     first_voting_batch: BatchNumber,
     next_batch: BatchNumber,
     pending_blobs: Vec<(BlobId, Blob)>,
+    /// The time at which each requested object arrives.
+    fetches: BTreeMap<ObjectId, Time>,
 }
 
 pub struct Decision {
@@ -67,6 +71,7 @@ pub struct Group {
     pub forced_reporters: Option<MemberSet>,
     pub is_batch_requested: bool,
     pub undecided_batch_count: u8,
+    pub capacity: Option<u32>,
     /// Batches are retired and delivered once every running member has popped them.
     pub is_retiring: bool,
     /// The decision of batch `index + 1`.
@@ -132,6 +137,7 @@ macro_rules! build_view {
             reachable_members: ((0..).map(MemberIndex).zip(&$group.nodes))
                 .filter_map(|(member, node)| node.is_running.then_some(member))
                 .collect(),
+            capacity: $group.capacity,
             delivered_batch: $group.retired_batch,
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,
@@ -168,7 +174,7 @@ impl Group {
             let next_batch = BatchNumber(1);
             let entry =
                 Entry::new(&mut context, &disk, next_batch, &ledger, first_voting_batch).unwrap();
-            let (inputs, pending_blobs) = Default::default();
+            let (inputs, pending_blobs, fetches) = Default::default();
             let is_running = true;
             Node {
                 context,
@@ -179,6 +185,7 @@ impl Group {
                 first_voting_batch,
                 next_batch,
                 pending_blobs,
+                fetches,
             }
         };
         let nodes: Vec<Node> = (0..).zip(secrets).map(build_node).collect();
@@ -193,6 +200,7 @@ impl Group {
             link_filter: Box::new(|_, _, _| true),
             forced_reporters: None,
             undecided_batch_count: 0,
+            capacity: None,
             is_batch_requested: false,
             is_retiring: true,
             decisions: Vec::new(),
@@ -229,6 +237,14 @@ impl Group {
             let directory = Arc::make_mut(&mut node.context.config.directory);
             (directory.version, directory.cascades[0].state) = self.published;
         }
+    }
+
+    pub fn set_admission_rate(&mut self, indices: Range<usize>, admission_rate: u32) {
+        for node in &mut self.nodes[indices] {
+            let directory = Arc::make_mut(&mut node.context.config.directory);
+            directory.cascades[0].parameters.max_undelivered_packet_count = admission_rate;
+        }
+        self.run_step();
     }
 
     /// Sends the inclusion query of `submission` to every member, and discards the responses.
@@ -359,6 +375,7 @@ impl Group {
         }
         for index in 0..MEMBER_COUNT {
             if self.nodes[index].is_running {
+                self.fetch_objects(index);
                 self.poll_node(index);
                 self.execute_actions(index);
             }
@@ -415,6 +432,22 @@ impl Group {
         }
         entry.handle_retired(context, self.retired_batch);
         self.reports.values().for_each(|report| entry.handle_report(context, report));
+    }
+
+    /// Delivers every version of a missing object that a member holds, forks included.
+    fn fetch_objects(&mut self, index: usize) {
+        let previous = std::mem::take(&mut self.nodes[index].fetches);
+        for id in self.nodes[index].entry.list_missing() {
+            let arrival_time = previous.get(&id).copied().unwrap_or(self.now + FETCH_DELAY);
+            if self.now < arrival_time {
+                self.nodes[index].fetches.insert(id, arrival_time);
+                continue;
+            }
+            let holders = self.nodes.iter().filter(|node| node.is_running);
+            let blobs: Vec<_> = holders.filter_map(|node| node.entry.get_object(id)).collect();
+            let Node { context, entry, .. } = &mut self.nodes[index];
+            blobs.into_iter().for_each(|blob| entry.handle_object(context, id, blob));
+        }
     }
 
     fn poll_node(&mut self, index: usize) {

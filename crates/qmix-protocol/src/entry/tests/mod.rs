@@ -1,3 +1,4 @@
+mod admission;
 mod batch_wait;
 mod drain;
 mod epochs;

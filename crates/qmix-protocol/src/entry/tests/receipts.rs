@@ -36,18 +36,17 @@ fn pipelined_packets_get_receipts_and_are_deleted_after_retirement() {
 
 #[test]
 fn batches_slow_down_while_a_later_group_lags_in_agreement() {
-    let count_batches = |(undecided_batch_count, seconds): (u8, usize)| {
+    let count_batches = |undecided_batch_count| {
         let mut group = Group::new(1, build_parameters());
         group.undecided_batch_count = undecided_batch_count;
-        for index in 0..10 * seconds {
+        for index in 0..950 {
             group.submit_new_packet(index % MEMBER_COUNT);
-            group.run_for_ms(100);
+            group.run_for_ms(20);
         }
-        group.get_open_position().number.0 - 1
+        group.decisions.len()
     };
-    assert_eq!([(0, 19), (2, 19), (3, 19)].map(count_batches), [12, 12, 9]);
-    // From 24 s on, the interval is 4.5 s.
-    assert_eq!(count_batches((4, 48)) - count_batches((4, 30)), 4);
+    // The interval is 1.5 s, 1.5 s, 2 s, and `max_batch_wait_ms`.
+    assert_eq!([0, 3, 4, 100].map(count_batches), [12, 12, 9, 6]);
 }
 
 #[test]

@@ -1,15 +1,19 @@
 //! Building, certifying and storing the cover blocks of the next batches.
 
+mod block;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use qmix_crypto::{Chunk, Digest, Signature};
 use rand::Rng;
 
-use super::cover_block::{CoverKey, CoverSlot, CoverStatement, RevealedCover, build_cover_packets};
-use super::epoch::OutsideWindow;
+pub use block::{CoverKey, CoverSlot, CoverStatement, RevealedCover, build_cover_packets};
+
+use super::job::JobOutput;
 use super::message::Message;
 use super::record::{Key, Record};
-use super::{JobOutput, View};
+use super::resends::TooFarAhead;
+use super::view::View;
 use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::committee::SignatureSet;
@@ -148,11 +152,11 @@ impl Covers {
         slot: CoverSlot,
         ciphertext: Chunk,
         key: Option<CoverKey>,
-    ) -> Result<(), OutsideWindow> {
+    ) -> Result<(), TooFarAhead> {
         if slot.batch.0 > open.number.0 + COVER_LOOKAHEAD + BUFFERED_BATCH_COUNT
             || slot.epoch > open.epoch.next()
         {
-            return Err(OutsideWindow);
+            return Err(TooFarAhead);
         }
         if slot.batch >= open.number
             && slot.epoch >= open.epoch

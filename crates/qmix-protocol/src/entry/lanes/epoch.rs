@@ -1,16 +1,20 @@
 //! All lanes of one epoch, and the rules for what a member may sign in them.
 
-use super::block::{Block, BlockCertificate, BlockHeader};
+use bytes::Bytes;
+use qmix_crypto::Signature;
+
+use super::block::{Block, BlockCertificate, BlockHeader, LaneRange};
 use super::gateway::Gateway;
-use super::lane::{BUFFER_FACTOR, Lane};
-use super::message::Message;
-use super::record::{Key, Record};
+use super::lane::{BUFFER_FACTOR, Lane, MAX_UNBATCHED_BLOCK_COUNT};
 use crate::context::Context;
-use crate::ids::{Epoch, MemberIndex, MemberSet};
+use crate::entry::message::Message;
+use crate::entry::record::{Key, Record};
+use crate::entry::resends::TooFarAhead;
+use crate::ids::{Epoch, MemberIndex, MemberSet, Time};
 
 /// The stages of an epoch at one member, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Phase {
+pub enum Phase {
     /// The member buffers blocks and signs nothing.
     Upcoming,
     /// The previous epoch's last batch is open. The member acknowledges blocks.
@@ -23,13 +27,9 @@ pub(super) enum Phase {
     Closed,
 }
 
-/// A message was too far ahead of the member's decisions to be buffered.
 #[derive(Debug)]
-pub(super) struct OutsideWindow;
-
-#[derive(Debug)]
-pub(super) struct EpochLanes {
-    epoch: Epoch,
+pub struct EpochLanes {
+    pub epoch: Epoch,
     pub phase: Phase,
     /// The member may have signed in this epoch before it lost its disk.
     pub is_abstaining: bool,
@@ -53,6 +53,15 @@ impl EpochLanes {
         }
     }
 
+    /// Returns false for a block of the member's own lane that is not logged: no peer has seen it.
+    pub fn restore_block(&mut self, block: Block) -> bool {
+        self.lanes.get_mut(block.header.lane.index()).is_some_and(|lane| {
+            let is_unsent =
+                lane.owner == self.own_index && block.header.height > lane.get_head().height;
+            !is_unsent && lane.restore_block(block)
+        })
+    }
+
     pub fn advance_phase(&mut self, phase: Phase) {
         self.phase = self.phase.max(phase);
     }
@@ -68,11 +77,11 @@ impl EpochLanes {
         !self.is_abstaining && matches!(self.phase, Phase::Overlapping | Phase::Reporting)
     }
 
-    pub fn own_lane(&self) -> &Lane {
-        &self.lanes[self.own_index.index()]
+    pub fn is_gateway_stalled(&self, now: Time) -> bool {
+        self.gateway.is_stalled(now, &self.lanes[self.own_index.index()])
     }
 
-    pub fn borrow_gateway(&mut self) -> (&mut Gateway, &mut Lane) {
+    fn borrow_gateway(&mut self) -> (&mut Gateway, &mut Lane) {
         (&mut self.gateway, &mut self.lanes[self.own_index.index()])
     }
 
@@ -86,34 +95,104 @@ impl EpochLanes {
         }
     }
 
+    pub fn count_certified_packets(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.get_certified_tip().total_packet_count).sum()
+    }
+
+    /// Returns the number of certified packets that are in no batch.
+    pub fn count_waiting_packets(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.count_unbatched_packets(lane.get_certified_tip())).sum()
+    }
+
+    /// Returns the highest certificate of each lane that has one outside the decided batches.
+    pub fn list_waiting_certificates(&self) -> Vec<BlockCertificate> {
+        let lanes = self.lanes.iter().filter(|lane| lane.get_certified_tip() != lane.decided);
+        lanes.filter_map(|lane| lane.certificate.clone()).collect()
+    }
+
+    /// Returns whether every block of the decided `ranges` is fsynced.
+    pub fn is_stored(&self, ranges: &[LaneRange]) -> bool {
+        self.lanes.iter().zip(ranges).all(|(lane, range)| lane.complete_height >= range.tip.height)
+    }
+
+    pub fn iter_packets(&self, ranges: &[LaneRange]) -> impl Iterator<Item = Bytes> {
+        (self.lanes.iter().zip(ranges))
+            .flat_map(|(lane, range)| lane.iter_packets(range.previous.height, range.tip.height))
+    }
+
     /// Handles a block that the owner of its lane sent.
-    pub fn handle_block(
-        &mut self,
-        context: &mut Context,
-        block: Block,
-    ) -> Result<(), OutsideWindow> {
+    pub fn handle_block(&mut self, context: &mut Context, block: Block) -> Result<(), TooFarAhead> {
         let lane = &mut self.lanes[block.header.lane.index()];
         if !lane.is_vacant(block.header.height) {
             return Ok(());
         }
         let max_packet_count =
             BUFFER_FACTOR * u64::from(context.config.parameters.max_lane_backlog);
-        let has_room = lane.is_in_window(block.header.height)
+        let has_room = lane.is_bufferable(block.header.height)
             && lane.count_uncertified_packets() < max_packet_count;
         if !has_room && !lane.is_certified(&block.header) {
-            return Err(OutsideWindow);
+            return Err(TooFarAhead);
         }
-        if block.verify_packets(self.packet_length) {
+        if let Some(block) = block.verify(self.packet_length) {
             lane.insert_block(context, block);
         }
         Ok(())
     }
 
-    /// Adopts a verified certificate of this epoch.
-    pub fn insert_certificate(&mut self, context: &mut Context, certificate: &BlockCertificate) {
-        let is_reportable = self.phase < Phase::Sealed;
+    pub fn adopt_fetched_blocks(&mut self, context: &mut Context) {
+        self.lanes.iter_mut().for_each(|lane| lane.adopt_fetched_blocks(context));
+    }
+
+    pub fn handle_acknowledgement(
+        &mut self,
+        context: &mut Context,
+        from: MemberIndex,
+        height: u64,
+        signature: Signature,
+    ) {
+        if self.is_acknowledging() {
+            let (gateway, lane) = self.borrow_gateway();
+            gateway.handle_acknowledgement(context, lane, from, height, signature);
+        }
+    }
+
+    /// Adopts a certificate of this epoch, and returns its lane if it is valid.
+    fn adopt_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: &BlockCertificate,
+    ) -> Option<&mut Lane> {
+        let certificate = certificate.verify(context.committee())?;
         let lane = &mut self.lanes[certificate.header.lane.index()];
-        lane.insert_certificate(context, certificate, is_reportable);
+        lane.insert_certificate(context, certificate, self.phase < Phase::Sealed);
+        Some(lane)
+    }
+
+    pub fn handle_reported_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: &BlockCertificate,
+    ) {
+        if let Some(lane) = self.adopt_certificate(context, certificate) {
+            lane.reported_height = lane.reported_height.max(certificate.header.height);
+        }
+    }
+
+    pub fn handle_decision(&mut self, context: &mut Context, ranges: &[LaneRange], is_last: bool) {
+        for (lane, range) in self.lanes.iter_mut().zip(ranges) {
+            lane.decided = range.tip;
+            if let Some(certificate) = &range.certificate {
+                lane.insert_certified_header(context, certificate.header);
+            }
+            if is_last {
+                lane.reported_height = range.tip.height;
+            }
+        }
+        if is_last {
+            self.advance_phase(Phase::Closed);
+            let (gateway, lane) = self.borrow_gateway();
+            gateway.close_above(context, lane.decided.height);
+        }
     }
 
     /// Handles a request that the owner of the certificate's lane sent.
@@ -122,14 +201,14 @@ impl EpochLanes {
         context: &mut Context,
         certificate: &BlockCertificate,
         ancestors: &[BlockHeader],
-    ) -> Result<(), OutsideWindow> {
+    ) -> Result<(), TooFarAhead> {
         let BlockHeader { lane, height, .. } = certificate.header;
-        if !self.lanes[lane.index()].is_in_window(height) {
-            return Err(OutsideWindow);
+        if !self.lanes[lane.index()].is_bufferable(height) {
+            return Err(TooFarAhead);
         }
-        if certificate.verify(context.committee()) {
-            self.insert_certificate(context, certificate);
-            let lane = &mut self.lanes[lane.index()];
+        if let Some(lane) = self.adopt_certificate(context, certificate) {
+            let max_count = (BUFFER_FACTOR * MAX_UNBATCHED_BLOCK_COUNT) as usize;
+            let ancestors = &ancestors[..ancestors.len().min(max_count)];
             lane.insert_ancestors(context, ancestors);
             lane.request_receipt(height);
             ancestors.iter().for_each(|header| lane.request_receipt(header.height));
@@ -137,24 +216,27 @@ impl EpochLanes {
         Ok(())
     }
 
-    /// Cuts, pushes and acknowledges blocks. `headroom` is the number of further packets that
-    /// admission control allows in each lane.
-    pub fn poll_blocks(&mut self, context: &mut Context, headroom: &mut [u64], peers: MemberSet) {
+    /// Cuts, pushes and acknowledges blocks. `try_admit` gets the lane and the packet count of another
+    /// member's block, and returns false to defer its acknowledgement.
+    pub fn poll_blocks(
+        &mut self,
+        context: &mut Context,
+        peers: MemberSet,
+        mut try_admit: impl FnMut(MemberIndex, u64) -> bool,
+    ) {
         if !self.is_acknowledging() {
             return;
         }
         let (gateway, lane) = self.borrow_gateway();
         gateway.cut_blocks(context, lane);
-        while lane.acknowledge_next_block(context).is_some() {}
+        while lane.acknowledge_next_block(context, |_| true).is_some() {}
         gateway.push_blocks(context, lane, peers);
 
         for owner in context.other_members().iter() {
-            let (lane, headroom) = (&mut self.lanes[owner.index()], &mut headroom[owner.index()]);
-            let max_total = lane.get_head().total_packet_count + *headroom;
-            while *headroom > 0
-                && let Some(header) = lane.acknowledge_next_block(context)
+            let lane = &mut self.lanes[owner.index()];
+            while let Some(header) =
+                lane.acknowledge_next_block(context, |count| try_admit(owner, count))
             {
-                *headroom = max_total.saturating_sub(header.total_packet_count);
                 send_acknowledgement(context, &header);
             }
         }

@@ -7,10 +7,12 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use qmix_crypto::Digest;
 
-use super::block::{Block, BlockCertificate, BlockHeader, LaneTip};
-use super::record::{Key, Record};
+use super::block::{
+    Block, BlockCertificate, BlockHeader, LaneTip, VerifiedBlock, VerifiedCertificate,
+};
 use crate::context::Context;
 use crate::driver::Action;
+use crate::entry::record::{Key, Record};
 use crate::ids::{Epoch, MemberIndex};
 use crate::transfer::ObjectId;
 
@@ -27,7 +29,7 @@ struct HeldBlock {
 }
 
 #[derive(Debug)]
-pub(super) struct Lane {
+pub struct Lane {
     pub epoch: Epoch,
     pub owner: MemberIndex,
     packet_length: usize,
@@ -51,7 +53,7 @@ pub(super) struct Lane {
     /// The highest height that a report named.
     pub reported_height: u64,
     /// Fetched blocks that the certified chain does not reach yet, by height and digest.
-    fetched_blocks: BTreeMap<(u64, Digest), Block>,
+    fetched_blocks: BTreeMap<(u64, Digest), VerifiedBlock>,
 }
 
 impl Lane {
@@ -144,7 +146,7 @@ impl Lane {
     }
 
     /// Returns whether `height` is close enough to the decided tip to be buffered.
-    pub fn is_in_window(&self, height: u64) -> bool {
+    pub fn is_bufferable(&self, height: u64) -> bool {
         height <= self.decided.height + BUFFER_FACTOR * MAX_UNBATCHED_BLOCK_COUNT
     }
 
@@ -156,8 +158,9 @@ impl Lane {
             .sum()
     }
 
-    /// Stores a block with verified packets at a vacant height, unless the chain contradicts it.
-    pub fn insert_block(&mut self, context: &mut Context, block: Block) {
+    /// Stores a block at a vacant height, unless the chain contradicts it.
+    pub fn insert_block(&mut self, context: &mut Context, block: VerifiedBlock) {
+        let block = block.into_inner();
         let (header, digest) = (block.header, block.header.compute_digest());
         let certified_digest = self.get_certified_digest(header.height);
         if certified_digest.is_some_and(|expected| expected != digest) {
@@ -213,32 +216,35 @@ impl Lane {
         }
     }
 
-    /// Adds a verified certificate to the chain. With `is_reportable`, later reports cover it.
+    /// Adds a certificate to the chain. With `is_reportable`, later reports cover it.
     pub fn insert_certificate(
         &mut self,
         context: &mut Context,
-        certificate: &BlockCertificate,
+        certificate: VerifiedCertificate,
         is_reportable: bool,
     ) {
         self.insert_certified_header(context, certificate.header);
         if is_reportable && certificate.header.height > self.get_certified_tip().height {
-            self.restore_record(self.acknowledged, Some(certificate.clone()));
+            self.restore_record(self.acknowledged, Some(BlockCertificate::clone(&certificate)));
             self.write_record(context);
         }
     }
 
-    /// Logs and returns the fsynced child of the head, if it is well-formed and within the caps.
-    pub fn acknowledge_next_block(&mut self, context: &mut Context) -> Option<BlockHeader> {
+    /// Logs and returns the fsynced child of the head, if it is well-formed and `try_admit` accepts
+    /// its number of packets.
+    pub fn acknowledge_next_block(
+        &mut self,
+        context: &mut Context,
+        try_admit: impl FnOnce(u64) -> bool,
+    ) -> Option<BlockHeader> {
         let head = self.get_head();
         let held = self.blocks.get(&(head.height + 1)).filter(|held| held.is_stored)?;
         let header = held.block.header;
         let packet_count = held.block.count_packets(self.packet_length);
         let is_child = header.parent == head.digest
             && header.total_packet_count == head.total_packet_count + packet_count;
-        let is_within_caps = header.height <= self.decided.height + MAX_UNBATCHED_BLOCK_COUNT
-            && self.count_unbatched_packets(head) + packet_count
-                <= context.config.parameters.max_lane_backlog.into();
-        (is_child && is_within_caps).then(|| {
+        let is_within_cap = header.height <= self.decided.height + MAX_UNBATCHED_BLOCK_COUNT;
+        (is_child && is_within_cap && try_admit(packet_count)).then(|| {
             self.acknowledged = header.to_tip();
             self.write_record(context);
             header
@@ -285,10 +291,10 @@ impl Lane {
             .map(|height| ObjectId::Block { epoch: self.epoch, lane: self.owner, height })
     }
 
-    pub fn handle_fetched_block(&mut self, block: Block) {
-        if block.verify_packets(self.packet_length) {
-            self.fetched_blocks.insert((block.header.height, block.header.compute_digest()), block);
-        }
+    pub fn handle_fetched_block(&mut self, context: &mut Context, block: Block) {
+        let key = (block.header.height, block.header.compute_digest());
+        self.fetched_blocks.extend(block.verify(self.packet_length).map(|block| (key, block)));
+        self.adopt_fetched_blocks(context);
     }
 
     /// Stores the fetched blocks that the certified chain confirms, and drops those it contradicts.
@@ -310,8 +316,10 @@ impl Lane {
         blocks.map(|block| block.packets.bytes().clone())
     }
 
-    /// Deletes the blocks up to the decided `height`.
-    pub fn retire_through(&mut self, context: &mut Context, height: u64) {
+    /// Deletes the blocks up to the decided `tip`.
+    pub fn retire_through(&mut self, context: &mut Context, tip: LaneTip) {
+        self.decided = self.decided.select_higher(tip);
+        let height = tip.height;
         let retained_blocks = self.blocks.split_off(&(height + 1));
         delete_blocks(context, mem::replace(&mut self.blocks, retained_blocks));
         self.headers = self.headers.split_off(&(height + 1));

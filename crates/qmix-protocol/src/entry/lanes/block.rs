@@ -1,5 +1,7 @@
 //! Blocks of packets and their availability certificates.
 
+use std::ops::Deref;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use qmix_crypto::{Chunk, Digest, MerkleTree, hash_packet, hash_value};
@@ -101,21 +103,48 @@ impl Block {
     }
 
     /// Requires 1 to [`MAX_BLOCK_PACKET_COUNT`] whole packets that match the header's root.
-    pub(super) fn verify_packets(&self, packet_length: usize) -> bool {
+    pub(super) fn verify(self, packet_length: usize) -> Option<VerifiedBlock> {
         let bytes = self.packets.bytes();
-        bytes.len().is_multiple_of(packet_length)
+        let is_valid = bytes.len().is_multiple_of(packet_length)
             && (1..=MAX_BLOCK_PACKET_COUNT).contains(&(bytes.len() / packet_length))
             && MerkleTree::new(bytes.chunks(packet_length).map(hash_packet).collect()).root()
-                == self.header.root
+                == self.header.root;
+        is_valid.then_some(VerifiedBlock(self))
     }
 
-    pub(super) fn to_blob(&self) -> Blob {
+    pub fn to_blob(&self) -> Blob {
         Blob { chunks: vec![Chunk::new(encode(&self.header).into()), self.packets.clone()] }
     }
 
-    pub(super) fn from_blob(blob: &Blob) -> Option<Self> {
+    pub fn from_blob(blob: &Blob) -> Option<Self> {
         let [header, packets] = blob.chunks.as_slice() else { return None };
         Some(Self { header: borsh::from_slice(header.bytes()).ok()?, packets: packets.clone() })
+    }
+}
+
+/// A block whose packets match its header.
+#[derive(Debug)]
+pub struct VerifiedBlock(Block);
+
+impl VerifiedBlock {
+    /// Builds the member's own block from `packets` of the right length, keyed by their hashes.
+    pub(super) fn build(
+        epoch: Epoch,
+        lane: MemberIndex,
+        parent: LaneTip,
+        packets: Vec<(Digest, Bytes)>,
+    ) -> (Self, MerkleTree) {
+        let (hashes, packets): (Vec<_>, Vec<_>) = packets.into_iter().unzip();
+        let tree = MerkleTree::new(hashes);
+        (Self(Block::new(epoch, lane, parent, &tree, packets.concat().into())), tree)
+    }
+
+    pub(super) fn header(&self) -> BlockHeader {
+        self.0.header
+    }
+
+    pub(super) fn into_inner(self) -> Block {
+        self.0
     }
 }
 
@@ -127,8 +156,36 @@ pub struct BlockCertificate {
 }
 
 impl BlockCertificate {
-    pub fn verify(&self, committee: &Committee) -> bool {
-        committee.members().contains(self.header.lane)
-            && committee.verify_quorum(&self.header, &self.signatures)
+    pub fn verify(&self, committee: &Committee) -> Option<VerifiedCertificate<'_>> {
+        let is_valid = committee.members().contains(self.header.lane)
+            && committee.verify_quorum(&self.header, &self.signatures);
+        is_valid.then_some(VerifiedCertificate(self))
+    }
+}
+
+/// A certificate with 2f+1 valid signatures, for a lane that exists.
+#[derive(Clone, Copy, Debug)]
+pub struct VerifiedCertificate<'a>(&'a BlockCertificate);
+
+impl Deref for VerifiedCertificate<'_> {
+    type Target = BlockCertificate;
+
+    fn deref(&self) -> &BlockCertificate {
+        self.0
+    }
+}
+
+/// The blocks of one lane in one batch: those above `previous`, up to and including `tip`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LaneRange {
+    pub previous: LaneTip,
+    pub tip: LaneTip,
+    /// The certificate of `tip`, unless the range is empty.
+    pub certificate: Option<BlockCertificate>,
+}
+
+impl LaneRange {
+    pub fn count_packets(&self) -> u64 {
+        self.tip.total_packet_count.saturating_sub(self.previous.total_packet_count)
     }
 }

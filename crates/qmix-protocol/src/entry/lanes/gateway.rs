@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use qmix_crypto::{BlsSignature, Digest, MerkleTree, Signature};
 
-use super::block::{Block, BlockCertificate, LaneTip, MAX_BLOCK_PACKET_COUNT};
+use super::block::{BlockCertificate, LaneTip, MAX_BLOCK_PACKET_COUNT, VerifiedBlock};
 use super::lane::{Lane, MAX_UNBATCHED_BLOCK_COUNT};
-use super::message::Message;
 use crate::api::{LaneReceipt, ReceiptStatement, Refusal, RefusalReason, Response, SubmitResponse};
 use crate::committee::{CertificateCollector, SignatureSet};
 use crate::context::Context;
 use crate::driver::{Action, RequestId};
+use crate::entry::message::Message;
 use crate::ids::{MemberIndex, MemberSet, Time};
 
 /// Minimum time between two blocks, unless the second one is full.
@@ -41,7 +41,7 @@ struct WaitingBlock {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Gateway {
+pub struct Gateway {
     /// Packets that are not in a block yet. The hash order hides the order of arrival.
     queue: BTreeMap<Digest, (Bytes, Vec<RequestId>)>,
     queued_request_count: u64,
@@ -54,7 +54,7 @@ pub(super) struct Gateway {
     pushed_heights: BTreeMap<MemberIndex, u64>,
 }
 
-pub(super) fn respond_to_submit(context: &mut Context, id: RequestId, response: SubmitResponse) {
+pub fn respond_to_submit(context: &mut Context, id: RequestId, response: SubmitResponse) {
     context.actions.push(Action::Respond { id, response: Response::Submit(response) });
 }
 
@@ -63,7 +63,7 @@ fn respond_to_all(context: &mut Context, ids: &[RequestId], response: &SubmitRes
 }
 
 /// Adds the retry time that suits `reason`.
-pub(super) fn build_refusal(reason: RefusalReason) -> Refusal {
+pub fn build_refusal(reason: RefusalReason) -> Refusal {
     let retry_after_ms = match reason {
         RefusalReason::WrongLength { .. } => 0,
         RefusalReason::UnknownEpoch { .. } => 500,
@@ -113,19 +113,20 @@ impl Gateway {
     /// restart never produces a second block for a height that a peer has seen.
     pub fn cut_blocks(&mut self, context: &mut Context, lane: &mut Lane) {
         while self.is_block_due(context, lane) {
-            let entries = std::iter::from_fn(|| self.queue.pop_first());
-            let (hashes, (packets, requests)): (Vec<_>, (Vec<_>, Vec<_>)) =
-                entries.take(MAX_BLOCK_PACKET_COUNT).unzip();
+            let (packets, requests): (Vec<_>, Vec<_>) =
+                std::iter::from_fn(|| self.queue.pop_first())
+                    .take(MAX_BLOCK_PACKET_COUNT)
+                    .map(|(hash, (packet, ids))| ((hash, packet), ids))
+                    .unzip();
             self.queued_request_count -= requests.iter().map(|ids| ids.len() as u64).sum::<u64>();
-            let tree = MerkleTree::new(hashes);
-            let parent = self.get_head(lane);
-            let block = Block::new(lane.epoch, lane.owner, parent, &tree, packets.concat().into());
-            let statement = block.header.to_receipt_statement();
+            let (block, tree) =
+                VerifiedBlock::build(lane.epoch, lane.owner, self.get_head(lane), packets);
+            let statement = block.header().to_receipt_statement();
             let (shares, cut_at) = (CertificateCollector::default(), context.now);
             let waiting_block = WaitingBlock { statement, tree, requests, shares, cut_at };
-            self.waiting_blocks.insert(block.header.height, waiting_block);
-            self.last_block = block.header.to_tip();
+            self.last_block = block.header().to_tip();
             self.last_cut_at = Some(cut_at);
+            self.waiting_blocks.insert(self.last_block.height, waiting_block);
             lane.insert_block(context, block);
         }
     }
@@ -172,7 +173,9 @@ impl Gateway {
         let mut signatures = mem::take(signatures);
         signatures.0.insert(context.own_index(), context.signer().sign(&header));
         self.acknowledgements = self.acknowledgements.split_off(&(height + 1));
-        lane.insert_certificate(context, &BlockCertificate { header, signatures }, true);
+        let certificate = BlockCertificate { header, signatures };
+        let Some(certificate) = certificate.verify(context.committee()) else { return };
+        lane.insert_certificate(context, certificate, true);
         (certified_height + 1..=height).for_each(|height| lane.request_receipt(height));
         if let Some(message) = build_receipt_request(lane, certified_height + 1) {
             context.broadcast(message);

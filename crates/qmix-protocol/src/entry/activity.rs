@@ -1,0 +1,111 @@
+//! Whether a member takes packets, as the directory activates and deactivates its cascade.
+//!
+//! The directory only sets the member's vote. The decided votes determine the [`EpochStage`], so all
+//! members stop together, after a last batch of regular length. If some stopped sooner, the faulty
+//! ones could choose whose blocks still get 2f+1 acknowledgements.
+//!
+//! A member is *in service* from an activation until no member with an older directory can reverse
+//! the deactivation. It acknowledges blocks only in service, and is drained only afterwards. So once
+//! 2f+1 members are drained, no packet outside their decided batches is ever saved.
+
+use std::time::Duration;
+
+use super::ledger::{EntryLedger, EpochStage};
+use super::record::{Key, Record};
+use super::view::View;
+use crate::context::Context;
+use crate::directory::CascadeState;
+use crate::ids::{Epoch, Time};
+
+/// A member is not drained for this long after it leaves service, or for one epoch duration if that
+/// is shorter, so that sources get their proofs of exclusion before the cascade is removed.
+const MAX_DRAIN_DELAY: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub(super) struct Activity {
+    /// The cascade's state in the member's directory.
+    state: CascadeState,
+    /// In service, the member's newest directory version with an active cascade. It is durable.
+    pub active_version: Option<u64>,
+    earliest_drained_time: Time,
+    /// The epoch of the open batch.
+    epoch: Epoch,
+    pub stage: EpochStage,
+}
+
+/// A cascade that the directory no longer lists counts as draining.
+fn get_cascade_state(context: &Context) -> CascadeState {
+    let cascade = context.config.directory.get_cascade(context.committee().cascade);
+    cascade.map_or(CascadeState::Draining, |cascade| cascade.state)
+}
+
+impl Activity {
+    pub fn new(context: &Context, &EntryLedger { epoch, stage, .. }: &EntryLedger) -> Self {
+        let state = get_cascade_state(context);
+        Self { state, active_version: None, earliest_drained_time: Time::default(), epoch, stage }
+    }
+
+    pub fn handle_batch_opened(&mut self, ledger: &EntryLedger) {
+        (self.epoch, self.stage) = (ledger.epoch, ledger.stage);
+    }
+
+    pub fn poll(&mut self, context: &mut Context, view: &View) {
+        let version = context.config.directory.version;
+        self.state = get_cascade_state(context);
+        if self.is_active() {
+            if self.active_version.replace(version) != Some(version) {
+                Key::ActiveVersion.put(context, &Record::ActiveVersion(version));
+            }
+        } else if let Some(active_version) = self.active_version
+            && !self.stage.is_active()
+            && let Some(keys) = view.epoch_keys.get(&self.epoch)
+            // A member with an older version than this one builds no cover, and so cannot vote.
+            && keys.get_min_directory_version() > active_version
+        {
+            self.active_version = None;
+            Key::ActiveVersion.delete(context);
+            let epoch_duration =
+                Duration::from_secs(context.config.parameters.epoch_seconds.into());
+            self.earliest_drained_time = context.now + epoch_duration.min(MAX_DRAIN_DELAY);
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.state == CascadeState::Active
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.state == CascadeState::Draining
+    }
+
+    fn is_in_service(&self) -> bool {
+        self.active_version.is_some()
+    }
+
+    /// Returns whether the member takes packets for `epoch`.
+    pub fn is_epoch_active(&self, epoch: Epoch) -> bool {
+        self.is_in_service()
+            && ((epoch == self.epoch && self.stage.is_active())
+                || (epoch == self.epoch.next() && self.stage == EpochStage::LastBatch))
+    }
+
+    /// Returns whether the group must decide a batch before it takes packets.
+    pub fn is_activating(&self) -> bool {
+        self.is_active() && !self.stage.is_active()
+    }
+
+    /// Returns whether a deactivation needs the end of the open epoch.
+    pub fn is_deactivating(&self) -> bool {
+        (!self.is_active() && self.is_in_service())
+            || (self.is_draining() && self.stage.is_active())
+    }
+
+    /// Returns whether the member acknowledges no further block, and each block that it has
+    /// acknowledged is in a closed epoch.
+    pub fn is_drained(&self, now: Time) -> bool {
+        self.is_draining()
+            && !self.is_in_service()
+            && self.stage == EpochStage::Inactive
+            && now >= self.earliest_drained_time
+    }
+}

@@ -1,0 +1,87 @@
+//! When a member asks to end the epoch.
+
+use std::mem;
+use std::time::Duration;
+
+use super::activity::Activity;
+use super::view::View;
+use crate::context::Context;
+use crate::ids::Time;
+use crate::rate_limit::RateLimit;
+
+/// Recovering members and deactivations may each end this many epochs early at once, and one more per
+/// epoch duration. Without a limit, they could use up `retained_epoch_count` within hours.
+const EARLY_END_BURST: u32 = 4;
+/// A recovering member abstains for this many batches. It cannot use an epoch that opens sooner, so
+/// ending the epoch before they are decided would only use up the rate limit.
+const EARLY_END_DELAY_BATCH_COUNT: u32 = 2;
+
+/// The allowance for ending epochs early for one reason.
+#[derive(Debug, Default)]
+struct EarlyEnds {
+    limit: RateLimit,
+    /// The open epoch has been counted.
+    is_reserved: bool,
+}
+
+impl EarlyEnds {
+    /// Counts the open epoch, at most once, and returns whether it may end early.
+    fn try_reserve(&mut self, context: &Context, epoch_opened_at: Time) -> bool {
+        let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
+        if !self.is_reserved && context.now < epoch_opened_at + epoch_duration {
+            let burst = epoch_duration * (EARLY_END_BURST - 1);
+            self.is_reserved = self.limit.try_consume(context.now, epoch_duration, burst);
+        }
+        self.is_reserved
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct EpochTimer {
+    opened_at: Time,
+    recovery_ends: EarlyEnds,
+    deactivation_ends: EarlyEnds,
+    /// The number of batches decided in this epoch since its end was requested.
+    requested_batch_count: Option<u32>,
+}
+
+impl EpochTimer {
+    pub fn new(now: Time) -> Self {
+        Self { opened_at: now, ..Self::default() }
+    }
+
+    pub fn handle_batch_opened(&mut self, context: &Context, is_new_epoch: bool) {
+        self.requested_batch_count =
+            self.requested_batch_count.filter(|_| !is_new_epoch).map(|count| count + 1);
+        if is_new_epoch {
+            // Cheaters could otherwise use the allowance of one member after another.
+            if !mem::take(&mut self.deactivation_ends.is_reserved) {
+                self.recovery_ends.try_reserve(context, self.opened_at);
+            }
+            self.recovery_ends.is_reserved = false;
+            self.opened_at = context.now;
+        }
+    }
+
+    /// Returns whether the member has a reason to end the epoch, which has `packet_count` packets.
+    pub fn is_end_due(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        activity: &Activity,
+        packet_count: u64,
+    ) -> bool {
+        // A recovering member keeps requesting batches until it gets its epoch end.
+        if activity.is_draining() && !view.is_batch_requested && !activity.is_deactivating() {
+            return false;
+        }
+        self.requested_batch_count =
+            view.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));
+        let is_end_useful = self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT);
+        let parameters = &context.config.parameters;
+        (activity.is_deactivating() && self.deactivation_ends.try_reserve(context, self.opened_at))
+            || (is_end_useful && self.recovery_ends.try_reserve(context, self.opened_at))
+            || packet_count >= parameters.epoch_packet_count.into()
+            || context.is_due(self.opened_at + Duration::from_secs(parameters.epoch_seconds.into()))
+    }
+}

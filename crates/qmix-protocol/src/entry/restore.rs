@@ -1,0 +1,62 @@
+//! Loads the entry's records and blobs after a start.
+
+use super::activity::Activity;
+use super::cover::Covers;
+use super::lanes::{Block, Lanes, Phase};
+use super::record::{Key, Record};
+use crate::blob::BlobId;
+use crate::context::Context;
+use crate::driver::{Action, DiskState, RecordError, Table};
+
+pub(super) fn restore_state(
+    context: &mut Context,
+    disk: &DiskState,
+    lanes: &mut Lanes,
+    covers: &mut Covers,
+    activity: &mut Activity,
+) -> Result<(), RecordError> {
+    for item in disk.decode_table::<Key, Record>(Table::Entry)? {
+        match item {
+            (Key::Lane(epoch, owner), Record::Lane { acknowledged, certificate }) => {
+                let epoch = lanes.get_or_create_epoch(context, epoch);
+                if let Some(lane) = epoch.lanes.get_mut(owner.index()) {
+                    lane.restore_record(acknowledged, certificate);
+                }
+            }
+            (Key::Sealed(epoch), Record::Sealed) => {
+                lanes.get_or_create_epoch(context, epoch).advance_phase(Phase::Sealed);
+            }
+            (Key::Cover(slot), Record::Cover { digest, key }) => {
+                covers.restore_offer(slot, digest, key)
+            }
+            (Key::ActiveVersion, Record::ActiveVersion(version)) => {
+                activity.active_version = Some(version)
+            }
+            (key, _) => {
+                let source = std::io::Error::other(format!("{key:?} has a value of another kind"));
+                return Err(RecordError { table: Table::Entry, source });
+            }
+        }
+    }
+    for (&id, blob) in &disk.blobs {
+        let is_retained = match (id, blob.chunks.as_slice()) {
+            (BlobId::Block { .. }, _) => Block::from_blob(blob).is_some_and(|block| {
+                lanes.get_or_create_epoch(context, block.header.epoch).restore_block(block)
+            }),
+            (BlobId::Cover { .. }, [ciphertext]) => {
+                covers.restore_block(id, ciphertext.clone());
+                true
+            }
+            _ => true,
+        };
+        if !is_retained {
+            context.actions.push(Action::DeleteBlob(id));
+        }
+    }
+    for lane in lanes.iter_epochs_mut().flat_map(|epoch| &mut epoch.lanes) {
+        if let Some(certificate) = &lane.certificate {
+            lane.insert_certified_header(context, certificate.header);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! The limits of one entry group. The simulator's tests cover whole cascades under load.
+
+use std::ops::Range;
+
+use qmix_crypto::{MerkleTree, hash_packet};
+
+use super::faults::count_messages;
+use super::group::{Group, MEMBER_COUNT, build_parameters};
+use crate::api::RefusalReason;
+use crate::entry::{Block, LaneTip, Message};
+use crate::ids::{Epoch, MemberIndex};
+
+/// Offers 200 packets/s to each of `gateways`, and returns the packets per second that were saved.
+fn measure_saved_rate(group: &mut Group, gateways: Range<usize>, seconds: usize) -> usize {
+    let first_index = group.submissions.len();
+    for _ in 0..100 * seconds {
+        gateways
+            .clone()
+            .chain(gateways.clone())
+            .for_each(|index| _ = group.submit_new_packet(index));
+        group.run_step();
+    }
+    group.run_for_ms(1500);
+    let indices = first_index..group.submissions.len();
+    assert!(
+        indices.clone().all(|index| group.get_response(index).is_some()),
+        "a block is deferred"
+    );
+    indices.filter(|&index| group.is_saved(index)).count() / seconds
+}
+
+fn build_group(admission_rate: u32) -> Group {
+    let mut group = Group::new(1, build_parameters());
+    group.set_admission_rate(0..MEMBER_COUNT, admission_rate);
+    group
+}
+
+#[test]
+fn any_quorum_of_gateways_admits_the_rate_of_the_current_directory() {
+    let mut group = build_group(300);
+    group.crash_member(0);
+    // The burst adds 2 s to the 20.
+    assert!((325..=330).contains(&measure_saved_rate(&mut group, 1..4, 20)));
+    group.set_admission_rate(0..MEMBER_COUNT, 150);
+    group.run_for_ms(5000);
+    assert!((160..=165).contains(&measure_saved_rate(&mut group, 1..4, 20)));
+}
+
+#[test]
+fn peers_hold_a_cheating_gateway_to_its_rate() {
+    let mut group = build_group(150);
+    group.set_admission_rate(0..1, 1_000_000);
+    for _ in 0..3000 {
+        (0..4).for_each(|_| _ = group.submit_new_packet(0));
+        group.run_step();
+    }
+    let batched_count: usize = group.nodes[1].inputs.values().map(|hashes| hashes.len()).sum();
+    assert!((30 * 40..30 * 70).contains(&batched_count), "{batched_count} packets in 30 s");
+}
+
+#[test]
+fn gateway_that_withholds_certificates_hoards_only_a_few_seconds_of_its_rate() {
+    let mut group = build_group(300);
+    group.crash_member(0);
+    let count =
+        count_messages(&mut group, |_, item| matches!(item, Message::AcknowledgeBlock { .. }));
+    let mut parent = LaneTip::default();
+    for _ in 0..40 {
+        let packets: Vec<_> = (0..100).map(|_| group.generate_packet()).collect();
+        let tree = MerkleTree::new(packets.iter().map(|packet| hash_packet(packet)).collect());
+        let block = Block::new(Epoch(0), MemberIndex(0), parent, &tree, packets.concat().into());
+        parent = block.header.to_tip();
+        group.send_message(0, 1, Message::Block(block));
+        group.run_for_ms(1000);
+    }
+    // 8 s at 105 packets/s, plus one full block.
+    assert_eq!(count.get(), 12);
+}
+
+#[test]
+fn busy_gateways_share_the_declared_capacity() {
+    for gateways in [0..4, 1..4] {
+        let mut group = build_group(1_000_000);
+        group.capacity = Some(400);
+        group.run_step();
+        let rate = measure_saved_rate(&mut group, gateways, 20);
+        assert!((320..400).contains(&rate), "{rate} packets/s");
+    }
+}
+
+#[test]
+fn capacity_below_the_cover_rate_refuses_every_packet_and_raises_an_alarm() {
+    let mut group = build_group(300);
+    group.capacity = Some(3);
+    group.run_step();
+    assert_eq!(measure_saved_rate(&mut group, 0..4, 1), 0);
+    let status = group.get_status(0);
+    assert_eq!(status.refusal.unwrap().reason, RefusalReason::Overloaded);
+    assert!(status.alarms[0].contains("carry 3 packets/s"), "{:?}", status.alarms);
+}
+
+#[test]
+fn late_batch_closes_the_window_until_a_batch_of_cover_is_in_time() {
+    let mut group = build_group(1000);
+    group.is_retiring = false;
+    group.submit_new_packet(0);
+    group.run_for_ms(25_000);
+    assert_eq!(group.get_status(0).refusal, None);
+    group.run_for_ms(15_000);
+    group.is_retiring = true;
+    group.run_for_ms(100);
+    assert_eq!(group.get_status(0).refusal.unwrap().reason, RefusalReason::Overloaded);
+    group.run_until(|group| group.get_status(0).refusal.is_none());
+    assert_eq!(group.decisions.len(), 2);
+    group.run_until(|group| group.get_status(0).alarms.is_empty());
+    assert_eq!(measure_saved_rate(&mut group, 0..4, 2), 800);
+}

@@ -1,0 +1,27 @@
+//! What the entry reads from the member's other modules.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::api::{EpochKeys, RefusalReason};
+use crate::filter::EpochHashes;
+use crate::ids::{BatchNumber, Epoch, MemberSet};
+
+#[derive(Debug)]
+pub struct View<'a> {
+    pub epoch_keys: &'a BTreeMap<Epoch, Arc<EpochKeys>>,
+    pub filter: &'a EpochHashes,
+    /// Set while a group lacks a quorum or disk space.
+    pub unavailable: Option<RefusalReason>,
+    pub reachable_members: MemberSet,
+    /// The packets per second, cover included, that 2f+1 members of every group declare.
+    pub capacity: Option<u32>,
+    /// The highest batch that the exit group has certified.
+    pub delivered_batch: BatchNumber,
+    /// A recovering member of any group asks for batches.
+    pub is_batch_requested: bool,
+    /// The batches that wait for the agreement of the slowest later group.
+    pub undecided_batch_count: u8,
+    /// Another entry member is recovering, and needs a new epoch.
+    pub is_epoch_end_requested: bool,
+}
