@@ -82,6 +82,7 @@ fn compute_medians(rounds: &[Round]) -> Round {
         qmix: QmixTimes {
             qmix_microseconds: compute_median(|round| round.qmix.qmix_microseconds),
             run_layer_microseconds: compute_median(|round| round.qmix.run_layer_microseconds),
+            decode_microseconds: compute_median(|round| round.qmix.decode_microseconds),
             wrap_microseconds: compute_median(|round| round.qmix.wrap_microseconds),
             open_microseconds: compute_median(|round| round.qmix.open_microseconds),
         },

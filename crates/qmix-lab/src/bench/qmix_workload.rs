@@ -1,16 +1,21 @@
 //! One batch of full-length tips through a cascade of three groups of seven members.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use qmix_crypto::*;
+use qmix_protocol::MemberIndex;
 use qmix_protocol::blob::CHUNK_PACKET_COUNT;
+use qmix_protocol::mixing::compute_run;
+use qmix_protocol::transfer::decode_chunk;
 use rand::{CryptoRng, Rng};
 use serde::Serialize;
 
 use super::peel::time_per_item;
 
 /// A typical number of consecutive layers that a member peels in one call.
-pub(super) const RUN_LAYER_COUNT: usize = 7;
+pub(super) const RUN_LAYER_COUNT: usize = 4;
+/// One original fragment and two recovery fragments, as in a typical join.
+const SENDERS: [MemberIndex; 3] = [MemberIndex(0), MemberIndex(3), MemberIndex(6)];
 const FAULT_COUNT: usize = 2;
 const GROUP_COUNT: u8 = 3;
 const CONTEXT: SealContext = SealContext { network: Digest([0; 32]), cascade: 0, epoch: 0 };
@@ -20,8 +25,11 @@ const CONTEXT: SealContext = SealContext { network: Digest([0; 32]), cascade: 0,
 pub(super) struct QmixTimes {
     /// The entry group's first layer alone: peel, sort and digest of the longest packets.
     pub(super) qmix_microseconds: f64,
-    /// One layer of the entry group's first `RUN_LAYER_COUNT`, peeled in one call.
+    /// One layer of the entry group's first `RUN_LAYER_COUNT`, as a member computes it: with the
+    /// sort, the digests and the member's fragment of each step.
     pub(super) run_layer_microseconds: f64,
+    /// One step, decoded from three fragments and checked.
+    pub(super) decode_microseconds: f64,
     /// All three envelopes around a sealed tip.
     pub(super) wrap_microseconds: f64,
     /// One bucket entry, opened by its recipient.
@@ -52,16 +60,17 @@ pub(super) fn measure_qmix(packet_count: usize) -> Result<QmixTimes> {
         packet_length: layout.get_packet_length(GROUP_COUNT.into()),
     };
     let (first_run, later_layers) = secrets[0].split_at(RUN_LAYER_COUNT);
-    let (run_output, run_layer_microseconds) =
-        time_per_item(packet_count * RUN_LAYER_COUNT, || peel_batch(first_run, &input));
+    let (run_output, run_layer_microseconds, decode_microseconds) =
+        measure_run(layout, first_run, &input, packet_count)?;
     let (layer_output, qmix_microseconds) =
         time_per_item(packet_count, || peel_batch(&first_run[..1], &input));
+    let expected_output = peel_batch(&first_run[1..], &layer_output);
     ensure!(
-        peel_batch(&first_run[1..], &layer_output) == run_output,
-        "peeling {RUN_LAYER_COUNT} layers in one call and in two calls gave different outputs"
+        list_chunk_bytes(&expected_output).concat() == run_output,
+        "the decoded step differs from the output of {RUN_LAYER_COUNT} layers"
     );
 
-    let entry_output = peel_batch(later_layers, &run_output);
+    let entry_output = peel_batch(later_layers, &expected_output);
     let exit_output =
         secrets[1..].iter().fold(entry_output, |batch, group| peel_batch(group, &batch));
     let bucket = list_chunk_bytes(&exit_output).concat();
@@ -77,9 +86,38 @@ pub(super) fn measure_qmix(packet_count: usize) -> Result<QmixTimes> {
     Ok(QmixTimes {
         qmix_microseconds,
         run_layer_microseconds,
+        decode_microseconds,
         wrap_microseconds,
         open_microseconds,
     })
+}
+
+/// Returns the step after `secrets` as a joiner decodes it, and the times of a layer and of decoding.
+fn measure_run(
+    layout: LayerLayout,
+    secrets: &[LayerSecret],
+    input: &Peeled,
+    packet_count: usize,
+) -> Result<(Vec<u8>, f64, f64)> {
+    let packets = list_chunk_bytes(input);
+    let compute_last_fragment = |sender| {
+        let mut result = compute_run(layout, sender, secrets, &packets, input.packet_length);
+        (sender, result.fragments.swap_remove(secrets.len() - 1).1)
+    };
+    let (fragments, layer_microseconds) =
+        time_per_item(packet_count * secrets.len() * SENDERS.len(), || {
+            SENDERS.map(compute_last_fragment)
+        });
+    let decode = |(index, &summary)| {
+        let shards =
+            fragments.each_ref().map(|(sender, item)| (*sender, Bytes::clone(&item.shards[index])));
+        Some(decode_chunk(layout, summary, &shards)?.0.bytes().clone())
+    };
+    let (chunks, decode_microseconds) = time_per_item(packet_count, || {
+        fragments[0].1.header.0.iter().enumerate().map(decode).collect::<Option<Vec<_>>>()
+    });
+    let step = chunks.context("three right fragments did not decode")?.concat();
+    Ok((step, layer_microseconds, decode_microseconds))
 }
 
 fn generate_group_keys(
