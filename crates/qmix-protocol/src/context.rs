@@ -9,8 +9,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::committee::{Committee, Signer};
-use crate::directory::{Directory, Parameters};
+pub use crate::config::MemberConfig;
 use crate::driver::{Action, BlobReader, Event, Job, JobOutput, RecordKey, Table, Work};
+pub use crate::encoding::encode;
 use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 use crate::message::Message;
 
@@ -18,17 +19,6 @@ use crate::message::Message;
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Time for which the status names a member that sent wrong data.
 const LIAR_DISPLAY_DURATION: Duration = Duration::from_secs(250);
-
-/// A member's identity and its view of the network.
-#[derive(Clone, Debug)]
-pub struct MemberConfig {
-    pub signer: Signer,
-    /// The committees of the whole cascade, entry group first.
-    pub committees: Vec<Arc<Committee>>,
-    /// The cascade's parameters, which never change.
-    pub parameters: Parameters,
-    pub directory: Arc<Directory>,
-}
 
 /// The clock, the random generator and the action queue of one member.
 #[derive(Debug)]
@@ -220,9 +210,4 @@ impl Context {
         let deadline = std::mem::replace(&mut self.deadline, self.now + MAX_POLL_INTERVAL);
         (std::mem::take(&mut self.actions), deadline)
     }
-}
-
-/// Returns the Borsh encoding of `value`.
-pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("protocol values have fewer than 2^32 elements")
 }

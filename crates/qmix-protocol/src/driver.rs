@@ -12,12 +12,14 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::api::{MemberStatus, Request, Response};
-use crate::blob::{Blob, BlobId, Manifest};
+use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchCertificate;
 use crate::directory::Directory;
+pub use crate::ids::RequestId;
 use crate::ids::{BatchNumber, Epoch, MemberIndex, Peer, Time};
+pub use crate::job::{BlobReader, Job, JobOutput, Work};
 use crate::message::Message;
-use crate::transfer::ObjectId;
+use crate::message::transfer::ObjectId;
 
 /// What a driver runs: a member, or a wrapper around one.
 pub trait StateMachine: Send {
@@ -30,9 +32,6 @@ pub trait StateMachine: Send {
 
     fn get_status(&self, now: Time) -> MemberStatus;
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestId(pub u64);
 
 #[derive(Debug)]
 pub enum Input {
@@ -171,53 +170,6 @@ impl DiskState {
             .collect::<Result<_, _>>()
             .map_err(|source| RecordError { table, source })
     }
-}
-
-/// Read access to stored blobs, as the concatenation of their chunks.
-pub trait BlobReader {
-    fn get_blob_length(&self, id: BlobId) -> std::io::Result<u64>;
-    fn read_manifest(&self, id: BlobId) -> std::io::Result<Manifest>;
-    fn read_blob(&self, id: BlobId, offset: u64, buffer: &mut [u8]) -> std::io::Result<()>;
-}
-
-type JobFunction = dyn FnOnce(&dyn BlobReader) -> JobOutput + Send;
-
-/// The size of a job, from which a simulated driver derives its duration.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Work {
-    /// The number of packets times the number of layers that they pass.
-    pub peeled_packet_count: usize,
-    pub wrapped_packet_count: usize,
-    /// The bytes that are hashed, coded or copied.
-    pub byte_count: usize,
-}
-
-/// A deterministic computation that is too slow for the member's thread. It may use rayon.
-pub struct Job {
-    /// Waiting jobs start in ascending order of this value.
-    pub priority: u64,
-    pub work: Work,
-    pub function: Box<JobFunction>,
-}
-
-impl Job {
-    /// The priority of a job that does not wait for layers, whose priority is their batch's number.
-    pub const URGENT: u64 = 0;
-    /// The priority of a job that no batch waits for. It does not wait for layers either.
-    pub const BACKGROUND: u64 = u64::MAX;
-}
-
-impl fmt::Debug for Job {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Job(priority {})", self.priority)
-    }
-}
-
-#[derive(Debug, derive_more::From)]
-pub enum JobOutput {
-    Mixing(crate::mixing::JobOutput),
-    Entry(crate::entry::JobOutput),
-    Transfer(crate::transfer::JobOutput),
 }
 
 /// Per-batch facts for logs and metrics. No event describes a single packet.

@@ -11,8 +11,8 @@ use qmix_crypto::{Chunk, Digest, hash_packet};
 use rayon::prelude::*;
 
 use crate::blob::{Blob, BlobId};
-use crate::driver::BlobReader;
 use crate::ids::{BatchNumber, Epoch};
+use crate::job::BlobReader;
 
 const HASH_BYTES: usize = 32;
 const HASH_CHUNK_BYTES: usize = 8192 * HASH_BYTES;

@@ -72,6 +72,10 @@ impl BatchNumber {
     pub const CEREMONY: Self = Self(0);
 }
 
+/// Names a client's request at one member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
 /// A member of this cascade.
 #[derive(
     Clone,

@@ -2,33 +2,48 @@
 //!
 //! [`member::Member`] is one member of one group. A driver feeds it [`Input`]s and executes its
 //! [`Action`]s. The relay and the deterministic simulator are the two drivers.
+//!
+//! The modules form layers, which are listed here from the lowest. None imports a higher one.
 
-pub mod agreement;
+// Values.
 pub mod api;
 pub mod blob;
 pub mod certificate;
 pub mod committee;
-pub mod context;
+pub mod config;
 pub mod directory;
-pub mod driver;
-pub mod entry;
-pub mod filter;
+pub mod encoding;
 mod forgers;
-pub mod handoff;
-pub mod health;
 pub mod ids;
-pub mod keys;
 pub mod ledger;
 pub mod mailbox;
-pub mod member;
-pub mod message;
-pub mod mixing;
 mod rate_limit;
-pub mod recovery;
-pub mod report;
-pub mod transfer;
 pub mod window;
+
+// What a member exchanges with its peers and its driver.
+pub mod context;
+pub mod driver;
+pub mod filter;
+pub mod fragment;
+pub mod job;
+pub mod message;
+
+// Services for the stages.
+pub mod health;
+pub mod keys;
+pub mod transfer;
+
+// The stages, which a batch passes in the order entry, agreement, mixing, handoff.
+pub mod agreement;
+pub mod entry;
+pub mod handoff;
+pub mod mixing;
+
+// The whole member, and the check with which it starts.
+pub mod member;
+pub mod recovery;
 
 pub use driver::{Action, Input};
 pub use ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet, Peer, Time};
+pub use ledger::report;
 pub use message::Message;

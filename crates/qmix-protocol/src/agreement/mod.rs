@@ -3,10 +3,8 @@
 //! `docs/agreement.md` states the rules. The owner must drain [`Agreement::pop_output`] after
 //! `new`, `handle_message`, `submit_report` and `poll`.
 
-mod message;
 mod round;
 mod rules;
-mod schedule;
 mod storage;
 mod synchronization;
 mod validation;
@@ -16,13 +14,13 @@ use std::sync::Arc;
 
 use qmix_crypto::{CoinSigner, CoinVerifier};
 
-pub use message::{
+pub use crate::ledger::schedule::Schedule;
+pub use crate::message::agreement::{
     CoinStatement, CommitProof, Decision, EndProof, Lock, MAX_REPORT_BYTES, Message, Phase,
     TimeoutStatement, ViewCertificate, ViewChangeStatement, ViewMessage, VoteStatement,
     hash_proposal,
 };
 use round::{Coin, LogEntry, Round};
-pub use schedule::Schedule;
 pub use storage::read_latest_proof;
 use storage::{Key, StoredDecision, StoredState};
 use synchronization::Link;

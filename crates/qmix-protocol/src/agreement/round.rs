@@ -6,15 +6,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{BlsSignature, CoinSigner, CoinVerifier, Digest, Signature, hash_value};
 
-use super::message::{
-    CoinStatement, EndProof, Lock, Message, Phase, ViewCertificate, ViewMessage, VoteStatement,
-};
-use super::schedule::Schedule;
 use super::storage::Key;
 use crate::committee::{Committee, SignatureSet};
 use crate::context::Context;
 use crate::driver::Table;
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Time};
+use crate::ledger::schedule::Schedule;
+use crate::message::agreement::{
+    CoinStatement, EndProof, Lock, Message, Phase, ViewCertificate, ViewMessage, VoteStatement,
+};
 use crate::report::{Report, SignedReport, Value};
 
 /// The keys of the threshold coin, as far as this member has them.

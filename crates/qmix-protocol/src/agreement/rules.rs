@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use qmix_crypto::Digest;
 
-use super::message::{
-    CoinStatement, CommitProof, Decision, EndProof, Lock, Phase, TimeoutStatement, ViewCertificate,
-    ViewChangeStatement, ViewMessage, VoteStatement, hash_proposal,
-};
 use super::round::{Coin, Instance, LogEntry, Round};
 use crate::committee::SignatureSet;
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex, MemberSet};
+use crate::message::agreement::{
+    CoinStatement, CommitProof, Decision, EndProof, Lock, Phase, TimeoutStatement, ViewCertificate,
+    ViewChangeStatement, ViewMessage, VoteStatement, hash_proposal,
+};
 use crate::report::{SignedReport, Value};
 
 fn get_delta(context: &Context) -> Duration {

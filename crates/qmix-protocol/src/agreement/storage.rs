@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::message::{CommitProof, Decision, hash_proposal};
 use super::round::LogEntry;
 use crate::context::encode;
 use crate::driver::{DiskState, RecordError, RecordKey, Table};
 use crate::ids::{BatchNumber, MemberSet};
+use crate::message::agreement::{CommitProof, Decision, hash_proposal};
 use crate::report::Value;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::Agreement;
-use super::message::{CommitProof, Message};
 use super::validation::{Verdict, require_valid};
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex, Time};
+use crate::message::agreement::{CommitProof, Message};
 
 /// Minimum time between two status messages, and between two replays, to one peer.
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_millis(250);

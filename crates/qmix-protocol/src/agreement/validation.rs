@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use qmix_crypto::{CoinVerifier, Digest, Signature};
 
-use super::message::{
-    CoinStatement, Decision, EndProof, Lock, MAX_REPORT_BYTES, Phase, TimeoutStatement,
-    ViewCertificate, ViewChangeStatement, ViewMessage, VoteStatement, hash_proposal,
-};
 use super::round::{Coin, Round};
 use crate::committee::Committee;
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex};
+use crate::message::agreement::{
+    CoinStatement, Decision, EndProof, Lock, MAX_REPORT_BYTES, Phase, TimeoutStatement,
+    ViewCertificate, ViewChangeStatement, ViewMessage, VoteStatement, hash_proposal,
+};
 use crate::report::{Report, SignedReport, Value};
 
 /// Per view, an honest member sends at most its input, its proposal, its lock and the highest lock.

@@ -10,12 +10,12 @@
 
 use std::time::Duration;
 
-use super::ledger::{EntryLedger, EpochStage};
 use super::record::{Key, Record};
 use super::view::View;
 use crate::context::Context;
 use crate::directory::CascadeState;
 use crate::ids::{Epoch, Time};
+use crate::ledger::entry::{EntryLedger, EpochStage};
 
 /// A member is not drained for this long after it leaves service, or for one epoch duration if that
 /// is shorter, so that sources get their proofs of exclusion before the cascade is removed.

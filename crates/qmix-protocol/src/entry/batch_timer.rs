@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::ledger::EpochStage;
 use crate::context::Context;
 use crate::ids::Time;
+use crate::ledger::entry::EpochStage;
 
 /// Time from the end of the last batch's wait to the report, for packets in flight.
 const LAST_BATCH_GRACE: Duration = Duration::from_millis(2800);

@@ -6,10 +6,10 @@ use bytes::Bytes;
 
 use super::cover::Covers;
 use super::lanes::Lanes;
-use super::ledger::EntryBatch;
 use crate::blob::BlobId;
 use crate::certificate::BatchPosition;
 use crate::ids::BatchNumber;
+use crate::ledger::entry::EntryBatch;
 
 #[derive(Debug)]
 pub(super) struct DecidedBatch {

@@ -1,6 +1,6 @@
 //! Signed answers to the question whether a batch holds a packet.
 
-use super::job::JobOutput;
+use super::JobOutput;
 use crate::api::{
     ExcludedStatement, IncludedStatement, InclusionQuery, InclusionResponse, Response,
 };

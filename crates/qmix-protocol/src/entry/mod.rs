@@ -12,10 +12,7 @@ mod batches;
 mod cover;
 mod epoch_timer;
 mod inclusion;
-mod job;
 mod lanes;
-mod ledger;
-mod message;
 pub mod opening;
 mod record;
 mod resends;
@@ -26,15 +23,14 @@ mod view;
 
 use bytes::Bytes;
 
-pub use archive::{ArchiveRequest, ArchiveResponse};
+pub use crate::job::EntryOutput as JobOutput;
+pub use crate::ledger::entry::{EntryBatch, EntryLedger, EntryReport, EpochStage, EpochVote};
+pub use crate::message::entry::{ArchiveRequest, ArchiveResponse, Message};
 pub use cover::{CoverKey, CoverSlot, CoverStatement, RevealedCover, build_cover_packets};
-pub use job::JobOutput;
 pub use lanes::{
     Block, BlockCertificate, BlockHeader, LaneRange, LaneTip, MAX_BLOCK_PACKET_COUNT,
     MAX_UNBATCHED_BLOCK_COUNT,
 };
-pub use ledger::{EntryBatch, EntryLedger, EntryReport, EpochStage, EpochVote};
-pub use message::Message;
 pub use view::View;
 
 use self::activity::Activity;

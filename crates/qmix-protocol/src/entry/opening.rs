@@ -5,19 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::{BlsSignature, Digest};
+use qmix_crypto::Digest;
 
 use crate::api::ReceiptStatement;
 use crate::committee::{Certificate, CertificateCollector};
 use crate::context::Context;
 use crate::ids::{Epoch, MemberIndex, MemberSet};
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct OpeningSignature {
-    pub epoch: Epoch,
-    pub signature: BlsSignature,
-}
+pub use crate::message::entry::OpeningSignature;
 
 #[derive(Debug, Default)]
 pub struct EpochOpening {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use super::message::Message;
+use super::Message;
 use crate::context::Context;
 use crate::ids::{MemberIndex, MemberSet, Time};
 

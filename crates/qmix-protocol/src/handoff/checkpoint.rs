@@ -1,21 +1,8 @@
 //! A self-verifying snapshot of a group.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::certificate::{AcceptanceCertificate, BatchCertificate};
+use super::Checkpoint;
 use crate::context::Context;
 use crate::ids::BatchNumber;
-use crate::ledger::Ledger;
-
-/// Proves that the group needs the packets of no batch up to this one.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Checkpoint {
-    pub certificate: BatchCertificate,
-    /// The next group's acceptance of the batch; `None` at the exit.
-    pub acceptance: Option<AcceptanceCertificate>,
-    /// The ledger after the batch.
-    pub ledger: Ledger,
-}
 
 impl Checkpoint {
     pub fn batch(&self) -> BatchNumber {

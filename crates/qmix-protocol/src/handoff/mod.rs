@@ -8,40 +8,16 @@ mod checkpoint;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::BlsSignature;
 
 pub use acceptance::{ACCEPTANCE_WINDOW, Acceptor};
 pub use catch_up::CatchUp;
 pub use certification::Certifier;
-pub use checkpoint::Checkpoint;
 
-use crate::certificate::{
-    AcceptanceCertificate, AcceptanceStatement, BatchCertificate, BatchStatement,
-};
+pub use crate::message::handoff::{Checkpoint, Message};
+
+use crate::certificate::{AcceptanceCertificate, AcceptanceStatement, BatchCertificate};
 use crate::driver::{DiskState, RecordError, Table};
 use crate::ids::BatchNumber;
-
-/// Unless stated otherwise, a certificate in a message belongs to the sender's group.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Message {
-    BatchSignature {
-        statement: BatchStatement,
-        signature: BlsSignature,
-    },
-    BatchCertificate(BatchCertificate),
-    AcceptanceSignature {
-        statement: AcceptanceStatement,
-        signature: BlsSignature,
-    },
-    AcceptanceCertificate(AcceptanceCertificate),
-    /// The receiver's own group's certificate, for which the sender has dropped its data. A cheating
-    /// member may have assembled it and shown it only upstream.
-    ReturnedAcceptance(AcceptanceCertificate),
-    /// Asks for the certificates of past batches.
-    CertificateRequest(Vec<BatchNumber>),
-    CheckpointRequest,
-    Checkpoint(Box<Checkpoint>),
-}
 
 /// Key of a record in [`Table::Handoff`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -2,12 +2,11 @@
 //! status shows. Neither safety nor the path of a batch depends on this module.
 
 mod cascade;
-mod heartbeat;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use heartbeat::{CascadeHealth, Heartbeat, OwnState, Resources};
+pub use crate::message::heartbeat::{CascadeHealth, Heartbeat, OwnState, Resources};
 
 use crate::context::Context;
 use crate::ids::{GroupIndex, MemberSet, Peer, Time};

@@ -4,30 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::CoinPublicKey;
 
-use super::Message;
+use super::{CoinKeysStatement, KeysCertificate, Message};
 use crate::api::EpochKeys;
 use crate::certificate::EpochKeysCertificate;
-use crate::committee::{Certificate, Statement};
 use crate::context::Context;
 use crate::driver::{DiskState, RecordError, Table};
 use crate::ids::{Epoch, GroupIndex, Peer};
-
-/// The public keys of a group's coin, one per layer.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CoinKeysStatement(pub Vec<CoinPublicKey>);
-
-impl Statement for CoinKeysStatement {
-    const DOMAIN: &'static str = "qmix/coin-keys";
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum KeysCertificate {
-    /// It never leaves its group.
-    Coin(Certificate<CoinKeysStatement>),
-    Epoch(GroupIndex, EpochKeysCertificate),
-}
 
 /// The record key of a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

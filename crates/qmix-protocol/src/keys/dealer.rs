@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use qmix_crypto::BlsSignature;
 
 use super::Message;
-use super::dealing::{Dealing, DealingStatement};
 use super::secrets::SecretsFile;
 use crate::committee::{Certificate, CertificateCollector};
 use crate::context::Context;
 use crate::ids::{MemberIndex, MemberSet};
+use crate::ledger::dealing::{Dealing, DealingStatement};
 
 /// A dealer that lost its disk deals again, and its earlier dealings may still be decided.
 const MAX_DEALINGS_PER_DEALER: usize = 4;
@@ -38,8 +38,14 @@ impl Dealer {
             return;
         }
         let stored = secrets.iter_statements(self.generation, context.own_index()).next();
-        let statement = stored
-            .unwrap_or_else(|| secrets.insert_dealing(Dealing::generate(context, self.generation)));
+        let statement = stored.unwrap_or_else(|| {
+            secrets.insert_dealing(Dealing::generate(
+                &context.config.signer.committee,
+                context.own_index(),
+                self.generation,
+                &mut context.rng,
+            ))
+        });
         self.own_statement = Some(statement);
         let signature = context.signer().sign_bls(&statement);
         self.handle_confirmation(context, context.own_index(), statement, signature);

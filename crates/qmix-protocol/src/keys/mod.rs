@@ -16,8 +16,6 @@
 
 mod certificates;
 mod dealer;
-mod dealing;
-mod ledger;
 mod secrets;
 mod sharing;
 mod voting;
@@ -26,17 +24,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{
-    BlsSignature, CoinPublicKey, CoinSecret, CoinSigner, CoinVerifier, LayerPublicKey, LayerSecret,
+    CoinPublicKey, CoinSecret, CoinSigner, CoinVerifier, LayerPublicKey, LayerSecret,
 };
 
-pub use certificates::{CoinKeysStatement, KeysCertificate};
-pub use dealing::{Dealing, DealingStatement};
-pub use ledger::{KeyLedger, KeysReport};
-pub use secrets::{EpochSeed, LayerIndex, SecretsFile};
-pub use sharing::SharedSecrets;
-pub use voting::KeyVote;
+pub use secrets::{EpochSeed, SecretsFile};
+
+pub use crate::ledger::dealing::{Dealing, DealingStatement, LayerIndex};
+pub use crate::ledger::keys::{KeyLedger, KeysReport};
+pub use crate::message::keys::{
+    CoinKeysStatement, KeyVote, KeysCertificate, Message, SharedSecrets,
+};
 
 use crate::api::{EpochKeys, MemberStatus};
 use crate::certificate::EpochKeysStatement;
@@ -44,32 +42,16 @@ use crate::context::Context;
 use crate::driver::{DiskState, RecordError, Table};
 use crate::forgers::Forgers;
 use crate::ids::{Epoch, MemberIndex, MemberSet, Peer, Time};
+use crate::ledger::dealing::iter_held_layers;
+use crate::ledger::keys::{Seeding, find_seeding, prune_seedings};
 use certificates::CertificateStore;
 use dealer::Dealer;
-use ledger::{Seeding, find_seeding, prune_seedings};
-use secrets::iter_held_layers;
 use voting::KeyVoting;
 
 /// Time between repetitions of an unanswered dealing, vote or request.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Minimum time between two answers to one member's requests for secrets.
 const MIN_SHARING_INTERVAL: Duration = Duration::from_millis(250);
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Message {
-    /// The receiver's part of the sender's dealing.
-    Dealing(Box<Dealing>),
-    Confirmation {
-        statement: DealingStatement,
-        signature: BlsSignature,
-    },
-    CoinVote(Box<KeyVote<CoinPublicKey, CoinKeysStatement>>),
-    EpochVote(Epoch, Box<KeyVote<LayerPublicKey, EpochKeysStatement>>),
-    /// The only message that is accepted from the downstream group.
-    Certificate(Box<KeysCertificate>),
-    SecretsRequest,
-    Secrets(Box<SharedSecrets>),
-}
 
 /// The keys of one epoch, indexed by layer; `None` for a layer that the member does not hold.
 pub type LayerSecrets = Arc<Vec<Option<LayerSecret>>>;

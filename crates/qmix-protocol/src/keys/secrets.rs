@@ -4,52 +4,19 @@ use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::{LayerContext, LayerSecret, LayerSeed, hash_bytes};
-use zeroize::Zeroizing;
+use qmix_crypto::{LayerContext, LayerSecret, LayerSeed};
 
-use super::dealing::{Dealing, DealingStatement};
-use super::ledger::Seeding;
 use crate::committee::Committee;
 use crate::context::Context;
 use crate::driver::{Action, Secrets};
 use crate::ids::{Epoch, MemberIndex};
+use crate::ledger::dealing::{
+    Dealing, DealingStatement, LayerIndex, encode_secret, hash_secret, holds_layer,
+    iter_held_layers,
+};
+use crate::ledger::keys::Seeding;
 
 const FORMAT_VERSION: u8 = 1;
-
-/// Position of a layer in peeling order.
-pub type LayerIndex = u8;
-
-/// Returns whether `layer` exists and `member` holds it.
-pub(super) fn holds_layer(committee: &Committee, member: MemberIndex, layer: LayerIndex) -> bool {
-    usize::from(layer) < committee.layout.layer_count()
-        && committee.get_holders(layer.into()).contains(member)
-}
-
-pub(super) fn iter_held_layers(
-    committee: &Committee,
-    member: MemberIndex,
-) -> impl Iterator<Item = LayerIndex> {
-    (0..committee.layout.layer_count() as LayerIndex)
-        .filter(move |&layer| holds_layer(committee, member, layer))
-}
-
-/// Encodes `value` without leaving copies in freed memory.
-fn encode_secret(value: &impl BorshSerialize) -> Zeroizing<Vec<u8>> {
-    let length = borsh::object_length(value).expect("secrets have fewer than 2^32 elements");
-    let mut bytes = Zeroizing::new(Vec::with_capacity(length));
-    value.serialize(&mut *bytes).expect("writing to a vector cannot fail");
-    bytes
-}
-
-/// Hashes a secret `value` together with the network, cascade and group.
-pub(super) fn hash_secret(
-    domain: &str,
-    committee: &Committee,
-    value: &impl BorshSerialize,
-) -> [u8; 32] {
-    let bytes = encode_secret(&(committee.network, committee.cascade, committee.group, value));
-    hash_bytes(domain, &bytes).0
-}
 
 /// A layer's seed at the earliest epoch for which the member can still derive the key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -3,28 +3,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{CoinSecret, LayerSeed};
 
-use super::Keys;
-use super::dealing::Dealing;
-use super::ledger::find_seeding;
-use super::secrets::{EpochSeed, LayerIndex, holds_layer, iter_held_layers};
+use super::secrets::EpochSeed;
+use super::{Keys, SharedSecrets};
 use crate::certificate::EpochKeysCertificate;
 use crate::context::Context;
 use crate::ids::{Epoch, MemberIndex};
+use crate::ledger::dealing::{Dealing, LayerIndex, holds_layer, iter_held_layers};
+use crate::ledger::keys::find_seeding;
 
 /// Bound on the certificates that one message makes its receiver verify.
 const MAX_SHARED_EPOCH_COUNT: usize = 8;
-
-/// The sender's secrets of the layers that the receiver holds too.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct SharedSecrets {
-    pub dealings: Vec<Dealing>,
-    /// Seeds, grouped under the certificate of the epoch that they are at.
-    pub seeds: Vec<(EpochKeysCertificate, BTreeMap<LayerIndex, LayerSeed>)>,
-    pub coin_seeds: BTreeMap<LayerIndex, LayerSeed>,
-}
 
 impl Keys {
     /// Returns whether a seed or coin seed of a decided seeding is missing.

@@ -2,21 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::BlsSignature;
-
+use super::KeyVote;
 use crate::committee::{Certificate, CertificateCollector, Committee, Statement};
 use crate::context::Context;
 use crate::ids::MemberIndex;
-
-/// One member's view of a set of public keys `K`, which statement `S` lists.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct KeyVote<K, S> {
-    /// Indexed by layer: the keys that the member derived itself.
-    pub keys: Vec<Option<K>>,
-    /// Present once f+1 holders agree on each of the other keys.
-    pub signature: Option<(S, BlsSignature)>,
-}
 
 #[derive(Debug)]
 pub(super) struct KeyVoting<K, S> {

@@ -5,17 +5,9 @@ use qmix_crypto::{LayerLayout, LayerSecret, Peeler, gather_chunks, sort_packets}
 use rayon::prelude::*;
 
 use crate::blob::{Blob, CHUNK_PACKET_COUNT};
+use crate::fragment::Fragment;
 use crate::ids::MemberIndex;
-use crate::transfer::Fragment;
-
-/// What a member keeps of its run of consecutive layers on one slice.
-#[derive(Debug, Default)]
-pub struct RunResult {
-    /// Its fragment of each step that another member joins.
-    pub fragments: Vec<(u8, Fragment)>,
-    /// The slice's output, if the run ends with the group's last layer.
-    pub output: Option<Bytes>,
-}
+use crate::job::RunResult;
 
 /// Takes `packets` through the layers of `secrets`, and encodes each step while it is in cache.
 pub fn compute_run(

@@ -15,50 +15,22 @@ use bytes::Bytes;
 use qmix_crypto::Digest;
 
 pub use history::History;
-pub use layers::{RunResult, compute_run};
-pub use output::{Attestation, OutputSummary};
+pub use layers::compute_run;
 pub use slices::cut_slices;
+
+pub use crate::job::{MixingOutput as JobOutput, RunResult};
+pub use crate::message::attestation::{Attestation, OutputSummary};
 
 use crate::blob::{Blob, BlobId};
 use crate::certificate::{BatchPosition, BatchStatement};
 use crate::context::Context;
 use crate::driver::{Action, DiskState};
-use crate::ids::{BatchNumber, Epoch, MemberIndex};
+use crate::ids::{BatchNumber, MemberIndex};
 use crate::keys::Keys;
 use crate::transfer::{Fragment, Missing, ObjectId, Part, Transfers};
 use crate::window::{is_in_window, is_output_retained};
 use batch::Batch;
 use output::Output;
-
-#[derive(derive_more::Debug)]
-pub enum JobOutput {
-    Filtered {
-        batch: BatchNumber,
-        hashes: Blob,
-        #[debug(skip)]
-        slices: Vec<Vec<Bytes>>,
-    },
-    Peeled {
-        batch: BatchNumber,
-        slice: u8,
-        #[debug(skip)]
-        result: RunResult,
-    },
-    Merged {
-        batch: BatchNumber,
-        output: Blob,
-        fragment: Fragment,
-    },
-    Indexed {
-        batch: BatchNumber,
-        digest: Digest,
-        bucket_root: Digest,
-    },
-    Archived {
-        epoch: Epoch,
-        hashes: Blob,
-    },
-}
 
 /// The parts of a batch statement that mixing yields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

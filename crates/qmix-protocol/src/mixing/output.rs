@@ -2,30 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::Digest;
 
-use super::JobOutput;
+use super::{Attestation, JobOutput, OutputSummary};
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::driver::{Action, Job, Work};
 use crate::ids::{BatchNumber, MemberIndex};
 use crate::mailbox::compute_bucket_root;
 use crate::transfer::Fragment;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OutputSummary {
-    pub digest: Digest,
-    pub packet_count: u32,
-}
-
-/// States that a holder of the last layer computed this output from trusted steps. It is not signed:
-/// it travels on an authenticated link and is never forwarded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Attestation {
-    pub batch: BatchNumber,
-    pub summary: OutputSummary,
-}
 
 #[derive(Debug, Default)]
 pub struct Output {

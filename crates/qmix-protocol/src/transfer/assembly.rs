@@ -7,9 +7,10 @@ use qmix_crypto::{Chunk, LayerLayout};
 use rayon::prelude::*;
 
 use super::Header;
-use super::code::decode_chunk;
 use crate::blob::Blob;
+use crate::fragment::decode_chunk;
 use crate::ids::{MemberIndex, MemberSet};
+use crate::job::DecodingResult;
 
 /// The memory that a stored shard takes beyond its bytes.
 const SHARD_OVERHEAD_BYTES: usize = 128;
@@ -53,15 +54,6 @@ pub struct DecodingTask {
     layout: LayerLayout,
     header: Header,
     shards: Vec<(u32, Vec<(MemberIndex, Bytes)>)>,
-}
-
-#[derive(Debug)]
-pub struct DecodingResult {
-    header: Header,
-    /// The chunks that were tried, by index; `None` if too few of the shards were right.
-    chunks: Vec<(u32, Option<Chunk>)>,
-    skipped: Vec<u32>,
-    pub liars: MemberSet,
 }
 
 impl DecodingTask {

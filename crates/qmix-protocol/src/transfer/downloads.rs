@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::assembly::{Assembly, DecodingResult};
+use super::assembly::Assembly;
 use super::route::{Senders, get_senders, is_pushed};
 use super::{JobOutput, Message, Missing, ObjectId, Part};
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::driver::{Job, Work};
 use crate::ids::{BatchNumber, MemberIndex, Peer, Time};
+use crate::job::DecodingResult;
 use crate::window::{RETRY_INTERVAL, is_in_window};
 
 /// Time for which data in flight can arrive before the member fetches the object from its group.

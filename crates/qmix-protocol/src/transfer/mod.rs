@@ -5,17 +5,15 @@
 //! for a particular member.
 
 mod assembly;
-mod code;
 mod downloads;
-mod message;
 mod route;
 mod uploads;
 
 use std::collections::BTreeMap;
 
-pub use assembly::DecodingResult;
-pub use code::{Fragment, decode_chunk};
-pub use message::{ChunkSummary, Header, Message, ObjectId, Part};
+pub use crate::fragment::{Fragment, decode_chunk};
+pub use crate::job::TransferOutput as JobOutput;
+pub use crate::message::transfer::{ChunkSummary, Header, Message, ObjectId, Part};
 
 use crate::blob::Blob;
 use crate::context::Context;
@@ -45,12 +43,6 @@ impl Missing {
     pub fn certified(object: ObjectId) -> Self {
         Self { object, is_pushed: false, byte_count: 0 }
     }
-}
-
-#[derive(Debug)]
-pub enum JobOutput {
-    Encoded { object: ObjectId, fragment: Fragment },
-    Decoded { object: ObjectId, result: DecodingResult },
 }
 
 /// All downloads and uploads of a member.

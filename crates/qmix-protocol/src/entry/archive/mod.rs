@@ -6,24 +6,7 @@
 mod download;
 mod upload;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::Chunk;
-
 pub(super) use download::ArchiveDownloader;
 pub(super) use upload::ArchiveUploader;
 
-use crate::blob::Manifest;
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub enum ArchiveRequest {
-    Manifest,
-    Chunk { index: u32 },
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum ArchiveResponse {
-    Manifest(Manifest),
-    Chunk(Chunk),
-    /// The sender lacks the archive, or cannot read it.
-    Unavailable,
-}
+use crate::message::entry::{ArchiveRequest, ArchiveResponse};

@@ -1,16 +1,18 @@
 //! Building, certifying and storing the cover blocks of the next batches.
 
-mod block;
+mod packets;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use qmix_crypto::{Chunk, Digest, Signature};
 use rand::Rng;
 
-pub use block::{CoverKey, CoverSlot, CoverStatement, RevealedCover, build_cover_packets};
+pub use packets::build_cover_packets;
 
-use super::job::JobOutput;
-use super::message::Message;
+pub use crate::ledger::cover::{CoverKey, CoverSlot, CoverStatement, RevealedCover};
+
+use super::JobOutput;
+use super::Message;
 use super::record::{Key, Record};
 use super::resends::TooFarAhead;
 use super::view::View;

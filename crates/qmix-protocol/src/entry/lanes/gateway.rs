@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use qmix_crypto::{BlsSignature, Digest, MerkleTree, Signature};
 
-use super::block::{BlockCertificate, LaneTip, MAX_BLOCK_PACKET_COUNT, VerifiedBlock};
 use super::lane::{Lane, MAX_UNBATCHED_BLOCK_COUNT};
 use crate::api::{LaneReceipt, ReceiptStatement, Refusal, RefusalReason, Response, SubmitResponse};
 use crate::committee::{CertificateCollector, SignatureSet};
 use crate::context::Context;
 use crate::driver::{Action, RequestId};
-use crate::entry::message::Message;
+use crate::entry::Message;
 use crate::ids::{MemberIndex, MemberSet, Time};
+use crate::ledger::block::{BlockCertificate, LaneTip, MAX_BLOCK_PACKET_COUNT, VerifiedBlock};
 
 /// Minimum time between two blocks, unless the second one is full.
 const BLOCK_INTERVAL: Duration = Duration::from_millis(150);

@@ -7,13 +7,13 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use qmix_crypto::Digest;
 
-use super::block::{
-    Block, BlockCertificate, BlockHeader, LaneTip, VerifiedBlock, VerifiedCertificate,
-};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::entry::record::{Key, Record};
 use crate::ids::{Epoch, MemberIndex};
+use crate::ledger::block::{
+    Block, BlockCertificate, BlockHeader, LaneTip, VerifiedBlock, VerifiedCertificate,
+};
 use crate::transfer::ObjectId;
 
 /// Cap on the blocks of one lane that are not in a batch yet.

@@ -5,14 +5,15 @@
 //! or will do so, as will each of its reports until then. The 2f+1 signers of a receipt and the
 //! 2f+1 reporters of a batch share an honest member, so no leader can leave a saved packet out.
 
-mod block;
 mod epoch;
 mod gateway;
 mod lane;
 
 use std::collections::BTreeMap;
 
-pub use block::{Block, BlockCertificate, BlockHeader, LaneRange, LaneTip, MAX_BLOCK_PACKET_COUNT};
+pub use crate::ledger::block::{
+    Block, BlockCertificate, BlockHeader, LaneRange, LaneTip, MAX_BLOCK_PACKET_COUNT,
+};
 pub(super) use epoch::{EpochLanes, Phase};
 pub(super) use gateway::{build_refusal, respond_to_submit};
 pub use lane::MAX_UNBATCHED_BLOCK_COUNT;

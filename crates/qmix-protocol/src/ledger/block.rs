@@ -9,7 +9,7 @@ use qmix_crypto::{Chunk, Digest, MerkleTree, hash_packet, hash_value};
 use crate::api::ReceiptStatement;
 use crate::blob::{Blob, BlobId};
 use crate::committee::{Committee, SignatureSet, Statement};
-use crate::context::encode;
+use crate::encoding::encode;
 use crate::ids::{Epoch, MemberIndex};
 
 /// Upper bound on the packets of one block: about 1 MB in a cascade of 3 groups.
@@ -98,12 +98,12 @@ impl Block {
         Self { header, packets: Chunk::new(packets) }
     }
 
-    pub(super) fn count_packets(&self, packet_length: usize) -> u64 {
+    pub(crate) fn count_packets(&self, packet_length: usize) -> u64 {
         (self.packets.bytes().len() / packet_length) as u64
     }
 
     /// Requires 1 to [`MAX_BLOCK_PACKET_COUNT`] whole packets that match the header's root.
-    pub(super) fn verify(self, packet_length: usize) -> Option<VerifiedBlock> {
+    pub(crate) fn verify(self, packet_length: usize) -> Option<VerifiedBlock> {
         let bytes = self.packets.bytes();
         let is_valid = bytes.len().is_multiple_of(packet_length)
             && (1..=MAX_BLOCK_PACKET_COUNT).contains(&(bytes.len() / packet_length))
@@ -128,7 +128,7 @@ pub struct VerifiedBlock(Block);
 
 impl VerifiedBlock {
     /// Builds the member's own block from `packets` of the right length, keyed by their hashes.
-    pub(super) fn build(
+    pub(crate) fn build(
         epoch: Epoch,
         lane: MemberIndex,
         parent: LaneTip,
@@ -139,11 +139,11 @@ impl VerifiedBlock {
         (Self(Block::new(epoch, lane, parent, &tree, packets.concat().into())), tree)
     }
 
-    pub(super) fn header(&self) -> BlockHeader {
+    pub(crate) fn header(&self) -> BlockHeader {
         self.0.header
     }
 
-    pub(super) fn into_inner(self) -> Block {
+    pub(crate) fn into_inner(self) -> Block {
         self.0
     }
 }

@@ -7,9 +7,9 @@ use qmix_crypto::{Chunk, LayerLayout};
 use rayon::prelude::*;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
-use super::{ChunkSummary, Header};
 use crate::blob::Blob;
 use crate::ids::{MemberIndex, MemberSet};
+use crate::message::transfer::{ChunkSummary, Header};
 
 /// The block size of the Reed-Solomon library.
 const SHARD_ALIGNMENT_BYTES: usize = 64;

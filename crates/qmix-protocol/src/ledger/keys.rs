@@ -47,11 +47,11 @@ impl Seeding {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct KeyLedger {
     /// The epoch of the first undecided batch.
-    pub(super) epoch: Epoch,
+    pub(crate) epoch: Epoch,
     /// The directory versions in the certificates of `epoch` and of its successor.
-    pub(super) directory_versions: [u64; 2],
+    pub(crate) directory_versions: [u64; 2],
     /// The seeding of `epoch` and all later ones. Empty until the ceremony is decided.
-    pub(super) seedings: Vec<Seeding>,
+    pub(crate) seedings: Vec<Seeding>,
 }
 
 impl KeyLedger {
@@ -124,18 +124,18 @@ impl KeyLedger {
         }
     }
 
-    pub(super) fn get_first_unfixed_epoch(&self) -> Epoch {
+    pub(crate) fn get_first_unfixed_epoch(&self) -> Epoch {
         self.epoch.next().next()
     }
 }
 
 /// Removes the seedings that apply only to epochs before `first_epoch`.
-pub(super) fn prune_seedings(seedings: &mut Vec<Seeding>, first_epoch: Epoch) {
+pub(crate) fn prune_seedings(seedings: &mut Vec<Seeding>, first_epoch: Epoch) {
     let index = seedings.iter().rposition(|seeding| seeding.first_epoch <= first_epoch);
     seedings.drain(..index.unwrap_or(0));
 }
 
 /// Returns the seeding from which the keys of `epoch` derive.
-pub(super) fn find_seeding(seedings: &[Seeding], epoch: Epoch) -> Option<&Seeding> {
+pub(crate) fn find_seeding(seedings: &[Seeding], epoch: Epoch) -> Option<&Seeding> {
     seedings.iter().rfind(|seeding| seeding.first_epoch <= epoch)
 }

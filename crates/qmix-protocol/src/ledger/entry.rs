@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::block::{BlockCertificate, LaneRange, LaneTip};
 use super::cover::RevealedCover;
-use super::lanes::{BlockCertificate, LaneRange, LaneTip};
 use crate::certificate::BatchPosition;
 use crate::committee::Committee;
 use crate::directory::Parameters;

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{BlsSignature, Chunk, Signature};
 
-use super::archive::{ArchiveRequest, ArchiveResponse};
-use super::lanes::{Block, BlockCertificate, BlockHeader};
+use crate::blob::Manifest;
 use crate::ids::{BatchNumber, Epoch};
+use crate::ledger::block::{Block, BlockCertificate, BlockHeader};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -58,4 +58,24 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Block(_) | Self::Cover { .. } | Self::FetchedArchive { .. })
     }
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ArchiveRequest {
+    Manifest,
+    Chunk { index: u32 },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ArchiveResponse {
+    Manifest(Manifest),
+    Chunk(Chunk),
+    /// The sender lacks the archive, or cannot read it.
+    Unavailable,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OpeningSignature {
+    pub epoch: Epoch,
+    pub signature: BlsSignature,
 }

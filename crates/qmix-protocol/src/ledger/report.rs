@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::Signature;
 
+use super::entry::EntryReport;
+use super::keys::KeysReport;
 use crate::certificate::AcceptanceCertificate;
 use crate::committee::Statement;
-use crate::entry::EntryReport;
 use crate::ids::{BatchNumber, MemberIndex, MemberSet};
-use crate::keys::KeysReport;
 
 /// One member's contribution to a batch. Its validity depends only on its bytes and on earlier
 /// decisions.

@@ -1,8 +1,15 @@
 //! Messages between members.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+pub mod agreement;
+pub mod attestation;
+pub mod entry;
+pub mod handoff;
+pub mod heartbeat;
+pub mod keys;
+pub mod recovery;
+pub mod transfer;
 
-use crate::{agreement, entry, handoff, health, keys, mixing, recovery, transfer};
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Upper bound on an encoded message for which [`Message::is_bulk`] is false.
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 512 << 10;
@@ -15,12 +22,12 @@ pub enum Message {
     Recovery(recovery::Message),
     Agreement(agreement::Message),
     Entry(entry::Message),
-    Opening(entry::opening::OpeningSignature),
+    Opening(entry::OpeningSignature),
     Keys(keys::Message),
-    Attestation(mixing::Attestation),
+    Attestation(attestation::Attestation),
     Transfer(transfer::Message),
     Handoff(Box<handoff::Message>),
-    Heartbeat(health::Heartbeat),
+    Heartbeat(heartbeat::Heartbeat),
     /// Asks the receiver to resend: the sender may have dropped its messages, as it does at start.
     Resynchronize,
 }

@@ -1,15 +1,23 @@
-//! The state that a group's decisions determine.
+//! The values that a group decides, and the state that they determine.
+
+pub mod block;
+pub mod cover;
+pub mod dealing;
+pub mod entry;
+pub mod keys;
+pub mod report;
+pub mod schedule;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{Digest, hash_value};
 
-use crate::agreement::Schedule;
+use self::entry::{EntryBatch, EntryLedger};
+use self::keys::KeyLedger;
+use self::report::{Report, ReportBody, Value};
+use self::schedule::Schedule;
 use crate::certificate::BatchPosition;
-use crate::context::MemberConfig;
-use crate::entry::{EntryBatch, EntryLedger};
+use crate::config::MemberConfig;
 use crate::ids::{BatchNumber, Epoch, GroupIndex};
-use crate::keys::KeyLedger;
-use crate::report::{Report, ReportBody, Value};
 
 /// Equal at all honest members of a group that have applied the same number of decisions.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,0 +1,122 @@
+//! Computations that run beside the member's thread, and their results.
+
+use std::fmt;
+
+use bytes::Bytes;
+use qmix_crypto::{Chunk, Digest};
+
+use crate::api::InclusionResponse;
+use crate::blob::{Blob, BlobId, Manifest};
+use crate::fragment::Fragment;
+use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, RequestId};
+use crate::ledger::cover::{CoverKey, CoverSlot};
+use crate::message::entry::ArchiveResponse;
+use crate::message::transfer::{Header, ObjectId};
+
+/// Read access to stored blobs, as the concatenation of their chunks.
+pub trait BlobReader {
+    fn get_blob_length(&self, id: BlobId) -> std::io::Result<u64>;
+    fn read_manifest(&self, id: BlobId) -> std::io::Result<Manifest>;
+    fn read_blob(&self, id: BlobId, offset: u64, buffer: &mut [u8]) -> std::io::Result<()>;
+}
+
+type JobFunction = dyn FnOnce(&dyn BlobReader) -> JobOutput + Send;
+
+/// The size of a job, from which a simulated driver derives its duration.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    /// The number of packets times the number of layers that they pass.
+    pub peeled_packet_count: usize,
+    pub wrapped_packet_count: usize,
+    /// The bytes that are hashed, coded or copied.
+    pub byte_count: usize,
+}
+
+/// A deterministic computation that is too slow for the member's thread. It may use rayon.
+pub struct Job {
+    /// Waiting jobs start in ascending order of this value.
+    pub priority: u64,
+    pub work: Work,
+    pub function: Box<JobFunction>,
+}
+
+impl Job {
+    /// The priority of a job that does not wait for layers, whose priority is their batch's number.
+    pub const URGENT: u64 = 0;
+    /// The priority of a job that no batch waits for. It does not wait for layers either.
+    pub const BACKGROUND: u64 = u64::MAX;
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Job(priority {})", self.priority)
+    }
+}
+
+#[derive(Debug, derive_more::From)]
+pub enum JobOutput {
+    Mixing(MixingOutput),
+    Entry(EntryOutput),
+    Transfer(TransferOutput),
+}
+
+#[derive(Debug)]
+pub enum EntryOutput {
+    Cover { slot: CoverSlot, key: CoverKey, ciphertext: Chunk },
+    Inclusion { id: RequestId, response: InclusionResponse },
+    ArchiveRead { member: MemberIndex, epoch: Epoch, response: ArchiveResponse },
+}
+
+#[derive(derive_more::Debug)]
+pub enum MixingOutput {
+    Filtered {
+        batch: BatchNumber,
+        hashes: Blob,
+        #[debug(skip)]
+        slices: Vec<Vec<Bytes>>,
+    },
+    Peeled {
+        batch: BatchNumber,
+        slice: u8,
+        #[debug(skip)]
+        result: RunResult,
+    },
+    Merged {
+        batch: BatchNumber,
+        output: Blob,
+        fragment: Fragment,
+    },
+    Indexed {
+        batch: BatchNumber,
+        digest: Digest,
+        bucket_root: Digest,
+    },
+    Archived {
+        epoch: Epoch,
+        hashes: Blob,
+    },
+}
+
+/// What a member keeps of its run of consecutive layers on one slice.
+#[derive(Debug, Default)]
+pub struct RunResult {
+    /// Its fragment of each step that another member joins.
+    pub fragments: Vec<(u8, Fragment)>,
+    /// The slice's output, if the run ends with the group's last layer.
+    pub output: Option<Bytes>,
+}
+
+#[derive(Debug)]
+pub enum TransferOutput {
+    Encoded { object: ObjectId, fragment: Fragment },
+    Decoded { object: ObjectId, result: DecodingResult },
+}
+
+#[derive(Debug)]
+pub struct DecodingResult {
+    pub header: Header,
+    /// The chunks that were tried, by index; `None` if too few of the shards were right.
+    pub chunks: Vec<(u32, Option<Chunk>)>,
+    pub skipped: Vec<u32>,
+    pub liars: MemberSet,
+}

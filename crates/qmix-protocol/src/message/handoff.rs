@@ -1,0 +1,42 @@
+//! Messages that certify, hand off and retire batches.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::BlsSignature;
+
+use crate::certificate::{
+    AcceptanceCertificate, AcceptanceStatement, BatchCertificate, BatchStatement,
+};
+use crate::ids::BatchNumber;
+use crate::ledger::Ledger;
+
+/// Unless stated otherwise, a certificate in a message belongs to the sender's group.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    BatchSignature {
+        statement: BatchStatement,
+        signature: BlsSignature,
+    },
+    BatchCertificate(BatchCertificate),
+    AcceptanceSignature {
+        statement: AcceptanceStatement,
+        signature: BlsSignature,
+    },
+    AcceptanceCertificate(AcceptanceCertificate),
+    /// The receiver's own group's certificate, for which the sender has dropped its data. A cheating
+    /// member may have assembled it and shown it only upstream.
+    ReturnedAcceptance(AcceptanceCertificate),
+    /// Asks for the certificates of past batches.
+    CertificateRequest(Vec<BatchNumber>),
+    CheckpointRequest,
+    Checkpoint(Box<Checkpoint>),
+}
+
+/// Proves that the group needs the packets of no batch up to this one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub certificate: BatchCertificate,
+    /// The next group's acceptance of the batch; `None` at the exit.
+    pub acceptance: Option<AcceptanceCertificate>,
+    /// The ledger after the batch.
+    pub ledger: Ledger,
+}
