@@ -1,134 +1,114 @@
-//! Measures how long bursts of chunks take between two hosts, and what they cost in CPU time.
+//! Measures how long bursts of shards take between hosts, and what they cost in CPU time.
 //!
-//! Start both ends with the same options, the receiver first:
+//! Each host runs a real relay and sends every burst to each other host. Start 2 to 7 of them
+//! together, with the same options apart from `--index`:
 //!
 //! ```text
 //! cargo build --release --example link_benchmark
-//! link_benchmark receiver --sender-ip A --receiver-ip B --port P
-//! link_benchmark sender --sender-ip A --receiver-ip B --port P
+//! link_benchmark --hosts A,B --port P --index 0
+//! link_benchmark --hosts A,B --port P --index 1
 //! ```
 
-mod link;
+mod member;
 
-use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU32;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use qmix_protocol::transfer::{self, ObjectId, Part};
-use qmix_protocol::{BatchNumber, Message};
+use qmix::devnet::NetworkSpec;
+use qmix_relay::{Environment, Relay, RelayConfig};
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
 
-/// 64 packets at the entry.
-const CHUNK_BYTES: usize = 208_000;
-/// The time for the pool to connect, and for the last acknowledgement to leave.
-const SETTLING_TIME: Duration = Duration::from_secs(3);
+use member::{Burst, BurstMember, Sample};
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Role {
-    Sender,
-    Receiver,
-}
+/// The time for the last bursts of all hosts to arrive.
+const DRAIN_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Parser)]
 struct Arguments {
-    role: Role,
-    #[arg(long, default_value = "127.0.0.1")]
-    sender_ip: IpAddr,
-    #[arg(long, default_value = "127.0.0.1")]
-    receiver_ip: IpAddr,
-    /// The first of four consecutive free ports
+    #[arg(long, required = true, value_delimiter = ',')]
+    hosts: Vec<IpAddr>,
+    /// This host's position in `--hosts`
+    #[arg(long)]
+    index: usize,
+    /// The first of 14 consecutive free ports
     #[arg(long)]
     port: u16,
-    #[arg(long, default_value_t = 100)]
-    burst_megabytes: usize,
+    #[arg(long)]
+    bandwidth_mbit: Option<NonZeroU32>,
+    /// The burst size of each series
+    #[arg(long, value_delimiter = ',', default_value = "1,10")]
+    burst_megabytes: Vec<usize>,
+    /// The number of bursts in each series
+    #[arg(long, default_value_t = 12)]
+    burst_count: usize,
     #[arg(long, default_value_t = 1500)]
     interval_ms: u64,
-    #[arg(long, default_value_t = 12)]
-    burst_count: u32,
+    /// The time before the first burst
+    #[arg(long, default_value_t = 10)]
+    idle_seconds: u64,
 }
 
-/// A connected link to the other end.
-struct Link {
-    outgoing: mpsc::UnboundedSender<Message>,
-    incoming: mpsc::UnboundedReceiver<Message>,
+impl Arguments {
+    fn write_config(&self, root: &Path) -> Result<RelayConfig> {
+        let spec = NetworkSpec {
+            seed: Default::default(),
+            group_count: 1,
+            bandwidth_mbit: self.bandwidth_mbit,
+            ..NetworkSpec::generate_default()
+        };
+        // The members beyond `hosts` exist only in the directory.
+        let hosts = self.hosts.iter().copied().cycle();
+        let addresses = hosts.zip((self.port..).step_by(2)).map(SocketAddr::from);
+        let relays = spec.list_relays();
+        let own_relay = relays[self.index];
+        spec.write_files(root, &relays.into_iter().zip(addresses).collect(), &[own_relay])?;
+        RelayConfig::load(&own_relay.get_config_path(root))
+    }
+
+    fn list_bursts(&self) -> Vec<Burst> {
+        let sizes = self.burst_megabytes.iter();
+        let sizes = sizes.flat_map(|&size| std::iter::repeat_n(size, self.burst_count));
+        let start_ms = (1000 * self.idle_seconds..).step_by(self.interval_ms as usize);
+        let starts = start_ms.map(Duration::from_millis);
+        sizes.zip(starts).map(|(megabytes, start)| Burst { megabytes, start }).collect()
+    }
 }
 
 #[tokio::main(worker_threads = 8)]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir()?;
-    let link = link::open_link(&arguments, directory.path()).await?;
-    let chunk_count = (arguments.burst_megabytes * 1_000_000).div_ceil(CHUNK_BYTES);
-    let start_cpu_seconds = read_cpu_seconds();
-    match arguments.role {
-        Role::Sender => send_bursts(&arguments, link, chunk_count).await?,
-        Role::Receiver => acknowledge_bursts(&arguments, link, chunk_count).await?,
-    }
-    let gigabytes = (chunk_count * CHUNK_BYTES) as f64 * f64::from(arguments.burst_count) / 1e9;
-    println!(
-        "cpu_seconds_per_gigabyte {:.2}",
-        (read_cpu_seconds() - start_cpu_seconds) / gigabytes
-    );
+    let config = arguments.write_config(directory.path())?;
+    let (bursts, host_count) = (arguments.list_bursts(), arguments.hosts.len());
+    let duration = bursts.last().map_or(Duration::ZERO, |burst| burst.start) + DRAIN_DURATION;
+    let megabytes = bursts.iter().map(|burst| burst.megabytes).sum::<usize>() * (host_count - 1);
+    let (sender, samples) = mpsc::channel();
+    let environment = Environment {
+        build_member: Arc::new(move |_, config| {
+            Box::new(BurstMember::new(config, host_count, bursts.clone(), sender.clone()))
+        }),
+        ..Environment::new(&config)
+    };
+    Relay::start(environment, config).await?.run_until(tokio::time::sleep(duration)).await?;
+    print_samples(samples.try_iter().collect());
+    let cpu_seconds = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?.as_secs_f64();
+    println!("CPU seconds per GB sent and received: {:.2}", 1e3 * cpu_seconds / megabytes as f64);
     Ok(())
 }
 
-fn read_cpu_seconds() -> f64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-}
-
-/// Prints the time from each burst's scheduled start to its acknowledgement.
-async fn send_bursts(arguments: &Arguments, mut link: Link, chunk_count: usize) -> Result<()> {
-    let chunk = bytes::Bytes::from(vec![7; CHUNK_BYTES]);
-    let (start, interval) = (Instant::now() + SETTLING_TIME, arguments.interval_ms);
-    let get_start_time = |burst: u64| start + Duration::from_millis(burst * interval);
-    let send = async {
-        for burst in 0..arguments.burst_count.into() {
-            sleep_until(get_start_time(burst)).await;
-            let object = ObjectId::Batch(BatchNumber(burst), Part::Hashes);
-            for index in 0..chunk_count as u32 {
-                let bytes = chunk.clone();
-                link.outgoing.send(transfer::Message::Shard { object, index, bytes }.into())?;
-            }
-        }
-        anyhow::Ok(())
-    };
-    let receive = async {
-        let mut seconds = BTreeMap::new();
-        while seconds.len() < arguments.burst_count as usize
-            && let Some(Message::Transfer(transfer::Message::Done {
-                object: ObjectId::Batch(batch, _),
-            })) = link.incoming.recv().await
-        {
-            seconds.insert(batch, get_start_time(batch.0).elapsed().as_secs_f64());
-        }
-        println!("burst_seconds {:.2?}", Vec::from_iter(seconds.values()));
-    };
-    tokio::join!(send, receive).0
-}
-
-async fn acknowledge_bursts(
-    arguments: &Arguments,
-    mut link: Link,
-    chunk_count: usize,
-) -> Result<()> {
-    let mut counts = BTreeMap::<_, usize>::new();
-    let mut remaining_count = arguments.burst_count;
-    while remaining_count > 0
-        && let Some(Message::Transfer(transfer::Message::Shard { object, .. })) =
-            link.incoming.recv().await
-    {
-        let count = counts.entry(object).or_default();
-        *count += 1;
-        if *count == chunk_count {
-            link.outgoing.send(transfer::Message::Done { object }.into())?;
-            remaining_count -= 1;
-        }
+/// Prints the seconds from each burst's scheduled start to its acknowledgement.
+fn print_samples(mut samples: Vec<Sample>) {
+    samples.sort_by_key(|sample| (sample.peer, sample.burst.start));
+    let get_series = |sample: &Sample| (sample.peer.member, sample.burst.megabytes);
+    for series in samples.chunk_by(|left, right| get_series(left) == get_series(right)) {
+        let (host, megabytes) = get_series(&series[0]);
+        let seconds: Vec<_> = series.iter().map(|sample| sample.duration.as_secs_f64()).collect();
+        let mean = seconds.iter().sum::<f64>() / seconds.len() as f64;
+        println!("to {host}, {megabytes} MB: mean {mean:.2} of {seconds:.2?}");
     }
-    sleep(SETTLING_TIME).await;
-    Ok(())
 }
