@@ -74,4 +74,9 @@ impl RelayConfig {
     pub fn save(&self, path: &Path) -> Result<()> {
         Ok(write_public_file(path, toml::to_string(self)?.as_bytes())?)
     }
+
+    pub(crate) fn get_thread_count(&self) -> usize {
+        let thread_count = self.thread_count.or(std::thread::available_parallelism().ok());
+        thread_count.map_or(1, NonZeroUsize::get)
+    }
 }

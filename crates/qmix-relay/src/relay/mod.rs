@@ -5,7 +5,6 @@ pub(crate) mod handle;
 pub(crate) mod services;
 
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -174,8 +173,7 @@ async fn wait_for_directory(
 
 /// Builds the process's thread pools for `config`. Call it once, before any use of rayon.
 fn build_runtime(config: &RelayConfig) -> Result<tokio::runtime::Runtime> {
-    let thread_count = config.thread_count.or(std::thread::available_parallelism().ok());
-    let thread_count = thread_count.map_or(1, NonZeroUsize::get);
+    let thread_count = config.get_thread_count();
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
     pool.thread_name(|_| "compute".into()).build_global()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();

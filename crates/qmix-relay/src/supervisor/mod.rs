@@ -1,5 +1,6 @@
 //! Starts and stops members as the directory changes.
 
+mod capacity;
 pub(crate) mod invalid_state;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use crate::gossip::Gossip;
 use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
 use crate::storage::MemberStorage;
+use crate::supervisor::capacity::Workload;
 use crate::supervisor::invalid_state::{check_peer_quorum, is_caused_by_invalid_state};
 use crate::transport::{Transport, list_members};
 
@@ -195,6 +197,10 @@ impl Supervisor {
             scope.spawn_task(buckets.clone().run());
         }
         let inputs = Arc::new(InputQueue::default());
+        let layout = config.signer.committee.layout;
+        let capacity = Workload::new(layout, position.group.index(), cascade.groups.len())
+            .measure_capacity(self.config.bandwidth_mbit, self.config.get_thread_count());
+        inputs.push_local(Input::Capacity(capacity));
         let transport = Arc::new(Transport::start(scope, &services, &inputs, cascade, position));
         let parts = DriverParts {
             scope: scope.clone(),
