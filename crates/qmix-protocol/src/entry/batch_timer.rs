@@ -78,12 +78,11 @@ impl BatchTimer {
     pub fn is_report_due(&mut self, context: &mut Context, demand: &Demand) -> bool {
         match demand.stage {
             EpochStage::Active | EpochStage::Inactive => {
-                self.is_wait_over(context, demand, demand.min_interval)
+                self.is_wait_over(context, demand, Duration::ZERO)
             }
             EpochStage::LastInactiveBatch => true,
             EpochStage::LastBatch | EpochStage::LastActiveBatch => {
-                let min_interval = demand.min_interval.saturating_sub(ADVERTISEMENT_DELAY);
-                if self.is_wait_over(context, demand, min_interval) {
+                if self.is_wait_over(context, demand, ADVERTISEMENT_DELAY) {
                     self.closing_since.get_or_insert(context.now);
                 }
                 let grace = LAST_BATCH_GRACE.min(get_max_wait(context));
@@ -93,9 +92,11 @@ impl BatchTimer {
     }
 
     /// A gateway can withhold a certificate until a batch of its choice. So only the number of
-    /// packets shortens the wait of a batch that takes packets.
-    fn is_wait_over(&self, context: &mut Context, demand: &Demand, min_interval: Duration) -> bool {
-        let max_wait = get_max_wait(context);
+    /// packets shortens the wait of a batch that takes packets. The wait ends sooner by `overrun`,
+    /// the time for which sources still build packets for the batch afterwards.
+    fn is_wait_over(&self, context: &mut Context, demand: &Demand, overrun: Duration) -> bool {
+        let min_interval = demand.min_interval.saturating_sub(overrun);
+        let max_wait = get_max_wait(context).saturating_sub(overrun);
         context.is_due(self.last_report_at + min_interval)
             && (demand.is_full
                 || self.waiting_since.is_some_and(|since| context.is_due(since + max_wait))

@@ -48,7 +48,7 @@ use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
 use crate::driver::{DiskState, Event, RecordError, RequestId};
-use crate::ids::{BatchNumber, Epoch, MemberIndex, Time};
+use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Time};
 use crate::report::{Report, ReportBody};
 use crate::transfer::ObjectId;
 
@@ -57,6 +57,8 @@ pub struct Entry {
     own_index: MemberIndex,
     /// The first undecided batch after the key ceremony.
     open: BatchPosition,
+    /// The members whose report for `open` is known.
+    reporters: MemberSet,
     activity: Activity,
     admission: Admission,
     lanes: Lanes,
@@ -86,6 +88,7 @@ impl Entry {
         let mut entry = Self {
             own_index: context.own_index(),
             open: ledger.get_position(next_batch.max(BatchNumber::CEREMONY.next())),
+            reporters: MemberSet::EMPTY,
             activity: Activity::new(context, ledger),
             admission: Admission::new(context),
             lanes: Lanes::new(packet_length, first_voting_batch),
@@ -131,8 +134,14 @@ impl Entry {
             lanes.poll_receipts(context);
             lanes.gateway.expire_requests(context, view.unavailable.as_ref());
         }
-        let waiting_count = self.lanes.get_open_epoch().count_waiting_packets();
-        self.batch_timer.update_waiting(context.now, waiting_count > 0);
+        // Without a quorum of reports, the batch may not start for a long time. A gateway could get
+        // receipts for blocks that it hides from the later reporters, which would then wait twice.
+        if self.reporters.contains(self.own_index)
+            && self.reporters.len() < context.committee().quorum_size()
+        {
+            self.lanes.get_or_create_epoch(context, self.open.epoch).forward_certificates(context);
+        }
+        self.batch_timer.update_waiting(context.now, self.lanes.has_waiting_packets());
         self.covers.poll(context, view, self.open);
         self.archive_downloader.poll(context, view.filter, peers);
         self.archive_uploader.poll(context);
@@ -189,6 +198,11 @@ impl Entry {
                     && let Some(lanes) = self.lanes.find_epoch(certificate.header.epoch)?
                 {
                     lanes.handle_receipt_request(context, &certificate, &ancestors)?;
+                }
+            }
+            Message::Certificate(certificate) => {
+                if let Some(lanes) = self.lanes.find_epoch(certificate.header.epoch)? {
+                    lanes.adopt_certificate(context, &certificate);
                 }
             }
             Message::ReceiptShare { epoch, height, signature } => {
@@ -392,7 +406,7 @@ impl Entry {
         other_report_count: usize,
     ) -> Option<EntryReport> {
         let (open, activity, admission) = (self.open, &self.activity, &self.admission);
-        let lanes = self.lanes.get_open_epoch();
+        let lanes = self.lanes.get_or_create_epoch(context, open.epoch);
         // Without the next epoch's keys, sources could build no packets after the last batch.
         let is_flagged = !open.is_last_of_epoch
             && view.epoch_keys.contains_key(&open.epoch.next())
@@ -416,8 +430,9 @@ impl Entry {
             || (!admission.is_pipeline_full() && self.batch_timer.is_report_due(context, &demand));
         let cover = is_due.then(|| self.covers.reveal_cover(context, open))??;
         let vote = EpochVote::new(activity.is_active(), is_flagged);
-        let report = EntryReport { certificates: lanes.list_waiting_certificates(), cover, vote };
+        let report = EntryReport { certificates: lanes.report_certificates(), cover, vote };
         self.batch_timer.handle_report(context.now);
+        self.reporters.insert(self.own_index);
         if open.is_last_of_epoch {
             self.lanes.seal_open_epoch(context);
         }
@@ -427,6 +442,7 @@ impl Entry {
     /// Adopts the certificates of a valid report for the open batch.
     pub fn handle_report(&mut self, context: &mut Context, report: &Report) {
         let ReportBody::Entry(body) = &report.body else { return };
+        self.reporters.insert(report.member);
         self.covers.require_block(&body.cover.statement);
         for certificate in &body.certificates {
             if let Ok(Some(lanes)) = self.lanes.find_epoch(certificate.header.epoch) {
@@ -463,6 +479,7 @@ impl Entry {
         self.batch_timer.handle_batch_opened(context.now);
         self.epoch_timer.handle_batch_opened(context, ledger.epoch != self.open.epoch);
         self.open = ledger.get_position(batch);
+        self.reporters = MemberSet::EMPTY;
         self.update_activity(context, |activity, _| activity.handle_batch_opened(ledger));
         self.lanes.handle_batch_opened(context, self.open, ledger.first_batch);
         self.resends.request_dropped_messages(context);

@@ -23,6 +23,8 @@ pub enum Message {
         certificate: BlockCertificate,
         ancestors: Vec<BlockHeader>,
     },
+    /// A certificate of another member's lane that came too late for the sender's report.
+    Certificate(BlockCertificate),
     /// A signature on the receipt statement for `height` of the receiver's lane.
     ReceiptShare {
         epoch: Epoch,

@@ -105,9 +105,17 @@ impl EpochLanes {
     }
 
     /// Returns the highest certificate of each lane that has one outside the decided batches.
-    pub fn list_waiting_certificates(&self) -> Vec<BlockCertificate> {
-        let lanes = self.lanes.iter().filter(|lane| lane.get_certified_tip() != lane.decided);
-        lanes.filter_map(|lane| lane.certificate.clone()).collect()
+    pub fn report_certificates(&mut self) -> Vec<BlockCertificate> {
+        self.lanes.iter_mut().filter_map(|lane| lane.announce_certificate(0)).collect()
+    }
+
+    /// Broadcasts the certificates that arrived after the member's report.
+    pub fn forward_certificates(&mut self, context: &mut Context) {
+        for lane in self.lanes.iter_mut().filter(|lane| lane.owner != self.own_index) {
+            if let Some(certificate) = lane.announce_certificate(lane.announced_height) {
+                context.broadcast(Message::Certificate(certificate));
+            }
+        }
     }
 
     /// Returns whether every block of the decided `ranges` is fsynced.
@@ -157,7 +165,7 @@ impl EpochLanes {
     }
 
     /// Adopts a certificate of this epoch, and returns its lane if it is valid.
-    fn adopt_certificate(
+    pub fn adopt_certificate(
         &mut self,
         context: &mut Context,
         certificate: &BlockCertificate,

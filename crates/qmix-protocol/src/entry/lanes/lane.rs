@@ -52,6 +52,8 @@ pub struct Lane {
     signed_receipts: BTreeSet<u64>,
     /// The highest height that a report named.
     pub reported_height: u64,
+    /// The highest certificate that this member has reported or forwarded.
+    pub announced_height: u64,
     /// Fetched blocks that the certified chain does not reach yet, by height and digest.
     fetched_blocks: BTreeMap<(u64, Digest), VerifiedBlock>,
 }
@@ -73,6 +75,7 @@ impl Lane {
             requested_receipts: BTreeSet::new(),
             signed_receipts: BTreeSet::new(),
             reported_height: 0,
+            announced_height: 0,
             fetched_blocks: BTreeMap::new(),
         }
     }
@@ -228,6 +231,15 @@ impl Lane {
             self.restore_record(self.acknowledged, Some(BlockCertificate::clone(&certificate)));
             self.write_record(context);
         }
+    }
+
+    /// Returns the lane's certificate for a broadcast, if it is in no batch and above `height`.
+    pub fn announce_certificate(&mut self, height: u64) -> Option<BlockCertificate> {
+        self.announced_height = self.certified.height;
+        self.certificate
+            .as_ref()
+            .filter(|_| self.certified.height > height.max(self.decided.height))
+            .cloned()
     }
 
     /// Logs and returns the fsynced child of the head, if it is well-formed and `try_admit` accepts

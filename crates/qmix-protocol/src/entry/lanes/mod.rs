@@ -78,6 +78,11 @@ impl Lanes {
         self.epochs.values().map(|epoch| epoch.count_unbatched_packets(owner)).sum()
     }
 
+    /// Returns whether certified packets of this epoch or the next one wait for a batch.
+    pub fn has_waiting_packets(&self) -> bool {
+        self.epochs.range(self.open_epoch..).any(|(_, epoch)| epoch.count_waiting_packets() > 0)
+    }
+
     pub fn iter_missing(&self) -> impl Iterator<Item = ObjectId> {
         self.epochs.values().flat_map(|epoch| &epoch.lanes).flat_map(Lane::iter_missing)
     }

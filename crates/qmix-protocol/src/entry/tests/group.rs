@@ -451,18 +451,34 @@ impl Group {
     }
 
     fn poll_node(&mut self, index: usize) {
-        let (view, batch) = (build_view!(self), self.get_open_position().number);
-        let Node { context, entry, disk, inputs, pending_blobs, first_voting_batch, .. } =
-            &mut self.nodes[index];
+        let view = build_view!(self);
+        let Node { context, entry, disk, inputs, pending_blobs, .. } = &mut self.nodes[index];
         for (id, blob) in pending_blobs.drain(..) {
             disk.blobs.insert(id, blob);
             entry.handle_blob_stored(context, id);
         }
         entry.poll(context, &view);
+        while let Some((batch, buffers)) = entry.pop_input() {
+            let packet_length = self.committee.layout.get_packet_length(1);
+            let packets = buffers.iter().flat_map(|buffer| buffer.chunks(packet_length));
+            inputs.insert(batch, packets.map(hash_packet).collect());
+        }
+        self.poll_report(index, self.reports.len());
+    }
+
+    /// Makes the member report as if all others had.
+    pub fn force_report(&mut self, index: usize) {
+        self.poll_report(index, MEMBER_COUNT - 1);
+        assert!(self.reports.contains_key(&MemberIndex(index as u8)), "its cover is not certified");
+    }
+
+    fn poll_report(&mut self, index: usize, other_report_count: usize) {
+        let (view, batch) = (build_view!(self), self.get_open_position().number);
+        let Node { context, entry, first_voting_batch, .. } = &mut self.nodes[index];
         let member = context.own_index();
         if batch >= *first_voting_batch
             && !self.reports.contains_key(&member)
-            && let Some(body) = entry.poll_report(context, &view, self.reports.len())
+            && let Some(body) = entry.poll_report(context, &view, other_report_count)
         {
             let directory_version = context.config.directory.version;
             let (suspects, keys) =
@@ -470,11 +486,6 @@ impl Group {
             let report = Report { batch, member, suspects, keys, body: ReportBody::Entry(body) };
             assert!(self.ledger.is_report_valid(&self.committee, &build_parameters(), &report));
             self.reports.insert(member, report);
-        }
-        while let Some((batch, slices)) = entry.pop_input() {
-            let packet_length = self.committee.layout.get_packet_length(1);
-            let packets = slices.iter().flat_map(|slice| slice.chunks(packet_length));
-            inputs.insert(batch, packets.map(hash_packet).collect());
         }
     }
 

@@ -4,4 +4,5 @@ mod drain;
 mod epochs;
 mod faults;
 mod group;
+mod latency;
 mod receipts;
