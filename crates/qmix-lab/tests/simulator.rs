@@ -11,7 +11,7 @@ fn fixed_seeds_pass_and_reach_every_agreement_path() {
     assert!(is_reached(|summary| summary.view_change_count > summary.coin_decision_count));
     assert!(is_reached(|summary| summary.coin_decision_count > 0));
     assert!(is_reached(|summary| summary.detected_rollback_count > 0));
-    assert!(is_reached(|summary| summary.cancelled_chunk_count > 0));
+    assert!(is_reached(|summary| summary.cancelled_shard_count > 0));
 }
 
 #[test]

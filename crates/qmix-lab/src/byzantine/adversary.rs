@@ -88,6 +88,10 @@ impl Adversary {
             .collect()
     }
 
+    pub fn is_colluder(&self, peer: Peer) -> bool {
+        peer.group == self.own_group() && self.colluders.contains(peer.member)
+    }
+
     /// Returns whether `peer` is among the f honest members that the colluders treat differently.
     /// Without them, the colluders can still form a quorum.
     pub fn is_victim(&self, peer: Peer) -> bool {

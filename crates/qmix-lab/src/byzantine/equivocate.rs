@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use qmix_crypto::Digest;
 use qmix_protocol::agreement::{self, Phase, ViewMessage};
-use qmix_protocol::blob::Manifest;
 use qmix_protocol::certificate::BatchStatement;
 use qmix_protocol::committee::{Certificate, MultiSignature, Statement};
 use qmix_protocol::report::Report;
-use qmix_protocol::transfer::{self, ObjectId, ObjectKind};
 use qmix_protocol::{BatchNumber, Input, MemberSet, Message, Peer, entry, handoff};
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::{
-    ReportPool, alter_chunk, alter_digest, alter_report, fork_block, send_proposal, send_votes,
+    ReportPool, alter_chunk, alter_digest, alter_report, forge_fragment, fork_block, send_proposal,
+    send_votes,
 };
 
 #[derive(Default)]
@@ -112,10 +111,10 @@ fn alter_handoff(adversary: &Adversary, message: handoff::Message) -> Option<Mes
             let statement = build_partial_statement(statement);
             BatchSignature { signature: signer.sign_bls(&statement), statement }
         }
-        BatchCertificate { certificate, .. } => {
+        BatchCertificate(certificate) => {
             let statement = build_partial_statement(certificate.statement.clone());
             let certificate = forge_certificate(adversary, &certificate, statement);
-            BatchCertificate { certificate, has_output: true }
+            BatchCertificate(certificate)
         }
         AcceptanceSignature { mut statement, .. } => {
             statement.digest = alter_digest(statement.digest);
@@ -162,13 +161,12 @@ impl Attack for Equivocate {
                 adversary.replace_message(entry::Message::Cover { epoch, batch, ciphertext })
             }
             Message::Handoff(message) => alter_handoff(adversary, *message),
-            Message::Transfer(transfer::Message::Manifest {
-                object: object @ ObjectId { kind: ObjectKind::Output(_), .. },
-                manifest: Manifest(mut digests),
-            }) => {
-                digests.pop();
-                let manifest = Manifest(digests);
-                adversary.replace_message(transfer::Message::Manifest { object, manifest })
+            Message::Transfer(ref original) if let Some(forged) = forge_fragment(original) => {
+                adversary.replace_message(forged)
+            }
+            Message::Attestation(mut attestation) => {
+                attestation.summary.digest = alter_digest(attestation.summary.digest);
+                adversary.replace_message(attestation)
             }
             _ => Some(message),
         }

@@ -5,20 +5,21 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use qmix_crypto::{Chunk, Signature};
-use qmix_protocol::blob::BlobId;
+use bytes::Bytes;
+use qmix_crypto::Signature;
 use qmix_protocol::committee::SignatureSet;
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::entry::{
     self, Block, BlockCertificate, BlockHeader, LaneTip, MAX_BLOCK_PACKET_COUNT,
     build_cover_packets,
 };
-use qmix_protocol::transfer::{self, ObjectId, ObjectKind};
+use qmix_protocol::transfer::{self, ObjectId, Part};
+use qmix_protocol::window::{BATCH_WINDOW, MAX_SLICE_COUNT};
 use qmix_protocol::{
     BatchNumber, Epoch, Input, MemberIndex, Message, Peer, Time, agreement, handoff,
 };
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::build_packet_tree;
@@ -26,7 +27,7 @@ use super::forgery::build_packet_tree;
 const INTERVAL: Duration = Duration::from_millis(10);
 /// The number of blocks that wait for acknowledgements at once.
 const MAX_UNCERTIFIED_BLOCK_COUNT: usize = 24;
-const JUNK_CHUNK_BYTES: usize = 512 << 10;
+const JUNK_SHARD_BYTES: usize = 512 << 10;
 
 /// The member's lane in one epoch, which the attack has taken over from the real member.
 #[derive(Default)]
@@ -38,9 +39,9 @@ struct FloodedLane {
 #[derive(Default)]
 pub(super) struct Flood {
     lanes: BTreeMap<Epoch, FloodedLane>,
-    /// A block that the peers hold, for requests that make them send data.
-    known_block: Option<BlobId>,
-    junk: Option<Chunk>,
+    /// Blocks that the peers hold and that the attack has not requested yet.
+    known_blocks: Vec<ObjectId>,
+    junk: Option<Bytes>,
     next_time: Time,
 }
 
@@ -97,44 +98,52 @@ impl Flood {
     }
 
     /// Sends every kind of request that makes a peer work or answer.
-    fn send_requests(&mut self, adversary: &mut Adversary, open_batch: BatchNumber) {
-        let own_group = adversary.own_group();
-        let layer_count = adversary.signer().committee.layout.layer_count() as u8;
+    fn send_requests(&mut self, adversary: &mut Adversary, retired_batch: BatchNumber) {
+        let committee = adversary.signer().committee.clone();
         let mut peers = adversary.list_linked_peers();
-        peers.retain(|peer| peer.group != own_group || !adversary.colluders.contains(peer.member));
-        let batch = BatchNumber(open_batch.0.saturating_sub(adversary.rng.random_range(0..4)));
-        for &peer in &peers {
-            let kinds = [
-                ObjectKind::Step(adversary.rng.random_range(0..=layer_count)),
-                ObjectKind::Output(own_group.previous().unwrap_or_default()),
-                ObjectKind::Hashes,
-            ];
-            let requests = kinds.map(|kind| {
-                let object = ObjectId { batch, kind };
-                transfer::Message::Request { object, stripes: u32::MAX, received: Vec::new() }
-                    .into()
-            });
+        peers.retain(|&peer| !adversary.is_colluder(peer));
+        let batch =
+            BatchNumber((retired_batch.0 + 4).saturating_sub(adversary.rng.random_range(0..8)));
+        let step = committee.iter_joins(adversary.own_index()).choose(&mut adversary.rng);
+        let slice = adversary.rng.random_range(0..MAX_SLICE_COUNT);
+        let parts = [Part::Hashes, Part::Input, Part::Output, Part::Handoff].into_iter();
+        let parts = parts.chain(step.map(|step| Part::Step { step: step as u8, slice }));
+        let objects =
+            parts.map(|part| ObjectId::Batch(batch, part)).chain(self.known_blocks.drain(..));
+        let requests: Vec<Message> = objects
+            .map(|object| transfer::Message::Request { object, received: Vec::new() }.into())
+            .collect();
+        for peer in peers {
             let (open_batch, needs_reply, latest_proof) = (BatchNumber(0), true, None);
             let others: [Message; 5] = [
                 Message::Resynchronize,
                 agreement::Message::Status { open_batch, needs_reply, latest_proof }.into(),
                 handoff::Message::CheckpointRequest.into(),
                 handoff::Message::CertificateRequest((0..64).map(BatchNumber).collect()).into(),
-                self.known_block
-                    .map_or(entry::Message::RequestResend, entry::Message::Fetch)
-                    .into(),
+                entry::Message::RequestResend.into(),
             ];
             requests
-                .into_iter()
+                .iter()
+                .cloned()
                 .chain(others)
-                .for_each(|item: Message| adversary.send_message(peer, item));
+                .for_each(|item| adversary.send_message(peer, item));
         }
-        let chunk =
-            self.junk.get_or_insert_with(|| Chunk::new(vec![0; JUNK_CHUNK_BYTES].into())).clone();
-        let object = ObjectId { batch: open_batch, kind: ObjectKind::Output(own_group) };
-        if let Some(&peer) = peers.choose(&mut adversary.rng) {
-            adversary.send_message(peer, transfer::Message::Chunk { object, index: 0, chunk });
-        }
+    }
+
+    /// Sends a useless shard that a joiner must store, of an open batch or a future one.
+    fn fill_slot(&mut self, adversary: &mut Adversary, retired_batch: BatchNumber) {
+        let (committee, own_index) = (adversary.signer().committee.clone(), adversary.own_index());
+        let joins = (1..committee.layout.layer_count())
+            .filter(|step| committee.get_holders(step - 1).contains(own_index))
+            .filter_map(|step| Some((step as u8, committee.get_joiner(step)?)));
+        let rng = &mut adversary.rng;
+        let Some((step, member)) = joins.choose(rng) else { return };
+        let batch = BatchNumber(retired_batch.0 + rng.random_range(1..=BATCH_WINDOW));
+        let slice = rng.random_range(0..MAX_SLICE_COUNT);
+        let (object, index) = (ObjectId::Batch(batch, Part::Step { step, slice }), rng.random());
+        let bytes = self.junk.get_or_insert_with(|| vec![0; JUNK_SHARD_BYTES].into()).clone();
+        let peer = Peer { group: committee.group, member };
+        adversary.send_message(peer, transfer::Message::Shard { object, index, bytes });
     }
 }
 
@@ -146,7 +155,8 @@ impl Attack for Flood {
                     self.handle_acknowledgement(adversary, from.member, (epoch, height), signature);
                 }
                 entry::Message::Block(ref block) => {
-                    self.known_block = Some(block.header.to_blob_id())
+                    let BlockHeader { epoch, lane, height, .. } = block.header;
+                    self.known_blocks.push(ObjectId::Block { epoch, lane, height });
                 }
                 _ => {}
             }
@@ -175,7 +185,9 @@ impl Attack for Flood {
         if adversary.now >= self.next_time {
             self.next_time = adversary.now + INTERVAL;
             self.extend_lane(adversary, member);
-            self.send_requests(adversary, member.get_status(adversary.now).open_batch);
+            let retired_batch = member.get_status(adversary.now).retired_batch;
+            self.send_requests(adversary, retired_batch);
+            self.fill_slot(adversary, retired_batch);
         }
     }
 }

@@ -8,12 +8,13 @@ use qmix_protocol::agreement::{self, Phase, ViewMessage, VoteStatement, hash_pro
 use qmix_protocol::committee::Signer;
 use qmix_protocol::entry::Block;
 use qmix_protocol::report::{Report, SignedReport, Value};
+use qmix_protocol::transfer::{self, ChunkSummary, Header, ObjectId};
 use qmix_protocol::{BatchNumber, MemberIndex, Peer};
 
 use super::adversary::Adversary;
 
 /// Returns a wrong digest. Colluders get the same one.
-pub(super) fn alter_digest(digest: Digest) -> Digest {
+pub(crate) fn alter_digest(digest: Digest) -> Digest {
     hash_value("qmix-lab/altered-digest", &digest)
 }
 
@@ -28,6 +29,40 @@ pub(super) fn alter_bytes(bytes: &[u8], offset: usize) -> Bytes {
 
 pub(super) fn alter_chunk(chunk: &Chunk) -> Chunk {
     Chunk::new(alter_bytes(chunk.bytes(), chunk.bytes().len() / 2))
+}
+
+/// Returns the forgery that replaces a header or a shard, if there is one. The object selects it, so
+/// colluders attest the same blob and send shards that decode to it.
+pub(crate) fn forge_fragment(message: &transfer::Message) -> Option<transfer::Message> {
+    let select_forgery = |object| match object {
+        ObjectId::Batch(batch, _) | ObjectId::Cover { batch, .. } => batch.0 % 4,
+        ObjectId::Block { height, .. } => height % 4,
+    };
+    match *message {
+        transfer::Message::Header { object, ref header } => {
+            let mut chunks = header.0.to_vec();
+            match select_forgery(object) {
+                // The packets of the first chunk become zeros, whose shards are zeros too.
+                0 => {
+                    let zeros = vec![0; chunks.first()?.length as usize];
+                    chunks[0] = ChunkSummary::from(&Chunk::new(zeros.into()));
+                }
+                2 => drop(chunks.pop()),
+                _ => return None,
+            }
+            Some(transfer::Message::Header { object, header: Header(chunks.into()) })
+        }
+        transfer::Message::Shard { object, index, ref bytes } => {
+            let bytes = match select_forgery(object) {
+                0 if index == 0 => vec![0; bytes.len()].into(),
+                // Under the true header, only decoding finds a wrong shard.
+                1 | 3 if index % 8 == 0 => alter_bytes(bytes, 0),
+                _ => return None,
+            };
+            Some(transfer::Message::Shard { object, index, bytes })
+        }
+        _ => None,
+    }
 }
 
 pub(super) fn build_packet_tree(packets: &[u8], packet_length: usize) -> MerkleTree {

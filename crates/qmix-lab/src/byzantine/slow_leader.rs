@@ -1,4 +1,4 @@
-//! Delays proposals and handoffs to just under their timeouts.
+//! Delays proposals to just under their timeout, and batch certificates by as much.
 
 use std::time::Duration;
 
@@ -10,8 +10,6 @@ use super::adversary::{Adversary, Attack};
 /// Fractions of the proposal timeout, by batch. With the link delay, the first arrives just in time
 /// everywhere, and the last only at the nearest members.
 const TIMEOUT_FRACTIONS: [f64; 3] = [0.55, 0.75, 0.92];
-/// Just under the time after which the other members hand the batch off.
-const HANDOFF_DELAY: Duration = Duration::from_millis(480);
 
 pub(super) struct SlowLeader;
 
@@ -33,7 +31,7 @@ impl Attack for SlowLeader {
                 if matches!(**item, handoff::Message::BatchCertificate { .. })
                     && to.group != adversary.own_group() =>
             {
-                HANDOFF_DELAY
+                timeout
             }
             _ => return Some(message),
         };

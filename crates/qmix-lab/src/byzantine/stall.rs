@@ -1,67 +1,79 @@
-//! Keeps sending heartbeats, but delays the same batch in every group, one colluder after the other.
+//! Delays the same batches in every group, in agreement, mixing and handoff at once.
+//!
+//! The colluders' reports and lanes stay prompt, so each batch has blocks that f honest members must
+//! fetch. Their heartbeats ask for an early end of the epoch, whose last batch waits longest.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qmix_protocol::transfer::Message::{Chunk, Manifest};
-use qmix_protocol::{BatchNumber, Input, MemberIndex, MemberSet, Message, Peer, Time};
+use qmix_protocol::agreement::{self, ViewMessage};
+use qmix_protocol::transfer::{self, ObjectId};
+use qmix_protocol::{BatchNumber, Message, Peer, handoff};
 
 use super::adversary::{Adversary, Attack};
+use super::withhold::is_hidden_block;
 
-/// The attack starts at a multiple of this batch number, so that it is the same in every group.
-const START_BATCH_INTERVAL: u64 = 12;
-/// Under the time for which a batch waits for one worker.
-const TOLERATED_DELAY: Duration = Duration::from_millis(2000);
+/// A late message arrives after honest ones have replaced it, and before it is requested again.
+const LATE_DELAY: Duration = Duration::from_millis(1500);
+/// The timing repeats after this many batches. It is coprime to the length of the leader rotation.
+const CYCLE_BATCH_COUNT: u64 = 13;
 
-#[derive(Default)]
-pub(super) struct Stall {
-    /// The members that accuse the colluder that stalls first.
-    accusers: MemberSet,
-    start_batch: Option<u64>,
-    release_times: BTreeMap<BatchNumber, Time>,
-}
+pub(super) struct Stall;
 
-fn get_first_staller(adversary: &Adversary) -> MemberIndex {
-    adversary.colluders.iter().last().unwrap_or(adversary.own_index())
+/// Returns the batch that `message` takes through a view, a layer or a handoff.
+fn get_advanced_batch(message: &Message) -> Option<BatchNumber> {
+    match message {
+        Message::Agreement(
+            agreement::Message::View { batch, .. } | agreement::Message::Value { batch, .. },
+        )
+        | Message::Transfer(
+            transfer::Message::Header { object: ObjectId::Batch(batch, _), .. }
+            | transfer::Message::Shard { object: ObjectId::Batch(batch, _), .. },
+        ) => Some(*batch),
+        Message::Agreement(agreement::Message::Decide { decision, .. }) => {
+            Some(decision.commits.statement.batch)
+        }
+        Message::Attestation(attestation) => Some(attestation.batch),
+        Message::Handoff(message) => Some(match &**message {
+            handoff::Message::BatchSignature { statement, .. } => statement.position.number,
+            handoff::Message::BatchCertificate(item) => item.statement.position.number,
+            handoff::Message::AcceptanceSignature { statement, .. } => statement.position.number,
+            handoff::Message::AcceptanceCertificate(item) => item.statement.position.number,
+            _ => return None,
+        }),
+        _ => None,
+    }
 }
 
 impl Attack for Stall {
-    fn intercept_input(&mut self, adversary: &mut Adversary, input: Input) -> Option<Input> {
-        if let Input::Message { from, message: Message::Heartbeat(heartbeat) } = &input
-            && from.group == adversary.own_group()
-        {
-            self.accusers.remove(from.member);
-            if heartbeat.ranks[get_first_staller(adversary).index()].is_accusation() {
-                self.accusers.insert(from.member);
-            }
-        }
-        Some(input)
-    }
-
-    /// The other colluder only delays its attestations until the first one is out of the plan.
     fn intercept_message(
         &mut self,
         adversary: &mut Adversary,
         to: Peer,
         message: Message,
     ) -> Option<Message> {
-        let batch = match &message {
-            Message::Attestations(attestations) => attestations.batch,
-            Message::Transfer(Manifest { object, .. } | Chunk { object, .. }) => object.batch,
-            _ => return Some(message),
-        };
-        let start_batch = batch.0.saturating_sub(1).next_multiple_of(START_BATCH_INTERVAL);
-        if batch.0 < *self.start_batch.get_or_insert(start_batch) {
-            Some(message)
-        } else if adversary.own_index() == get_first_staller(adversary)
-            || self.accusers.len() > adversary.signer().committee.fault_count()
-        {
-            adversary.drop_message()
-        } else if matches!(message, Message::Attestations(_)) {
-            let time = *self.release_times.entry(batch).or_insert(adversary.now + TOLERATED_DELAY);
-            adversary.delay_message(to, message, time.since(adversary.now))
-        } else {
-            Some(message)
+        let cycle_index = get_advanced_batch(&message).map(|batch| batch.0 % CYCLE_BATCH_COUNT);
+        let is_first_colluder = adversary.colluders.iter().next() == Some(adversary.own_index());
+        match (message, cycle_index) {
+            (message, _) if adversary.is_colluder(to) => Some(message),
+            (Message::Heartbeat(mut heartbeat), _) => {
+                heartbeat.state.is_abstaining = true;
+                adversary.replace_message(heartbeat)
+            }
+            (Message::Transfer(transfer::Message::Done { .. }), _) => adversary.drop_message(),
+            (message, _) if is_hidden_block(adversary, to, &message) => adversary.drop_message(),
+            (message, None | Some(0)) => Some(message),
+            // A proposal that reaches too few members for a quorum gets the longer timeout.
+            (
+                message @ Message::Agreement(
+                    agreement::Message::Value { .. }
+                    | agreement::Message::View { message: ViewMessage::Propose { .. }, .. },
+                ),
+                _,
+            ) if !adversary.is_victim(to) => Some(message),
+            (message, Some(index @ 11..)) if is_first_colluder == (index == 11) => {
+                adversary.delay_message(to, message, LATE_DELAY)
+            }
+            _ => adversary.drop_message(),
         }
     }
 }

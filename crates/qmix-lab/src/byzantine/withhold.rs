@@ -3,18 +3,28 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qmix_protocol::{Message, Peer, Time, entry, transfer};
+use qmix_protocol::transfer::{self, ObjectId};
+use qmix_protocol::window::RETRY_INTERVAL;
+use qmix_protocol::{Message, Peer, Time, entry};
 
 use super::adversary::{Adversary, Attack};
 
-/// Just under the silence after which a download turns to another source.
-const CHUNK_INTERVAL: Duration = Duration::from_millis(1300);
-/// Chunks that would be delayed for longer are dropped.
-const MAX_CHUNK_DELAY: Duration = Duration::from_secs(30);
+/// A receiver does not ask a sender again whose shards arrive at this interval.
+const SHARD_INTERVAL: Duration = RETRY_INTERVAL.saturating_sub(Duration::from_millis(100));
+/// Shards that would be delayed for longer are dropped.
+const MAX_SHARD_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Withhold {
-    last_chunk_times: BTreeMap<Peer, Time>,
+    last_shard_times: BTreeMap<Peer, Time>,
+}
+
+/// Returns whether `message` shows a victim a block, which the colluders can certify without it.
+pub(super) fn is_hidden_block(adversary: &Adversary, to: Peer, message: &Message) -> bool {
+    use entry::Message::{Block, Cover, RequestReceipts};
+
+    matches!(message, Message::Entry(Block(_) | Cover { .. } | RequestReceipts { .. }))
+        && adversary.is_victim(to)
 }
 
 impl Attack for Withhold {
@@ -24,35 +34,30 @@ impl Attack for Withhold {
         to: Peer,
         message: Message,
     ) -> Option<Message> {
-        use entry::Message::{Block, Cover, FetchedBlock, FetchedCover, Headers, RequestReceipts};
-
-        match &message {
-            _ if to.group == adversary.own_group() && adversary.colluders.contains(to.member) => {
-                Some(message)
-            }
-            Message::Entry(Block(_) | Cover { .. } | RequestReceipts { .. })
-                if adversary.is_victim(to) =>
-            {
-                adversary.drop_message()
-            }
-            Message::Entry(FetchedBlock(_) | FetchedCover { .. } | Headers(_)) => {
-                adversary.drop_message()
-            }
-            Message::Transfer(transfer::Message::Chunk { object, index, .. }) => {
-                match object.batch.0 % 3 {
-                    0 => adversary.drop_message(),
-                    1 if index % 2 == 0 => adversary.drop_message(),
-                    1 => Some(message),
-                    _ => {
-                        let last_time = self.last_chunk_times.entry(to).or_default();
-                        let delay = last_time.since(adversary.now) + CHUNK_INTERVAL;
-                        if delay > MAX_CHUNK_DELAY {
-                            return adversary.drop_message();
-                        }
-                        *last_time = adversary.now + delay;
-                        adversary.delay_message(to, message, delay)
+        match message {
+            _ if adversary.is_colluder(to) => Some(message),
+            _ if is_hidden_block(adversary, to, &message) => adversary.drop_message(),
+            Message::Transfer(transfer::Message::Shard {
+                object: ObjectId::Batch(batch, _),
+                index,
+                ..
+            }) => match batch.0 % 4 {
+                // The others certify and retire the batch while the victims lack its data.
+                0 if !adversary.is_victim(to) => Some(message),
+                1 if index > 0 => Some(message),
+                2 => {
+                    let last_time = self.last_shard_times.entry(to).or_default();
+                    let delay = last_time.since(adversary.now) + SHARD_INTERVAL;
+                    if delay > MAX_SHARD_DELAY {
+                        return adversary.drop_message();
                     }
+                    *last_time = adversary.now + delay;
+                    adversary.delay_message(to, message, delay)
                 }
+                _ => adversary.drop_message(),
+            },
+            Message::Transfer(transfer::Message::Shard { .. } | transfer::Message::Done { .. }) => {
+                adversary.drop_message()
             }
             _ => Some(message),
         }

@@ -11,8 +11,8 @@ use qmix_protocol::{Action, Input, Time};
 
 use super::adversary::{Adversary, Attack};
 use super::{
-    Controller, censor, equivocate, false_timeout, flood, lock, replay, slow_leader, stall, tamper,
-    withhold,
+    Controller, censor, equivocate, false_timeout, flood, lock, replay, silent, slow_leader, stall,
+    tamper, withhold,
 };
 use crate::scenario::FaultKind;
 
@@ -46,9 +46,10 @@ fn build_attack(kind: FaultKind, controller: &Arc<Controller>) -> Option<Box<dyn
         FaultKind::FalseTimeout => Box::<false_timeout::FalseTimeout>::default(),
         FaultKind::Equivocate => Box::<equivocate::Equivocate>::default(),
         FaultKind::Censor => Box::new(censor::Censor::new(controller.clone())),
-        FaultKind::Tamper => Box::<tamper::Tamper>::default(),
+        FaultKind::Tamper => Box::new(tamper::Tamper),
         FaultKind::Withhold => Box::<withhold::Withhold>::default(),
-        FaultKind::Stall => Box::<stall::Stall>::default(),
+        FaultKind::Silent => Box::new(silent::Silent),
+        FaultKind::Stall => Box::new(stall::Stall),
         FaultKind::Replay => Box::<replay::Replay>::default(),
         FaultKind::Flood => Box::<flood::Flood>::default(),
         _ => return None,

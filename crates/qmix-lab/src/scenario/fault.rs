@@ -59,6 +59,7 @@ pub enum FaultKind {
     Censor,
     Tamper,
     Withhold,
+    Silent,
     Stall,
     Replay,
     Flood,

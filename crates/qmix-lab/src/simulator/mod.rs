@@ -45,8 +45,8 @@ type Random = rand_chacha::ChaCha8Rng;
 pub struct Summary {
     pub virtual_time: Duration,
     pub event_count: u64,
-    /// Chunks that `Action::CancelChunks` dropped.
-    pub cancelled_chunk_count: usize,
+    /// Shards that `Action::CancelShards` dropped.
+    pub cancelled_shard_count: usize,
     pub decision_count: usize,
     /// Decisions after a view change, those in coin views included.
     pub view_change_count: usize,

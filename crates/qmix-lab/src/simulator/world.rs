@@ -67,7 +67,7 @@ pub struct World {
     /// The second part of the key keeps simultaneous events in order.
     events: BTreeMap<(Time, u64), Event>,
     event_count: u64,
-    cancelled_chunk_count: usize,
+    cancelled_shard_count: usize,
     is_tracing: bool,
 }
 
@@ -95,7 +95,7 @@ impl World {
             armed_faults: Vec::new(),
             events: BTreeMap::new(),
             event_count: 0,
-            cancelled_chunk_count: 0,
+            cancelled_shard_count: 0,
             is_tracing,
         };
         world.write_trace(None, format_args!("{:?}", world.plan.parameters));
@@ -135,7 +135,7 @@ impl World {
                 Err(_) => {}
             }
         }
-        self.checker.finish(self.now, self.event_count, self.cancelled_chunk_count)
+        self.checker.finish(self.now, self.event_count, self.cancelled_shard_count)
     }
 
     pub fn write_trace(&self, node: Option<NodeIndex>, text: std::fmt::Arguments) {
@@ -341,8 +341,8 @@ impl World {
                 self.schedule_process_event(node, time, ProcessEvent::FinishJob(job));
                 return Ok(());
             }
-            Action::CancelChunks { to, object } => {
-                self.cancel_chunks(node, to, object);
+            Action::CancelShards { to, object } => {
+                self.cancel_shards(node, to, object);
                 return Ok(());
             }
             Action::StoreBlob { id, blob } => (Some(id), BulkWrite::Blob(id, blob)),
@@ -386,17 +386,17 @@ impl World {
         Ok(())
     }
 
-    /// Links have no send queue, so every chunk that has not arrived counts as queued.
-    fn cancel_chunks(&mut self, sender: NodeIndex, receiver: Peer, cancelled_object: ObjectId) {
+    /// Links have no send queue, so every shard that has not arrived counts as queued.
+    fn cancel_shards(&mut self, sender: NodeIndex, receiver: Peer, cancelled_object: ObjectId) {
         let is_cancelled = |_: &_, event: &mut Event| {
             let Event::Deliver { from, to, incarnations, message } = event else { return false };
-            let Message::Transfer(transfer::Message::Chunk { object, .. }) = **message else {
+            let Message::Transfer(transfer::Message::Shard { object, .. }) = **message else {
                 return false;
             };
             (*from, self.nodes[*to].peer, object) == (sender, receiver, cancelled_object)
                 && incarnations[0] == self.nodes[sender].incarnation
         };
-        self.cancelled_chunk_count += self.events.extract_if(.., is_cancelled).count();
+        self.cancelled_shard_count += self.events.extract_if(.., is_cancelled).count();
     }
 
     fn deliver_message(

@@ -1,59 +1,48 @@
 //! Attacks on mixing and handoff.
 
-use qmix_crypto::{Chunk, Digest, hash_value};
+use qmix_crypto::{Chunk, Digest};
 use qmix_protocol::committee::{Certificate, MultiSignature, Statement};
+use qmix_protocol::driver::StateMachine;
 use qmix_protocol::entry::ArchiveResponse;
-use qmix_protocol::mixing::Attestations;
-use qmix_protocol::transfer::{self, ObjectKind};
-use qmix_protocol::{Action, Epoch, MemberSet, Message, handoff};
+use qmix_protocol::transfer::{self, Header, ObjectId, Part};
+use qmix_protocol::{Action, Epoch, MemberSet, Peer, Time, handoff};
 use rand::Rng;
 
 use super::{Behavior, ByzantineMember};
+use crate::byzantine::forgery::alter_digest;
+use crate::simulator::plan::{draw_duration, draw_item};
 
 /// Colluding members derive the same wrong digest.
 fn falsify_digest(digest: &mut Digest) {
-    *digest = hash_value("qmix/simulator-lie", digest);
+    *digest = alter_digest(*digest);
 }
 
 impl ByzantineMember {
-    pub(super) fn rewrite_attestations(&self, message: &mut Attestations) {
-        if self.has_behavior(Behavior::AttestFalsely) {
-            message.steps.values_mut().for_each(|item| falsify_digest(&mut item.summary.digest));
+    /// Requests an object from every linked member and attests that it is empty, whether or not this
+    /// member may receive or send it.
+    pub(super) fn probe_transfers(&mut self, now: Time) {
+        if !self.has_behavior(Behavior::ProbeTransfers) || now < self.next_probe_time {
+            return;
         }
-    }
-
-    /// If `action` is a manifest and `next_action` one of its chunks, changes both consistently.
-    pub(super) fn tamper_with_blob(
-        &mut self,
-        action: &mut Action,
-        next_action: Option<&mut Action>,
-    ) {
-        if self.has_behavior(Behavior::TamperWithData)
-            && let Action::Send { message: Message::Transfer(message), .. } = action
-            && let transfer::Message::Manifest { object, manifest } = message
-            && let Some(Action::Send { message: Message::Transfer(next_message), .. }) = next_action
-            && let transfer::Message::Chunk { index, chunk, .. } = next_message
-        {
-            let committee = &self.config.signer.committee;
-            let (layout, group_count) = (committee.layout, self.config.committees.len());
-            let item_length = match object.kind {
-                ObjectKind::Step(step) => {
-                    layout.get_peeled_length(group_count - committee.group.index(), step.into())
-                }
-                ObjectKind::Output(group) => {
-                    layout.get_packet_length(group_count - group.index() - 1)
-                }
-                ObjectKind::Hashes => size_of::<Digest>(),
-            };
-            let mut items: Vec<_> = chunk.bytes().chunks(item_length).map(<[u8]>::to_vec).collect();
-            let item_index = self.rng.random_range(0..items.len());
-            match self.rng.random_range(0..3) {
-                0 => drop(items.remove(item_index)),
-                1 => items[0] = items[item_index].clone(),
-                _ => items[item_index][item_length - 1] ^= 1,
-            }
-            *chunk = Chunk::new(items.concat().into());
-            manifest.0[*index as usize] = chunk.digest();
+        self.next_probe_time = now + draw_duration(&mut self.rng, 50..500);
+        let (committee, own_index) = (&self.config.signer.committee, self.config.signer.index);
+        let step = self.rng.random_range(0..=committee.layout.layer_count()) as u8;
+        let step = Part::Step { step, slice: 0 };
+        let part = draw_item(
+            &mut self.rng,
+            &[step, step, step, Part::Handoff, Part::Output, Part::Hashes, Part::Input],
+        );
+        let object = ObjectId::Batch(self.member.get_status(now).retired_batch.next(), part);
+        let peers = (self.config.committees.iter())
+            .filter(|item| item.group.0.abs_diff(committee.group.0) <= 1)
+            .flat_map(|item| {
+                item.members().iter().map(|member| Peer { group: item.group, member })
+            });
+        for to in peers.filter(|peer| (peer.group, peer.member) != (committee.group, own_index)) {
+            let request = transfer::Message::Request { object, received: Vec::new() };
+            let header = transfer::Message::Header { object, header: Header([].into()) };
+            self.extra_actions
+                .extend([request, header].map(|item| Action::Send { to, message: item.into() }));
         }
     }
 
@@ -83,7 +72,7 @@ impl ByzantineMember {
                 falsify_digest(&mut statement.digest);
                 *signature = self.config.signer.sign_bls(statement);
             }
-            handoff::Message::BatchCertificate { certificate, .. } => {
+            handoff::Message::BatchCertificate(certificate) => {
                 certificate.statement.position.number.0 += self.rng.random_range(0..2);
                 falsify_digest(&mut certificate.statement.output_digest);
                 self.sign_alone(certificate);

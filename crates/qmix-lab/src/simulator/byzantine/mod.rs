@@ -10,7 +10,6 @@ use qmix_crypto::hash_packet;
 use qmix_protocol::api::{ExcludedStatement, InclusionResponse, MemberStatus, Request, Response};
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::driver::{DiskState, RecordError, RequestId, StateMachine};
-use qmix_protocol::health::Rank;
 use qmix_protocol::member::Member;
 use qmix_protocol::{Action, Input, MemberSet, Message, Peer, Time, entry, recovery};
 use rand::{Rng, RngCore, SeedableRng};
@@ -19,6 +18,7 @@ use strum::VariantArray;
 use super::Random;
 use super::class::Class;
 use super::plan::{draw_duration, draw_item};
+use crate::byzantine::forgery::{alter_digest, forge_fragment};
 use crate::fuzz::{generate_value, mutate_value};
 use agreement::AgreementAttack;
 
@@ -36,8 +36,10 @@ pub enum Behavior {
     VoteForEverything,
     /// Leaves lanes out of its report, and proposes values that leave them out.
     Censor,
-    /// Serves batches with a packet removed, repeated or replaced, and false epoch archives.
+    /// Sends forged headers, wrong shards and false epoch archives.
     TamperWithData,
+    /// Requests and attests objects regardless of who may receive and send them.
+    ProbeTransfers,
     /// Attests wrong digests.
     AttestFalsely,
     /// Signs wrong batch statements, and sends certificates without a quorum.
@@ -55,12 +57,13 @@ pub enum Behavior {
 }
 
 impl Behavior {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Omit,
         Self::Equivocate,
         Self::VoteForEverything,
         Self::Censor,
         Self::TamperWithData,
+        Self::ProbeTransfers,
         Self::AttestFalsely,
         Self::ForgeCertificates,
         Self::MisreportState,
@@ -86,6 +89,7 @@ pub struct ByzantineMember {
     first_watermarks: BTreeMap<Peer, recovery::SignedWatermark>,
     next_flood_time: Time,
     flood_count: usize,
+    next_probe_time: Time,
 }
 
 impl ByzantineMember {
@@ -116,6 +120,7 @@ impl ByzantineMember {
             first_watermarks: BTreeMap::new(),
             next_flood_time: Time(draw_duration(&mut rng, 0..6000)),
             flood_count: 0,
+            next_probe_time: Time::default(),
             rng,
         })
     }
@@ -162,7 +167,12 @@ impl ByzantineMember {
         }
         match &mut message {
             Message::Agreement(message) => return self.rewrite_agreement_message(to, message),
-            Message::Attestations(message) => self.rewrite_attestations(message),
+            Message::Attestation(attestation) if self.has_behavior(Behavior::AttestFalsely) => {
+                attestation.summary.digest = alter_digest(attestation.summary.digest);
+            }
+            Message::Transfer(original) if self.has_behavior(Behavior::TamperWithData) => {
+                return vec![forge_fragment(original).map_or(message, Message::from)];
+            }
             Message::Entry(entry::Message::FetchedArchive { epoch, response }) => {
                 self.rewrite_archive(*epoch, response)
             }
@@ -171,10 +181,11 @@ impl ByzantineMember {
             Message::Heartbeat(heartbeat) => {
                 heartbeat.state.retired_batch.0 += 3;
                 heartbeat.state.is_abstaining = self.targets.len() > 5;
-                heartbeat.state.output_sources = self.targets;
+                heartbeat.state.undecided_batch_count = self.rng.random();
                 heartbeat.cascade.delivered_batch.0 += 3;
-                // The ranks with a special meaning are at both ends of the range.
-                heartbeat.ranks = self.rng.random::<[i8; 7]>().map(|rank| Rank(rank as u32));
+                let capacity = Some(draw_item(&mut self.rng, &[0, 1, u32::MAX]));
+                (heartbeat.state.resources.capacity, heartbeat.cascade.capacity) =
+                    (capacity, capacity);
             }
             Message::Recovery(recovery::Message::Reply { watermark, latest_proof, .. }) => {
                 *watermark = self.first_watermarks.get(&to).copied();
@@ -222,11 +233,10 @@ impl StateMachine for ByzantineMember {
 
     fn poll_actions(&mut self, now: Time) -> (Vec<Action>, Time) {
         self.flood_lane(now);
+        self.probe_transfers(now);
         let (member_actions, deadline) = self.member.poll_actions(now);
         let mut actions = std::mem::take(&mut self.extra_actions);
-        let mut member_actions = member_actions.into_iter().peekable();
-        while let Some(mut action) = member_actions.next() {
-            self.tamper_with_blob(&mut action, member_actions.peek_mut());
+        for action in member_actions {
             match action {
                 Action::Send { to, message } => {
                     let messages = self.rewrite_message(to, message);

@@ -8,7 +8,7 @@ use qmix_crypto::{Digest, hash_value};
 use qmix_protocol::agreement::{self, Phase, ViewMessage};
 use qmix_protocol::blob::{Blob, BlobId};
 use qmix_protocol::message::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES};
-use qmix_protocol::transfer::{self, ObjectId, ObjectKind};
+use qmix_protocol::transfer::ObjectId;
 use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Message, Peer, entry, handoff};
 
 use super::{BlockPosition, Checker};
@@ -31,8 +31,9 @@ pub enum Slot {
     BlockAcknowledgement(BlockPosition),
     CoverAcknowledgement(Epoch, BatchNumber, MemberIndex),
     Decision(BatchNumber),
-    /// The packets after this many layers.
-    Step(BatchNumber, u8),
+    Header(ObjectId),
+    /// The digest of the packets after the last layer.
+    Output(BatchNumber),
     BatchStatement(BatchNumber),
     Acceptance(BatchNumber),
 }
@@ -77,11 +78,12 @@ impl Checker {
             Message::Entry(message) => self.check_entry_message(node, to.member, message)?,
             Message::Handoff(message) => self.check_handoff_message(node, message)?,
             Message::Transfer(message) => self.check_transfer_message(node, to, message)?,
-            Message::Attestations(message) => {
-                for (&step, attestation) in &message.steps {
-                    let slot = Slot::Step(message.batch, step);
-                    self.fill_group_slot(node, slot, &attestation.summary.digest)?;
-                }
+            Message::Attestation(attestation) => {
+                self.fill_group_slot(
+                    node,
+                    Slot::Output(attestation.batch),
+                    &attestation.summary.digest,
+                )?;
             }
             Message::Heartbeat(heartbeat) => ensure!(
                 !heartbeat.state.is_abstaining || self.rollbacks.is_rolled_back(node.peer),
@@ -106,7 +108,7 @@ impl Checker {
             .context("the sender equivocates")
     }
 
-    fn fill_group_slot(
+    pub(super) fn fill_group_slot(
         &mut self,
         node: &Node,
         slot: Slot,
@@ -193,6 +195,7 @@ impl Checker {
             handoff::Message::BatchSignature { statement, .. } => {
                 let batch = statement.position.number;
                 self.fill_group_slot(node, Slot::BatchStatement(batch), statement)?;
+                self.fill_group_slot(node, Slot::Output(batch), &statement.output_digest)?;
                 let are_hashes_stored =
                     has_digest(disk.blobs.get(&BlobId::Hashes { batch }), statement.hashes_digest);
                 let is_output_stored = statement.bucket_root.is_none()
@@ -200,7 +203,7 @@ impl Checker {
                 ensure!(are_hashes_stored, "batch {batch} is signed before its hashes are on disk");
                 ensure!(is_output_stored, "batch {batch} is signed before its output is on disk");
             }
-            handoff::Message::BatchCertificate { certificate, .. } => {
+            handoff::Message::BatchCertificate(certificate) => {
                 let statement = &certificate.statement;
                 self.fill_group_slot(
                     node,
@@ -222,32 +225,6 @@ impl Checker {
                 ensure!(is_stored, "batch {batch} is accepted before it is on disk");
             }
             _ => {}
-        }
-        Ok(())
-    }
-
-    fn check_transfer_message(
-        &mut self,
-        node: &Node,
-        to: Peer,
-        message: &transfer::Message,
-    ) -> Result<()> {
-        let transfer::Message::Manifest { object: ObjectId { batch, kind }, ref manifest } =
-            *message
-        else {
-            return Ok(());
-        };
-        let digest = manifest.compute_digest();
-        match kind {
-            ObjectKind::Output(group) => ensure!(
-                self.certified_outputs.get(&(group, batch)) == Some(&digest),
-                "the output of batch {batch} leaves group {group} without a certificate"
-            ),
-            _ if to.group != node.peer.group => anyhow::bail!("{kind:?} leaves the group"),
-            ObjectKind::Step(step) => {
-                self.fill_group_slot(node, Slot::Step(batch, step), &digest)?
-            }
-            ObjectKind::Hashes => {}
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod delivery;
 mod messages;
 mod rollback;
+mod transfers;
 mod view_end;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::driver::Event;
 use qmix_protocol::report::ReportBody;
+use qmix_protocol::transfer::ObjectId;
 use qmix_protocol::{
     Action, BatchNumber, Epoch, GroupIndex, MemberIndex, Message, Peer, Time, agreement, entry,
 };
@@ -26,6 +28,7 @@ use super::world::format_peer;
 pub use delivery::Deliveries;
 use messages::Slot;
 pub use rollback::Rollbacks;
+use transfers::SentFragments;
 use view_end::ViewMessages;
 
 /// The epoch, lane and height of a block.
@@ -41,6 +44,8 @@ pub struct Checker {
     view_messages: ViewMessages,
     /// Results on which all honest members of a group must agree.
     group_slots: BTreeMap<(GroupIndex, Slot), Digest>,
+    /// What the honest members of each group have sent of each object.
+    fragments: BTreeMap<(GroupIndex, ObjectId), SentFragments>,
     decision_views: BTreeMap<(GroupIndex, BatchNumber), u64>,
     certified_outputs: BTreeMap<(GroupIndex, BatchNumber), Digest>,
     decided_heights: BTreeMap<(Epoch, MemberIndex), u64>,
@@ -71,6 +76,7 @@ impl Checker {
             member_slots: BTreeMap::new(),
             view_messages: ViewMessages::default(),
             group_slots: BTreeMap::new(),
+            fragments: BTreeMap::new(),
             decision_views: BTreeMap::new(),
             certified_outputs: BTreeMap::new(),
             decided_heights: BTreeMap::new(),
@@ -180,7 +186,7 @@ impl Checker {
         &self,
         now: Time,
         event_count: u64,
-        cancelled_chunk_count: usize,
+        cancelled_shard_count: usize,
     ) -> Result<Summary> {
         let fault_count = self.committees[0].fault_count() as u64;
         let count_views =
@@ -189,7 +195,7 @@ impl Checker {
         Ok(Summary {
             virtual_time: now.0,
             event_count,
-            cancelled_chunk_count,
+            cancelled_shard_count,
             decision_count: count_views(0),
             view_change_count: count_views(1),
             coin_decision_count: count_views(fault_count + 1),
