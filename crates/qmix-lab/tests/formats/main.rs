@@ -3,7 +3,7 @@
 //! `QMIX_FUZZ_SCALE=100` multiplies the number of mutants, and `QMIX_FUZZ_SEED` changes them.
 
 mod cascade;
-mod false_manifests;
+mod false_headers;
 mod fuzz_clients;
 mod fuzz_files;
 mod fuzz_generated;

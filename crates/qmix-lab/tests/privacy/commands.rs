@@ -23,6 +23,8 @@ fn pairs_trace_nothing_triples_trace_everything_and_a_closed_epoch_leaves_nothin
     assert_eq!(report["hidden_layer_count"], 3);
     let count_attacks = |series: &str| report[series]["attacks"].as_array().unwrap().len();
     assert_eq!(["pairs", "triples", "one_private_group"].map(count_attacks), [21, 35, 63]);
+    let attack = &report["one_private_group"]["attacks"][0];
+    assert!(attack["anonymity_set_count"].as_u64() > attack["batch_count"].as_u64(), "{attack}");
     assert_eq!(report["triples"]["min_linked_count"], report["tip_count"]);
     assert_eq!(report["during_epoch"]["layer_key_count"], 63);
     assert_eq!(report["after_epoch"]["opened_packet_count"], 0);

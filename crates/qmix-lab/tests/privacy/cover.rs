@@ -80,8 +80,8 @@ fn play_cover_early(group: &mut Group, blocks: Vec<Bytes>) -> u32 {
     group.save_packets(Epoch(0), [(VICTIM_GATEWAY, victim.packet)]);
     group.run_for(Duration::from_secs(10));
     let output_size = group.messages.iter().find_map(|(_, message)| match message {
-        Message::Attestations(message) if message.batch == BatchNumber(2) => {
-            Some(message.steps.get(&21)?.summary.packet_count)
+        Message::Attestation(message) if message.batch == BatchNumber(2) => {
+            Some(message.summary.packet_count)
         }
         _ => None,
     });

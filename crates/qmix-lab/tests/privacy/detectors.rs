@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 const TIP_COUNT: usize = 200;
 
 /// Attacks one hidden layer that has only the flaw that `leak` exploits.
-fn attack_layer(leak: Option<Strategy>) -> Guesses {
+fn attack_layer(leak: Option<Strategy>, slice_count: usize) -> Guesses {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut draw_packets = || Vec::from_iter((0..TIP_COUNT).map(|_| rng.random::<[u8; 160]>()));
     let (inputs, mut outputs) = (draw_packets(), draw_packets());
@@ -23,6 +23,8 @@ fn attack_layer(leak: Option<Strategy>) -> Guesses {
                 length: length as usize,
                 first: sample,
                 last: sample,
+                first_slice: Some(position % slice_count),
+                last_slice: Some(position % slice_count),
                 tip: Some(position),
             }
         });
@@ -58,16 +60,25 @@ fn attack_layer(leak: Option<Strategy>) -> Guesses {
 #[test]
 fn each_strategy_links_every_tip_through_its_flaw_and_none_without_a_flaw() {
     for (index, strategy) in Strategy::ALL.into_iter().enumerate() {
-        assert_eq!(count_links(&[attack_layer(Some(strategy))])[index], TIP_COUNT, "{strategy:?}");
+        assert_eq!(
+            count_links(&[attack_layer(Some(strategy), 8)])[index],
+            TIP_COUNT,
+            "{strategy:?}"
+        );
     }
     assert!(
-        count_links(&[attack_layer(None)]).iter().all(|&count| count <= compute_chance_limit(1))
+        count_links(&[attack_layer(None, 1)]).iter().all(|&count| count <= compute_chance_limit(1))
     );
 }
 
 #[test]
+fn every_strategy_links_a_tip_that_is_alone_in_its_slice() {
+    assert_eq!(count_links(&[attack_layer(None, TIP_COUNT)]), [TIP_COUNT; Strategy::ALL.len()]);
+}
+
+#[test]
 fn chance_is_one_tip_per_batch_for_one_strategy() {
-    let mut guesses = attack_layer(Some(Strategy::Position));
+    let mut guesses = attack_layer(Some(Strategy::Position), 1);
     assert!(estimate_chance_count(std::slice::from_ref(&guesses)) > 1.5, "the best of several");
     guesses.by_strategy.truncate(1);
     assert!((estimate_chance_count(&vec![guesses; 4]) - 4.0).abs() < 0.5);

@@ -18,7 +18,7 @@ use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::Parameters;
-use qmix_protocol::driver::{JobOutput, RequestId, StateMachine};
+use qmix_protocol::driver::{RequestId, StateMachine};
 use qmix_protocol::keys::SecretsFile;
 use qmix_protocol::member::Member;
 use qmix_protocol::{
@@ -35,8 +35,6 @@ const VIRTUAL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns the messages that replace one that the member sends.
 pub type Interceptor = Box<dyn FnMut(MemberIndex, Message) -> Vec<Message>>;
-/// Sees the result of every job.
-pub type JobObserver = Box<dyn FnMut(MemberIndex, &JobOutput)>;
 
 pub struct Node {
     pub config: MemberConfig,
@@ -58,7 +56,6 @@ pub struct Group {
     pub rng: ChaCha8Rng,
     pub now: Time,
     pub interceptor: Interceptor,
-    pub job_observer: JobObserver,
     /// Every message, with its sender.
     pub messages: Vec<(MemberIndex, Message)>,
     /// The seed of each layer in epoch 0.
@@ -101,7 +98,6 @@ impl Group {
             rng,
             now: Time::default(),
             interceptor: Box::new(|_, message| vec![message]),
-            job_observer: Box::new(|_, _| {}),
             messages: Vec::new(),
             seeds: Vec::new(),
             responses: BTreeMap::new(),
@@ -172,11 +168,7 @@ impl Group {
                 }
             }
             Action::Respond { id, response } => drop(self.responses.insert(id, Some(response))),
-            Action::RunJob(job) => {
-                let output = (job.function)(disk);
-                (self.job_observer)(member, &output);
-                inputs.push(Input::JobFinished(output));
-            }
+            Action::RunJob(job) => inputs.push(Input::JobFinished((job.function)(disk))),
             Action::StoreBlob { id, blob } => {
                 disk.apply_bulk_write(BulkWrite::Blob(id, blob));
                 inputs.push(Input::BlobStored(id));

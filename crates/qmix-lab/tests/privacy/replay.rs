@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qmix_protocol::mixing::Plan;
-use qmix_protocol::{Epoch, MemberIndex, Message};
+use qmix_protocol::{Epoch, MemberIndex, Message, transfer};
 
 use crate::group::{Group, Tip, find_repeated_entries};
 
@@ -27,14 +26,17 @@ fn assert_replay_fails(mut group: Group, victim: Tip, epoch: Epoch) {
     assert!(find_repeated_entries(entries).is_empty());
 
     // A member with an incomplete filter would release an intermediate step with the copy in it.
-    let mut summaries = BTreeMap::new();
+    let mut headers = BTreeMap::new();
     for (member, message) in &group.messages {
-        let Message::Attestations(message) = message else { continue };
-        for (&step, attestation) in &message.steps {
-            let expected = summaries.entry((message.batch, step)).or_insert(attestation.summary);
-            assert_eq!(attestation.summary, *expected, "member {member}, step {step}");
+        if let Message::Transfer(transfer::Message::Header { object, header }) = message {
+            assert_eq!(
+                header,
+                *headers.entry(object).or_insert(header),
+                "member {member}, {object:?}"
+            );
         }
     }
+    assert!(headers.len() >= group.committee.layout.layer_count());
 
     let control = group.mix_without_defences(&group.list_lane_blocks());
     assert_eq!(find_repeated_entries(control), [victim.entry]);
@@ -66,11 +68,11 @@ fn copy_after_a_restart_of_every_member_is_dropped() {
 }
 
 #[test]
-fn copy_after_a_rollback_of_two_workers_of_the_first_layer_is_dropped() {
+fn copy_after_a_rollback_of_two_holders_of_the_first_layer_is_dropped() {
     let mut group = Group::start();
-    let workers = Plan::new(&group.committee, Default::default()).get_workers(0).iter().take(2);
+    let holders = group.committee.get_holders(0).iter().take(2);
     let snapshots: Vec<_> =
-        workers.map(|member| (member, group.nodes[member.index()].disk.clone())).collect();
+        holders.map(|member| (member, group.nodes[member.index()].disk.clone())).collect();
     let victim = save_victim(&mut group);
     group.finish_batch();
     for (member, disk) in snapshots {

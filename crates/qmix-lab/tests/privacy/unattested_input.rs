@@ -1,103 +1,127 @@
-//! Members give an honest holder an input that has only the victim's packet, and wait for it to
-//! reveal the output.
+//! Holders give an honest joiner a step from which most packets around the victim's are removed,
+//! and wait for it to reveal the output.
 
-use std::cell::RefCell;
-use std::rc::Rc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use qmix_crypto::peel_layers;
+use qmix_crypto::{Chunk, peel_layers};
 use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
-use qmix_protocol::driver::JobOutput;
-use qmix_protocol::mixing::{self, Attestation, Plan, StepSummary};
-use qmix_protocol::transfer::{self, ObjectKind};
-use qmix_protocol::{Epoch, MemberIndex, MemberSet, Message};
+use qmix_protocol::transfer::{self, Fragment, ObjectId, Part, decode_chunk};
+use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Message};
 
-use crate::group::Group;
+use crate::group::{Group, Tip};
+
+/// The first step that members 0, 1 and 2 all send. Their shards are the thirds of a chunk.
+const STEP: usize = 6;
+const OBJECT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Step { step: STEP as u8, slice: 0 });
 
 struct Outcome {
-    /// An honest member peeled the forged input.
-    was_peeled: bool,
-    /// An honest member sent the result, or its digest.
+    /// An honest member sent a result of the forged step, or its digest.
     was_released: bool,
     was_delivered: bool,
 }
 
-/// The first `colluder_count` workers forge and attest the first step that crosses a link.
-fn run_attack(colluder_count: usize) -> Outcome {
-    let mut group = Group::start();
+fn mix_victim(group: &mut Group) -> Tip {
     let victim = group.build_tip();
-    let plan = Plan::new(&group.committee, Default::default());
-    let step = plan.iter_stops().next().unwrap();
-    let workers = plan.get_workers(step - 1);
-    let joiner = plan.get_workers(step).difference(workers).iter().next().unwrap();
-    let senders = plan.get_senders(step, joiner);
-    let colluders: MemberSet =
-        senders.iter().chain(workers.difference(senders).iter()).take(colluder_count).collect();
-    let (keys, length) = (group.derive_keys(), group.get_packet_length());
-    let packets = std::slice::from_ref(&victim.packet);
-    let forge_step = |step| Blob {
-        chunks: peel_layers(&keys[..step], packets, length, CHUNK_PACKET_COUNT).chunks,
-    };
-    let results: Vec<_> = (step + 1..=keys.len()).map(forge_step).collect();
-
-    let forged = forge_step(step);
-    let is_target = move |object: transfer::ObjectId| object.kind == ObjectKind::Step(step as u8);
-    group.interceptor = Box::new(move |sender, message| match message {
-        _ if !colluders.contains(sender) => vec![message],
-        Message::Attestations(mut message) => {
-            let summary = StepSummary { digest: forged.compute_digest(), packet_count: 1 };
-            message.steps = [(step as u8, Attestation { summary, has_data: true })].into();
-            vec![message.into()]
-        }
-        Message::Transfer(transfer::Message::Manifest { object, .. }) if is_target(object) => vec![
-            transfer::Message::Manifest { object, manifest: forged.get_manifest() }.into(),
-            transfer::Message::Chunk { object, index: 0, chunk: forged.chunks[0].clone() }.into(),
-        ],
-        Message::Transfer(transfer::Message::Chunk { .. }) => vec![],
-        _ => vec![message],
-    });
-    let honest_results = Rc::new(RefCell::new(Vec::new()));
-    let observed_results = honest_results.clone();
-    group.job_observer = Box::new(move |member, output| {
-        if let JobOutput::Mixing(mixing::JobOutput::Peeled { data, .. }) = output
-            && !colluders.contains(member)
-        {
-            observed_results.borrow_mut().push(data.blob.clone());
-        }
-    });
     group.save_packets(Epoch(0), [(MemberIndex(0), victim.packet.clone())]);
     group.run_for(Duration::from_secs(30));
+    victim
+}
 
-    let is_release = |message: &Message, result: &Blob| match message {
-        Message::Attestations(message) => {
-            message.steps.values().any(|item| item.summary.digest == result.compute_digest())
+/// Returns the true step with only the victim's packet in its first two thirds. The shards of members
+/// 0 and 1 and the true shard of member 2 decode to it, so only the count of headers can reject it.
+fn forge_step() -> Blob {
+    let mut group = Group::start();
+    let (victim, layout) = (mix_victim(&mut group), group.committee.layout);
+    let (mut summary, mut shards) = (None, Vec::new());
+    for (sender, message) in &group.messages {
+        match message {
+            Message::Transfer(transfer::Message::Header { object: OBJECT, header }) => {
+                summary = Some(header.0[0]);
+            }
+            Message::Transfer(transfer::Message::Shard { object: OBJECT, bytes, .. }) => {
+                shards.push((*sender, bytes.clone()));
+            }
+            _ => {}
         }
-        Message::Transfer(transfer::Message::Manifest { manifest, .. }) => {
-            *manifest == result.get_manifest()
+    }
+    let mut bytes = decode_chunk(layout, summary.unwrap(), &shards).unwrap().0.bytes().to_vec();
+    bytes[..2 * shards[0].1.len()].fill(0);
+    let keys = &group.derive_keys()[..STEP];
+    let peeled = peel_layers(keys, &[victim.packet], group.get_packet_length(), 1);
+    bytes[..peeled.packet_length].copy_from_slice(peeled.chunks[0].bytes());
+    let forged = Blob { chunks: vec![Chunk::new(bytes.into())] };
+    let shard = Fragment::encode(&forged, layout, MemberIndex(2)).shards.remove(0);
+    assert!(shards.contains(&(MemberIndex(2), shard)));
+    forged
+}
+
+/// The first `colluder_count` members send the forged step. Runs are deterministic, so it fits this one.
+fn run_attack(colluder_count: usize) -> Outcome {
+    let (mut group, forged) = (Group::start(), forge_step());
+    let (keys, layout) = (group.derive_keys(), group.committee.layout);
+    let peel_forged = |step| {
+        let (packets, length) = (forged.to_slices(), layout.get_peeled_length(1, STEP));
+        Blob { chunks: peel_layers(&keys[STEP..step], &packets, length, CHUNK_PACKET_COUNT).chunks }
+    };
+    let results: Vec<_> = (STEP + 1..=keys.len()).map(peel_forged).collect();
+
+    let mut delayed_senders = BTreeSet::new();
+    group.interceptor = Box::new(move |sender, mut message| {
+        let is_colluder = sender.index() < colluder_count;
+        let forge_fragment = || Fragment::encode(&forged, layout, sender);
+        match &mut message {
+            Message::Transfer(transfer::Message::Header { object: OBJECT, header }) => {
+                if is_colluder {
+                    *header = forge_fragment().header;
+                } else if delayed_senders.insert(sender) {
+                    // The true step is incomplete until the joiner requests it again.
+                    return vec![];
+                }
+            }
+            Message::Transfer(transfer::Message::Shard { object: OBJECT, bytes, .. })
+                if is_colluder =>
+            {
+                *bytes = forge_fragment().shards.remove(0);
+            }
+            _ => {}
         }
-        Message::Transfer(transfer::Message::Chunk { chunk, .. }) => result.chunks.contains(chunk),
+        vec![message]
+    });
+    let victim = mix_victim(&mut group);
+
+    let is_release = |sender: MemberIndex, message: &Message, result: &Blob| match message {
+        Message::Attestation(attestation) => attestation.summary.digest == result.compute_digest(),
+        Message::Transfer(transfer::Message::Header { header, .. }) => {
+            header.describes_blob(result)
+        }
+        Message::Transfer(transfer::Message::Shard { bytes, .. }) => {
+            Fragment::encode(result, layout, sender).shards.contains(bytes)
+        }
         _ => false,
     };
     let mut honest_messages =
-        group.messages.iter().filter(|(sender, _)| !colluders.contains(*sender));
+        group.messages.iter().filter(|(sender, _)| sender.index() >= colluder_count);
+    let batch_size =
+        1 + group.committee.quorum_size() * group.spec.parameters.get_cover_packet_count(2);
     Outcome {
-        was_peeled: honest_results.take().iter().any(|blob| results.contains(blob)),
-        was_released: honest_messages
-            .any(|(_, message)| results.iter().any(|result| is_release(message, result))),
+        was_released: honest_messages.any(|(sender, message)| {
+            results.iter().any(|result| is_release(*sender, message, result))
+        }),
         was_delivered: group
             .list_outputs()
             .values()
-            .any(|entries| entries.len() > 1 && entries.contains(&victim.entry)),
+            .any(|entries| entries.len() == batch_size && entries.contains(&victim.entry)),
     }
 }
 
 #[test]
 fn holder_releases_nothing_derived_from_an_input_that_two_members_attest() {
     let outcome = run_attack(2);
-    assert!(outcome.was_peeled && !outcome.was_released && outcome.was_delivered);
+    assert!(!outcome.was_released && outcome.was_delivered);
 }
 
 #[test]
-fn control_with_three_attestations_isolates_the_victim() {
+fn control_with_three_attestations_releases_the_forgery() {
     assert!(run_attack(3).was_released);
 }

@@ -1,17 +1,17 @@
-//! Cheaters that start downloads and never finish them, so that honest members seem saturated.
+//! Cheaters that start downloads and never finish them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use qmix::devnet::NetworkSpec;
-use qmix_crypto::{Digest, LayerLayout, hash_packet};
+use qmix_crypto::{Chunk, Digest, LayerLayout, hash_packet};
 use qmix_protocol::api::Request;
-use qmix_protocol::blob::Blob;
 use qmix_protocol::committee::Signer;
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::driver::{DiskState, RequestId, StateMachine};
 use qmix_protocol::member::Member;
+use qmix_protocol::transfer::ChunkSummary;
 use qmix_protocol::{Action, GroupIndex, Input, MemberIndex, Message, Peer, Time, transfer};
 use rayon::prelude::*;
 
@@ -52,7 +52,7 @@ fn build_cascade() -> Vec<Node> {
     nodes.collect()
 }
 
-/// From 8 s on, `cheaters` of each group attest nothing and answer requests with a false manifest.
+/// From 8 s on, `cheaters` of each group send false headers, and neither shards nor attestations.
 fn run_attack(cheaters: [usize; 2]) {
     let mut nodes = build_cascade();
     let gateway = (0..7).find(|index| !cheaters.contains(index)).unwrap();
@@ -68,26 +68,20 @@ fn run_attack(cheaters: [usize; 2]) {
                 let Action::Send { to, mut message } = action else { continue };
                 let receiver = 7 * to.group.index() + to.member.index();
                 match &mut message {
-                    Message::Heartbeat(heartbeat) if is_cheating(sender) => {
-                        heartbeat.state.is_saturated = true
+                    _ if !is_cheating(sender) => {}
+                    Message::Transfer(transfer::Message::Header { header, .. }) => {
+                        let chunk = Chunk::new(vec![1, 2].into());
+                        header.0 = [ChunkSummary::from(&chunk); 2].into();
                     }
-                    Message::Heartbeat(heartbeat) => {
-                        assert!(!heartbeat.cascade.is_saturated, "{cheaters:?} at {now:?}")
-                    }
-                    Message::Attestations(_) | Message::Transfer(_) if is_cheating(sender) => {
-                        continue;
-                    }
-                    &mut Message::Transfer(transfer::Message::Request { object, .. })
-                        if is_cheating(receiver) =>
-                    {
-                        let manifest = Blob::split(vec![1, 2].into(), 1).get_manifest();
-                        let message = transfer::Message::Manifest { object, manifest }.into();
-                        nodes[sender].inputs.push(Input::Message { from: to, message });
-                    }
+                    Message::Attestation(_) | Message::Transfer(_) => continue,
                     _ => {}
                 }
                 nodes[receiver].inputs.push(Input::Message { from, message });
             }
+        }
+        if is_cheating(cheaters[0]) {
+            let refusal = nodes[gateway].member.get_status(now).refusal;
+            assert!(refusal.is_none(), "{cheaters:?} at {now:?}: {refusal:?}");
         }
         if step % 16 == 0
             && let Some(epoch) = nodes[gateway].member.get_status(now).submission_epoch
@@ -104,6 +98,6 @@ fn run_attack(cheaters: [usize; 2]) {
 }
 
 #[test]
-fn false_manifests_do_not_make_a_group_report_saturation() {
+fn false_headers_cause_no_refusal_and_no_delay() {
     [[1, 6], [3, 4], [0, 2], [2, 5]].into_par_iter().for_each(run_attack);
 }
