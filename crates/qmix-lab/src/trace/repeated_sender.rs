@@ -15,6 +15,7 @@ use qmix_client::newsroom::NewsroomKey;
 use qmix_client::source::DEFAULT_SLOT_INTERVAL;
 use qmix_crypto::Digest;
 use qmix_protocol::directory::{Directory, Parameters};
+use qmix_protocol::window::MAX_SLICE_COUNT;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -58,6 +59,10 @@ pub struct Arguments {
     /// The mean time between the tips of a source with cover.
     #[arg(long, value_name = "SECONDS", default_value = "86400", value_parser = parse_seconds)]
     tip_interval: Duration,
+    /// Only the exit group is private, so the adversary knows the slice of the source's packet. It
+    /// floods each batch to get the most slices.
+    #[arg(long)]
+    only_exit_private: bool,
     /// The number of simulated sources in each row.
     #[arg(long, default_value = "4000")]
     trials: NonZeroUsize,
@@ -102,6 +107,7 @@ struct Bucket {
 pub fn run_command(arguments: Arguments) -> Result<bool> {
     let slot_interval = arguments.cover_interval.unwrap_or(DEFAULT_SLOT_INTERVAL);
     let packets_per_tip = arguments.tip_interval.div_duration_f64(slot_interval).max(1.0);
+    let slice_count = if arguments.only_exit_private { MAX_SLICE_COUNT } else { 1 };
     let mut rows = Vec::new();
     for is_zipf in [false, true] {
         let buckets = build_buckets(&arguments, if is_zipf { ZIPF_EXPONENT } else { 0.0 })?;
@@ -109,8 +115,8 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
             [(false, false), (false, true), (true, false), (true, true)]
         {
             let rate = if is_busy { BUSY_RATE } else { 0.0 };
-            let model =
-                Model::new(&buckets, rate, if has_client_cover { packets_per_tip } else { 1.0 });
+            let packets_per_tip = if has_client_cover { packets_per_tip } else { 1.0 };
+            let model = Model::new(&buckets, rate, packets_per_tip, slice_count.into());
             let successes = model.estimate_successes(arguments.trials.get(), arguments.seed);
             rows.push(Row { is_zipf, is_busy, has_client_cover, successes });
         }
@@ -185,17 +191,18 @@ struct Model<'a> {
 }
 
 impl<'a> Model<'a> {
-    fn new(buckets: &'a [Bucket], tip_rate: f64, packets_per_tip: f64) -> Self {
+    fn new(buckets: &'a [Bucket], tip_rate: f64, packets_per_tip: f64, slice_count: f64) -> Self {
         let parameters = Parameters::default();
         // Members report once half a minimum batch is waiting, within these bounds.
         let batch_seconds = (f64::from(parameters.min_batch_size) / 2.0 / tip_rate).clamp(
             f64::from(parameters.min_batch_interval_ms) / 1000.0,
             f64::from(parameters.max_batch_wait_ms) / 1000.0,
         );
-        let relay_cover =
-            ((FAULT_COUNT + 1) * parameters.get_cover_packet_count(FAULT_COUNT)) as f64;
+        let relay_cover = ((FAULT_COUNT + 1) * parameters.get_cover_packet_count(FAULT_COUNT))
+            as f64
+            / slice_count;
         let cover = (packets_per_tip * relay_cover + packets_per_tip - 1.0) / buckets.len() as f64;
-        let other_tips = packets_per_tip * tip_rate * batch_seconds;
+        let other_tips = packets_per_tip * tip_rate * batch_seconds / slice_count;
         let noise = buckets.iter().map(|bucket| cover + other_tips * bucket.share).collect();
         Self { buckets, noise, has_only_tips: packets_per_tip == 1.0 }
     }

@@ -16,3 +16,4 @@ mod invalid_records;
 mod mutation;
 mod node;
 mod samples;
+mod upgrade;

@@ -9,6 +9,7 @@ mod group;
 mod mirror;
 mod network;
 mod replay;
+mod slices;
 mod transition;
 mod unattested_input;
 mod variants;

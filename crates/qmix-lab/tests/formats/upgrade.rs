@@ -1,0 +1,54 @@
+//! A cascade of three groups that was killed under load, as the release without slices left it.
+//!
+//! `in-flight-v1.tar.zst` has the scenario that `qmix-lab run --data` of commit 6d2362f ran for 12 s, the
+//! indexes of the tips with a receipt, and the data of 2f+1 members of each group. Every group has
+//! open batches, which this build cuts into slices.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
+use qmix_lab::runner::machines::Placement;
+use qmix_lab::scenario::Scenario;
+use qmix_lab::workload::Workload;
+use qmix_relay::{Environment, Relay, RelayConfig};
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+use crate::samples::TIMEOUT;
+
+const ARCHIVE: &[u8] = include_bytes!("in-flight-v1.tar.zst");
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade() {
+    let directory = TempDir::new().unwrap();
+    let root = directory.path();
+    tar::Archive::new(zstd::Decoder::new(ARCHIVE).unwrap()).unpack(root).unwrap();
+    let scenario = Scenario::load(&root.join("scenario.toml")).unwrap();
+    let saved_tips: BTreeSet<u64> =
+        serde_json::from_slice(&fs::read(root.join("saved-tips.json")).unwrap()).unwrap();
+    assert!(saved_tips.len() > 30);
+
+    let Placement { spec, relay_addresses, .. } =
+        Placement::place_locally(&scenario, None, 1).unwrap();
+    let mut relay_ids = spec.list_relays();
+    relay_ids.retain(|relay| relay.get_data_directory(root).exists());
+    let client_config = spec.write_files(root, &relay_addresses, &relay_ids).unwrap();
+    let mut relays = Vec::new();
+    for relay in relay_ids {
+        let config = RelayConfig::load(&relay.get_config_path(root)).unwrap();
+        relays.push(Relay::start(Environment::new(&config), config).await.unwrap());
+    }
+
+    let network = ExitNetwork::open(&client_config).await.unwrap();
+    let (key, inbox) = (spec.derive_newsroom_key(0), Inbox::open_in_memory().unwrap());
+    let mut follower = Follower::start(&network, key, inbox).unwrap();
+    let (workload, mut delivered_tips) = (Workload::new(&scenario), BTreeSet::new());
+    while !saved_tips.is_subset(&delivered_tips) {
+        for tip in timeout(TIMEOUT, follower.next_tips()).await.unwrap().unwrap().1 {
+            let index = workload.find_index(tip.tip_id).unwrap();
+            assert_eq!(workload.get_tip(index).generate_body(), tip.body);
+            assert!(delivered_tips.insert(index), "tip {index} arrived twice");
+        }
+    }
+}
