@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -158,10 +157,7 @@ impl Placement {
         client_machines: Vec<usize>,
     ) -> Self {
         let Scenario { topology, network, traffic, .. } = scenario;
-        let mut links = LinkSpec {
-            bandwidth_mbit: network.bandwidth_mbit.and_then(NonZeroU32::new),
-            ..LinkSpec::default()
-        };
+        let mut links = LinkSpec { bandwidth_mbit: network.bandwidth_mbit, ..LinkSpec::default() };
         if delay_model == DelayModel::Stream {
             (links.delay_ms, links.jitter_ms) = (network.delay_ms, network.jitter_ms);
         }
@@ -173,7 +169,7 @@ impl Placement {
             mailbox_count: traffic.mailboxes,
             bucket_quota_bytes: topology.bucket_quota_bytes,
             parameters: scenario.parameters.clone(),
-            bandwidth_mbit: scenario.network.bandwidth_mbit.and_then(NonZeroU32::new),
+            bandwidth_mbit: Some(network.get_declared_bandwidth_mbit()),
             links: (links != LinkSpec::default()).then_some(links),
         };
         Self {

@@ -2,7 +2,7 @@
 
 mod fault;
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::ops::Range;
 use std::path::Path;
 
@@ -15,6 +15,8 @@ pub use fault::{Fault, FaultKind, MemberSelector, Scope};
 
 /// Schedules store milliseconds in 32 bits.
 const MAX_DURATION_SECONDS: f64 = 1_000_000.0;
+/// What a relay without a cap declares, so that the declaration does not limit its capacity.
+const UNCAPPED_BANDWIDTH_MBIT: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -89,10 +91,18 @@ pub struct Network {
     pub delay_ms: [u32; 2],
     pub jitter_ms: u32,
     /// Cap per member, each way.
-    pub bandwidth_mbit: Option<u32>,
+    pub bandwidth_mbit: Option<NonZeroU32>,
+    /// The `bandwidth_mbit` in each relay's configuration, if it differs from the cap.
+    declared_bandwidth_mbit: Option<NonZeroU32>,
     /// The wall clocks of each group's members are this far behind, exact, and this far ahead, in
     /// turn. Needs the `faketime` program.
     pub clock_skew_seconds: u32,
+}
+
+impl Network {
+    pub fn get_declared_bandwidth_mbit(&self) -> NonZeroU32 {
+        self.declared_bandwidth_mbit.or(self.bandwidth_mbit).unwrap_or(UNCAPPED_BANDWIDTH_MBIT)
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -224,7 +234,6 @@ impl Scenario {
             ("groups_per_cascade", topology.groups_per_cascade.into()),
             ("sources", traffic.sources),
             ("mailboxes", traffic.mailboxes),
-            ("bandwidth_mbit", network.bandwidth_mbit.unwrap_or(1)),
         ] {
             ensure!(count > 0, "{name} is 0 and must be at least 1");
         }
