@@ -1,10 +1,12 @@
 //! The commands of relay operators and of the directory authority.
 
+mod archive;
 mod authority;
 mod buckets;
 mod fixture;
 mod live_network;
 mod network;
 mod newsroom_list;
+mod relay_setup;
 #[path = "../support/mod.rs"]
 mod support;

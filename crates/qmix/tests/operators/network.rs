@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 use std::sync::Mutex;
 
 use axum::http::StatusCode;
@@ -60,10 +61,16 @@ impl Network {
         }
     }
 
+    pub fn create_relay_command(&self, index: usize) -> Command {
+        self.operators.create_command(&format!("relay run --config relay-{index}/relay.toml"))
+    }
+
     pub fn start_relay(&self, index: usize) {
+        self.spawn_relay(index, self.create_relay_command(index));
+    }
+
+    pub fn spawn_relay(&self, index: usize, mut command: Command) {
         let log_path = self.operators.get_path(&format!("relay-{index}/relay.log"));
-        let mut command =
-            self.operators.create_command(&format!("relay run --config relay-{index}/relay.toml"));
         command.stderr(File::options().create(true).append(true).open(log_path).unwrap());
         self.relays.lock().unwrap().insert(index, Process(command.spawn().unwrap()));
     }

@@ -33,9 +33,24 @@ fn get_default_quota() -> u64 {
 }
 
 impl ArchiveConfig {
+    pub fn new(location: String) -> Self {
+        Self { location, bucket_quota_bytes: DEFAULT_QUOTA_BYTES }
+    }
+
+    /// Returns `None` for an S3 location.
+    pub fn get_directory(&self) -> Result<Option<&Path>> {
+        match self.location.as_str() {
+            location if location.starts_with(S3_SCHEME) => Ok(None),
+            location if location.is_empty() || location.contains("://") => {
+                bail!("the archive location {location:?} is neither a path nor an {S3_SCHEME} URL")
+            }
+            location => Ok(Some(location.as_ref())),
+        }
+    }
+
     /// Makes a relative path in `location` relative to `base_directory`.
     pub fn resolve_location(&mut self, base_directory: &Path) {
-        if !self.location.contains("://") {
+        if matches!(self.get_directory(), Ok(Some(_))) {
             self.location = base_directory.join(&self.location).to_string_lossy().into_owned();
         }
     }
@@ -60,13 +75,9 @@ impl ArchiveConfig {
         &self,
         s3_builder: impl FnOnce() -> AmazonS3Builder,
     ) -> Result<Box<dyn ObjectStore>> {
-        let location = &self.location;
-        let objects = match location.strip_prefix(S3_SCHEME) {
-            Some(address) => open_s3_bucket(s3_builder(), address),
-            None if location.is_empty() || location.contains("://") => {
-                bail!("the archive location {location:?} is neither a path nor an {S3_SCHEME} URL")
-            }
-            None => open_directory(location.as_ref()),
+        let objects = match self.get_directory()? {
+            Some(path) => open_directory(path),
+            None => open_s3_bucket(s3_builder(), &self.location[S3_SCHEME.len()..]),
         };
         objects.with_context(|| self.describe_failure())
     }

@@ -9,10 +9,11 @@ use qmix_client::files::FileError;
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_relay::RelayConfig;
-use qmix_relay::config::DEFAULT_BANDWIDTH_MBIT;
+use qmix_relay::config::{ArchiveConfig, DEFAULT_BANDWIDTH_MBIT};
 use qmix_relay::identity_file::{read_identity_file, write_identity_file};
 
 use super::host::Host;
+use super::storage::describe_storage;
 use super::{CONFIG_FILE, DESCRIPTOR_FILE};
 use crate::authority::write_descriptor;
 use crate::outln;
@@ -45,6 +46,9 @@ pub struct Arguments {
     /// Where the relay stores its data [default: DIR/data]
     #[arg(long, value_name = "DIR")]
     data_directory: Option<PathBuf>,
+    /// A path or s3://BUCKET/PREFIX where an exit relay stores the tips of absent newsrooms
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
 }
 
 impl Arguments {
@@ -64,6 +68,10 @@ impl Arguments {
             "--peer-port and --public-port are both {}",
             self.peer_port
         );
+        let storage_advice = describe_storage(match &config.archive {
+            Some(archive) => archive.get_directory()?,
+            None => Some(&data_directory),
+        })?;
 
         let has_identity = identity_path.exists();
         let identity = if has_identity {
@@ -94,10 +102,11 @@ impl Arguments {
         outln!("2. Send {} to the directory authority.", descriptor_path.display());
         outln!("3. Open TCP ports {} and {}.", self.peer_port, self.public_port);
         outln!("4. Run: qmix relay run --config {}", config_path.display());
+        outln!("{storage_advice}");
         if has_identity {
             outln!(
-                "The new {CONFIG_FILE} has no [archive] or other settings. To keep those of an \
-                 existing relay, use `qmix relay move`."
+                "The new {CONFIG_FILE} lacks the relay's earlier settings, such as [archive]. \
+                 `qmix relay move` keeps them."
             );
         }
         Ok(())
@@ -108,6 +117,10 @@ impl Arguments {
             ClientConfig { proxy: None, cache: None, ..ClientConfig::load(&self.network)? };
         if let DirectoryLocation::Path(path) = &mut network.directory {
             *path = path::absolute(&path)?;
+        }
+        let mut archive = self.archive.clone().map(ArchiveConfig::new);
+        if let Some(archive) = &mut archive {
+            archive.resolve_location(&std::env::current_dir()?);
         }
         Ok(RelayConfig {
             identity_key_file: IDENTITY_FILE.into(),
@@ -121,7 +134,7 @@ impl Arguments {
             bandwidth_mbit: self.bandwidth_mbit,
             network,
             retention_hours: None,
-            archive: None,
+            archive,
             link_delay: None,
         })
     }

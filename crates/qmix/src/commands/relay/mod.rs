@@ -3,6 +3,7 @@
 mod host;
 mod init;
 mod relocate;
+mod storage;
 
 use std::path::PathBuf;
 
