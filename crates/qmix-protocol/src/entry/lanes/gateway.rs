@@ -16,14 +16,9 @@ use crate::entry::Message;
 use crate::ids::{MemberIndex, MemberSet, Time};
 use crate::ledger::block::{BlockCertificate, LaneTip, MAX_BLOCK_PACKET_COUNT, VerifiedBlock};
 
-/// Minimum time between two blocks, unless the second one is full.
-const BLOCK_INTERVAL: Duration = Duration::from_millis(150);
-/// Each block costs every member two fsyncs and a BLS signature, so a smaller one waits longer.
-const SMALL_BLOCK_PACKET_COUNT: usize = 128;
-const SMALL_BLOCK_INTERVAL: Duration = Duration::from_millis(350);
-/// The interval once a quarter of the cap on unbatched blocks is used, so that the cap lasts through
-/// a minute without a batch.
-const SLOW_BLOCK_INTERVAL: Duration = Duration::from_millis(600);
+/// Minimum time between two blocks, unless the second one is full. Each block costs every member
+/// three fsyncs and about 5 ms of CPU time.
+const BLOCK_INTERVAL: Duration = Duration::from_millis(400);
 /// The gateway refuses new packets while one of its blocks has been uncertified for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A request is refused if its block has no receipt after this time.
@@ -96,23 +91,18 @@ impl Gateway {
             || self.get_head(lane).height >= lane.decided.height + MAX_UNBATCHED_BLOCK_COUNT
     }
 
-    fn is_block_due(&self, context: &mut Context, lane: &Lane) -> bool {
-        let is_slow =
-            self.get_head(lane).height > lane.decided.height + MAX_UNBATCHED_BLOCK_COUNT / 4;
-        let interval = match self.queue.len() {
-            0 => return false,
-            MAX_BLOCK_PACKET_COUNT.. => return true,
-            _ if is_slow => SLOW_BLOCK_INTERVAL,
-            SMALL_BLOCK_PACKET_COUNT.. => BLOCK_INTERVAL,
-            _ => SMALL_BLOCK_INTERVAL,
-        };
-        self.last_cut_at.is_none_or(|time| context.is_due(time + interval))
+    fn is_block_due(&self, context: &mut Context) -> bool {
+        match self.queue.len() {
+            0 => false,
+            MAX_BLOCK_PACKET_COUNT.. => true,
+            _ => self.last_cut_at.is_none_or(|time| context.is_due(time + BLOCK_INTERVAL)),
+        }
     }
 
     /// Cuts the blocks that are due. A block is sent only once it is fsynced and logged, so a
     /// restart never produces a second block for a height that a peer has seen.
     pub fn cut_blocks(&mut self, context: &mut Context, lane: &mut Lane) {
-        while self.is_block_due(context, lane) {
+        while self.is_block_due(context) {
             let (packets, requests): (Vec<_>, Vec<_>) =
                 std::iter::from_fn(|| self.queue.pop_first())
                     .take(MAX_BLOCK_PACKET_COUNT)
