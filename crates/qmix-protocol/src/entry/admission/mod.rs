@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use self::interval::BatchInterval;
 use self::window::Window;
-use super::lanes::MAX_BLOCK_PACKET_COUNT;
 use super::view::View;
 use crate::committee::select_vouched;
 use crate::context::Context;
@@ -28,14 +27,16 @@ const MAX_UTILIZATION: f64 = 0.8;
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 /// The longest time from a report to its decision, with f faulty leaders.
 const MAX_AGREEMENT_TIME: Duration = Duration::from_secs(5);
-/// Limits that are given in seconds assume at least this rate, so that random bursts fit.
-const MIN_BURST_RATE: f64 = 16.0;
 /// A lane's backlog may be this multiple of that of the (f+1)-th busiest lane, plus the reserve.
 const MAX_BACKLOG_RATIO: f64 = 1.2;
 /// The same for its unbatched packets, whose number varies more.
 const MAX_UNBATCHED_RATIO: f64 = 2.0;
-/// The backlog that a lane may have while all others are idle.
-const RESERVE_PACKET_COUNT: f64 = 1500.0;
+/// The reserve, which a lane may have while all others are idle, is this part of
+/// `max_undelivered_packet_count`: 2,000 packets by default.
+const RESERVE_FRACTION: f64 = 0.004;
+/// Limits that are given in seconds allow at least this part of the reserve per second, so that
+/// random bursts fit into a low rate.
+const MIN_BURST_FRACTION: f64 = 0.01;
 /// With this many undelivered batches, a member starts no further one.
 const MAX_UNDELIVERED_BATCH_COUNT: u64 = 32;
 
@@ -45,21 +46,16 @@ const MAX_UNDELIVERED_BATCH_COUNT: u64 = 32;
 pub(super) struct Check {
     /// A lane may be this many seconds ahead of its rate.
     burst_seconds: f64,
-    /// The other limits are multiplied by this factor, and then raised by `extra_packet_count`.
+    /// The other limits are multiplied by this factor, and raised by `reserve_factor` times the reserve.
     limit_factor: f64,
-    extra_packet_count: usize,
+    reserve_factor: f64,
 }
 
 impl Check {
-    pub const HEALTH: Self = Self { burst_seconds: 1.0, limit_factor: 0.95, extra_packet_count: 0 };
-    pub const PACKET: Self = Self { burst_seconds: 2.0, limit_factor: 1.0, extra_packet_count: 0 };
-    /// With the extra packets, members whose window is closed cannot stop the other members' lanes.
-    const BLOCK: Self =
-        Self { burst_seconds: 4.0, limit_factor: 1.05, extra_packet_count: MAX_BLOCK_PACKET_COUNT };
-
-    fn is_below(self, count: u64, limit: f64) -> bool {
-        (count as f64) < limit * self.limit_factor + self.extra_packet_count as f64
-    }
+    pub const HEALTH: Self = Self { burst_seconds: 1.0, limit_factor: 0.95, reserve_factor: 0.0 };
+    pub const PACKET: Self = Self { burst_seconds: 2.0, limit_factor: 1.0, reserve_factor: 0.0 };
+    /// No limit is 0 here, so members whose window is closed cannot stop the other members' lanes.
+    const BLOCK: Self = Self { burst_seconds: 4.0, limit_factor: 1.05, reserve_factor: 0.1 };
 }
 
 #[derive(Clone, Debug, Default)]
@@ -79,9 +75,13 @@ impl LaneUsage {
     }
 
     /// Counts the packets that were certified without this member. A gateway could otherwise exceed
-    /// its rate by turning to different members.
-    fn raise_unbatched_count(&mut self, unbatched_count: u64) {
+    /// its rate by turning to different members. A member that catches up sees the packets of a long
+    /// time at once, so these overfill the bucket by at most a second.
+    fn raise_unbatched_count(&mut self, unbatched_count: u64, limits: &Limits) {
+        let max_burst_count =
+            limits.count_packets_in(Check::BLOCK.burst_seconds + 1.0).max(self.burst_count);
         self.add_packets(unbatched_count.saturating_sub(self.unbatched_count));
+        self.burst_count = self.burst_count.min(max_burst_count);
     }
 }
 
@@ -93,11 +93,16 @@ struct Limits {
     unbatched_count: f64,
     /// Packets that are admitted and not delivered.
     backlog: f64,
+    reserve: f64,
 }
 
 impl Limits {
     fn count_packets_in(&self, seconds: f64) -> f64 {
-        self.rate.max(MIN_BURST_RATE) * seconds
+        self.rate.max(self.reserve * MIN_BURST_FRACTION) * seconds
+    }
+
+    fn is_below(&self, count: u64, limit: f64, check: Check) -> bool {
+        (count as f64) < limit * check.limit_factor + self.reserve * check.reserve_factor
     }
 }
 
@@ -115,19 +120,21 @@ impl Admission {
     pub fn new(context: &Context) -> Self {
         let (interval, lane_count) =
             (BatchInterval::new(context), context.committee().member_count());
+        let parameters = &context.config.parameters;
+        let reserve = f64::from(parameters.max_undelivered_packet_count) * RESERVE_FRACTION;
         Self {
             window: Window::new(lane_count, interval.cover_count),
             interval,
             lanes: vec![LaneUsage::default(); lane_count],
-            limits: Limits::default(),
-            max_lane_backlog: context.config.parameters.max_lane_backlog.into(),
+            limits: Limits { reserve, ..Limits::default() },
+            max_lane_backlog: parameters.max_lane_backlog.into(),
             updated_at: context.now,
         }
     }
 
     pub fn handle_decision(&mut self, number: BatchNumber, lane_packet_counts: Vec<u64>) {
         for (usage, &packet_count) in self.lanes.iter_mut().zip(&lane_packet_counts) {
-            usage.raise_unbatched_count(packet_count);
+            usage.raise_unbatched_count(packet_count, &self.limits);
             usage.unbatched_count -= packet_count;
         }
         self.window.handle_decision(number, lane_packet_counts);
@@ -141,17 +148,14 @@ impl Admission {
         count_unbatched: impl Fn(MemberIndex) -> u64,
     ) {
         let elapsed = context.now.since(std::mem::replace(&mut self.updated_at, context.now));
-        // A member that catches up sees the packets of a long time at once.
-        let max_burst_count = self.limits.count_packets_in(Check::BLOCK.burst_seconds)
-            + MAX_BLOCK_PACKET_COUNT as f64;
         let decay_factor = (-elapsed.div_duration_f64(RATE_TIME_CONSTANT)).exp();
         for (lane, usage) in context.committee().members().iter().zip(&mut self.lanes) {
             let check = if lane == context.own_index() { Check::PACKET } else { Check::BLOCK };
             let drained_count = self.limits.rate * check.limit_factor * elapsed.as_secs_f64();
-            usage.burst_count = (usage.burst_count - drained_count).clamp(0.0, max_burst_count);
+            usage.burst_count = (usage.burst_count - drained_count).max(0.0);
             usage.recent_rate *= decay_factor;
             let unbatched_count = count_unbatched(lane);
-            usage.raise_unbatched_count(unbatched_count);
+            usage.raise_unbatched_count(unbatched_count, &self.limits);
             usage.unbatched_count = unbatched_count;
         }
         // Neither an outage nor a pause of this process says anything about the capacity.
@@ -181,7 +185,7 @@ impl Admission {
         let honest_count = select_vouched(fault_count, unbatched_counts) as f64;
         let max_wait = self.interval.max + MAX_AGREEMENT_TIME;
         self.limits.unbatched_count = (self.limits.count_packets_in(max_wait.as_secs_f64()))
-            .min(honest_count * MAX_UNBATCHED_RATIO + RESERVE_PACKET_COUNT);
+            .min(honest_count * MAX_UNBATCHED_RATIO + self.limits.reserve);
 
         let backlogs = (0..self.lanes.len()).map(|lane| self.count_backlog(lane));
         let honest_backlog = select_vouched(fault_count, backlogs.clone());
@@ -189,8 +193,10 @@ impl Admission {
         let total = self.window.get_limit().map_or(cap, |limit| limit.min(cap)) as f64;
         let share = compute_fair_share(total, fault_count, backlogs.map(|count| count as f64));
         self.limits.backlog =
-            share.min(honest_backlog as f64 * MAX_BACKLOG_RATIO + RESERVE_PACKET_COUNT);
-        if self.window.get_limit().is_some() && !Check::HEALTH.is_below(honest_backlog, share) {
+            share.min(honest_backlog as f64 * MAX_BACKLOG_RATIO + self.limits.reserve);
+        if self.window.get_limit().is_some()
+            && !self.limits.is_below(honest_backlog, share, Check::HEALTH)
+        {
             self.window.renew();
         }
     }
@@ -202,8 +208,8 @@ impl Admission {
     fn is_within_limits(&self, lane: MemberIndex, packet_count: u64, check: Check) -> bool {
         let usage = &self.lanes[lane.index()];
         usage.burst_count < self.limits.count_packets_in(check.burst_seconds)
-            && check.is_below(usage.unbatched_count, self.limits.unbatched_count)
-            && check.is_below(self.count_backlog(lane.index()), self.limits.backlog)
+            && self.limits.is_below(usage.unbatched_count, self.limits.unbatched_count, check)
+            && self.limits.is_below(self.count_backlog(lane.index()), self.limits.backlog, check)
             && usage.unbatched_count + packet_count <= self.max_lane_backlog
     }
 

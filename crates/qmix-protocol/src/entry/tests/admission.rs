@@ -73,8 +73,8 @@ fn gateway_that_withholds_certificates_hoards_only_a_few_seconds_of_its_rate() {
         group.send_message(0, 1, Message::Block(block));
         group.run_for_ms(1000);
     }
-    // 8 s at 105 packets/s, plus one full block.
-    assert_eq!(count.get(), 12);
+    // 8 s at 105 packets/s, plus a tenth of the reserve.
+    assert_eq!(count.get(), 11);
 }
 
 #[test]
