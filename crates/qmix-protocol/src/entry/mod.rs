@@ -17,6 +17,7 @@ pub mod opening;
 mod record;
 mod resends;
 mod restore;
+mod submission_policy;
 #[cfg(test)]
 mod tests;
 mod view;
@@ -34,16 +35,17 @@ pub use lanes::{
 pub use view::View;
 
 use self::activity::Activity;
-use self::admission::{Admission, Check};
+use self::admission::Admission;
 use self::archive::{ArchiveDownloader, ArchiveUploader};
 use self::batch_timer::{BatchTimer, Demand};
 use self::batches::{DecidedBatch, DecidedBatches};
 use self::cover::Covers;
 use self::epoch_timer::EpochTimer;
 use self::inclusion::InclusionQueries;
-use self::lanes::{Lanes, Phase, build_refusal, respond_to_submit};
+use self::lanes::{Lanes, respond_to_submit};
 use self::resends::{Resends, TooFarAhead};
-use crate::api::{MemberStatus, RefusalReason, Request, SubmitResponse};
+use self::submission_policy::SubmissionPolicy;
+use crate::api::{MemberStatus, Request};
 use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
@@ -54,7 +56,6 @@ use crate::transfer::ObjectId;
 
 #[derive(Debug)]
 pub struct Entry {
-    own_index: MemberIndex,
     /// The first undecided batch after the key ceremony.
     open: BatchPosition,
     /// The members whose report for `open` is known.
@@ -86,7 +87,6 @@ impl Entry {
         let packet_length =
             context.committee().layout.get_packet_length(context.config.committees.len());
         let mut entry = Self {
-            own_index: context.own_index(),
             open: ledger.get_position(next_batch.max(BatchNumber::CEREMONY.next())),
             reporters: MemberSet::EMPTY,
             activity: Activity::new(context, ledger),
@@ -136,7 +136,7 @@ impl Entry {
         }
         // Without a quorum of reports, the batch may not start for a long time. A gateway could get
         // receipts for blocks that it hides from the later reporters, which would then wait twice.
-        if self.reporters.contains(self.own_index)
+        if self.reporters.contains(context.own_index())
             && self.reporters.len() < context.committee().quorum_size()
         {
             self.lanes.get_or_create_epoch(context, self.open.epoch).forward_certificates(context);
@@ -215,7 +215,7 @@ impl Entry {
                 self.covers.handle_offer(context, self.open, slot, ciphertext, None)?;
             }
             Message::AcknowledgeCover { epoch, batch, signature } => {
-                let slot = CoverSlot { batch, epoch, owner: self.own_index };
+                let slot = CoverSlot { batch, epoch, owner: context.own_index() };
                 self.covers.handle_acknowledgement(context, from, slot, signature);
             }
             Message::RequestResend => self.resends.receivers.insert(from),
@@ -304,10 +304,11 @@ impl Entry {
     ) {
         match request {
             Request::Submit { epoch, packet, packet_hash } => {
-                if let Some(response) = self.find_rejection(context.now, view, epoch, &packet) {
+                let policy = self.submission_policy();
+                if let Some(response) = policy.find_rejection(context.now, view, epoch, &packet) {
                     return respond_to_submit(context, id, response);
                 }
-                self.admission.record_packet(self.own_index);
+                self.admission.record_packet();
                 let lanes = self.lanes.get_or_create_epoch(context, epoch);
                 lanes.gateway.enqueue_packet(id, packet, packet_hash);
             }
@@ -317,80 +318,21 @@ impl Entry {
         }
     }
 
-    fn find_rejection(
-        &self,
-        now: Time,
-        view: &View,
-        epoch: Epoch,
-        packet: &[u8],
-    ) -> Option<SubmitResponse> {
-        let (length, expected_length) = (packet.len() as u32, self.lanes.packet_length as u32);
-        let reason = if length != expected_length {
-            RefusalReason::WrongLength { length, expected_length }
-        } else if epoch < self.get_first_unsealed_epoch() {
-            return Some(SubmitResponse::EpochClosed);
-        } else {
-            self.find_refusal(now, view, epoch, Check::PACKET)?
-        };
-        Some(SubmitResponse::Refused(build_refusal(reason)))
+    fn submission_policy(&self) -> SubmissionPolicy<'_> {
+        let Self { activity, admission, batch_timer, lanes, .. } = self;
+        SubmissionPolicy { activity, admission, batch_timer, lanes }
     }
 
-    fn find_refusal(
-        &self,
-        now: Time,
-        view: &View,
-        epoch: Epoch,
-        check: Check,
-    ) -> Option<RefusalReason> {
-        let Some(lanes) = self.lanes.get_epoch(epoch).filter(|lanes| lanes.phase > Phase::Upcoming)
-        else {
-            return Some(RefusalReason::UnknownEpoch { epoch });
-        };
-        let is_active = self.activity.is_epoch_active(epoch);
-        if !is_active && self.activity.is_draining() {
-            Some(RefusalReason::Inactive)
-        } else if view.unavailable.is_some() {
-            view.unavailable.clone()
-        } else if !lanes.is_acknowledging() || !view.epoch_keys.contains_key(&epoch) {
-            Some(RefusalReason::NotReady)
-        } else if !is_active {
-            // The reasons above tell the authority that a standby cascade cannot be activated yet.
-            Some(RefusalReason::Inactive)
-        } else if !self.admission.is_admitting(self.own_index, check)
-            || lanes.is_gateway_stalled(now)
-        {
-            Some(RefusalReason::Overloaded)
-        } else {
-            None
-        }
-    }
-
-    fn get_first_unsealed_epoch(&self) -> Epoch {
-        let is_sealed = self.lanes.get_open_epoch().phase >= Phase::Sealed;
-        Epoch(self.open.epoch.0 + u64::from(is_sealed))
-    }
-
-    /// Returns the epoch whose opening proof the member signs. With an earlier proof, a gateway could
-    /// make a source wait for its receipt during the whole last batch of the previous epoch.
     pub fn get_opening_epoch(&self) -> Option<Epoch> {
-        let is_closing = self.batch_timer.is_epoch_closing();
-        let epoch =
-            if is_closing { self.open.epoch.next() } else { self.get_first_unsealed_epoch() };
-        self.activity.is_epoch_active(epoch).then_some(epoch)
+        self.submission_policy().get_opening_epoch()
     }
 
     pub fn update_status(&self, now: Time, view: &View, status: &mut MemberStatus) {
-        let next_epoch = self.open.epoch.next();
-        let is_next_advertised = self.batch_timer.is_next_epoch_advertised(now)
-            && view.epoch_keys.contains_key(&next_epoch);
-        let epoch = if is_next_advertised { next_epoch } else { self.get_first_unsealed_epoch() };
+        self.submission_policy().update_status(now, view, status);
         status.epoch = self.open.epoch;
         status.is_abstaining |= self.is_abstaining();
-        status.submission_epoch = view.epoch_keys.contains_key(&epoch).then_some(epoch);
-        status.refusal = self.find_refusal(now, view, epoch, Check::HEALTH).map(build_refusal);
         status.is_drained =
             self.activity.is_drained(now) && !self.lanes.get_open_epoch().is_abstaining;
-        status.epoch_keys = view.epoch_keys.clone();
         status.alarms.extend(self.admission.describe_shortage(view.capacity));
     }
 }
@@ -432,7 +374,7 @@ impl Entry {
         let vote = EpochVote::new(activity.is_active(), is_flagged);
         let report = EntryReport { certificates: lanes.report_certificates(), cover, vote };
         self.batch_timer.handle_report(context.now);
-        self.reporters.insert(self.own_index);
+        self.reporters.insert(context.own_index());
         if open.is_last_of_epoch {
             self.lanes.seal_open_epoch(context);
         }

@@ -109,6 +109,7 @@ impl Limits {
 #[derive(Debug)]
 pub(super) struct Admission {
     pub interval: BatchInterval,
+    own_lane: MemberIndex,
     window: Window,
     lanes: Vec<LaneUsage>,
     limits: Limits,
@@ -125,6 +126,7 @@ impl Admission {
         Self {
             window: Window::new(lane_count, interval.cover_count),
             interval,
+            own_lane: context.own_index(),
             lanes: vec![LaneUsage::default(); lane_count],
             limits: Limits { reserve, ..Limits::default() },
             max_lane_backlog: parameters.max_lane_backlog.into(),
@@ -213,15 +215,15 @@ impl Admission {
             && usage.unbatched_count + packet_count <= self.max_lane_backlog
     }
 
-    /// Returns whether the gateway of `own_lane` may take one more packet.
-    pub fn is_admitting(&self, own_lane: MemberIndex, check: Check) -> bool {
+    /// Returns whether the gateway may take one more packet.
+    pub fn is_admitting(&self, check: Check) -> bool {
         self.limits.rate > 0.0
             && !self.is_pipeline_full()
-            && self.is_within_limits(own_lane, 1, check)
+            && self.is_within_limits(self.own_lane, 1, check)
     }
 
-    pub fn record_packet(&mut self, own_lane: MemberIndex) {
-        self.lanes[own_lane.index()].add_packets(1);
+    pub fn record_packet(&mut self) {
+        self.lanes[self.own_lane.index()].add_packets(1);
     }
 
     /// Returns whether the member may acknowledge another member's block now, and if so counts it.

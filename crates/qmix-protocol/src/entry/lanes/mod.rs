@@ -29,7 +29,7 @@ use crate::transfer::ObjectId;
 pub(super) struct Lanes {
     pub packet_length: usize,
     first_voting_batch: BatchNumber,
-    open_epoch: Epoch,
+    pub open_epoch: Epoch,
     /// Every epoch from that of the first unretired batch to the successor of `open_epoch`.
     epochs: BTreeMap<Epoch, EpochLanes>,
 }

@@ -1,0 +1,90 @@
+//! Whether the gateway takes a source's packet, and which epoch it offers.
+
+use super::activity::Activity;
+use super::admission::{Admission, Check};
+use super::batch_timer::BatchTimer;
+use super::lanes::{Lanes, Phase, build_refusal};
+use super::view::View;
+use crate::api::{MemberStatus, RefusalReason, SubmitResponse};
+use crate::ids::{Epoch, Time};
+
+#[derive(Debug)]
+pub(super) struct SubmissionPolicy<'a> {
+    pub activity: &'a Activity,
+    pub admission: &'a Admission,
+    pub batch_timer: &'a BatchTimer,
+    pub lanes: &'a Lanes,
+}
+
+impl SubmissionPolicy<'_> {
+    pub fn find_rejection(
+        &self,
+        now: Time,
+        view: &View,
+        epoch: Epoch,
+        packet: &[u8],
+    ) -> Option<SubmitResponse> {
+        let (length, expected_length) = (packet.len() as u32, self.lanes.packet_length as u32);
+        let reason = if length != expected_length {
+            RefusalReason::WrongLength { length, expected_length }
+        } else if epoch < self.get_first_unsealed_epoch() {
+            return Some(SubmitResponse::EpochClosed);
+        } else {
+            self.find_refusal(now, view, epoch, Check::PACKET)?
+        };
+        Some(SubmitResponse::Refused(build_refusal(reason)))
+    }
+
+    fn find_refusal(
+        &self,
+        now: Time,
+        view: &View,
+        epoch: Epoch,
+        check: Check,
+    ) -> Option<RefusalReason> {
+        let Some(lanes) = self.lanes.get_epoch(epoch).filter(|lanes| lanes.phase > Phase::Upcoming)
+        else {
+            return Some(RefusalReason::UnknownEpoch { epoch });
+        };
+        let is_active = self.activity.is_epoch_active(epoch);
+        if !is_active && self.activity.is_draining() {
+            Some(RefusalReason::Inactive)
+        } else if view.unavailable.is_some() {
+            view.unavailable.clone()
+        } else if !lanes.is_acknowledging() || !view.epoch_keys.contains_key(&epoch) {
+            Some(RefusalReason::NotReady)
+        } else if !is_active {
+            // The reasons above tell the authority that a standby cascade cannot be activated yet.
+            Some(RefusalReason::Inactive)
+        } else if !self.admission.is_admitting(check) || lanes.is_gateway_stalled(now) {
+            Some(RefusalReason::Overloaded)
+        } else {
+            None
+        }
+    }
+
+    fn get_first_unsealed_epoch(&self) -> Epoch {
+        let is_sealed = self.lanes.get_open_epoch().phase >= Phase::Sealed;
+        Epoch(self.lanes.open_epoch.0 + u64::from(is_sealed))
+    }
+
+    /// Returns the epoch whose opening proof the member signs. With an earlier proof, a gateway could
+    /// make a source wait for its receipt during the whole last batch of the previous epoch.
+    pub fn get_opening_epoch(&self) -> Option<Epoch> {
+        let is_closing = self.batch_timer.is_epoch_closing();
+        let epoch =
+            if is_closing { self.lanes.open_epoch.next() } else { self.get_first_unsealed_epoch() };
+        self.activity.is_epoch_active(epoch).then_some(epoch)
+    }
+
+    /// Sets the fields from which the relay answers health checks.
+    pub fn update_status(&self, now: Time, view: &View, status: &mut MemberStatus) {
+        let next_epoch = self.lanes.open_epoch.next();
+        let is_next_advertised = self.batch_timer.is_next_epoch_advertised(now)
+            && view.epoch_keys.contains_key(&next_epoch);
+        let epoch = if is_next_advertised { next_epoch } else { self.get_first_unsealed_epoch() };
+        status.submission_epoch = view.epoch_keys.contains_key(&epoch).then_some(epoch);
+        status.refusal = self.find_refusal(now, view, epoch, Check::HEALTH).map(build_refusal);
+        status.epoch_keys = view.epoch_keys.clone();
+    }
+}
