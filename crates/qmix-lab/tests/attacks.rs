@@ -1,52 +1,47 @@
-//! The scenarios' Byzantine faults in virtual time, where the machine's load has no effect.
+//! Scenarios in virtual time, where the machine's load has no effect.
 
-use std::time::Duration;
+use qmix_lab::report::Report;
+use qmix_lab::scenario::Scenario;
+use qmix_lab::simulator::{Specification, run_scenario};
 
-use qmix_lab::scenario::FaultKind;
-use qmix_lab::simulator::{Summary, run_attack};
-use qmix_protocol::MemberSet;
+/// The report's checks include the 30 s deadline, and the simulator's every safety promise.
+fn verify_scenario(text: &str) -> Report {
+    let header = "name = 'test'\nseed = 1\nduration_seconds = 25\nnetwork.delay_ms = [50, 300]\n";
+    let scenario = Scenario::parse(&format!("{header}{text}")).unwrap();
+    let specification = Specification { scale: 175.try_into().unwrap(), ..Default::default() };
+    let report = run_scenario(&scenario, specification, None, false).unwrap();
+    assert!(report.passed, "{report}");
+    report
+}
 
-/// Members 0 and 3 compute the first six layers together, and 0 leads the first batches.
-const COLLUDERS: MemberSet = MemberSet(0b1001);
-/// One tip, whose batch meets the faults of all groups in turn before any of them is known.
-const SINGLE_TIP: Duration = Duration::from_secs(3600);
-const STEADY_TIPS: Duration = Duration::from_secs(6);
+fn format_fault(kind: &str, members: &str, timing: &str) -> String {
+    format!(
+        "[[faults]]\ncascade = 0\ngroup = 'all'\nkind = '{kind}'\nmembers = {members}\n{timing}\n"
+    )
+}
 
-/// The simulator checks the 30 s deadline and every safety promise.
-fn verify_attack(kind: FaultKind, tip_interval: Duration) -> Summary {
-    let summary = run_attack(1, kind, COLLUDERS, tip_interval).unwrap();
-    assert!(summary.tip_count > 0);
-    summary
+fn verify_attack(kind: &str) -> Report {
+    let fault = format_fault(kind, "[0, 3]", "at_seconds = 0");
+    verify_scenario(&format!("traffic.rate = [[0, 200]]\n{fault}"))
 }
 
 #[test]
-fn first_batch_keeps_the_deadline_when_workers_tamper() {
-    verify_attack(FaultKind::Tamper, SINGLE_TIP);
-}
-
-#[test]
-fn first_batch_keeps_the_deadline_when_workers_withhold() {
-    verify_attack(FaultKind::Withhold, SINGLE_TIP);
-}
-
-#[test]
-fn first_batch_keeps_the_deadline_when_workers_stall_in_turn() {
-    verify_attack(FaultKind::Stall, SINGLE_TIP);
-}
-
-#[test]
-fn false_timeouts_cause_no_view_change() {
-    assert_eq!(verify_attack(FaultKind::FalseTimeout, STEADY_TIPS).view_change_count, 0);
-}
-
-#[test]
-fn cheating_leaders_keep_no_tip_past_the_deadline() {
-    for kind in [FaultKind::SlowLeader, FaultKind::Equivocate, FaultKind::Censor] {
-        verify_attack(kind, STEADY_TIPS);
+fn cheaters_keep_no_tip_past_the_deadline() {
+    for kind in ["tamper", "withhold", "stall", "silent", "slow_leader", "equivocate", "censor"] {
+        verify_attack(kind);
     }
 }
 
 #[test]
+fn false_timeouts_cause_no_view_change() {
+    assert_eq!(verify_attack("false_timeout").measurements.max_view_changes_per_group, 0);
+}
+
+#[test]
 fn rolling_crashes_keep_no_tip_past_the_deadline() {
-    verify_attack(FaultKind::Kill, STEADY_TIPS);
+    let faults = (1..7).map(|round| {
+        let timing = format!("at_seconds = {:.1}\nduration_seconds = 3", 4.3 * round as f64);
+        format_fault(["pause", "kill"][round % 2], "['random']", &timing)
+    });
+    verify_scenario(&format!("traffic.rate = [[0, 200]]\n{}", String::from_iter(faults)));
 }

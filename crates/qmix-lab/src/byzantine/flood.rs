@@ -79,14 +79,12 @@ impl Flood {
         }
         let (seed, signer) = (adversary.rng.random(), adversary.signer());
         let bucket_count = adversary.config.directory.bucket_count;
-        let packets = build_cover_packets(
-            &signer.committee,
-            epoch,
-            keys,
-            bucket_count,
-            MAX_BLOCK_PACKET_COUNT,
-            seed,
-        );
+        // With default parameters this is a full block, and it shrinks with scaled-down ones.
+        let cover_count =
+            adversary.config.parameters.get_cover_packet_count(signer.committee.fault_count());
+        let packet_count = cover_count.min(MAX_BLOCK_PACKET_COUNT);
+        let packets =
+            build_cover_packets(&signer.committee, epoch, keys, bucket_count, packet_count, seed);
         let tree = build_packet_tree(&packets, adversary.get_entry_packet_length());
         let block = Block::new(epoch, signer.index, lane.head, &tree, packets.into());
         let signatures = SignatureSet([(signer.index, signer.sign(&block.header))].into());

@@ -161,7 +161,7 @@ fn expand_newsroom_record(workload: &Workload, record: &Record) -> Result<Vec<Ev
     }
 }
 
-fn build_stage(record: &Record) -> Option<Event> {
+pub(crate) fn build_stage(record: &Record) -> Option<Event> {
     let &Record::Event { relay, time_ms, ref event } = record else { return None };
     let RelayEvent::StageFinished { batch, stage, duration } = event.clone() else { return None };
     let (time, seconds) = (to_seconds(time_ms), duration.as_secs_f64());
@@ -185,7 +185,7 @@ fn keep_earliest(earliest_ms: &mut Option<u32>, time_ms: u32) {
 }
 
 /// Returns one event for each distinct certificate and each distinct decision of lane heights.
-fn collect_batches<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> Vec<Event> {
+pub(crate) fn collect_batches<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> Vec<Event> {
     let mut batches = BTreeMap::<_, BatchRecords>::new();
     for record in records.clone() {
         let &Record::Event { relay, time_ms, ref event } = record else { continue };
@@ -253,7 +253,7 @@ fn collect_batches<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> Vec
     events
 }
 
-fn collect_measurements<'a>(
+pub(crate) fn collect_measurements<'a>(
     scenario: &Scenario,
     records: impl Iterator<Item = &'a Record>,
 ) -> Measurements {

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use std::net::Ipv4Addr;
-
 use anyhow::Result;
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::member::Member;
@@ -14,7 +12,6 @@ use super::byzantine::ByzantineMember;
 use super::node::{NodeIndex, Process};
 use super::plan::{Fault, Role};
 use super::world::{Event, World};
-use crate::byzantine::{self, Controller};
 
 impl World {
     pub fn start_node(&mut self, index: NodeIndex) -> Result<()> {
@@ -28,19 +25,21 @@ impl World {
             Some(Role::Byzantine(behaviors)) => {
                 Box::new(ByzantineMember::new(config, disk, seed, behaviors.clone())?)
             }
-            &Some(Role::Attacker(kind, colluders)) => {
+            _ => {
                 let member = Member::new(config.clone(), disk, seed, Time::default())?;
-                let controller = Controller::new();
-                let target_address = Ipv4Addr::LOCALHOST.into();
-                controller.start(kind, byzantine::Plan { colluders, target_address });
-                controller.wrap_member(Box::new(member), &config)
+                node.controller.wrap_member(Box::new(member), &config)
             }
-            _ => Box::new(Member::new(config, disk, seed, Time::default())?),
         };
         node.process = Some(Process {
             machine,
             start_time: self.now,
-            inputs: Vec::new(),
+            inputs: self
+                .plan
+                .declared_capacities
+                .get(node.peer.group.index())
+                .map(|&capacity| Input::Capacity(capacity))
+                .into_iter()
+                .collect(),
             next_poll: Time(Duration::MAX),
             steps: Default::default(),
             is_syncing: false,
@@ -119,6 +118,7 @@ impl World {
             self.execute_steps(index, step_count)?;
         }
         self.write_trace(Some(index), format_args!("loses power"));
+        self.hardware.iter_mut().for_each(|hardware| hardware.clear_node(index));
         let node = &mut self.nodes[index];
         node.incarnation += 1;
         for queue in node.process.take().into_iter().flat_map(|item| item.bulk_writes.into_values())

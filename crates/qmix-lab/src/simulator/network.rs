@@ -11,8 +11,11 @@ use super::node::NodeIndex;
 use super::plan::{Effect, Filter, Plan, draw_duration};
 
 /// One direction between two nodes.
+#[derive(Default)]
 pub struct Link {
-    delay: Duration,
+    pub delay: Duration,
+    /// Each message takes up to this much longer.
+    pub jitter: Duration,
     last_control_arrival: Time,
     /// The link has lost a message, and the sender has not been told yet.
     pub is_reconnect_scheduled: bool,
@@ -26,18 +29,25 @@ pub enum Route {
 pub struct Network {
     links: Vec<Vec<Link>>,
     heal_time: Time,
+    /// Stands in for the transmission time in a run without a hardware model.
+    max_bulk_delay: Duration,
     pub filters: Vec<Filter>,
 }
 
 impl Network {
     pub fn new(plan: &Plan, node_count: usize, rng: &mut Random) -> Self {
-        let mut build_link = |_| Link {
-            delay: plan.max_link_delay.mul_f64(rng.random_range(0.15..0.9)),
-            last_control_arrival: Time::default(),
-            is_reconnect_scheduled: false,
+        let mut build_link = |_| {
+            let delay = plan.max_link_delay.mul_f64(rng.random_range(0.15..0.9));
+            Link { delay, jitter: delay / 10, ..Link::default() }
         };
         let links = (0..node_count).map(|_| (0..node_count).map(&mut build_link).collect());
-        Self { links: links.collect(), heal_time: plan.heal_time, filters: Vec::new() }
+        let max_bulk_delay = Duration::from_millis(if plan.hardware.is_some() { 0 } else { 30 });
+        Self {
+            links: links.collect(),
+            max_bulk_delay,
+            heal_time: plan.heal_time,
+            filters: Vec::new(),
+        }
     }
 
     pub fn get_link(&mut self, from: NodeIndex, to: NodeIndex) -> &mut Link {
@@ -55,7 +65,7 @@ impl Network {
     ) -> Route {
         self.filters.retain(|filter| filter.end > now);
         let (link, class) = (&mut self.links[from][to], Class::from_message(message));
-        let mut arrival = now + link.delay.mul_f64(rng.random_range(1.0..1.1));
+        let mut arrival = now + link.delay + link.jitter.mul_f64(rng.random());
         for filter in self.filters.iter().filter(|filter| {
             filter.classes.contains(&class)
                 && filter.senders.contains(&sender)
@@ -80,7 +90,7 @@ impl Network {
             }
         }
         if message.is_bulk() {
-            return Route::Arrives(arrival + draw_duration(rng, 0..30));
+            return Route::Arrives(arrival + self.max_bulk_delay.mul_f64(rng.random()));
         }
         link.last_control_arrival = link.last_control_arrival.max(arrival);
         Route::Arrives(link.last_control_arrival)

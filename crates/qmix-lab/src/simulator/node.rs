@@ -1,6 +1,7 @@
 //! One simulated machine.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::blob::BlobId;
@@ -9,6 +10,7 @@ use qmix_protocol::{Input, Peer, Time};
 
 use super::disk::{BulkWrite, Disk, Step};
 use super::plan::Role;
+use crate::byzantine::Controller;
 
 /// Index into the list of nodes. Members come first, in order, then the second instances of twins.
 pub type NodeIndex = usize;
@@ -28,6 +30,8 @@ pub struct Process {
 pub struct Node {
     pub peer: Peer,
     pub role: Option<Role>,
+    /// Starts and stops the attacks of a scenario.
+    pub controller: Arc<Controller>,
     pub disk: Disk,
     pub directory_version: u64,
     pub snapshot: Option<Disk>,
@@ -37,6 +41,8 @@ pub struct Node {
     pub is_stopped: bool,
     pub pause_end: Time,
     pub slow_disk_end: Time,
+    /// No write finishes before this time.
+    pub full_disk_end: Time,
     /// The peers with which an instance of a twin exchanges messages; `None` is all.
     pub reachable_peers: Option<BTreeSet<Peer>>,
 }
@@ -46,6 +52,7 @@ impl Node {
         Self {
             peer,
             role,
+            controller: Controller::new(),
             disk: Disk::default(),
             directory_version: 1,
             snapshot: None,
@@ -54,13 +61,14 @@ impl Node {
             is_stopped: false,
             pause_end: Time::default(),
             slow_disk_end: Time::default(),
+            full_disk_end: Time::default(),
             reachable_peers: None,
         }
     }
 
     /// Returns whether the node is the only holder of its key and runs unmodified code.
     pub fn is_honest(&self) -> bool {
-        !matches!(self.role, Some(Role::Byzantine(_) | Role::Attacker(..) | Role::Twin))
+        !matches!(self.role, Some(Role::Byzantine(_) | Role::Attacker | Role::Twin))
     }
 
     pub fn can_reach(&self, peer: Peer) -> bool {

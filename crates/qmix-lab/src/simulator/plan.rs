@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qmix_protocol::directory::Parameters;
-use qmix_protocol::{GroupIndex, MemberIndex, MemberSet, Peer, Time};
+use qmix_protocol::{GroupIndex, MemberIndex, Peer, Time};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use strum::VariantArray;
@@ -13,7 +13,7 @@ use strum::VariantArray;
 use super::Random;
 use super::byzantine::Behavior;
 use super::class::Class;
-use crate::scenario::FaultKind;
+use super::hardware::Specification;
 
 /// Three groups of seven.
 pub const MAX_MEMBER_COUNT: usize = 21;
@@ -22,8 +22,8 @@ pub const MAX_MEMBER_COUNT: usize = 21;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
     Byzantine(Vec<Behavior>),
-    /// A Byzantine fault of the scenarios, with the colluding members. No seed draws it.
-    Attacker(FaultKind, MemberSet),
+    /// A member with a Byzantine fault of a scenario. No seed draws it.
+    Attacker,
     /// Two unmodified members with one key, each of which reaches a part of the cascade.
     Twin,
     /// An unmodified member whose disk is rolled back or wiped.
@@ -92,7 +92,7 @@ pub enum Fault {
     },
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Plan {
     pub member_count: usize,
     pub group_count: usize,
@@ -100,6 +100,9 @@ pub struct Plan {
     /// A member handles its inputs at multiples of this interval.
     pub poll_interval: Duration,
     pub max_link_delay: Duration,
+    pub hardware: Option<Specification>,
+    /// The packets per second that the members of each group declare, if they do.
+    pub declared_capacities: Vec<u32>,
     /// From this time on, links work and only members with a role fail.
     pub heal_time: Time,
     /// The run also requires this many epochs to start after healing, which takes new keys.
@@ -156,10 +159,7 @@ impl Plan {
             poll_interval: Duration::from_millis(draw_item(rng, &[5, 20, 20, 40])),
             max_link_delay: Duration::from_millis(draw_item(rng, &[20, 100, 250])),
             heal_time: Time(draw_duration(rng, 4000..12_000) * time_scale),
-            roles: BTreeMap::new(),
-            faults: Vec::new(),
-            source_times: Vec::new(),
-            source_outage_end: Time::default(),
+            ..Self::default()
         };
         plan.source_times = (0..rng.random_range(3..10)).map(|_| plan.draw_time(rng)).collect();
         plan.source_times.push(plan.heal_time);
@@ -211,7 +211,7 @@ impl Plan {
 
     fn add_role_faults(&mut self, rng: &mut Random, peer: Peer, role: &Role) {
         match role {
-            Role::Byzantine(_) | Role::Attacker(..) => {}
+            Role::Byzantine(_) | Role::Attacker => {}
             Role::Stopped => self.faults.push((self.draw_time(rng), Fault::Stop(peer))),
             Role::Stale => {
                 for _ in 0..rng.random_range(1..3) {

@@ -15,10 +15,10 @@ use qmix_protocol::{Epoch, GroupIndex, Input, MemberSet, Time};
 use rand::Rng;
 
 use super::Random;
-use super::checker::Checker;
 use super::deployment::{Deployment, build_seal_context};
 use super::node::{Node, NodeIndex};
 use super::plan::{Plan, draw_duration, draw_item};
+use super::world::World;
 
 /// Number of posts after which a source also queries inclusion.
 const POSTS_BEFORE_QUERY: usize = 3;
@@ -41,6 +41,7 @@ struct Source {
     remaining_replay_count: usize,
 }
 
+#[derive(Default)]
 pub struct Sources {
     sources: Vec<Source>,
     /// The index of the source and the packet of each unanswered request.
@@ -54,21 +55,43 @@ pub fn build_tip_body(tip_id: TipId) -> Vec<u8> {
     tip_id.0.repeat(3)
 }
 
+/// Tips are numbered from 1.
+pub fn build_tip_id(source_index: usize) -> TipId {
+    TipId((source_index as u128 + 1).to_le_bytes())
+}
+
+fn build_post(epoch: Epoch, packet: Bytes) -> Request {
+    Request::Submit { epoch, packet_hash: hash_packet(&packet), packet }
+}
+
+fn list_gateways(nodes: &[Node]) -> Vec<NodeIndex> {
+    (0..nodes.len()).filter(|&index| nodes[index].peer.group == GroupIndex(0)).collect()
+}
+
 impl Sources {
     pub fn new(plan: &Plan) -> Self {
-        let sources = (1..).zip(&plan.source_times).map(|(number, &next_attempt)| Source {
-            tip_id: TipId([number; 16]),
-            next_attempt,
+        let mut sources = Self { outage_end: plan.source_outage_end, ..Self::default() };
+        for &start_time in &plan.source_times {
+            sources.add_source(start_time);
+        }
+        sources
+    }
+
+    /// Returns the index of the new source.
+    pub fn add_source(&mut self, start_time: Time) -> usize {
+        let index = self.sources.len();
+        self.sources.push(Source {
+            tip_id: build_tip_id(index),
+            next_attempt: start_time,
             packet: None,
             is_saved: false,
-            remaining_replay_count: usize::from(number % 3),
+            remaining_replay_count: (index + 1) % 3,
         });
-        Self {
-            sources: sources.collect(),
-            requests: BTreeMap::new(),
-            request_count: 0,
-            outage_end: plan.source_outage_end,
-        }
+        index
+    }
+
+    pub fn is_saved(&self, source_index: usize) -> bool {
+        self.sources[source_index].is_saved
     }
 
     pub fn check_progress(&self) -> Result<(), String> {
@@ -76,75 +99,74 @@ impl Sources {
         unsaved.map_or(Ok(()), |index| Err(format!("tip {} has no receipt", index + 1)))
     }
 
-    /// Returns the requests that are due.
-    pub fn poll(
-        &mut self,
-        rng: &mut Random,
-        now: Time,
-        nodes: &[Node],
-        deployment: &Deployment,
-        checker: &mut Checker,
-    ) -> Vec<(NodeIndex, Input)> {
-        let gateways: Vec<_> =
-            (0..nodes.len()).filter(|&index| nodes[index].peer.group == GroupIndex(0)).collect();
-        let mut inputs = Vec::new();
-        for (source_index, source) in self.sources.iter_mut().enumerate() {
-            if source.next_attempt > now || source.is_saved && source.remaining_replay_count == 0 {
+    /// Lets the sources that are due post to random gateways.
+    pub fn poll(&mut self, world: &mut World) {
+        for source_index in 0..self.sources.len() {
+            let source = &mut self.sources[source_index];
+            if source.next_attempt > world.now
+                || source.is_saved && source.remaining_replay_count == 0
+            {
                 continue;
             }
-            let gateway = draw_item(rng, &gateways);
-            if source.packet.is_none() && nodes[gateway].role.is_none() {
-                source.packet = build_packet(rng, now, &nodes[gateway], deployment, source.tip_id);
-                checker.deliveries.observe_tip(source.tip_id);
+            let gateway = draw_item(&mut world.rng, &list_gateways(&world.nodes));
+            if world.nodes[gateway].role.is_none() {
+                source.prepare_packet(world, gateway);
             }
-            let Some(packet) = &mut source.packet else { continue };
-            let (query, bytes) = (packet.query, packet.bytes.clone());
-            let build_post = |epoch, packet: Bytes| {
-                (gateway, Request::Submit { epoch, packet_hash: hash_packet(&packet), packet })
-            };
-            let mut requests = Vec::new();
-            packet.post_count += 1;
-            source.next_attempt = now.max(self.outage_end) + draw_duration(rng, 300..1500);
+            let Some(Packet { query, bytes, .. }) = &source.packet else { continue };
+            let rng = &mut world.rng;
+            source.next_attempt = world.now.max(self.outage_end) + draw_duration(rng, 300..1500);
             source.remaining_replay_count -= usize::from(source.is_saved);
             // An eavesdropper posts a modified copy ahead of the packet, or a copy in the next epoch.
-            match rng.random_range(0..8) {
-                0 => requests.push(build_post(query.epoch, flip_bit(rng, &bytes))),
-                1 => requests.push(build_post(query.epoch.next(), bytes.clone())),
-                _ => {}
+            let copy = match rng.random_range(0..8) {
+                0 => Some(build_post(query.epoch, flip_bit(rng, bytes))),
+                1 => Some(build_post(query.epoch.next(), bytes.clone())),
+                _ => None,
+            };
+            if let Some(request) = copy {
+                self.send_request(world, gateway, request);
             }
-            requests.push(build_post(query.epoch, bytes));
-            if source.is_saved || packet.is_epoch_closed || packet.post_count > POSTS_BEFORE_QUERY {
-                requests
-                    .extend(gateways.iter().map(|&node| (node, Request::QueryInclusion(query))));
-            }
-            for (node, request) in requests {
-                self.request_count += 1;
-                let id = RequestId(self.request_count);
-                let is_original = match &request {
-                    &Request::Submit { epoch, packet_hash, .. } => {
-                        query == InclusionQuery { epoch, packet_hash }
-                    }
-                    Request::QueryInclusion(_) => true,
-                };
-                if is_original && now >= self.outage_end {
-                    self.requests.insert(id, (source_index, query));
-                }
-                inputs.push((node, Input::Request { id, request }));
-            }
+            self.post_packet(world, source_index, gateway);
         }
-        inputs
     }
 
+    /// Posts the source's packet, and queries its inclusion if posting may not be enough.
+    pub fn post_packet(&mut self, world: &mut World, source_index: usize, gateway: NodeIndex) {
+        let source = &mut self.sources[source_index];
+        source.prepare_packet(world, gateway);
+        let Some(packet) = &mut source.packet else { return };
+        packet.post_count += 1;
+        let query = packet.query;
+        let mut requests = vec![(gateway, build_post(query.epoch, packet.bytes.clone()))];
+        if source.is_saved || packet.is_epoch_closed || packet.post_count > POSTS_BEFORE_QUERY {
+            let gateways = list_gateways(&world.nodes).into_iter();
+            requests.extend(gateways.map(|node| (node, Request::QueryInclusion(query))));
+        }
+        for (node, request) in requests {
+            let id = self.send_request(world, node, request);
+            if world.now >= self.outage_end {
+                self.requests.insert(id, (source_index, query));
+            }
+        }
+    }
+
+    fn send_request(&mut self, world: &mut World, node: NodeIndex, request: Request) -> RequestId {
+        self.request_count += 1;
+        let id = RequestId(self.request_count);
+        world.push_input(node, Input::Request { id, request });
+        id
+    }
+
+    /// Returns the index of the source that waited for the response, if one did.
     pub fn handle_response(
         &mut self,
-        now: Time,
-        node: &Node,
+        world: &mut World,
+        node: NodeIndex,
         id: RequestId,
         response: Response,
-        deployment: &Deployment,
-        checker: &mut Checker,
-    ) -> Result<()> {
-        let Some((source_index, query)) = self.requests.remove(&id) else { return Ok(()) };
+    ) -> Result<Option<usize>> {
+        let Some((source_index, query)) = self.requests.remove(&id) else { return Ok(None) };
+        let (now, node) = (world.now, &world.nodes[node]);
+        let World { deployment, checker, .. } = world;
         let (committee, member) = (&deployment.committees[0], node.peer.member);
         let source = &mut self.sources[source_index];
         let tip = (source.tip_id, query.epoch);
@@ -189,7 +211,17 @@ impl Sources {
             }
             _ => {}
         }
-        Ok(())
+        Ok(Some(source_index))
+    }
+}
+
+impl Source {
+    fn prepare_packet(&mut self, world: &mut World, gateway: NodeIndex) {
+        if self.packet.is_none() {
+            let World { rng, now, nodes, deployment, checker, .. } = world;
+            self.packet = build_packet(rng, *now, &nodes[gateway], deployment, self.tip_id);
+            checker.deliveries.observe_tip(self.tip_id);
+        }
     }
 }
 

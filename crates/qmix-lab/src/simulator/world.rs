@@ -1,28 +1,25 @@
-//! The event loop that drives all nodes and sources in virtual time.
+//! The event loop that drives all nodes in virtual time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result};
 use qmix_protocol::blob::BlobId;
 use qmix_protocol::driver::Job;
 use qmix_protocol::transfer::{self, ObjectId};
 use qmix_protocol::{Action, Input, Message, Peer, Time};
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 
+use super::Random;
 use super::checker::Checker;
 use super::class::Class;
 use super::deployment::Deployment;
 use super::disk::{BulkWrite, Step, enqueue_actions};
+use super::hardware::{Completions, Hardware, TICK_INTERVAL};
 use super::network::{Network, Route};
 use super::node::{Node, NodeIndex, Process};
 use super::plan::{Fault, Plan, Role, draw_duration};
-use super::sources::Sources;
-use super::{Random, Summary};
 
-/// Time after healing within which every tip must arrive and every honest member catch up.
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(90);
-const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_TRACE_LINE_LENGTH: usize = 260;
 
 /// An event of one process, which a power loss cancels.
@@ -50,7 +47,7 @@ pub enum Event {
     },
     Start(NodeIndex),
     Fault(Box<Fault>),
-    PollSources,
+    AdvanceHardware,
 }
 
 pub struct World {
@@ -63,21 +60,19 @@ pub struct World {
     pub checker: Checker,
     /// Power losses that wait for their trigger.
     pub armed_faults: Vec<Fault>,
-    sources: Sources,
+    /// Without it, transmitting and computing take short random times.
+    pub hardware: Option<Hardware>,
+    /// The responses and events that [`Self::run_until`] has not passed on yet.
+    outputs: Vec<(NodeIndex, Action)>,
     /// The second part of the key keeps simultaneous events in order.
     events: BTreeMap<(Time, u64), Event>,
-    event_count: u64,
-    cancelled_shard_count: usize,
+    pub event_count: u64,
+    pub cancelled_shard_count: usize,
     is_tracing: bool,
 }
 
 impl World {
-    pub fn new(seed: u64, is_tracing: bool) -> Self {
-        let mut rng = Random::seed_from_u64(seed);
-        Self::from_plan(Plan::generate(seed, &mut rng), rng, is_tracing)
-    }
-
-    pub fn from_plan(plan: Plan, mut rng: Random, is_tracing: bool) -> Self {
+    pub fn new(plan: Plan, mut rng: Random, is_tracing: bool) -> Self {
         let twins = plan.iter_peers().filter(|peer| plan.roles.get(peer) == Some(&Role::Twin));
         let nodes: Vec<_> = (plan.iter_peers().chain(twins))
             .map(|peer| Node::new(peer, plan.roles.get(&peer).cloned()))
@@ -86,7 +81,8 @@ impl World {
         let mut world = Self {
             network: Network::new(&plan, nodes.len(), &mut rng),
             checker: Checker::new(&plan, &deployment),
-            sources: Sources::new(&plan),
+            hardware: plan.hardware.map(|specification| Hardware::new(specification, nodes.len())),
+            outputs: Vec::new(),
             plan,
             deployment,
             rng,
@@ -109,33 +105,29 @@ impl World {
         for (time, fault) in world.plan.faults.clone() {
             world.schedule_event(time, Event::Fault(fault.into()));
         }
-        world.schedule_event(Time::default(), Event::PollSources);
+        // The ticks fall between the polls.
+        world.schedule_event(Time(TICK_INTERVAL / 2), Event::AdvanceHardware);
         world
     }
 
-    /// Runs until the cascade has healed and delivered everything, or a check fails.
-    pub fn run(&mut self) -> Result<Summary> {
-        while let Some(((time, _), event)) = self.events.pop_first() {
+    /// Runs until `end_time` or a failed check. `handle_output` gets each `Respond` and `Emit` action.
+    pub fn run_until(
+        &mut self,
+        end_time: Time,
+        mut handle_output: impl FnMut(&mut Self, NodeIndex, Action) -> Result<()>,
+    ) -> Result<()> {
+        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end_time)
+        {
+            let ((time, _), event) = entry.remove_entry();
             self.now = time;
-            let may_finish = matches!(event, Event::PollSources) && time > self.plan.heal_time;
-            self.handle_event(event).with_context(|| format!("at {:?}", time.0))?;
-            if !may_finish {
-                continue;
-            }
-            let progress = self.checker.check_progress(time, &self.nodes);
-            match self.sources.check_progress().and(progress) {
-                Ok(()) => break,
-                Err(reason) if time > self.plan.heal_time + LIVENESS_TIMEOUT => {
-                    for (index, node) in self.nodes.iter().enumerate() {
-                        let status = serde_json::to_string(&node.get_status(time))?;
-                        self.write_trace(Some(index), format_args!("{status}"));
-                    }
-                    bail!("no progress {LIVENESS_TIMEOUT:?} after healing: {reason}");
-                }
-                Err(_) => {}
-            }
+            let result = self.handle_event(event).and_then(|()| {
+                let mut outputs = std::mem::take(&mut self.outputs).into_iter();
+                outputs.try_for_each(|(node, action)| handle_output(self, node, action))
+            });
+            result.with_context(|| format!("at {:?}", time.0))?;
         }
-        self.checker.finish(self.now, self.event_count, self.cancelled_shard_count)
+        self.now = end_time;
+        Ok(())
     }
 
     pub fn write_trace(&self, node: Option<NodeIndex>, text: std::fmt::Arguments) {
@@ -177,15 +169,21 @@ impl World {
             }
             Event::Start(node) => self.start_node(node)?,
             Event::Fault(fault) => self.apply_fault(*fault)?,
-            Event::PollSources => {
-                let Self { sources, rng, nodes, deployment, checker, .. } = self;
-                for (node, input) in sources.poll(rng, self.now, nodes, deployment, checker) {
-                    self.push_input(node, input);
-                }
-                self.schedule_event(self.now + SOURCE_POLL_INTERVAL, Event::PollSources);
-            }
+            Event::AdvanceHardware => self.advance_hardware(),
         }
         Ok(())
+    }
+
+    fn advance_hardware(&mut self) {
+        let Some(hardware) = &mut self.hardware else { return };
+        let Completions { messages, jobs } = hardware.advance_tick();
+        for ((from, to), message) in messages {
+            self.transmit_message(from, to, message);
+        }
+        for (node, job) in jobs {
+            self.schedule_process_event(node, self.now, ProcessEvent::FinishJob(job));
+        }
+        self.schedule_event(self.now + TICK_INTERVAL, Event::AdvanceHardware);
     }
 
     fn handle_process_event(&mut self, node: NodeIndex, event: ProcessEvent) -> Result<()> {
@@ -295,7 +293,8 @@ impl World {
 
     fn draw_disk_time(&mut self, node: NodeIndex) -> Time {
         let is_slow = self.now < self.nodes[node].slow_disk_end;
-        self.now + draw_duration(&mut self.rng, if is_slow { 1..700 } else { 1..10 })
+        self.now.max(self.nodes[node].full_disk_end)
+            + draw_duration(&mut self.rng, if is_slow { 1..700 } else { 1..10 })
     }
 
     /// Executes the actions that wait for no write, and starts a sync for the rest.
@@ -331,10 +330,13 @@ impl World {
         }
         let (target, write) = match action {
             Action::Send { to, message } => return self.send_message(node, to, message),
-            Action::Respond { id, response } => {
-                let Self { sources, deployment, checker, .. } = self;
-                let (now, node) = (self.now, &self.nodes[node]);
-                return sources.handle_response(now, node, id, response, deployment, checker);
+            Action::Respond { .. } | Action::Emit(_) => {
+                self.outputs.push((node, action));
+                return Ok(());
+            }
+            Action::RunJob(job) if let Some(hardware) = &mut self.hardware => {
+                hardware.queue_job(node, job);
+                return Ok(());
             }
             Action::RunJob(job) => {
                 let time = self.now + draw_duration(&mut self.rng, 1..20);
@@ -351,8 +353,14 @@ impl World {
             Action::PublishOutput(certificate) => (None, BulkWrite::Certificate(certificate)),
             _ => return Ok(()),
         };
+        let time = match (&self.hardware, &write) {
+            (Some(hardware), BulkWrite::Blob(_, blob) | BulkWrite::Output(_, blob)) => {
+                let duration = hardware.get_write_duration(blob.byte_count());
+                self.draw_disk_time(node) + duration
+            }
+            _ => self.draw_disk_time(node),
+        };
         self.get_process(node).bulk_writes.entry(target).or_default().push_back(write);
-        let time = self.draw_disk_time(node);
         self.schedule_process_event(node, time, ProcessEvent::FinishBulkWrite(target));
         Ok(())
     }
@@ -373,21 +381,40 @@ impl World {
             if !self.nodes[from].can_reach(receiver) || !self.nodes[to].can_reach(sender) {
                 continue;
             }
-            let (rng, now) = (&mut self.rng, self.now);
-            match self.network.route_message(rng, now, (from, sender), (to, receiver), &message) {
-                Route::Lost { reconnect_time } => self.schedule_reconnect(from, to, reconnect_time),
-                Route::Arrives(time) => {
-                    let incarnations = [from, to].map(|node| self.nodes[node].incarnation);
-                    let message = Box::new(message.clone());
-                    self.schedule_event(time, Event::Deliver { from, to, incarnations, message });
+            match &mut self.hardware {
+                // A relay queues nothing for a peer that refuses connections.
+                Some(hardware) if message.is_bulk() && self.nodes[to].process.is_some() => {
+                    hardware.queue_bulk_message((from, to), message.clone());
+                    continue;
                 }
+                Some(hardware) if !message.is_bulk() => {
+                    hardware.count_control_message(from, &message)
+                }
+                _ => {}
             }
+            self.transmit_message(from, to, message.clone());
         }
         Ok(())
     }
 
-    /// Links have no send queue, so every shard that has not arrived counts as queued.
+    fn transmit_message(&mut self, from: NodeIndex, to: NodeIndex, message: Message) {
+        let [sender, receiver] = [from, to].map(|node| (node, self.nodes[node].peer));
+        match self.network.route_message(&mut self.rng, self.now, sender, receiver, &message) {
+            Route::Lost { reconnect_time } => self.schedule_reconnect(from, to, reconnect_time),
+            Route::Arrives(time) => {
+                let incarnations = [from, to].map(|node| self.nodes[node].incarnation);
+                let message = Box::new(message);
+                self.schedule_event(time, Event::Deliver { from, to, incarnations, message });
+            }
+        }
+    }
+
     fn cancel_shards(&mut self, sender: NodeIndex, receiver: Peer, cancelled_object: ObjectId) {
+        let path = (sender, self.find_nodes(receiver)[0]);
+        if let Some(hardware) = &mut self.hardware {
+            return hardware.links.cancel_shards(path, cancelled_object);
+        }
+        // These links have no send queue, so every shard that has not arrived counts as queued.
         let is_cancelled = |_: &_, event: &mut Event| {
             let Event::Deliver { from, to, incarnations, message } = event else { return false };
             let Message::Transfer(transfer::Message::Shard { object, .. }) = **message else {

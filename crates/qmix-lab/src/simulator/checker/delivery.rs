@@ -109,7 +109,7 @@ impl Deliveries {
     fn update_tip(&mut self, id: TipId, update: impl FnOnce(&mut Tip) -> Result<()>) -> Result<()> {
         let tip = self.tips.get_mut(&id).context("no source sent it");
         let result = tip.and_then(|tip| update(tip).and_then(|()| tip.check_consistency()));
-        result.with_context(|| format!("tip {}", id.0[0]))
+        result.with_context(|| format!("tip {}", u128::from_le_bytes(id.0)))
     }
 
     /// Opens each batch once some stores hold its certificate and its output, as stores refill each
@@ -150,8 +150,9 @@ impl Deliveries {
     pub(super) fn check_progress(&self, nodes: &[Node]) -> Result<BatchNumber, String> {
         let mut last_batch = BatchNumber::CEREMONY;
         for (tip_id, tip) in &self.tips {
-            let delivery =
-                tip.delivery.ok_or_else(|| format!("tip {} has not arrived", tip_id.0[0]))?;
+            let delivery = tip
+                .delivery
+                .ok_or_else(|| format!("tip {} has not arrived", u128::from_le_bytes(tip_id.0)))?;
             last_batch = last_batch.max(delivery.batch);
         }
         let epoch = self.statements.get(&self.opened_batch).map(|item| item.position.epoch);
@@ -171,10 +172,12 @@ impl Deliveries {
         Ok(last_batch)
     }
 
-    /// Returns the longest time from a receipt to the delivery.
-    pub(super) fn find_max_latency(&self) -> Duration {
-        let get_latency = |tip: &Tip| Some(tip.delivery?.time.since(tip.saved?.0));
-        self.tips.values().filter_map(get_latency).max().unwrap_or_default()
+    pub fn get_delivery_time(&self, tip_id: TipId) -> Option<Time> {
+        Some(self.tips.get(&tip_id)?.delivery?.time)
+    }
+
+    pub fn are_saved_tips_delivered(&self) -> bool {
+        self.tips.values().all(|tip| tip.saved.is_none() || tip.delivery.is_some())
     }
 
     /// Returns the number of tips. The deadline applies only if `delta_ms` exceeds the link delay.
@@ -185,7 +188,7 @@ impl Deliveries {
                 ensure!(
                     latency <= DELIVERY_TIMEOUT,
                     "tip {} took {latency:?} on working links; the limit is {DELIVERY_TIMEOUT:?}",
-                    tip_id.0[0]
+                    u128::from_le_bytes(tip_id.0)
                 );
             }
         }

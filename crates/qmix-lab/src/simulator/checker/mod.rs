@@ -200,7 +200,6 @@ impl Checker {
             view_change_count: count_views(1),
             coin_decision_count: count_views(fault_count + 1),
             tip_count: self.deliveries.check_deadlines()?,
-            max_delivery_latency: self.deliveries.find_max_latency(),
             detected_rollback_count,
             undetected_rollback_count,
             digest: hash_value("qmix/simulator-run", &self.group_slots),

@@ -1,0 +1,140 @@
+//! Links and processors of limited speed. Both are fluid models that advance in short ticks.
+
+mod links;
+mod processor;
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use qmix_protocol::Message;
+use qmix_protocol::driver::{Job, Work};
+
+use super::node::NodeIndex;
+use links::{Links, Path};
+use processor::Processor;
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(2);
+
+// The costs are those of a Zen 5 core with AVX-512 IFMA.
+const PEEL_SECONDS_PER_PACKET: f64 = 12e-6;
+const WRAP_SECONDS_PER_PACKET: f64 = 600e-6;
+const JOB_SECONDS_PER_BYTE: f64 = 1.5e-9;
+/// TCP and TLS, at each end.
+const TRANSPORT_SECONDS_PER_BYTE: f64 = 0.8e-9;
+/// A source's TLS handshake and requests.
+const SUBMISSION_SECONDS: f64 = 300e-6;
+const DISK_BYTES_PER_SECOND: f64 = 190e6;
+
+/// The machine of each member. The defaults are measurements of an eight-core virtual machine.
+#[derive(Clone, Copy, Debug, clap::Parser)]
+pub struct Specification {
+    /// The number of packets for which one simulated packet stands. A run's cost is inversely
+    /// proportional to it. Divisors of 50 keep the default batch and cover sizes exact.
+    #[arg(long, default_value = "50")]
+    pub scale: NonZeroU32,
+    /// The cores of a member, unless the scenario sets cores_per_group.
+    #[arg(long, default_value_t = 8.0)]
+    pub cores: f64,
+    /// The bandwidth of a member, each way, unless the scenario sets bandwidth_mbit.
+    #[arg(long, default_value = "2400")]
+    pub bandwidth_mbit: NonZeroU32,
+    /// The bandwidth from one member to one other.
+    #[arg(long, default_value = "500")]
+    pub path_mbit: NonZeroU32,
+}
+
+impl Default for Specification {
+    fn default() -> Self {
+        clap::Parser::parse_from([""])
+    }
+}
+
+impl Specification {
+    /// Returns the simulated packets per second that an entry member of a full cascade carries.
+    pub(super) fn estimate_capacity(&self, bandwidth_mbit: NonZeroU32) -> u32 {
+        let (egress_bytes, cpu_seconds) = (25_700.0, 300e-6);
+        let link_capacity = f64::from(bandwidth_mbit.get()) * 1e6 / 8.0 / egress_bytes;
+        (link_capacity.min(self.cores.ceil() / cpu_seconds) / f64::from(self.scale.get())).round()
+            as u32
+    }
+}
+
+pub struct Hardware {
+    scale: f64,
+    pub links: Links,
+    /// Indexed by node, as is `egress_bytes`.
+    pub processors: Vec<Processor>,
+    pub egress_bytes: Vec<f64>,
+}
+
+/// What was completed in one tick.
+pub struct Completions {
+    pub messages: Vec<(Path, Message)>,
+    pub jobs: Vec<(NodeIndex, Job)>,
+}
+
+fn get_encoded_length(message: &Message) -> f64 {
+    borsh::object_length(message).expect("every message has an encoding") as f64
+}
+
+impl Hardware {
+    pub fn new(specification: Specification, node_count: usize) -> Self {
+        let Specification { scale, cores, bandwidth_mbit, path_mbit } = specification;
+        let tick_seconds = TICK_INTERVAL.as_secs_f64();
+        let count_tick_bytes = |mbit: NonZeroU32| f64::from(mbit.get()) * 1e6 / 8.0 * tick_seconds;
+        Self {
+            scale: scale.get().into(),
+            links: Links::new(
+                node_count,
+                count_tick_bytes(bandwidth_mbit),
+                count_tick_bytes(path_mbit),
+            ),
+            processors: (0..node_count).map(|_| Processor::new(cores * tick_seconds)).collect(),
+            egress_bytes: vec![0.0; node_count],
+        }
+    }
+
+    pub fn queue_bulk_message(&mut self, path: Path, message: Message) {
+        self.links.queue_message(path, get_encoded_length(&message) * self.scale, message);
+    }
+
+    /// A control message does not grow with the batch, and overtakes the bulk queue.
+    pub fn count_control_message(&mut self, from: NodeIndex, message: &Message) {
+        self.egress_bytes[from] += get_encoded_length(message);
+    }
+
+    pub fn count_submission(&mut self, node: NodeIndex) {
+        self.processors[node].add_overhead(SUBMISSION_SECONDS * self.scale);
+    }
+
+    pub fn queue_job(&mut self, node: NodeIndex, job: Job) {
+        let Work { peeled_packet_count, wrapped_packet_count, byte_count } = job.work;
+        let seconds = peeled_packet_count as f64 * PEEL_SECONDS_PER_PACKET
+            + wrapped_packet_count as f64 * WRAP_SECONDS_PER_PACKET
+            + byte_count as f64 * JOB_SECONDS_PER_BYTE;
+        self.processors[node].queue_job(job, seconds * self.scale);
+    }
+
+    pub fn get_write_duration(&self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 * self.scale / DISK_BYTES_PER_SECOND)
+    }
+
+    /// Drops the jobs and the queued messages of a node that has lost power.
+    pub fn clear_node(&mut self, node: NodeIndex) {
+        self.processors[node].clear_jobs();
+        self.links.clear_sender(node);
+    }
+
+    pub fn advance_tick(&mut self) -> Completions {
+        let messages = self.links.advance_tick(|(from, to), byte_count| {
+            self.egress_bytes[from] += byte_count;
+            for node in [from, to] {
+                self.processors[node].add_overhead(byte_count * TRANSPORT_SECONDS_PER_BYTE);
+            }
+        });
+        let jobs = self.processors.iter_mut().enumerate().flat_map(|(node, processor)| {
+            processor.advance_tick().into_iter().map(move |job| (node, job))
+        });
+        Completions { messages, jobs: jobs.collect() }
+    }
+}

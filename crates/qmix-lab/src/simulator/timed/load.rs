@@ -1,0 +1,196 @@
+//! The sources and newsrooms of a scenario. One source stands for `scale` consecutive tips.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use qmix_protocol::Time;
+use qmix_protocol::api::{LaneReceipt, Response, SubmitResponse};
+use qmix_protocol::driver::RequestId;
+use rand::Rng;
+
+use super::faults::Faults;
+use super::{to_load_seconds, to_time};
+use crate::history::Event;
+use crate::scenario::{FaultKind, Scenario};
+use crate::simulator::node::NodeIndex;
+use crate::simulator::sources::{Sources, build_tip_id};
+use crate::simulator::world::World;
+use crate::workload::Workload;
+
+/// A source turns to another gateway after this long without an answer to its health check.
+const HEALTH_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+/// The same for its packet.
+const POST_HEDGE_DELAY: Duration = Duration::from_secs(4);
+/// The pause before each attempt after the first f+1.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The link delays of a health check: TCP and TLS.
+const HEALTH_DELAY_COUNT: u32 = 4;
+/// The link delays from an exit certificate to the inbox: the long poll's reply and one request.
+const DOWNLOAD_DELAY_COUNT: u32 = 3;
+
+#[derive(Default)]
+struct Submission {
+    gateway: NodeIndex,
+    next_attempt: Time,
+    attempt_count: usize,
+    is_posted: bool,
+    last_failure: String,
+    /// A packet that was confirmed by inclusion queries has no lane receipt.
+    receipt: Option<(Time, Option<LaneReceipt>)>,
+}
+
+pub struct Load<'a> {
+    scenario: &'a Scenario,
+    workload: Workload,
+    scale: u64,
+    /// From a source to a gateway.
+    link_delay: Duration,
+    sources: Sources,
+    submissions: Vec<Submission>,
+    unfinished: BTreeSet<usize>,
+}
+
+impl<'a> Load<'a> {
+    pub fn new(scenario: &'a Scenario, scale: u64) -> Self {
+        let [min_delay, max_delay] = scenario.network.delay_ms.map(u64::from);
+        let link_delay = Duration::from_millis(min_delay.midpoint(max_delay));
+        let (sources, submissions, unfinished) = Default::default();
+        let workload = Workload::new(scenario);
+        Self { scenario, workload, scale, link_delay, sources, submissions, unfinished }
+    }
+
+    fn get_start_time(&self, index: usize) -> Option<Time> {
+        Some(to_time(f64::from(self.workload.get_time_ms(index as u64 * self.scale)?) / 1e3))
+    }
+
+    pub fn is_drained(&self, world: &World) -> bool {
+        self.get_start_time(self.submissions.len()).is_none()
+            && self.unfinished.is_empty()
+            && world.checker.deliveries.are_saved_tips_delivered()
+    }
+
+    pub fn poll(&mut self, world: &mut World, faults: &Faults) {
+        while let Some(time) = self.get_start_time(self.submissions.len())
+            && time <= world.now
+        {
+            let index = self.sources.add_source(time);
+            // Many random choices spread evenly, so the gateways take turns.
+            let gateway = index % usize::from(self.scenario.topology.group_size);
+            let next_attempt = time + self.link_delay * (HEALTH_DELAY_COUNT + 1);
+            self.submissions.push(Submission { gateway, next_attempt, ..Submission::default() });
+            self.unfinished.insert(index);
+        }
+        for index in self.unfinished.clone() {
+            if self.submissions[index].next_attempt <= world.now
+                && !self.try_gateway(world, faults, index)
+            {
+                self.unfinished.remove(&index);
+            }
+        }
+    }
+
+    /// Returns false if the source gives up.
+    fn try_gateway(&mut self, world: &mut World, faults: &Faults, index: usize) -> bool {
+        let (Scenario { topology, traffic, .. }, now) = (self.scenario, world.now);
+        let elapsed = now.since(self.get_start_time(index).expect("the source has started"));
+        let submission = &mut self.submissions[index];
+        if elapsed.as_secs_f64() > traffic.timeout_seconds
+            || !submission.is_posted && submission.attempt_count > topology.fault_count()
+        {
+            return false;
+        }
+        let (gateway, gateway_count) = (submission.gateway, usize::from(topology.group_size));
+        // Each stride visits distinct gateways in the first f+1 attempts.
+        submission.gateway =
+            (gateway + 1 + index / gateway_count % (gateway_count - 1)) % gateway_count;
+        submission.attempt_count += 1;
+        submission.next_attempt = now + self.link_delay * HEALTH_DELAY_COUNT;
+        let is_unresponsive = faults
+            .iter_kinds(gateway)
+            .any(|kind| matches!(kind, FaultKind::Pause | FaultKind::Partition));
+        match world.nodes[gateway].get_status(now).map(|status| status.refusal) {
+            None => submission.last_failure = "the gateway is down".into(),
+            _ if is_unresponsive => {
+                submission.last_failure = "the gateway does not answer".into();
+                submission.next_attempt = now + HEALTH_HEDGE_DELAY;
+            }
+            Some(Some(refusal)) if !submission.is_posted => {
+                submission.last_failure = refusal.reason.to_string()
+            }
+            Some(_) => {
+                self.sources.post_packet(world, index, gateway);
+                world.hardware.iter_mut().for_each(|hardware| hardware.count_submission(gateway));
+                submission.last_failure = "the packet got no receipt".into();
+                (submission.is_posted, submission.next_attempt) = (true, now + POST_HEDGE_DELAY);
+            }
+        }
+        true
+    }
+
+    pub fn handle_response(
+        &mut self,
+        world: &mut World,
+        node: NodeIndex,
+        id: RequestId,
+        response: Response,
+    ) -> Result<()> {
+        let index = self.sources.handle_response(world, node, id, response.clone())?;
+        let Some(index) = index.filter(|index| self.unfinished.contains(index)) else {
+            return Ok(());
+        };
+        let submission = &mut self.submissions[index];
+        if self.sources.is_saved(index) {
+            let receipt = match response {
+                Response::Submit(SubmitResponse::Saved(receipt)) => Some(receipt),
+                _ => None,
+            };
+            submission.receipt = Some((world.now, receipt));
+            self.unfinished.remove(&index);
+        } else if let Response::Submit(_) = response {
+            let is_retry = submission.attempt_count > self.scenario.topology.fault_count();
+            let pause = RETRY_DELAY.mul_f64(world.rng.random_range(0.5..1.5)) * is_retry.into();
+            submission.next_attempt =
+                world.now + pause + self.link_delay * (HEALTH_DELAY_COUNT + 2);
+        }
+        Ok(())
+    }
+
+    /// Returns the history of every tip that a source stands for. The simulator's own checker has
+    /// compared the contents, so the events name none.
+    pub fn iter_events(&self, world: &World) -> impl Iterator<Item = Event> {
+        let download_time = world.plan.max_link_delay * DOWNLOAD_DELAY_COUNT;
+        let list_events = move |tip: u64| {
+            let index = (tip / self.scale) as usize;
+            let (submission, planned) = (self.submissions.get(index)?, self.workload.get_tip(tip));
+            let (source, mailbox) = (planned.source, planned.mailbox);
+            let time = to_load_seconds(self.get_start_time(index)?);
+            let submit = Event::Submit { time, tip, source, mailbox, sha256: String::new() };
+            let delivery =
+                world.checker.deliveries.get_delivery_time(build_tip_id(index)).map(|time| {
+                    let time = to_load_seconds(time + download_time);
+                    Event::Delivery { time, tip: Some(tip), mailbox, sha256: String::new() }
+                });
+            Some([submit, self.build_outcome(submission, tip)].into_iter().chain(delivery))
+        };
+        (0..self.workload.tip_count()).filter_map(list_events).flatten()
+    }
+
+    fn build_outcome(&self, submission: &Submission, tip: u64) -> Event {
+        let Some((time, receipt)) = &submission.receipt else {
+            let time = to_load_seconds(submission.next_attempt);
+            return Event::Refusal { time, tip, reason: submission.last_failure.clone() };
+        };
+        let statement = receipt.as_ref().map(|receipt| &receipt.certificate.statement);
+        Event::Receipt {
+            time: to_load_seconds(*time),
+            tip,
+            // The source has verified that many signatures.
+            signer_count: self.scenario.topology.quorum_size() as u8,
+            cascade: 0,
+            epoch: statement.map_or(0, |statement| statement.epoch.0 as u32),
+            lane: statement.map(|statement| statement.lane.0),
+            height: statement.map(|statement| statement.height as u32),
+        }
+    }
+}
