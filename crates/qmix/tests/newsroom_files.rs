@@ -3,9 +3,11 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Output;
+use std::process::{Command, Output};
 
-use qmix_client::newsroom::{Inbox, KeyFormatError, NewsroomError, NewsroomKey, NewsroomPublicKey};
+use qmix_client::newsroom::{
+    Inbox, KeyFormatError, NewsroomError, NewsroomKey, NewsroomPublicKey, StoredTip,
+};
 use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tempfile::TempDir;
@@ -225,6 +227,7 @@ fn text_format_escapes_exactly_the_control_and_reordering_characters() {
         '\t' => character.to_string(),
         _ if character.is_ascii_control() => format!("\\x{:02x}", character as u8),
         '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => character.escape_unicode().to_string(),
+        '\u{61c}' | '\u{200e}' | '\u{200f}' => character.escape_unicode().to_string(),
         _ if character.is_control() => character.escape_unicode().to_string(),
         _ => character.to_string(),
     };
@@ -258,4 +261,59 @@ fn samples_of_format_version_1_open() {
         let inbox = Inbox::open(&workspace.get_path(name)).unwrap();
         assert_eq!(inbox.get_cursor(CascadeId(0)).unwrap(), BatchNumber(7));
     }
+}
+
+#[test]
+fn samples_of_format_version_2_open_with_their_spool() {
+    let workspace = Workspace(tempfile::tempdir().unwrap());
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/newsroom-v2/.");
+    assert!(
+        Command::new("cp")
+            .arg("-R")
+            .args([&samples, workspace.0.path()])
+            .status()
+            .unwrap()
+            .success()
+    );
+    workspace.run_successfully("restore --input backup --key key --store restored");
+    // A backup drains the spool.
+    workspace.run_successfully("backup --key key --store inbox --output new-backup");
+    let [restored, inbox] =
+        ["restored", "inbox"].map(|name| Inbox::open(&workspace.get_path(name)).unwrap());
+    assert_eq!(restored.list_tips(0, 9).unwrap(), inbox.list_tips(0, 1).unwrap());
+    assert_eq!(inbox.list_tips(0, 1).unwrap()[0].body, b"A stored tip.");
+    assert_eq!([&restored, &inbox].map(|inbox| inbox.get_cursor(CascadeId(0)).unwrap().0), [1, 2]);
+    let mut new_bodies = Vec::new();
+    let record_tip = |tip: &StoredTip| {
+        new_bodies.push(tip.body.clone());
+        Ok::<_, NewsroomError>(())
+    };
+    inbox.print_new_tips(record_tip).unwrap();
+    assert_eq!(new_bodies, [b"A spooled tip."]);
+}
+
+#[test]
+fn export_of_a_search_has_only_its_matches() {
+    let workspace = Workspace::new(&["Muñoz".as_bytes(), b"other", b"MUNOZ"]);
+    workspace.run_successfully("export --store inbox --search munoz --output csv");
+    let table = fs::read_to_string(workspace.get_path("csv")).unwrap();
+    let cells = table.lines().filter_map(|row| row.split('"').nth(1));
+    assert_eq!(Vec::from_iter(cells), ["Muñoz", "MUNOZ"]);
+}
+
+#[test]
+fn added_key_keeps_the_earlier_one_in_the_file_and_in_backups() {
+    let workspace = Workspace::new(&[]);
+    let read_file = |name| fs::read_to_string(workspace.get_path(name)).unwrap();
+    let (old_file, old_token) =
+        (read_file("key"), workspace.run_successfully("public-key --key key"));
+    workspace.run_successfully("backup --key key --store inbox --output old-backup");
+    let token = workspace.run_successfully("add-key --key key");
+    assert!(token != old_token && read_file("key").ends_with(&old_file));
+    assert_eq!(workspace.run_successfully("public-key --key key"), token);
+    assert_eq!(get_mode(&workspace.get_path("key")), 0o600);
+    workspace.run_successfully("restore --input old-backup --key key --store old-inbox");
+    workspace.run_successfully("backup --key key --store inbox --output backup");
+    workspace.run_successfully("restore --input backup --key new-key --store new-inbox");
+    assert_eq!(read_file("new-key"), read_file("key"));
 }

@@ -1,4 +1,4 @@
-//! A backup is a copy of an inbox's database with another application id and a table for the key.
+//! A backup is a copy of an inbox's database with another application id and a table for the keys.
 
 use std::path::{Path, PathBuf};
 
@@ -7,39 +7,42 @@ use rusqlite::{Connection, OpenFlags};
 use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
-use super::inbox::{APPLICATION_ID, FORMAT_VERSION, read_format};
-use super::{Inbox, NewsroomError, NewsroomKey, drain_spool};
+use super::inbox::schema::{APPLICATION_ID, FORMAT_VERSION, read_format};
+use super::{Inbox, KeyRing, NewsroomError, NewsroomKey, drain_spool};
 use crate::files::{FileError, create_secret_file, persist_new_file};
 
 /// "qmxb".
 const BACKUP_APPLICATION_ID: i32 = 0x716d_7862;
 const STEP_PAGE_COUNT: i32 = 4096;
 
-/// Writes `key` and a consistent copy of `inbox` to the new file `path`, unencrypted and readable by
+/// Writes `keys` and a consistent copy of `inbox` to the new file `path`, unencrypted and readable by
 /// its owner only. Other processes may keep using the inbox. `report_progress` gets the fraction
 /// that is done.
 pub fn write_backup(
-    key: &NewsroomKey,
+    keys: impl Into<KeyRing>,
     inbox: &Inbox,
     path: &Path,
     report_progress: impl FnMut(f64),
 ) -> Result<(), NewsroomError> {
+    let keys = keys.into();
     // The relays may have deleted the spooled entries. This also refuses another mailbox's key.
-    drain_spool(key, inbox)?;
+    drain_spool(keys.clone(), inbox)?;
     let file = create_secret_file(path)?;
     let write_copy = |source: &mut Connection| {
         let copy = copy_database(source, &file, report_progress)?;
         copy.pragma_update(None, "application_id", BACKUP_APPLICATION_ID)?;
         copy.execute("CREATE TABLE secret_key (seed BLOB NOT NULL)", [])?;
-        // SQLite has no checksums, and any 32 bytes are a key, so the seed is stored twice.
-        copy.execute("INSERT INTO secret_key VALUES (?1), (?1)", [key.expose_seed()]).map(drop)
+        // SQLite has no checksums, and any 32 bytes are a key, so each seed is stored twice.
+        let sql = "INSERT INTO secret_key VALUES (?1), (?1)";
+        keys.0.iter().try_for_each(|key| copy.execute(sql, [key.expose_seed()]).map(drop))
     };
     inbox.run(|source| Ok(write_copy(source)))?.map_err(NewsroomError::for_database(path))?;
+    inbox.truncate_log()?;
     Ok(persist_new_file(file, path)?)
 }
 
 /// Checks the backup at `path`, and creates the key file and the inbox from it. It replaces no
-/// file, but accepts an existing key file with the same key.
+/// file, but accepts an existing key file that has the backup's keys.
 pub fn restore_backup(
     path: &Path,
     key_path: &Path,
@@ -55,10 +58,13 @@ pub fn restore_backup(
     let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
     let mut backup = Connection::open_with_flags(absolute_path, OpenFlags::SQLITE_OPEN_READ_ONLY)
         .map_err(&to_error)?;
-    let key = read_key(&backup, path)?;
+    let keys = read_keys(&backup, path)?;
     let has_key_file = key_path.exists();
-    if has_key_file && NewsroomKey::load(key_path)?.get_public() != key.get_public() {
-        return Err(FileError::Exists { path: key_path.into() }.into());
+    if has_key_file {
+        let existing_keys = KeyRing::load(key_path)?;
+        if !keys.0.iter().all(|key| existing_keys.contains_key(key)) {
+            return Err(FileError::Exists { path: key_path.into() }.into());
+        }
     }
     let file = create_secret_file(inbox_path)?;
     let copy = copy_database(&mut backup, &file, report_progress).map_err(&to_error)?;
@@ -71,13 +77,13 @@ pub fn restore_backup(
     copy.pragma_update(None, "application_id", APPLICATION_ID).map_err(&to_error)?;
     drop(copy);
     if !has_key_file {
-        key.save(key_path)?;
+        keys.save(key_path)?;
     }
     persist_new_file(file, inbox_path)?;
     Inbox::open_existing(inbox_path)
 }
 
-fn read_key(backup: &Connection, path: &Path) -> Result<NewsroomKey, NewsroomError> {
+fn read_keys(backup: &Connection, path: &Path) -> Result<KeyRing, NewsroomError> {
     let to_error = NewsroomError::for_database(path);
     match read_format(backup).map_err(&to_error)? {
         (BACKUP_APPLICATION_ID, 1..=FORMAT_VERSION) => {}
@@ -87,12 +93,15 @@ fn read_key(backup: &Connection, path: &Path) -> Result<NewsroomKey, NewsroomErr
         }
         _ => return Err(FileError::invalid(path, "the file is not a newsroom backup").into()),
     }
-    let sql = "SELECT min(seed), min(seed) = max(seed) FROM secret_key";
-    let row = backup.query_row(sql, [], |row| Ok((Zeroizing::new(row.get(0)?), row.get(1)?)));
-    match row.map_err(to_error)? {
-        (seed, true) => Ok(NewsroomKey::from_seed(*seed)),
-        (_, false) => Err(FileError::invalid(path, "the key in the backup is damaged").into()),
+    let read_seeds = || -> rusqlite::Result<Vec<Zeroizing<[u8; 32]>>> {
+        let mut query = backup.prepare("SELECT seed FROM secret_key ORDER BY rowid")?;
+        query.query_map([], |row| row.get(0).map(Zeroizing::new))?.collect()
+    };
+    let seeds = read_seeds().map_err(to_error)?;
+    if seeds.is_empty() || seeds.chunks(2).any(|copies| copies.first() != copies.last()) {
+        return Err(FileError::invalid(path, "a key in the backup is damaged").into());
     }
+    Ok(KeyRing(seeds.iter().step_by(2).map(|seed| NewsroomKey::from_seed(**seed)).collect()))
 }
 
 /// Copies one snapshot of `source` into `file`, and returns a connection to the copy.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
-use qmix_protocol::directory::{Directory, Mailbox};
+use qmix_protocol::directory::Mailbox;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::sync::{Notify, watch};
@@ -14,8 +14,8 @@ use tokio::time::timeout;
 
 use super::sink::{Recipient, Sink};
 use super::spool::Spool;
-use super::subscription::{Cursor, Subscription};
-use super::{ExitNetwork, Inbox, NewsroomError, NewsroomKey, StoredTip};
+use super::subscription::Subscription;
+use super::{ExitNetwork, Inbox, NewsroomError, NewsroomKey, StoredTip, find_mailbox};
 use crate::threads::run_blocking;
 
 /// Limit on the tips that one call of [`Follower::next_tips`] returns.
@@ -37,7 +37,7 @@ pub struct Follower {
 
 /// When a follower opens the entries that it downloads.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Opening {
+pub(super) enum Opening {
     BeforeAcknowledgement,
     InBackground,
     Never,
@@ -50,7 +50,7 @@ impl Follower {
         key: NewsroomKey,
         inbox: Inbox,
     ) -> Result<Self, NewsroomError> {
-        Self::start_tasks(network, vec![(key, inbox)], Opening::InBackground)
+        Self::start_checked(network, vec![(key, inbox)], Opening::InBackground)
     }
 
     /// Like [`Follower::start`], but leaves the entries in the spool, so nothing that the process
@@ -61,7 +61,7 @@ impl Follower {
         key: NewsroomKey,
         inbox: Inbox,
     ) -> Result<Self, NewsroomError> {
-        Self::start_tasks(network, vec![(key, inbox)], Opening::Never)
+        Self::start_checked(network, vec![(key, inbox)], Opening::Never)
     }
 
     /// Starts one download for several mailboxes of the same bucket, for load tests. It waits for
@@ -70,19 +70,33 @@ impl Follower {
         network: &ExitNetwork,
         mailboxes: Vec<(NewsroomKey, Inbox)>,
     ) -> Result<Self, NewsroomError> {
-        Self::start_tasks(network, mailboxes, Opening::BeforeAcknowledgement)
+        Self::start_checked(network, mailboxes, Opening::BeforeAcknowledgement)
     }
 
-    fn start_tasks(
+    fn start_checked(
         network: &ExitNetwork,
         mailboxes: Vec<(NewsroomKey, Inbox)>,
         opening: Opening,
     ) -> Result<Self, NewsroomError> {
         let directory = network.get_directory();
+        let add_entry =
+            |(key, inbox)| find_mailbox(&directory, &key).map(|item| (item, key, inbox));
+        let mailboxes = mailboxes.into_iter().map(add_entry).collect::<Result<_, _>>()?;
+        Self::start_tasks(network, mailboxes, opening)
+    }
+
+    pub(super) fn start_tasks(
+        network: &ExitNetwork,
+        mailboxes: Vec<(&Mailbox, NewsroomKey, Inbox)>,
+        opening: Opening,
+    ) -> Result<Self, NewsroomError> {
+        let directory = network.get_directory();
         let (mut buckets, mut recipients, mut returned_sequences) = (vec![], vec![], vec![]);
-        for (key, inbox) in mailboxes {
-            buckets.push(find_mailbox(&directory, &key)?.bucket);
-            inbox.bind_owner(directory.network, key.get_public().sealing_key)?;
+        let mut added_version = u64::MAX;
+        for (mailbox, key, inbox) in mailboxes {
+            buckets.push(mailbox.bucket);
+            added_version = added_version.min(mailbox.added_version);
+            let inbox = inbox.bind_key(&directory, mailbox)?.inbox;
             returned_sequences.push(inbox.get_last_sequence()?);
             recipients.push(Recipient { key, inbox, arrival: Notify::new() });
         }
@@ -90,7 +104,7 @@ impl Follower {
         let [bucket] = buckets[..] else { return Err(NewsroomError::NotOneBucket { buckets }) };
         let spool = match opening {
             Opening::BeforeAcknowledgement => None,
-            _ => Spool::open(&recipients[0].key, &recipients[0].inbox)?,
+            _ => Spool::open(directory.network, &recipients[0].key, &recipients[0].inbox)?,
         };
         let has_drain_task = opening == Opening::InBackground;
         let sink = Arc::new(Sink::new(directory.network, recipients, spool, has_drain_task)?);
@@ -98,6 +112,7 @@ impl Follower {
         let mut supervisor = Supervisor {
             network: network.clone(),
             bucket,
+            added_version,
             sink: sink.clone(),
             subscriptions: sender,
             tasks: JoinSet::new(),
@@ -120,18 +135,7 @@ impl Follower {
     /// Cancelling the call loses nothing. After an error, drop the follower and start another.
     pub async fn next_tips(&mut self) -> Result<(usize, Vec<StoredTip>), NewsroomError> {
         loop {
-            let count = self.sink.recipients.len();
-            let recipients = self.sink.recipients.iter().cycle().skip(self.next_index).take(count);
-            let arrivals = recipients.map(|item| Box::pin(item.arrival.notified()));
-            let index = tokio::select! {
-                biased;
-                (_, offset, _) = select_all(arrivals) => (self.next_index + offset) % count,
-                Some(result) = self.tasks.join_next() => {
-                    result.expect("the tasks neither panic nor are aborted")?;
-                    continue;
-                }
-            };
-            self.next_index = index + 1;
+            let index = self.wait_for_arrival().await?;
             // The guard restores the notification if this call is cancelled or leaves tips behind.
             let mut guard = ArrivalGuard(Some(self.sink.clone()), index);
             let tips = self.read_new_tips(index).await?;
@@ -140,6 +144,26 @@ impl Follower {
             }
             if !tips.is_empty() {
                 return Ok((index, tips));
+            }
+        }
+    }
+
+    /// Waits until an inbox may have new tips, and returns its index.
+    pub(super) async fn wait_for_arrival(&mut self) -> Result<usize, NewsroomError> {
+        let count = self.sink.recipients.len();
+        loop {
+            let recipients = self.sink.recipients.iter().cycle().skip(self.next_index).take(count);
+            let arrivals = recipients.map(|item| Box::pin(item.arrival.notified()));
+            tokio::select! {
+                biased;
+                (_, offset, _) = select_all(arrivals) => {
+                    let index = (self.next_index + offset) % count;
+                    self.next_index = index + 1;
+                    return Ok(index);
+                }
+                Some(result) = self.tasks.join_next() => {
+                    result.expect("the tasks neither panic nor are aborted")?;
+                }
             }
         }
     }
@@ -179,16 +203,6 @@ impl Drop for ArrivalGuard {
     }
 }
 
-/// Returns the mailbox that `directory` lists for `key`.
-pub fn find_mailbox<'a>(
-    directory: &'a Directory,
-    key: &NewsroomKey,
-) -> Result<&'a Mailbox, NewsroomError> {
-    let sealing_key = key.get_public().sealing_key;
-    (directory.mailboxes.iter().find(|mailbox| mailbox.sealing_key == sealing_key))
-        .ok_or(NewsroomError::UnknownMailbox { directory_version: directory.version })
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CascadeProgress {
     pub cascade: CascadeId,
@@ -196,9 +210,6 @@ pub struct CascadeProgress {
     pub stored_batch: BatchNumber,
     /// The highest batch that is known to be certified.
     pub latest_batch: BatchNumber,
-    /// The relays had deleted the batches up to this one. They predate the mailbox, or another
-    /// inbox with the same key has acknowledged them.
-    pub skipped_batch: Option<BatchNumber>,
     pub is_reachable: bool,
 }
 
@@ -218,12 +229,11 @@ impl FollowerMonitor {
 
     pub fn get_progress(&self) -> Vec<CascadeProgress> {
         let describe = |(&cascade, subscription): (_, &Arc<Subscription>)| {
-            let cursor = *subscription.cursor.borrow();
+            let stored_batch = *subscription.stored_batch.borrow();
             CascadeProgress {
                 cascade,
-                stored_batch: cursor.stored_batch,
-                latest_batch: subscription.group.get_latest_batch().max(cursor.stored_batch),
-                skipped_batch: cursor.skipped_batch,
+                stored_batch,
+                latest_batch: subscription.group.get_latest_batch().max(stored_batch),
                 is_reachable: subscription.group.is_reachable(),
             }
         };
@@ -235,13 +245,14 @@ impl FollowerMonitor {
     /// for `stall_timeout` before that.
     pub async fn wait_until_caught_up(&self, stall_timeout: Duration) -> Vec<CascadeId> {
         let wait_for_cascade = |subscription: Arc<Subscription>| async move {
-            let mut cursor = subscription.cursor.subscribe();
+            let mut stored_batch = subscription.stored_batch.subscribe();
             let catch_up = async {
                 let refresh = subscription.group.refresh_latest_batch();
                 let latest_batch = timeout(stall_timeout, refresh).await.ok()?;
-                while cursor.borrow_and_update().stored_batch < latest_batch {
-                    timeout(stall_timeout, cursor.changed()).await.ok()?.ok()?;
+                while *stored_batch.borrow_and_update() < latest_batch {
+                    timeout(stall_timeout, stored_batch.changed()).await.ok()?.ok()?;
                 }
+                subscription.check_earlier_acknowledgements().await;
                 Some(())
             };
             catch_up.await.is_none().then_some(subscription.group.committee.cascade)
@@ -257,6 +268,7 @@ impl FollowerMonitor {
 struct Supervisor {
     network: ExitNetwork,
     bucket: BucketIndex,
+    added_version: u64,
     sink: Arc<Sink>,
     subscriptions: watch::Sender<Subscriptions>,
     tasks: JoinSet<Result<(), NewsroomError>>,
@@ -286,17 +298,9 @@ impl Supervisor {
             subscriptions.retain(|id, _| groups.contains_key(id));
             for (id, group) in groups {
                 subscriptions.entry(id).or_insert_with(|| {
-                    let subscription = Arc::new(Subscription {
-                        group,
-                        bucket: self.bucket,
-                        sink: self.sink.clone(),
-                        write_lock: Default::default(),
-                        cursor: watch::Sender::new(Cursor {
-                            stored_batch: self.sink.get_start_cursor(id).completed_batch,
-                            skipped_batch: None,
-                        }),
-                    });
-                    self.abort_handles.insert(id, self.tasks.spawn(subscription.clone().run()));
+                    let subscription = Arc::new(Subscription::new(group, self.sink.clone()));
+                    let task = subscription.clone().run(self.bucket, self.added_version);
+                    self.abort_handles.insert(id, self.tasks.spawn(task));
                     subscription
                 });
             }

@@ -42,13 +42,18 @@
 //! ```
 
 mod backup;
-mod cursor_table;
+mod directory_sync;
 mod follower;
 mod inbox;
 mod key;
+mod key_ring;
 mod network;
+mod outages;
 mod position;
+mod query;
+mod ring_follower;
 mod segment;
+mod signed_batches;
 mod sink;
 mod spool;
 mod spool_model;
@@ -61,10 +66,14 @@ use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::{BatchNumber, CascadeId};
 
 pub use backup::{restore_backup, write_backup};
-pub use follower::{CascadeProgress, Follower, FollowerMonitor, find_mailbox};
-pub use inbox::{Inbox, StoredTip, TipCounts, TipFilter};
+pub use follower::{CascadeProgress, Follower, FollowerMonitor};
+pub use inbox::{Inbox, Notice, StoredTip, TipCounts, TipFilter};
 pub use key::{KeyFormatError, NewsroomKey, NewsroomPublicKey};
+pub use key_ring::{KeyProblem, KeyRing, find_mailbox};
 pub use network::ExitNetwork;
+pub use outages::Outages;
+pub use query::SearchQuery;
+pub use ring_follower::{RingFollower, RingMonitor, RingProgress};
 pub use spool::drain_spool;
 
 use crate::directory::LoadError;
@@ -82,6 +91,10 @@ pub enum NewsroomError {
     InvalidKeyFile { path: PathBuf, cause: KeyFormatError },
     #[error("directory version {directory_version} lists no mailbox with this key")]
     UnknownMailbox { directory_version: u64 },
+    #[error(transparent)]
+    Key(#[from] KeyProblem),
+    #[error("no exit group confirmed that directory version {directory_version} is the newest")]
+    UnconfirmedDirectory { directory_version: u64 },
     #[error("the mailboxes of one follower must share one bucket, but theirs are {buckets:?}")]
     NotOneBucket { buckets: Vec<BucketIndex> },
     #[error("cannot use the database {path}: {cause}")]
@@ -119,7 +132,7 @@ pub enum NewsroomError {
         required_bytes >> 20
     )]
     DiskLow { path: PathBuf, free_bytes: u64, required_bytes: u64 },
-    #[error("the tip is deleted, but another process that reads {path} delays its erasure")]
+    #[error("the deletion is done, but another process that reads {path} delays the erasure")]
     ErasureBlocked { path: PathBuf },
 }
 

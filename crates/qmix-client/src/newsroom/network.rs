@@ -7,11 +7,12 @@ use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, Directory};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::NewsroomError;
+use super::directory_sync::{DirectorySync, get_request_timeout};
 use crate::buckets::ExitGroup;
 use crate::config::ClientConfig;
-use crate::directory::DirectoryLoader;
 
 pub(super) type ExitGroups = BTreeMap<CascadeId, Arc<ExitGroup>>;
 
@@ -21,25 +22,24 @@ pub(super) type ExitGroups = BTreeMap<CascadeId, Arc<ExitGroup>>;
 pub struct ExitNetwork {
     pub(super) directory: watch::Receiver<Arc<Directory>>,
     pub(super) groups: watch::Receiver<ExitGroups>,
+    /// The directory version that `groups` reflects.
+    applied_version: watch::Receiver<u64>,
+    pub(super) proxy: Option<String>,
+    directory_sync: Option<Arc<DirectorySync>>,
     _tasks: Arc<JoinSet<()>>,
 }
 
 impl ExitNetwork {
-    /// Loads the directory and polls it for new versions.
+    /// Loads the directory and polls the mirror and the relays for new versions.
     pub async fn open(config: &ClientConfig) -> Result<Self, NewsroomError> {
-        let loader = DirectoryLoader::new(config.clone());
-        let (sender, receiver) = watch::channel(loader.load_and_log_warning().await?);
-        let (mut tasks, poll_interval) = (JoinSet::new(), config.get_poll_interval());
-        tasks.spawn(async move {
-            loop {
-                tokio::time::sleep(poll_interval).await;
-                let Ok(loaded) = loader.load().await else { continue };
-                if loaded.directory.version > sender.borrow().version {
-                    sender.send_replace(loaded.directory);
-                }
-            }
-        });
-        Ok(Self::start(receiver, config.proxy.clone(), tasks))
+        let sync = Arc::new(DirectorySync::load(config).await?);
+        timeout(get_request_timeout(config.proxy.as_deref()), sync.clone().poll_relays())
+            .await
+            .ok();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(sync.clone().poll_continuously(config.get_poll_interval()));
+        let network = Self::start(sync.directory.subscribe(), config.proxy.clone(), tasks);
+        Ok(Self { directory_sync: Some(sync), ..network })
     }
 
     /// Follows the verified directories in `directory`, through the SOCKS5 `proxy` if there is one.
@@ -54,7 +54,8 @@ impl ExitNetwork {
         mut tasks: JoinSet<()>,
     ) -> Self {
         let (sender, groups) = watch::channel(ExitGroups::new());
-        let mut watchers = BTreeMap::new();
+        let (version_sender, applied_version) = watch::channel(0);
+        let (mut watchers, group_proxy) = (BTreeMap::new(), proxy.clone());
         let mut apply_directory = move |directory: &Directory| {
             let mut groups = sender.borrow().clone();
             groups.retain(|&id, _| directory.get_cascade(id).is_some());
@@ -62,13 +63,16 @@ impl ExitNetwork {
             for cascade in &directory.cascades {
                 if let Some((group, relays)) = groups.get(&cascade.id).zip(cascade.groups.last()) {
                     group.update_relays(relays);
-                } else if let Some(group) = build_exit_group(directory, cascade, proxy.clone()) {
+                } else if let Some(group) =
+                    build_exit_group(directory, cascade, group_proxy.clone())
+                {
                     groups.insert(cascade.id, group.clone());
                     let watcher: &mut JoinSet<()> = watchers.entry(cascade.id).or_default();
                     watcher.spawn(async move { group.watch_certificates().await });
                 }
             }
             sender.send_replace(groups);
+            version_sender.send_replace(directory.version);
         };
         let mut updates = directory.clone();
         apply_directory(&updates.borrow_and_update());
@@ -79,11 +83,39 @@ impl ExitNetwork {
             // The closure owns the watchers, which must outlive the directory's sender.
             std::future::pending().await
         });
-        Self { directory, groups, _tasks: Arc::new(tasks) }
+        Self {
+            directory,
+            groups,
+            applied_version,
+            proxy,
+            directory_sync: None,
+            _tasks: Arc::new(tasks),
+        }
     }
 
     pub fn get_directory(&self) -> Arc<Directory> {
         self.directory.borrow().clone()
+    }
+
+    /// Waits until new followers use directory `version` or a later one.
+    pub async fn wait_for_version(&self, version: u64) {
+        let mut receiver = self.applied_version.clone();
+        receiver
+            .wait_for(|&applied| applied >= version)
+            .await
+            .expect("self owns the sender's task");
+    }
+
+    /// Asks the relays for a newer directory now, and returns the newest version.
+    pub async fn confirm_directory(&self) -> Result<u64, NewsroomError> {
+        let is_confirmed = match self.directory_sync.clone() {
+            Some(sync) => sync.poll_relays().await,
+            None => true,
+        };
+        let directory_version = self.get_directory().version;
+        self.wait_for_version(directory_version).await;
+        (is_confirmed.then_some(directory_version))
+            .ok_or(NewsroomError::UnconfirmedDirectory { directory_version })
     }
 }
 

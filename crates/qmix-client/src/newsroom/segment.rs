@@ -1,5 +1,7 @@
 //! A downloaded part of a bucket, and its file format, which `docs/mailbox-protocol.md` specifies.
 
+use std::io::Read;
+
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -96,6 +98,10 @@ impl Segment {
         let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut bytes[offset..]);
         bytes.extend(tag.expect("a segment is far below the AES-GCM length limit").as_ref());
         bytes
+    }
+
+    pub fn is_version_1(mut file: impl Read) -> bool {
+        <([u8; 8], i32)>::deserialize_reader(&mut file).is_ok_and(|prefix| prefix == (MAGIC, 1))
     }
 
     pub fn decode(mut bytes: Vec<u8>) -> Result<Self, DecodeError> {

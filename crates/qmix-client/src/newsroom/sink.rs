@@ -4,22 +4,23 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use qmix_crypto::Digest;
-use qmix_protocol::CascadeId;
+use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::cursor_table::Cursors;
+use super::inbox::Cursors;
 use super::position::BucketPosition;
 use super::segment::Segment;
+use super::signed_batches::raise_signed_batch;
 use super::spool::Spool;
 use super::spool_model::{DrainState, SpoolModel};
-use super::{Inbox, NewsroomError, NewsroomKey};
+use super::{Inbox, NewsroomError, NewsroomKey, Notice};
 use crate::threads::{run_blocking, run_computation};
 
 pub(super) struct Recipient {
     pub key: NewsroomKey,
     pub inbox: Inbox,
-    /// Notified when `inbox` may have new tips.
+    /// Notified when `inbox` may have new tips or notices.
     pub arrival: Notify,
 }
 
@@ -72,6 +73,30 @@ impl Sink {
         cursors.min().flatten().unwrap_or_default()
     }
 
+    /// Returns the acknowledgement key whose use by another inbox is reported. Without a spool, as
+    /// in load tests, there is none.
+    pub fn get_monitored_key(&self) -> Option<[u8; 32]> {
+        self.spool.as_ref().map(|_| self.recipients[0].key.get_public().acknowledgement_key)
+    }
+
+    /// See [`raise_signed_batch`].
+    pub async fn raise_signed_batch(
+        self: Arc<Self>,
+        cascade: CascadeId,
+        batch: BatchNumber,
+    ) -> Result<BatchNumber, NewsroomError> {
+        let Some(key) = self.get_monitored_key() else { return Ok(batch) };
+        run_blocking(move || raise_signed_batch(&self.recipients[0].inbox, key, cascade, batch))
+            .await
+    }
+
+    pub async fn record_notice(self: Arc<Self>, notice: Notice) -> Result<(), NewsroomError> {
+        let record = move |recipient: &Recipient| {
+            recipient.inbox.record_notice(notice).map(|()| recipient.arrival.notify_one())
+        };
+        run_blocking(move || self.recipients.iter().try_for_each(record)).await
+    }
+
     fn lock_spooled_cursors(&self) -> MutexGuard<'_, Cursors> {
         self.spooled_cursors.lock().expect("no holder panics")
     }
@@ -113,6 +138,7 @@ impl Sink {
                 if recipient.inbox.store_range(range, &tips)? > 0 {
                     recipient.arrival.notify_one();
                 }
+                recipient.inbox.truncate_log()?;
             }
             Ok(())
         })
@@ -172,8 +198,6 @@ impl Sink {
 
 #[cfg(test)]
 mod tests {
-    use qmix_protocol::BatchNumber;
-
     use super::*;
     use crate::newsroom::position::PageRange;
 
@@ -182,8 +206,7 @@ mod tests {
         for (capacity_bytes, expected_count) in [(0, 3), (u64::MAX, 0)] {
             let (root, key) = (tempfile::tempdir().unwrap(), NewsroomKey::generate());
             let inbox = Inbox::open(&root.path().join("inbox")).unwrap();
-            inbox.bind_owner(Digest::default(), key.get_public().sealing_key).unwrap();
-            let mut spool = Spool::open(&key, &inbox).unwrap().unwrap();
+            let mut spool = Spool::open(Digest::default(), &key, &inbox).unwrap().unwrap();
             spool.capacity_bytes = capacity_bytes;
             let recipients = vec![Recipient { key, inbox, arrival: Notify::new() }];
             let sink =

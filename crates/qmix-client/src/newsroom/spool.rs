@@ -12,20 +12,32 @@ use std::sync::mpsc::sync_channel;
 
 use qmix_crypto::{Digest, TipId, hash_value};
 
-use super::cursor_table::Cursors;
+use super::inbox::Cursors;
 use super::position::PageRange;
 use super::segment::{DecodeError, ERASED_PREFIX_BYTES, FORMAT_VERSION, Segment};
 use super::spool_model::compute_capacity;
-use super::{Inbox, NewsroomError, NewsroomKey};
+use super::{Inbox, KeyRing, NewsroomError, NewsroomKey};
 use crate::files::{create_directory, get_parent_directory, sync_directory, write_secret_file};
 
 /// The prefix of a file that [`write_secret_file`] has not finished.
 const TEMPORARY_PREFIX: &str = ".tmp";
 
 /// Opens the entries that a [`Follower`](super::Follower) has downloaded but not opened yet, and
-/// stores their tips in `inbox`. It blocks, and needs no network.
-pub fn drain_spool(key: &NewsroomKey, inbox: &Inbox) -> Result<(), NewsroomError> {
-    Spool::open(key, inbox)?.map_or(Ok(()), |spool| spool.drain_segments(|| true).map(drop))
+/// stores their tips in `inbox`. It blocks, and needs no network. Fails for another mailbox's inbox.
+pub fn drain_spool(keys: impl Into<KeyRing>, inbox: &Inbox) -> Result<(), NewsroomError> {
+    let bound_keys = inbox.list_keys()?;
+    let (mut is_owner, mut result) = (bound_keys.is_empty(), Ok(()));
+    for key in keys.into().0.iter().rev() {
+        for bound in
+            bound_keys.iter().filter(|item| item.sealing_key == key.get_public().sealing_key)
+        {
+            is_owner = true;
+            if let Some(spool) = Spool::open(bound.network, key, &bound.inbox)? {
+                result = result.and(spool.drain_segments(|| true).map(drop));
+            }
+        }
+    }
+    if is_owner { result } else { Err(NewsroomError::WrongOwner { path: inbox.path().into() }) }
 }
 
 /// A segment's file, locked against other drains, and its tips.
@@ -43,20 +55,21 @@ pub(super) struct Spool {
     inbox: Inbox,
     network: Digest,
     directory: PathBuf,
-    /// Identifies the mailbox, since another one's inbox may have had the same path.
+    /// Identifies the key, since the segments of several keys can share the directory.
     name_prefix: String,
     next_sequence: AtomicU64,
     pub capacity_bytes: u64,
 }
 
 impl Spool {
-    /// Returns `None` for an inbox that is in memory or has never been followed.
-    pub fn open(key: &NewsroomKey, inbox: &Inbox) -> Result<Option<Self>, NewsroomError> {
-        let Some(owner @ (network, sealing_key)) = inbox.get_owner()? else { return Ok(None) };
-        if sealing_key != key.get_public().sealing_key {
-            return Err(NewsroomError::WrongOwner { path: inbox.path().into() });
-        }
-        let Some(directory) = inbox.spool_directory() else { return Ok(None) };
+    /// `inbox` must use the cursors of `key`. Returns `None` if it is in memory.
+    pub fn open(
+        network: Digest,
+        key: &NewsroomKey,
+        inbox: &Inbox,
+    ) -> Result<Option<Self>, NewsroomError> {
+        let Some(directory) = &inbox.get_sidecar_path("spool") else { return Ok(None) };
+        let owner = (network, key.get_public().sealing_key);
         let mut spool = Self {
             key: key.clone(),
             inbox: inbox.clone(),
@@ -173,7 +186,7 @@ impl Spool {
         should_continue: impl Fn() -> bool,
     ) -> Result<bool, NewsroomError> {
         let paths = self.list_segments()?;
-        std::thread::scope(|scope| {
+        let result = std::thread::scope(|scope| {
             let (opened_sender, opened_segments) = sync_channel(0);
             let (stored_sender, stored_segments) = sync_channel::<(File, PathBuf)>(1);
             scope.spawn(move || {
@@ -193,7 +206,8 @@ impl Spool {
             }
             drop(stored_sender);
             eraser.join().expect("erasure does not panic").map(|()| is_continuing)
-        })
+        });
+        self.inbox.truncate_log().and(result)
     }
 
     fn open_segment(&self, path: PathBuf) -> Result<Option<OpenedSegment>, NewsroomError> {
@@ -209,6 +223,12 @@ impl Spool {
         Ok(Some(OpenedSegment { file, path, content }))
     }
 
+    /// The range of such a segment counts no pages, so a cursor can pass a part of its batch.
+    fn has_version_1_segment(&self) -> Result<bool, NewsroomError> {
+        let is_version_1 = |path| File::open(path).is_ok_and(Segment::is_version_1);
+        Ok(self.list_segments()?.into_iter().any(is_version_1))
+    }
+
     fn commit_segment(&self, segment: &OpenedSegment) -> Result<(), NewsroomError> {
         let path = &segment.path;
         match &segment.content {
@@ -219,7 +239,9 @@ impl Spool {
                 Err(NewsroomError::FormatVersion { path, version, expected })
             }
             Err(DecodeError::Damaged) => {
-                self.inbox.reset_cursors()?;
+                if self.has_version_1_segment()? {
+                    self.inbox.reset_cursors()?;
+                }
                 let new_path = path.with_file_name(format!("damaged-{:x}", rand::random::<u64>()));
                 fs::rename(path, &new_path).map_err(NewsroomError::for_path(path))?;
                 Err(NewsroomError::DamagedSegment { path: new_path })

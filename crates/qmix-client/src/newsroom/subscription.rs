@@ -7,14 +7,14 @@ use futures_util::future::join_all;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::VerifiedPage;
 use qmix_protocol::{BatchNumber, CascadeId, MemberIndex};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout};
 
-use super::NewsroomError;
 use super::position::{BucketPosition, PageRange};
 use super::segment::Segment;
 use super::sink::Sink;
+use super::{NewsroomError, Notice};
 use crate::buckets::{BucketChunk, BucketReader, ExitGroup};
 
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(4);
@@ -26,37 +26,56 @@ const DRAIN_PAUSE_DURATION: Duration = Duration::from_secs(2);
 /// A subscription that is at most this far behind never pauses draining, which would delay new tips.
 const MAX_CURRENT_LAG_BATCH_COUNT: u64 = 4;
 
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Cursor {
-    /// Every recipient's tips up to this batch are durable.
-    pub stored_batch: BatchNumber,
-    pub skipped_batch: Option<BatchNumber>,
-}
-
 pub(super) struct Subscription {
     pub group: Arc<ExitGroup>,
-    pub bucket: BucketIndex,
     pub sink: Arc<Sink>,
-    pub cursor: watch::Sender<Cursor>,
-    /// Held from the start of a write until `cursor` includes it.
+    /// Every recipient's tips up to this batch are durable.
+    pub stored_batch: watch::Sender<BatchNumber>,
+    /// Held from the start of a write until `stored_batch` includes it.
     pub write_lock: Mutex<()>,
+    initial_check: OnceCell<()>,
 }
 
 impl Subscription {
-    /// Runs until the sink fails.
-    pub async fn run(self: Arc<Self>) -> Result<(), NewsroomError> {
-        tokio::select! {
-            result = self.store_bucket() => result,
-            () = self.acknowledge_periodically() => Ok(()),
+    pub fn new(group: Arc<ExitGroup>, sink: Arc<Sink>) -> Self {
+        let start_cursor = sink.get_start_cursor(group.committee.cascade);
+        let stored_batch = watch::Sender::new(start_cursor.completed_batch);
+        Self {
+            group,
+            sink,
+            stored_batch,
+            write_lock: Mutex::new(()),
+            initial_check: OnceCell::new(),
         }
     }
 
-    async fn store_bucket(&self) -> Result<(), NewsroomError> {
-        let (cascade, members) = (self.group.committee.cascade, self.group.committee.members());
+    /// Runs until the sink fails. `added_version` is the mailbox's first directory version.
+    pub async fn run(
+        self: Arc<Self>,
+        bucket: BucketIndex,
+        added_version: u64,
+    ) -> Result<(), NewsroomError> {
+        tokio::select! {
+            result = self.store_bucket(bucket, added_version) => result,
+            result = self.acknowledge_periodically() => result,
+        }
+    }
+
+    async fn store_bucket(
+        &self,
+        bucket: BucketIndex,
+        added_version: u64,
+    ) -> Result<(), NewsroomError> {
+        let cascade = self.group.committee.cascade;
         let mut position = self.sink.get_start_cursor(cascade);
-        let batches = position.completed_batch.next()..=BatchNumber(u64::MAX);
-        let mut reader =
-            BucketReader::start(self.group.clone(), members, self.bucket, batches, BUFFER_BYTES);
+        let (group, first_batch) = (self.group.clone(), position.completed_batch.next());
+        let mut reader = BucketReader::start_for_mailbox(
+            group,
+            bucket,
+            added_version,
+            first_batch,
+            BUFFER_BYTES,
+        );
         // While this computer limits a download, draining would slow it by an amount that depends
         // on the tips. While the network does, the reader's buffer absorbs that.
         let (mut drain_pause, mut pause_end) = (None, Instant::now() + DRAIN_PAUSE_DURATION);
@@ -70,6 +89,12 @@ impl Subscription {
                 }
             };
             let Some(chunk) = chunk else { return Ok(()) };
+            // A gap is durable before a cursor passes it.
+            for gap in &chunk.gaps {
+                let (first_batch, last_batch) = (gap.start().0, gap.end().0);
+                let notice = Notice::Gap { cascade: cascade.0, first_batch, last_batch };
+                self.sink.clone().record_notice(notice).await?;
+            }
             let segment = build_segment(cascade, position, &chunk);
             position = segment.range.end;
             let delay = self.sink.reserve_space(&segment)?;
@@ -87,11 +112,7 @@ impl Subscription {
             }
             let _guard = self.write_lock.lock().await;
             self.sink.clone().store_segment(segment).await?;
-            self.cursor.send_modify(|cursor| {
-                cursor.stored_batch = completed_batch;
-                cursor.skipped_batch =
-                    cursor.skipped_batch.max(chunk.gaps.last().map(|gap| *gap.end()));
-            });
+            self.stored_batch.send_replace(completed_batch);
         }
     }
 
@@ -100,7 +121,8 @@ impl Subscription {
     ///
     /// Writing earlier tips to the inbox can delay a write to the spool. So that this does not
     /// show, the schedule is fixed, and it covers only batches that are at least one interval old.
-    async fn acknowledge_periodically(&self) {
+    async fn acknowledge_periodically(self: &Arc<Self>) -> Result<(), NewsroomError> {
+        self.check_earlier_acknowledgements().await;
         let committee = &self.group.committee;
         let phase = ACKNOWLEDGEMENT_INTERVAL.mul_f64(rand::random());
         let mut ticks = interval_at(Instant::now() + phase, ACKNOWLEDGEMENT_INTERVAL);
@@ -111,24 +133,65 @@ impl Subscription {
         for member in committee.members().iter().cycle().skip(first_index) {
             let old_batch = self.group.get_latest_batch();
             ticks.tick().await;
-            let new_batch = old_batch.min(self.cursor.borrow().stored_batch);
+            let new_batch = old_batch.min(*self.stored_batch.borrow());
             if new_batch > batch {
                 (batch, confirmed_count) = (new_batch, 0);
             }
             while let Some(result) = requests.try_join_next() {
-                confirmed_count += usize::from(result.is_ok_and(|sent| sent == Some(batch)));
+                let sent_batch = result.unwrap_or(Ok(None))?;
+                confirmed_count += usize::from(sent_batch == Some(batch));
             }
             if batch.0 > 0 && confirmed_count <= committee.fault_count() {
-                requests.spawn(self.send_acknowledgements(member, batch));
+                requests.spawn(self.clone().check_and_acknowledge(member, batch));
             }
         }
+        Ok(())
     }
 
     /// Sends the current cursor to every member.
-    pub async fn acknowledge_now(&self) {
-        let batch = self.cursor.borrow().stored_batch;
+    pub async fn acknowledge_now(&self) -> Result<(), NewsroomError> {
+        let (cascade, batch) = (self.group.committee.cascade, *self.stored_batch.borrow());
+        self.check_earlier_acknowledgements().await;
+        self.sink.clone().raise_signed_batch(cascade, batch).await?;
         let members = self.group.committee.members().iter().filter(|_| batch.0 > 0);
         join_all(members.map(|member| self.send_acknowledgements(member, batch))).await;
+        Ok(())
+    }
+
+    /// Looks once for an acknowledgement of another inbox, which the first own one would replace.
+    pub async fn check_earlier_acknowledgements(&self) {
+        let Some(key) = self.sink.get_monitored_key() else { return };
+        let check = async {
+            let request = self.group.fetch_acknowledged_batch(key);
+            self.check_acknowledgement(timeout(ACKNOWLEDGEMENT_TIMEOUT, request).await.ok()).await;
+        };
+        self.initial_check.get_or_init(|| check).await;
+    }
+
+    /// Returns `batch` if `member` accepted its acknowledgement.
+    async fn check_and_acknowledge(
+        self: Arc<Self>,
+        member: MemberIndex,
+        batch: BatchNumber,
+    ) -> Result<Option<BatchNumber>, NewsroomError> {
+        if let Some(key) = self.sink.get_monitored_key() {
+            self.check_acknowledgement(self.group.query_acknowledged_batch(member, key).await)
+                .await;
+        }
+        self.sink.clone().raise_signed_batch(self.group.committee.cascade, batch).await?;
+        Ok(self.send_acknowledgements(member, batch).await)
+    }
+
+    /// Records a notice if no process of this inbox has acknowledged as much as `acknowledged_batch`.
+    async fn check_acknowledgement(&self, acknowledged_batch: Option<BatchNumber>) {
+        let cascade = self.group.committee.cascade;
+        let start_batch = self.sink.get_start_cursor(cascade).completed_batch;
+        if let Ok(signed_batch) = self.sink.clone().raise_signed_batch(cascade, start_batch).await
+            && acknowledged_batch > Some(signed_batch)
+            && let Err(error) = self.sink.clone().record_notice(Notice::OtherInbox).await
+        {
+            tracing::warn!("{}; {error}", Notice::OtherInbox);
+        }
     }
 
     /// The future returns `batch` if `member` accepted the request.

@@ -111,6 +111,7 @@ async fn serve_request(
             encode(&ReadReply::Pages(vec![pages[query.page_index as usize].clone()]))
         }
         "certificate" => encode(&backlog.batches.last().map(|pages| &pages[0].certificate)),
+        "acknowledged" => encode(&None::<Acknowledgement>),
         _ => {
             let batch = borsh::from_slice::<Vec<Acknowledgement>>(&body).unwrap()[0].batch;
             backlog.observations.send_modify(|item| item.acknowledged_batch = batch.0);

@@ -1,10 +1,10 @@
 //! An inbox acknowledges only what it has stored and what survives a power loss.
 
 use qmix_client::newsroom::{Follower, Inbox};
-use qmix_crypto::TipId;
+use qmix_crypto::{TipId, seal_tip_v2};
 use qmix_protocol::{BatchNumber, CascadeId};
 
-use crate::exit_group::{CASCADE, MockExitGroup, Workspace, build_entries};
+use crate::exit_group::{CASCADE, CONTEXT, MockExitGroup, Workspace, build_entries, get_key};
 
 #[test]
 fn opening_moves_earlier_commits_out_of_the_log() {
@@ -19,6 +19,19 @@ fn opening_moves_earlier_commits_out_of_the_log() {
     // The copy lacks the log, which stands for the loss of its unsynced frames.
     std::fs::copy(&path, &copy_path).unwrap();
     assert_eq!(Inbox::open(&copy_path).unwrap().count_tips().unwrap().total, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn both_seals_open_and_a_replayed_entry_does_not_restore_a_deleted_tip() {
+    let key = get_key().get_public().sealing_key;
+    let entry = seal_tip_v2(&mut rand::rng(), CONTEXT.network, 0, &key, TipId([1; 16]), b"tip");
+    let entry = bytes::Bytes::from(entry.unwrap());
+    let (batches, workspace) = ([entry.clone(), build_entries(2, 1), entry], Workspace::new());
+    MockExitGroup::start(&batches[..2]).await.run_follower(Follower::start, &workspace.inbox).await;
+    assert_eq!(workspace.count_tips(), 2);
+    workspace.inbox.delete_tips(&[1]).unwrap();
+    MockExitGroup::start(&batches).await.run_follower(Follower::start, &workspace.inbox).await;
+    assert_eq!((workspace.count_tips(), workspace.inbox.get_cursor(CASCADE).unwrap().0), (1, 3));
 }
 
 /// Before 3.51.3, a checkpoint that raced with another process's commit could corrupt an inbox.

@@ -6,5 +6,6 @@ mod https;
 mod inbox;
 mod lost_segments;
 mod low_disk;
+mod search;
 mod spool;
 mod timing;

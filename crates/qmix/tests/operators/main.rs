@@ -6,6 +6,7 @@ mod buckets;
 mod fixture;
 mod live_network;
 mod network;
+mod newsroom;
 mod newsroom_list;
 mod relay_setup;
 #[path = "../support/mod.rs"]

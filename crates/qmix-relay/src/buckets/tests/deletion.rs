@@ -104,7 +104,7 @@ async fn new_mailboxes_lose_no_tip_to_a_late_directory() {
         group.expect_tips(&mut newsroom).await;
         let monitor = newsroom.follower.get_monitor();
         assert_eq!(monitor.wait_until_caught_up(TIMEOUT).await, []);
-        assert_eq!(monitor.get_progress()[0].skipped_batch, Some(BatchNumber(1)));
+        assert_eq!(newsroom.inbox.list_notices().unwrap(), []);
         newsroom.follower.finish().await;
     }
     group.wait_until_empty(ALL_MEMBERS).await;

@@ -23,7 +23,7 @@ async fn check_delivery(behavior: Behavior) {
         }
     }
     for newsroom in &newsrooms {
-        assert_eq!(newsroom.follower.get_monitor().get_progress()[0].skipped_batch, None);
+        assert_eq!(newsroom.inbox.list_notices().unwrap(), []);
     }
     assert!(group.members[1].read_count.load(Ordering::Relaxed) > 0);
 }

@@ -1,22 +1,25 @@
 //! `qmix newsroom fetch`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Stdout};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use qmix_client::newsroom::{CascadeProgress, Follower, Inbox, drain_spool};
+use anyhow::{Context, Result, ensure};
+use qmix_client::newsroom::{
+    Inbox, KeyProblem, NewsroomError, RingFollower, RingProgress, drain_spool,
+};
 use qmix_protocol::CascadeId;
 use tokio::time::{Instant, interval_at, timeout};
 
-use super::MailboxArguments;
 use super::format::{TipFormat, TipWriter, describe_tip_count};
+use super::mailbox::{MailboxArguments, OpenMailbox};
 use crate::arguments::parse_seconds;
+use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 
 /// The command gives up on a cascade that makes no progress for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
-const PAGE_TIP_COUNT: usize = 4096;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -31,31 +34,25 @@ pub struct Arguments {
     json: bool,
 }
 
-/// Prints the tips that an inbox gains.
+/// Prints the tips that no `fetch` has printed. A failure stops only the printing.
 struct Printer {
     writer: TipWriter<Stdout>,
     inbox: Inbox,
-    printed_sequence: u64,
     tip_count: u64,
+    result: Result<()>,
 }
 
 impl Printer {
-    fn new(format: TipFormat, inbox: Inbox) -> Result<Self> {
-        let writer = TipWriter::new(format, io::stdout())?;
-        Ok(Self { writer, printed_sequence: inbox.get_last_sequence()?, inbox, tip_count: 0 })
-    }
-
-    fn print_new_tips(&mut self) -> Result<()> {
-        while let tips @ [.., last] =
-            &self.inbox.list_tips(self.printed_sequence, PAGE_TIP_COUNT)?[..]
-        {
-            self.printed_sequence = last.sequence;
-            self.tip_count += tips.len() as u64;
-            let result = tips.iter().try_for_each(|tip| self.writer.write_tip(tip));
-            (result.and_then(|()| self.writer.flush()))
-                .context("the tips are stored but cannot be printed; use `qmix newsroom list`")?;
+    fn print_new_tips(&mut self) {
+        if self.result.is_ok() {
+            self.result = self.inbox.print_new_tips(|tip| {
+                (self.writer.write_tip(tip).and_then(|()| self.writer.flush())).context(
+                    "cannot print the new tips; they are stored, and the next fetch prints them",
+                )?;
+                self.tip_count += 1;
+                Ok(())
+            });
         }
-        Ok(())
     }
 }
 
@@ -64,83 +61,115 @@ impl Arguments {
         let start_time = Instant::now();
         let mailbox = self.mailbox.open_mailbox().await?;
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
-        let mut printer = Printer::new(format, mailbox.inbox.clone())?;
-        let start = if self.wait.is_some_and(|wait| !wait.is_zero()) {
-            Follower::start
-        } else {
-            Follower::start_download
-        };
-        let mut follower = start(&mailbox.network, mailbox.key.clone(), mailbox.inbox.clone())
-            .with_exit_status(ExitStatus::BadInput)?;
-        let download = async {
-            let monitor = follower.get_monitor();
-            let mut stalled_cascades = catch_up(&mut follower).await?;
-            let remaining_wait = self.wait.unwrap_or_default().saturating_sub(start_time.elapsed());
-            if !remaining_wait.is_zero() {
-                printer.print_new_tips()?;
-                if printer.tip_count == 0 {
-                    timeout(remaining_wait, follower.next_tips()).await.ok().transpose()?;
-                    printer.print_new_tips()?;
-                    stalled_cascades = catch_up(&mut follower).await?;
-                }
-            }
-            follower.finish().await;
-            anyhow::Ok((stalled_cascades, monitor.get_progress()))
-        };
-        let result = download.await;
+        let (writer, inbox) = (TipWriter::new(format, io::stdout())?, mailbox.inbox.clone());
+        let mut printer = Printer { writer, inbox, tip_count: 0, result: Ok(()) };
+        let download_result = self.download_bucket(&mailbox, &mut printer, start_time).await;
+        let key_result = report_key_problems(mailbox.list_key_problems());
         // The time for storing and printing depends on the tips, so no connection may stay open.
         drop(mailbox.network);
-        let drain_result = drain_spool(&mailbox.key, &mailbox.inbox);
-        printer.print_new_tips()?;
-        let (stalled_cascades, progress) = result?;
+        let drain_result = drain_spool(mailbox.keys, &mailbox.inbox);
+        printer.print_new_tips();
+        if !self.json && printer.result.is_ok() && download_result.is_ok() {
+            errln!("Fetched {} for {}.", describe_tip_count(printer.tip_count), mailbox.name);
+        }
+        let notice_result = report_notices(&mailbox.inbox);
         drain_result?;
-        for CascadeProgress { cascade, stored_batch, skipped_batch, .. } in progress {
-            mailbox.inbox.verify_cursor(cascade, stored_batch)?;
-            if let Some(batch) = skipped_batch {
-                eprintln!(
-                    "note: cascade {cascade} had deleted the batches up to {batch}. They are older \
-                     than this mailbox, another inbox with this key has received them, or this \
-                     inbox lost its record of them."
-                );
+        download_result?.complete_retired_keys()?;
+        key_result.and(printer.result).and(notice_result)
+    }
+
+    /// Downloads until the spool or the inbox has every batch of the relays' newest directory.
+    async fn download_bucket(
+        &self,
+        OpenMailbox { network, keys, inbox, .. }: &OpenMailbox,
+        printer: &mut Printer,
+        start_time: Instant,
+    ) -> Result<RingProgress> {
+        let wait = self.wait.unwrap_or_default();
+        let start = if wait.is_zero() { RingFollower::start_download } else { RingFollower::start };
+        loop {
+            let version = network.get_directory().version;
+            network.wait_for_version(version).await;
+            let mut follower =
+                start(network, keys, inbox).with_exit_status(ExitStatus::BadInput)?;
+            let mut stalled_cascades = catch_up(&mut follower).await?;
+            if let Some(remaining_wait) = wait.checked_sub(start_time.elapsed()) {
+                timeout(remaining_wait, wait_for_tip(&mut follower, printer))
+                    .await
+                    .ok()
+                    .transpose()?;
+                stalled_cascades = catch_up(&mut follower).await?;
             }
-        }
-        if !self.json {
-            eprintln!("Fetched {} for {}.", describe_tip_count(printer.tip_count), mailbox.name);
-        }
-        if !stalled_cascades.is_empty() {
-            let names: Vec<_> = stalled_cascades.iter().map(CascadeId::to_string).collect();
-            bail!(
+            let monitor = follower.get_monitor();
+            let (newest_version, ()) = tokio::join!(network.confirm_directory(), follower.finish());
+            if newest_version.as_ref().is_ok_and(|&newest| newest > version) {
+                continue;
+            }
+            ensure!(
+                stalled_cascades.is_empty(),
                 "the exit group of cascade {} did not answer for {} s; it keeps any tips that it \
                  has for the next fetch",
-                names.join(", "),
+                Vec::from_iter(stalled_cascades.iter().map(CascadeId::to_string)).join(", "),
                 STALL_TIMEOUT.as_secs()
             );
+            newest_version?;
+            return Ok(monitor.get_progress());
         }
-        Ok(())
+    }
+}
+
+async fn wait_for_tip(
+    follower: &mut RingFollower,
+    printer: &mut Printer,
+) -> Result<(), NewsroomError> {
+    loop {
+        printer.print_new_tips();
+        if printer.tip_count > 0 || printer.result.is_err() {
+            return Ok(());
+        }
+        follower.wait_for_arrival().await?;
     }
 }
 
 /// Prints progress until the follower is current. Returns the cascades that stalled.
-async fn catch_up(follower: &mut Follower) -> Result<Vec<CascadeId>> {
+async fn catch_up(follower: &mut RingFollower) -> Result<BTreeSet<CascadeId>> {
     let monitor = follower.get_monitor();
     let mut completion = std::pin::pin!(monitor.wait_until_caught_up(STALL_TIMEOUT));
     let mut ticks = interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
     loop {
         tokio::select! {
             biased;
-            _ = ticks.tick() => match count_remaining_batches(&monitor.get_progress()) {
-                0 => eprintln!("waiting for the relays"),
-                count => eprintln!("{count} batches to go"),
+            _ = ticks.tick() => match monitor.get_progress().count_undownloaded_batches() {
+                0 => errln!("waiting for the relays"),
+                count => errln!("{count} batches to go"),
             },
-            result = follower.next_tips() => drop(result?),
+            result = follower.wait_for_arrival() => result?,
             stalled_cascades = &mut completion => return Ok(stalled_cascades),
         }
     }
 }
 
-pub(super) fn count_remaining_batches(progress: &[CascadeProgress]) -> u64 {
-    progress
-        .iter()
-        .map(|cascade| cascade.latest_batch.0.saturating_sub(cascade.stored_batch.0))
-        .sum()
+/// Prints `problems`, and fails if the directory lists a wrong key.
+fn report_key_problems(problems: Vec<KeyProblem>) -> Result<()> {
+    let mut result = Ok(());
+    for problem in problems {
+        match problem {
+            KeyProblem::Mismatch { .. } => result = Err(problem),
+            _ => errln!("warning: {problem}"),
+        }
+    }
+    result.with_exit_status(ExitStatus::BadInput)
+}
+
+/// Prints the notices of `inbox`, and fails if it may lack tips.
+fn report_notices(inbox: &Inbox) -> Result<()> {
+    let notices = inbox.list_notices()?;
+    notices.iter().for_each(|(_, notice)| errln!("warning: {notice}"));
+    let advice =
+        format!("`qmix newsroom dismiss --store {}` ends this report", inbox.path().display());
+    ensure!(!notices.iter().any(|(_, notice)| notice.is_error()), "the inbox has a gap; {advice}");
+    if !notices.is_empty() {
+        errln!("note: {advice}");
+    }
+    Ok(())
 }

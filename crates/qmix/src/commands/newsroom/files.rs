@@ -1,23 +1,71 @@
-//! `qmix newsroom export`, `backup` and `restore`.
+//! The commands that use an inbox without the network.
 
+use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use qmix_client::files::{create_secret_file, persist_new_file};
-use qmix_client::newsroom::{Inbox, NewsroomKey, restore_backup, write_backup};
+use qmix_client::newsroom::{Inbox, TipFilter, restore_backup, write_backup};
 
-use super::format::{TipFormat, describe_tip_count};
-use super::write_tips;
+use super::format::{TipFormat, describe_tip_count, write_tips};
+use super::keys::KeyArguments;
+use crate::console::check_output;
+use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
-pub struct ExportArguments {
+pub struct StoreArguments {
     /// The inbox file
     #[arg(long, value_name = "PATH")]
     store: PathBuf,
+}
+
+impl StoreArguments {
+    fn open_inbox(&self) -> Result<Inbox> {
+        Inbox::open_existing(&self.store).with_exit_status(ExitStatus::BadInput)
+    }
+
+    pub fn dismiss_notices(self) -> Result<()> {
+        let inbox = self.open_inbox()?;
+        for (notice_id, notice) in inbox.list_notices()? {
+            inbox.dismiss_notices(notice_id)?;
+            errln!("Dismissed: {notice}");
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ListArguments {
+    #[command(flatten)]
+    store: StoreArguments,
+    /// Print one JSON object per tip
+    #[arg(long)]
+    json: bool,
+}
+
+impl ListArguments {
+    pub fn run(self) -> Result<()> {
+        let inbox = self.store.open_inbox()?;
+        let format = if self.json { TipFormat::Json } else { TipFormat::Text };
+        let sequences = inbox.find_tips(&TipFilter::default())?;
+        match write_tips(&inbox, sequences, format, io::stdout().lock(), || ()) {
+            Ok(damage) => damage.map_or(Ok(()), |damage| Err(damage.into())),
+            Err(error) => check_output(Err(error.downcast()?)),
+        }
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ExportArguments {
+    #[command(flatten)]
+    store: StoreArguments,
+    /// Export only the tips that match, as in the page's search
+    #[arg(long, value_name = "TEXT")]
+    search: Option<String>,
     #[arg(long, value_enum, default_value = "csv")]
     format: TipFormat,
     /// The file to create
@@ -27,30 +75,30 @@ pub struct ExportArguments {
 
 impl ExportArguments {
     pub fn run(self) -> Result<()> {
-        let inbox = Inbox::open_existing(&self.store).with_exit_status(ExitStatus::BadInput)?;
+        let inbox = self.store.open_inbox()?;
         let file = create_secret_file(&self.output).with_exit_status(ExitStatus::BadInput)?;
-        let total_count = inbox.count_tips()?.total;
+        let filter = TipFilter { text: self.search.unwrap_or_default(), is_unread_only: false };
+        let sequences = inbox.find_tips(&filter)?;
+        let total_count = sequences.len();
         let (mut report_progress, mut tip_count) = (build_progress_reporter(), 0);
         let report_tip = || {
             tip_count += 1;
-            report_progress(tip_count as f64 / total_count.max(tip_count) as f64);
+            report_progress(tip_count as f64 / total_count as f64);
         };
-        let damage = write_tips(&inbox, self.format, file.as_file(), report_tip)
+        let damage = write_tips(&inbox, sequences, self.format, file.as_file(), report_tip)
             .with_context(|| format!("cannot export to {}", self.output.display()))?;
         persist_new_file(file, &self.output)?;
-        eprintln!("Wrote {} to {}.", describe_tip_count(tip_count), self.output.display());
+        errln!("Wrote {} to {}.", describe_tip_count(tip_count), self.output.display());
         damage.map_or(Ok(()), Err).context("the export is incomplete")
     }
 }
 
 #[derive(Debug, clap::Args)]
 pub struct BackupArguments {
-    /// The mailbox's secret key file
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
-    /// The inbox file
-    #[arg(long, value_name = "PATH")]
-    store: PathBuf,
+    #[command(flatten)]
+    key: KeyArguments,
+    #[command(flatten)]
+    store: StoreArguments,
     /// The backup file to create
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -58,11 +106,11 @@ pub struct BackupArguments {
 
 impl BackupArguments {
     pub fn run(self) -> Result<()> {
-        let key = NewsroomKey::load(&self.key).with_exit_status(ExitStatus::BadInput)?;
-        let inbox = Inbox::open_existing(&self.store).with_exit_status(ExitStatus::BadInput)?;
-        write_backup(&key, &inbox, &self.output, build_progress_reporter())
+        let keys = self.key.load_keys()?;
+        let inbox = self.store.open_inbox()?;
+        write_backup(keys, &inbox, &self.output, build_progress_reporter())
             .with_exit_status(ExitStatus::BadInput)?;
-        eprintln!(
+        errln!(
             "Wrote the secret key and {} to {}. The file is not encrypted.",
             describe_tip_count(inbox.count_tips()?.total),
             self.output.display()
@@ -88,7 +136,7 @@ impl RestoreArguments {
     pub fn run(self) -> Result<()> {
         let inbox = restore_backup(&self.input, &self.key, &self.store, build_progress_reporter())
             .with_exit_status(ExitStatus::BadInput)?;
-        eprintln!(
+        errln!(
             "Restored the secret key to {} and {} to {}.",
             self.key.display(),
             describe_tip_count(inbox.count_tips()?.total),
@@ -103,7 +151,7 @@ fn build_progress_reporter() -> impl FnMut(f64) {
     let mut last_time = Instant::now();
     move |fraction| {
         if last_time.elapsed() >= PROGRESS_INTERVAL {
-            eprintln!("{:.0}% done", fraction * 100.0);
+            errln!("{:.0}% done", fraction * 100.0);
             last_time = Instant::now();
         }
     }

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use qmix_client::newsroom::StoredTip;
+use qmix_client::newsroom::{Inbox, NewsroomError, StoredTip};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -63,6 +63,28 @@ impl<W: Write> TipWriter<W> {
     }
 }
 
+/// Writes the intact tips among `sequences`, oldest first, and calls `report_tip` for each. Returns
+/// the error that describes the damaged tips, if any were omitted.
+pub fn write_tips(
+    inbox: &Inbox,
+    mut sequences: Vec<u64>,
+    format: TipFormat,
+    output: impl Write,
+    mut report_tip: impl FnMut(),
+) -> anyhow::Result<Option<NewsroomError>> {
+    let mut writer = TipWriter::new(format, output)?;
+    sequences.sort();
+    let result = inbox.visit_selected_tips(&sequences, |tip| {
+        report_tip();
+        anyhow::Ok(writer.write_tip(tip)?)
+    });
+    writer.flush()?;
+    match result.err().map(anyhow::Error::downcast).transpose()? {
+        damage @ (None | Some(NewsroomError::DamagedTip { .. })) => Ok(damage),
+        Some(error) => Err(error.into()),
+    }
+}
+
 pub fn describe_tip_count(tip_count: u64) -> String {
     format!("{tip_count} tip{}", if tip_count == 1 { "" } else { "s" })
 }
@@ -79,8 +101,8 @@ pub fn decode_text(body: &[u8]) -> String {
     for chunk in body.utf8_chunks() {
         let mut remainder = chunk.valid();
         loop {
-            // Every escaped character outside ASCII starts with the byte 0xc2 or 0xe2.
-            let may_need_escape = |byte| matches!(byte, 0..=0x1f | 0x7f | 0xc2 | 0xe2);
+            // Every escaped character outside ASCII starts with the byte 0xc2, 0xd8 or 0xe2.
+            let may_need_escape = |byte| matches!(byte, 0..=0x1f | 0x7f | 0xc2 | 0xd8 | 0xe2);
             let (prefix, suffix) = split_before_byte(remainder, may_need_escape);
             text.push_str(prefix);
             let mut characters = suffix.chars();
@@ -90,7 +112,12 @@ pub fn decode_text(body: &[u8]) -> String {
                 '\r' if remainder.starts_with('\n') => {}
                 '\t' | '\n' => text.push(character),
                 '\0'..='\x1f' | '\x7f' => push_byte_escape(&mut text, character as u8),
-                '\u{80}'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
+                '\u{80}'..='\u{9f}'
+                | '\u{61c}'
+                | '\u{200e}'
+                | '\u{200f}'
+                | '\u{2028}'..='\u{202e}'
+                | '\u{2066}'..='\u{2069}' => {
                     text.extend(character.escape_unicode());
                 }
                 _ => text.push(character),

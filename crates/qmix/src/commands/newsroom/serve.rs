@@ -1,38 +1,48 @@
 //! `qmix newsroom serve`.
 
-use std::io;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::body::Body;
-use axum::extract::{Path, Query, State};
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
-use axum::routing::{get, put};
-use axum::{Json, Router};
-use futures_util::stream;
+use axum::Json;
+use axum::extract::{Path, Query, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::map_request_with_state;
+use axum::routing::{delete, get};
 use qmix_client::newsroom::{
-    Follower, FollowerMonitor, Inbox, NewsroomError, StoredTip, TipFilter,
+    Inbox, KeyProblem, NewsroomError, Outages, RingFollower, RingMonitor, TipFilter, drain_spool,
 };
+use qmix_protocol::directory::{Directory, Mailbox};
 use qmix_relay::process::wait_for_shutdown;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
-use super::fetch::count_remaining_batches;
-use super::format::{TipFormat, decode_text};
-use super::{MailboxArguments, OpenMailbox, write_tips};
+use super::mailbox::{MailboxArguments, OpenMailbox};
+use super::tip_api;
+use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::web::{ApiResult, Page, PageArguments, PageServer};
 
 const RESTART_DELAY: Duration = Duration::from_secs(5);
-const MAX_LISTED_TIP_COUNT: usize = 10_000;
 const PAGE: Page = Page {
     html: include_str!("page/index.html"),
     script: include_str!("page/page.js"),
     stylesheet: include_str!("page/page.css"),
 };
+
+/// The modules that the script of `PAGE` imports.
+const SCRIPT_MODULES: [(&str, &str); 6] = [
+    ("/api.js", include_str!("page/api.js")),
+    ("/list.js", include_str!("page/list.js")),
+    ("/reader.js", include_str!("page/reader.js")),
+    ("/rows.js", include_str!("page/rows.js")),
+    ("/status.js", include_str!("page/status.js")),
+    ("/text.js", include_str!("page/text.js")),
+];
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -42,12 +52,15 @@ pub struct Arguments {
     page: PageArguments,
 }
 
-struct PageState {
-    mailbox: OpenMailbox,
+pub struct PageState {
+    pub mailbox: OpenMailbox,
+    /// Identifies this process. After a restart, the same URL and sequence can name another tip.
+    session: String,
     /// The running follower, or the error that stopped the last one.
-    monitor: watch::Sender<Result<FollowerMonitor, String>>,
+    monitor: watch::Sender<Result<RingMonitor, String>>,
+    outages: watch::Sender<Outages>,
     /// Describes the damaged tips that the last export omitted.
-    export_warning: watch::Sender<Option<String>>,
+    pub export_warning: watch::Sender<Option<String>>,
 }
 
 impl Arguments {
@@ -55,163 +68,197 @@ impl Arguments {
         let mailbox = self.mailbox.open_mailbox().await?;
         let address_path = self.mailbox.store.with_added_extension("page.toml");
         let server = PageServer::bind(&self.page, &address_path).await?;
-        let follower = mailbox.start_follower().with_exit_status(ExitStatus::BadInput)?;
-        let monitor = watch::Sender::new(Ok(follower.get_monitor()));
-        let state = Arc::new(PageState { mailbox, monitor, export_warning: Default::default() });
-        let api = Router::new()
+        let download = Download::start(&mailbox).with_exit_status(ExitStatus::BadInput)?;
+        let state = Arc::new(PageState {
+            mailbox,
+            session: hex::encode(rand::random::<[u8; 16]>()),
+            monitor: watch::Sender::new(Ok(download.follower.get_monitor())),
+            outages: Default::default(),
+            export_warning: Default::default(),
+        });
+        // Any search for a text fills the cache that makes the user's first one fast.
+        let (inbox, filter) =
+            (state.mailbox.inbox.clone(), TipFilter { text: "a".into(), is_unread_only: false });
+        std::thread::spawn(move || inbox.find_tips(&filter));
+        let api = tip_api::build_router()
+            .route("/api/notices/{last_id}", delete(dismiss_notices))
+            .route_layer(map_request_with_state(state.clone(), check_session))
             .route("/api/status", get(get_status))
-            .route("/api/tips", get(list_tips))
-            .route("/api/tips/{sequence}", put(set_read_state).delete(delete_tip))
-            .route("/api/export/{format}", get(export_tips))
             .with_state(state.clone());
+        let api = SCRIPT_MODULES.into_iter().fold(api, |router, (path, script)| {
+            router.route(path, get(([(CONTENT_TYPE, "text/javascript; charset=utf-8")], script)))
+        });
         tokio::select! {
             biased;
             () = wait_for_shutdown() => Ok(()),
             result = server.serve(PAGE, api) => result,
-            () = state.keep_following(follower) => Ok(()),
+            never = state.keep_following(download) => match never {},
+            never = state.mailbox.network.watch_outages(&state.outages) => match never {},
         }
+    }
+}
+
+/// A follower, and the directory from which it started.
+struct Download {
+    directory: Arc<Directory>,
+    follower: RingFollower,
+}
+
+impl Download {
+    fn start(mailbox: &OpenMailbox) -> Result<Self, NewsroomError> {
+        let directory = mailbox.network.get_directory();
+        let follower = RingFollower::start(&mailbox.network, &mailbox.keys, &mailbox.inbox)?;
+        mailbox.list_key_problems().iter().for_each(|problem| errln!("warning: {problem}"));
+        Ok(Self { directory, follower })
+    }
+
+    /// Returns when a new follower would use other keys.
+    async fn run(mut self, mailbox: &OpenMailbox) -> Result<()> {
+        let monitor = self.follower.get_monitor();
+        tokio::select! {
+            result = print_notices(&mut self.follower, &mailbox.inbox) => result,
+            () = wait_for_key_change(mailbox, &self.directory) => Ok(()),
+            _ = monitor.wait_until_caught_up(Duration::MAX), if monitor.has_retired_keys() => {
+                self.follower.finish().await;
+                let (keys, inbox) = (mailbox.keys.clone(), mailbox.inbox.clone());
+                let complete = move || {
+                    drain_spool(keys, &inbox)?;
+                    monitor.get_progress().complete_retired_keys()
+                };
+                Ok(spawn_blocking(complete).await??)
+            }
+        }
+    }
+}
+
+/// Prints each notice once, until the follower fails.
+async fn print_notices(follower: &mut RingFollower, inbox: &Inbox) -> Result<()> {
+    let mut printed_id = 0;
+    loop {
+        follower.wait_for_arrival().await?;
+        let inbox = inbox.clone();
+        for (notice_id, notice) in spawn_blocking(move || inbox.list_notices()).await?? {
+            if notice_id > printed_id {
+                errln!("warning: {notice}");
+                printed_id = notice_id;
+            }
+        }
+    }
+}
+
+/// Waits for a directory whose entries for `mailbox` differ from those in `start_directory`.
+async fn wait_for_key_change(mailbox: &OpenMailbox, start_directory: &Arc<Directory>) {
+    let list_entries = |directory: &Directory| -> Vec<Mailbox> {
+        directory.mailboxes.iter().filter(|entry| entry.name == mailbox.name).cloned().collect()
+    };
+    let mut directory = start_directory.clone();
+    while list_entries(&directory) == list_entries(start_directory) {
+        mailbox.network.wait_for_version(directory.version + 1).await;
+        directory = mailbox.network.get_directory();
     }
 }
 
 impl PageState {
-    /// Starts a new follower after each error, such as a full disk. Never returns.
-    async fn keep_following(&self, first_follower: Follower) {
-        let mut next_follower = Ok(first_follower);
+    /// Starts a new download after each error, such as a full disk, and after each change of keys.
+    async fn keep_following(&self, first_download: Download) -> Infallible {
+        let mut next_download = Ok(first_download);
         loop {
             let follow = async {
-                let mut follower = next_follower?;
-                self.monitor.send_modify(|monitor| *monitor = Ok(follower.get_monitor()));
-                loop {
-                    follower.next_tips().await?;
-                }
+                let download = next_download?;
+                self.monitor.send_modify(|monitor| *monitor = Ok(download.follower.get_monitor()));
+                download.run(&self.mailbox).await
             };
-            let Err::<std::convert::Infallible, NewsroomError>(error) = follow.await;
-            tracing::warn!("new tips stay at the relays: {error}");
-            self.monitor.send_modify(|monitor| *monitor = Err(error.to_string()));
-            tokio::time::sleep(RESTART_DELAY).await;
-            next_follower = self.mailbox.start_follower();
+            if let Err(error) = follow.await {
+                tracing::warn!("new tips stay at the relays: {error}");
+                self.monitor.send_modify(|monitor| *monitor = Err(error.to_string()));
+                tokio::time::sleep(RESTART_DELAY).await;
+            }
+            next_download = Download::start(&self.mailbox);
         }
     }
 
-    async fn use_inbox<T: Send + 'static>(
+    pub async fn use_inbox<T: Send + 'static>(
         &self,
         operation: impl FnOnce(Inbox) -> Result<T, NewsroomError> + Send + 'static,
     ) -> ApiResult<T> {
         let inbox = self.mailbox.inbox.clone();
-        let run = async { anyhow::Ok(tokio::task::spawn_blocking(|| operation(inbox)).await??) };
+        let run = async { anyhow::Ok(spawn_blocking(|| operation(inbox)).await??) };
         run.await.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
     }
 }
 
+#[derive(Deserialize)]
+struct SessionQuery {
+    session: Option<String>,
+}
+
+/// Refuses a request from a page that shows the tips of an earlier process.
+async fn check_session(
+    State(state): State<Arc<PageState>>,
+    Query(SessionQuery { session }): Query<SessionQuery>,
+    request: Request,
+) -> ApiResult<Request> {
+    if session.is_some_and(|session| session != state.session) {
+        let message = "qmix newsroom serve was restarted, so nothing was changed; try again";
+        return Err((StatusCode::CONFLICT, message.into()));
+    }
+    Ok(request)
+}
+
 async fn get_status(State(state): State<Arc<PageState>>) -> ApiResult<Json<Value>> {
     let monitor = state.monitor.borrow().clone();
-    let mut progress = monitor.as_ref().map(FollowerMonitor::get_progress).unwrap_or_default();
+    let progress = monitor.as_ref().map(RingMonitor::get_progress).unwrap_or_default();
+    let is_reachable = progress.is_reachable();
     let read_inbox = move |inbox: Inbox| {
-        // The page does not show the tips of a batch that is still in the spool.
-        for item in &mut progress {
-            item.stored_batch = inbox.get_cursor(item.cascade)?;
-        }
-        Ok((inbox.count_tips()?, inbox.get_last_sequence()?, progress))
+        let versions = (inbox.get_revision()?, inbox.get_last_sequence()?);
+        Ok((
+            versions,
+            inbox.count_tips()?,
+            inbox.list_notices()?,
+            progress.count_unopened_batches()?,
+        ))
     };
-    let (counts, last_sequence, progress) = state.use_inbox(read_inbox).await?;
+    let ((revision, last_sequence), counts, notices, remaining_batch_count) =
+        state.use_inbox(read_inbox).await?;
+    let notices = notices.iter().map(|(id, notice)| {
+        json!({ "id": id, "is_error": notice.is_error(), "message": notice.to_string() })
+    });
+    let outages = state.outages.borrow().clone().into_iter();
+    let outages =
+        outages.map(|(cascade, reason)| format!("cascade {cascade} accepts no tips: {reason}"));
     Ok(Json(json!({
+        "session": state.session,
         "mailbox": state.mailbox.name,
+        "revision": revision,
         "total_count": counts.total,
         "unread_count": counts.unread,
         "last_sequence": last_sequence,
-        "remaining_batch_count": count_remaining_batches(&progress),
-        "is_reachable": progress.iter().all(|cascade| cascade.is_reachable),
-        "has_skipped_batches": progress.iter().any(|cascade| cascade.skipped_batch.is_some()),
+        "remaining_batch_count": remaining_batch_count,
+        "is_reachable": is_reachable,
+        "outages": Vec::from_iter(outages),
+        "key_problems": Vec::from_iter(state.mailbox.list_key_problems().iter().map(describe_key_problem)),
+        "notices": Vec::from_iter(notices),
         "error": monitor.err(),
         "export_warning": *state.export_warning.borrow(),
     })))
 }
 
-#[derive(Deserialize)]
-struct ListQuery {
-    text: String,
-    is_unread_only: bool,
-    limit: usize,
-}
-
-async fn list_tips(
-    State(state): State<Arc<PageState>>,
-    Query(ListQuery { text, is_unread_only, limit }): Query<ListQuery>,
-) -> ApiResult<Json<Vec<Value>>> {
-    let filter = TipFilter { text, is_unread_only };
-    let search = move |inbox: Inbox| inbox.search_tips(&filter, limit.min(MAX_LISTED_TIP_COUNT));
-    let describe_tip = |tip: &StoredTip| {
-        json!({
-            "sequence": tip.sequence,
-            "tip_id": tip.tip_id,
-            "received_at": tip.received_at,
-            "is_read": tip.is_read,
-            "is_damaged": tip.is_damaged,
-            "byte_count": tip.body.len(),
-            "text": decode_text(&tip.body),
-        })
+/// `label` is null if new tips arrive safely despite `problem`.
+fn describe_key_problem(problem: &KeyProblem) -> Value {
+    let label = match problem {
+        KeyProblem::Mismatch { .. } => Some("Wrong key"),
+        KeyProblem::Replaced(_) => Some("Key replaced"),
+        KeyProblem::Closed(_) => Some("Closed"),
+        KeyProblem::Retired(_) => Some("Retired"),
+        KeyProblem::Unlisted | KeyProblem::EarlierKeyMissing(_) => None,
     };
-    Ok(Json(state.use_inbox(search).await?.iter().map(describe_tip).collect()))
+    json!({ "label": label, "message": problem.to_string() })
 }
 
-#[derive(Deserialize)]
-struct ReadState {
-    is_read: bool,
-}
-
-async fn set_read_state(
+async fn dismiss_notices(
     State(state): State<Arc<PageState>>,
-    Path(sequence): Path<u32>,
-    Json(ReadState { is_read }): Json<ReadState>,
+    Path(last_id): Path<u32>,
 ) -> ApiResult<StatusCode> {
-    if !state.use_inbox(move |inbox| inbox.set_read_state(sequence.into(), is_read)).await? {
-        return Err((StatusCode::NOT_FOUND, format!("tip {sequence} does not exist")));
-    }
+    state.use_inbox(move |inbox| inbox.dismiss_notices(last_id.into())).await?;
     Ok(StatusCode::NO_CONTENT)
-}
-
-async fn delete_tip(
-    State(state): State<Arc<PageState>>,
-    Path(sequence): Path<u32>,
-) -> ApiResult<StatusCode> {
-    state.use_inbox(move |inbox| inbox.delete_tips(&[sequence.into()])).await?;
-    Ok(StatusCode::NO_CONTENT)
-}
-
-/// Passes what is written on to a response body.
-struct BodyWriter(mpsc::Sender<io::Result<Vec<u8>>>);
-
-impl io::Write for BodyWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.blocking_send(Ok(bytes.into())).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-async fn export_tips(
-    State(state): State<Arc<PageState>>,
-    Path(format): Path<TipFormat>,
-) -> impl IntoResponse {
-    let (sender, mut receiver) = mpsc::channel(4);
-    tokio::task::spawn_blocking(move || {
-        match write_tips(&state.mailbox.inbox, format, BodyWriter(sender.clone()), || ()) {
-            Ok(damage) => {
-                drop(state.export_warning.send_replace(damage.map(|error| error.to_string())))
-            }
-            // An error aborts the download, which would otherwise look complete.
-            Err(error) => drop(sender.blocking_send(Err(io::Error::other(error)))),
-        }
-    });
-    let (content_type, disposition) = match format {
-        TipFormat::Csv => ("text/csv; charset=utf-8", "attachment; filename=tips.csv"),
-        TipFormat::Json => ("application/jsonl", "attachment; filename=tips.jsonl"),
-        TipFormat::Text => ("text/plain; charset=utf-8", "attachment; filename=tips.txt"),
-    };
-    let headers =
-        [(header::CONTENT_TYPE, content_type), (header::CONTENT_DISPOSITION, disposition)];
-    (headers, Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context))))
 }

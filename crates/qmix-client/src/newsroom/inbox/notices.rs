@@ -1,0 +1,70 @@
+//! Findings of followers, which the inbox keeps until its user dismisses them.
+
+use std::fmt;
+
+use rusqlite::Row;
+use rusqlite::types::FromSqlError;
+use serde::{Deserialize, Serialize};
+
+use super::Inbox;
+use crate::newsroom::NewsroomError;
+
+/// Its JSON encoding is a part of the inbox format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Notice {
+    /// The relays had deleted these batches, which may have had tips for the mailbox.
+    Gap { cascade: u32, first_batch: u64, last_batch: u64 },
+    /// The relays hold an acknowledgement by the mailbox's key that this inbox did not send.
+    OtherInbox,
+}
+
+impl Notice {
+    /// Returns whether the inbox may lack tips.
+    pub fn is_error(&self) -> bool {
+        matches!(self, Self::Gap { .. })
+    }
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Gap { cascade, first_batch, last_batch } => write!(
+                formatter,
+                "tips may be missing: cascade {cascade} deleted batches {first_batch} to \
+                 {last_batch} before this inbox stored them; look for another inbox with this key, \
+                 or a newer backup"
+            ),
+            Self::OtherInbox => formatter.write_str(
+                "another inbox has acknowledged tips with this mailbox's key; unless you run a \
+                 second inbox, restored a backup or changed the inbox's path, the key has leaked \
+                 and must be replaced",
+            ),
+        }
+    }
+}
+
+impl Inbox {
+    /// Stores `notice` unless the inbox has an equal one.
+    pub(in crate::newsroom) fn record_notice(&self, notice: Notice) -> Result<(), NewsroomError> {
+        let content = serde_json::to_string(&notice).expect("a notice has only integer fields");
+        let sql = "INSERT OR IGNORE INTO notices (content) VALUES (?1)";
+        self.run_transaction(|transaction| transaction.execute(sql, [content]).map(drop))
+    }
+
+    /// Returns the notices with their ascending identifiers.
+    pub fn list_notices(&self) -> Result<Vec<(u64, Notice)>, NewsroomError> {
+        let read_notice = |row: &Row| {
+            let notice = serde_json::from_str(row.get_ref(1)?.as_str()?);
+            Ok((row.get(0)?, notice.map_err(FromSqlError::other)?))
+        };
+        let sql = "SELECT notice_id, content FROM notices ORDER BY notice_id";
+        self.run(|connection| connection.prepare_cached(sql)?.query_map([], read_notice)?.collect())
+    }
+
+    /// Removes the notices whose identifier is at most `last_id`.
+    pub fn dismiss_notices(&self, last_id: u64) -> Result<(), NewsroomError> {
+        let sql = "DELETE FROM notices WHERE notice_id <= ?1";
+        self.run_transaction(|transaction| transaction.execute(sql, [last_id]).map(drop))
+    }
+}

@@ -1,0 +1,89 @@
+//! The inbox's tables, and the migrations from earlier format versions.
+
+use rusqlite::Connection;
+
+use super::cursors;
+
+/// The database header's `application_id`: "qmxi".
+pub const APPLICATION_ID: i32 = 0x716d_7869;
+/// The database header's `user_version`.
+pub const FORMAT_VERSION: i32 = 3;
+
+/// `tip_digests` never loses a row, because an entry can be replayed in any later epoch.
+const VERSION_1_SCHEMA: &str = "
+    CREATE TABLE owner (network BLOB NOT NULL, sealing_key BLOB NOT NULL);
+    CREATE TABLE cursors (cascade INTEGER PRIMARY KEY, batch INTEGER NOT NULL);
+    CREATE TABLE tip_digests (digest BLOB PRIMARY KEY) WITHOUT ROWID;
+    CREATE TABLE tips (
+        sequence INTEGER PRIMARY KEY AUTOINCREMENT,
+        tip_id BLOB NOT NULL,
+        received_at INTEGER NOT NULL,
+        is_read INTEGER NOT NULL DEFAULT 0,
+        body BLOB NOT NULL
+    );
+    CREATE INDEX tips_by_read_state ON tips (is_read);";
+
+const VERSION_3_MIGRATION: &str = "
+    CREATE TABLE keys (
+        key_id INTEGER PRIMARY KEY,
+        network BLOB NOT NULL,
+        sealing_key BLOB NOT NULL,
+        is_complete INTEGER NOT NULL DEFAULT 0
+    );
+    INSERT INTO keys (network, sealing_key) SELECT network, sealing_key FROM owner;
+    DROP TABLE owner;
+
+    ALTER TABLE cursors RENAME TO old_cursors;
+    CREATE TABLE cursors (
+        key_id INTEGER NOT NULL,
+        cascade INTEGER NOT NULL,
+        batch INTEGER NOT NULL,
+        page_count INTEGER NOT NULL,
+        checksum BLOB NOT NULL,
+        PRIMARY KEY (key_id, cascade)
+    ) WITHOUT ROWID;
+    INSERT INTO cursors SELECT 1, cascade, batch, page_count, checksum FROM old_cursors;
+    DROP TABLE old_cursors;
+
+    CREATE TABLE notices (notice_id INTEGER PRIMARY KEY AUTOINCREMENT, content TEXT NOT NULL UNIQUE);
+
+    CREATE TABLE print_cursor (sequence INTEGER NOT NULL);
+    INSERT INTO print_cursor SELECT coalesce(max(sequence), 0) FROM tips;
+
+    CREATE TABLE block_revisions (block INTEGER PRIMARY KEY, revision INTEGER NOT NULL);
+    CREATE TRIGGER count_update AFTER UPDATE ON tips BEGIN
+        INSERT INTO block_revisions VALUES (old.sequence / 1024, 1)
+            ON CONFLICT DO UPDATE SET revision = revision + 1;
+    END;
+    CREATE TRIGGER count_deletion AFTER DELETE ON tips BEGIN
+        INSERT INTO block_revisions VALUES (old.sequence / 1024, 1)
+            ON CONFLICT DO UPDATE SET revision = revision + 1;
+    END;";
+
+/// The number of consecutive sequences that share a row of `block_revisions`.
+pub const BLOCK_SEQUENCE_COUNT: u64 = 1024;
+
+/// Creates the tables in an empty database, and converts an inbox of an earlier version. Leaves any
+/// other database unchanged.
+pub fn migrate_database(transaction: &Connection) -> rusqlite::Result<()> {
+    if !transaction.prepare("SELECT 1 FROM sqlite_schema")?.exists([])? {
+        transaction.execute_batch(VERSION_1_SCHEMA)?;
+        transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
+        transaction.pragma_update(None, "user_version", 1)?;
+    }
+    if read_format(transaction)? == (APPLICATION_ID, 1) {
+        cursors::migrate_from_version_1(transaction)?;
+        transaction.pragma_update(None, "user_version", 2)?;
+    }
+    if read_format(transaction)? == (APPLICATION_ID, 2) {
+        transaction.execute_batch(VERSION_3_MIGRATION)?;
+        transaction.pragma_update(None, "user_version", 3)?;
+    }
+    Ok(())
+}
+
+/// Returns the application id and the format version.
+pub fn read_format(connection: &Connection) -> rusqlite::Result<(i32, i32)> {
+    let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get(0));
+    Ok((read_pragma("application_id")?, read_pragma("user_version")?))
+}

@@ -1,0 +1,201 @@
+//! Search, as a parallel scan of folded text that is cached in memory.
+//!
+//! An index on disk would slow the storage of tips, and keep the words of deleted ones.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rayon::prelude::*;
+use rusqlite::{OptionalExtension, Row};
+
+use super::schema::BLOCK_SEQUENCE_COUNT;
+use super::tips::read_sequence;
+use super::{Inbox, StoredTip};
+use crate::newsroom::NewsroomError;
+use crate::newsroom::query::{SearchQuery, fold_text};
+
+/// Each search reads the older tips beyond this limit from the database.
+const MAX_CACHED_TEXT_BYTES: usize = 3 << 29;
+/// Bounds the memory for blocks that are being loaded.
+const PARALLEL_BLOCK_COUNT: usize = 64;
+
+/// Selects tips for [`Inbox::find_tips`].
+#[derive(Clone, Debug, Default)]
+pub struct TipFilter {
+    /// See [`SearchQuery::parse`].
+    pub text: String,
+    pub is_unread_only: bool,
+}
+
+/// Changes when a tip in the block is added, updated or deleted, by any process.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct BlockVersion {
+    last_sequence: u64,
+    revision: u64,
+}
+
+struct TipRow {
+    sequence: u64,
+    is_read: bool,
+    body: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    sequence: u64,
+    is_read: bool,
+    /// The tip's range in [`Block::text`].
+    text_range: (usize, usize),
+}
+
+struct Block {
+    /// Newest first.
+    entries: Vec<Entry>,
+    text: Option<Box<[u8]>>,
+}
+
+impl Block {
+    fn build(rows: Vec<TipRow>, has_text: bool) -> Self {
+        let mut text = Vec::with_capacity(rows.iter().map(|row| row.body.len()).sum());
+        let build_entry = |TipRow { sequence, is_read, body }| {
+            let start = text.len();
+            text.extend_from_slice(fold_text(&body).as_bytes());
+            Entry { sequence, is_read, text_range: (start, text.len()) }
+        };
+        let entries = rows.into_iter().map(build_entry).collect();
+        Self { entries, text: has_text.then(|| text.into()) }
+    }
+
+    fn find_matches(&self, query: &SearchQuery, is_unread_only: bool) -> Vec<u64> {
+        let text = self.text.as_deref().unwrap_or_default();
+        let is_match = |&&Entry { is_read, text_range: (start, end), .. }: &&Entry| {
+            !(is_unread_only && is_read) && (query.is_empty() || query.is_match(&text[start..end]))
+        };
+        self.entries.iter().filter(is_match).map(|entry| entry.sequence).collect()
+    }
+}
+
+enum BlockSource {
+    Cached(Arc<Block>),
+    Rows(Vec<TipRow>),
+}
+
+#[derive(Default)]
+pub(super) struct SearchCache(Mutex<BTreeMap<BlockVersion, Arc<Block>>>);
+
+impl SearchCache {
+    fn lock_blocks(&self) -> MutexGuard<'_, BTreeMap<BlockVersion, Arc<Block>>> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl fmt::Debug for SearchCache {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SearchCache(<redacted>)")
+    }
+}
+
+impl Inbox {
+    /// Returns the first `limit` tips that match `filter`, newest first, including damaged ones.
+    pub fn search_tips(
+        &self,
+        filter: &TipFilter,
+        limit: usize,
+    ) -> Result<Vec<StoredTip>, NewsroomError> {
+        let sequences = self.find_tips(filter)?;
+        self.read_tips(&sequences[..limit.min(sequences.len())])
+    }
+
+    /// Returns the sequences of all tips that match `filter`, newest first. The first search for a
+    /// text reads every tip, and later ones only those that have changed.
+    pub fn find_tips(&self, filter: &TipFilter) -> Result<Vec<u64>, NewsroomError> {
+        let (query, versions) = (SearchQuery::parse(&filter.text), self.list_block_versions()?);
+        (self.search_cache.lock_blocks())
+            .retain(|cached, _| versions.binary_search_by(|version| cached.cmp(version)).is_ok());
+        let needs_text = !query.is_empty();
+        let search_block = |source| {
+            let block = match source {
+                BlockSource::Cached(block) => block,
+                BlockSource::Rows(rows) => Arc::new(Block::build(rows, needs_text)),
+            };
+            (block.find_matches(&query, filter.is_unread_only), block)
+        };
+        let (mut sequences, mut text_bytes) = (Vec::new(), 0);
+        for versions in versions.chunks(PARALLEL_BLOCK_COUNT) {
+            let sources = versions.iter().map(|&version| self.load_block(version, needs_text));
+            let sources = sources.collect::<Result<Vec<_>, _>>()?;
+            let results: Vec<_> = sources.into_par_iter().map(search_block).collect();
+            for (&version, (matches, mut block)) in versions.iter().zip(results) {
+                sequences.extend(matches);
+                text_bytes += block.text.as_ref().map_or(0, |text| text.len());
+                if text_bytes > MAX_CACHED_TEXT_BYTES {
+                    block = Arc::new(Block { entries: block.entries.clone(), text: None });
+                }
+                self.search_cache.lock_blocks().insert(version, block);
+            }
+        }
+        Ok(sequences)
+    }
+
+    /// Returns a number that grows whenever a tip is added, updated or deleted.
+    pub fn get_revision(&self) -> Result<u64, NewsroomError> {
+        let sql = "SELECT coalesce(sum(revision), 0) FROM block_revisions";
+        let change_count: u64 =
+            self.run(|connection| connection.query_row(sql, [], |row| row.get(0)))?;
+        Ok(change_count + self.get_last_sequence()?)
+    }
+
+    /// Returns the versions of the blocks that have tips, newest first.
+    fn list_block_versions(&self) -> Result<Vec<BlockVersion>, NewsroomError> {
+        let sql = "SELECT sequence, coalesce(revision, 0)
+                   FROM tips LEFT JOIN block_revisions ON block = sequence / ?2
+                   WHERE sequence < ?1 ORDER BY sequence DESC LIMIT 1";
+        self.run(|connection| {
+            let snapshot = connection.transaction()?;
+            let mut query = snapshot.prepare_cached(sql)?;
+            let (mut versions, mut before) = (Vec::new(), i64::MAX as u64);
+            loop {
+                let read_row = |row: &Row| Ok((read_sequence(row, ..before)?, row.get(1)?));
+                let row = query.query_row([before, BLOCK_SEQUENCE_COUNT], read_row).optional()?;
+                let Some((last_sequence, revision)) = row else { return Ok(versions) };
+                versions.push(BlockVersion { last_sequence, revision });
+                before = get_block_start(last_sequence);
+            }
+        })
+    }
+
+    /// The connection is released between blocks, so a long search does not delay new tips.
+    fn load_block(
+        &self,
+        version: BlockVersion,
+        needs_text: bool,
+    ) -> Result<BlockSource, NewsroomError> {
+        let cached = self.search_cache.lock_blocks().get(&version).cloned();
+        if let Some(block) = cached.filter(|block| block.text.is_some() || !needs_text) {
+            return Ok(BlockSource::Cached(block));
+        }
+        let (first, last) = (get_block_start(version.last_sequence), version.last_sequence);
+        // Damage can change a column's type.
+        let read_row = |row: &Row| {
+            Ok(TipRow {
+                sequence: read_sequence(row, first..=last)?,
+                is_read: row.get(1).unwrap_or_default(),
+                body: row.get_ref(2)?.as_bytes().unwrap_or_default().into(),
+            })
+        };
+        let sql = "SELECT sequence, is_read, iif(?3, body, NULL) FROM tips
+                   WHERE sequence BETWEEN ?1 AND ?2 ORDER BY sequence DESC";
+        self.run(|connection| {
+            connection
+                .prepare_cached(sql)?
+                .query_map((first, last, needs_text), read_row)?
+                .collect()
+        })
+        .map(BlockSource::Rows)
+    }
+}
+
+fn get_block_start(sequence: u64) -> u64 {
+    sequence - sequence % BLOCK_SEQUENCE_COUNT
+}

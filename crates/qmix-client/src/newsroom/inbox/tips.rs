@@ -1,0 +1,260 @@
+//! Storing, reading and deleting tips.
+
+use std::ops::RangeBounds;
+use std::time::SystemTime;
+
+use qmix_crypto::{TipId, hash_value};
+use qmix_protocol::{BatchNumber, CascadeId};
+use rusqlite::{OptionalExtension, Row, ffi, params};
+
+use super::{BUSY_TIMEOUT, Inbox};
+use crate::newsroom::NewsroomError;
+use crate::newsroom::position::{BucketPosition, PageRange};
+
+/// An exact arrival time would tell whoever seizes the inbox which batch held the tip, and with
+/// that which few connections can have sent it.
+const ARRIVAL_RESOLUTION_SECONDS: u64 = 3600;
+/// The start of the year 9999. Later times cannot be formatted.
+const MAX_UNIX_SECONDS: u64 = 253_370_764_800;
+/// A long operation releases the connection after this many tips.
+const CHUNK_TIP_COUNT: usize = 1024;
+const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredTip {
+    /// Position in the order of arrival. It starts at 1 and is never reused.
+    pub sequence: u64,
+    /// The source chose it, so it may not be unique.
+    pub tip_id: TipId,
+    /// Unix time in seconds of the start of the hour in which the inbox stored the tip.
+    pub received_at: u64,
+    pub is_read: bool,
+    pub body: Vec<u8>,
+    /// The stored row has changed, so any other field may be wrong. Only [`Inbox::read_tips`] and
+    /// [`Inbox::search_tips`] return such tips.
+    pub is_damaged: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TipCounts {
+    pub total: u64,
+    pub unread: u64,
+}
+
+impl Inbox {
+    /// Stores those of `tips` that the inbox has never held and advances the cursor of `cascade` to
+    /// `batch`, in one transaction. Returns the number of new tips.
+    pub fn store_tips(
+        &self,
+        cascade: CascadeId,
+        batch: BatchNumber,
+        tips: &[(TipId, Vec<u8>)],
+    ) -> Result<usize, NewsroomError> {
+        let (start, end) = (BucketPosition::default(), BucketPosition::after_batch(batch));
+        let new_count = self.store_range(PageRange { cascade, start, end }, tips)?;
+        self.truncate_log().map(|()| new_count)
+    }
+
+    /// Like [`Inbox::store_tips`], but the cursor advances only if it has reached `range.start`.
+    /// Call [`Inbox::truncate_log`] after the last range.
+    pub(in crate::newsroom) fn store_range(
+        &self,
+        range: PageRange,
+        tips: &[(TipId, Vec<u8>)],
+    ) -> Result<usize, NewsroomError> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let received_at = now - now % ARRIVAL_RESOLUTION_SECONDS;
+        // Without an fsync for a cursor alone, the first request after a power loss would show the
+        // relays the last batch that had a tip.
+        self.run_transaction(|connection| {
+            let mut insert_digest =
+                connection.prepare_cached("INSERT OR IGNORE INTO tip_digests VALUES (?1)")?;
+            let mut insert_tip = connection.prepare_cached(
+                "INSERT INTO tips (tip_id, received_at, body) VALUES (?1, ?2, ?3)",
+            )?;
+            let mut new_count = 0;
+            for tip in tips {
+                if insert_digest.execute([hash_tip(tip.0, &tip.1)])? == 1 {
+                    new_count += insert_tip.execute(params![tip.0.0, received_at, tip.1])?;
+                }
+            }
+            self.advance_cursor(connection, range)?;
+            Ok(new_count)
+        })
+    }
+
+    /// Returns the first `limit` tips whose sequence is above `after`, oldest first.
+    pub fn list_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
+        let tips = self.list_marked_tips(after, limit)?;
+        let damaged_tips = tips.iter().filter(|tip| tip.is_damaged);
+        self.report_damage(damaged_tips.map(|tip| tip.sequence).collect()).map(|()| tips)
+    }
+
+    /// Fails unless `damaged_sequences` is empty.
+    fn report_damage(&self, damaged_sequences: Vec<u64>) -> Result<(), NewsroomError> {
+        let (path, damaged_count) = (self.path.to_path_buf(), damaged_sequences.len());
+        damaged_sequences.first().map_or(Ok(()), |&sequence| {
+            Err(NewsroomError::DamagedTip { path, sequence, damaged_count })
+        })
+    }
+
+    /// SQLite has no checksums, but the hash that discards repeats of a tip also reveals a change.
+    fn mark_damaged_tips(&self, mut tips: Vec<StoredTip>) -> Result<Vec<StoredTip>, NewsroomError> {
+        self.run(|connection| {
+            let snapshot = connection.transaction()?;
+            // Format version 1 also allows a file without any hash, which cannot be verified.
+            let mut query = snapshot.prepare_cached(
+                "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)",
+            )?;
+            for tip in &mut tips {
+                tip.is_damaged |= !query.exists([hash_tip(tip.tip_id, &tip.body)])?;
+            }
+            Ok(tips)
+        })
+    }
+
+    fn list_marked_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
+        let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence > ?1 ORDER BY sequence");
+        self.run(|connection| {
+            let read_row = |row: &Row| read_tip(row, after.saturating_add(1)..);
+            connection.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect()
+        })
+        .and_then(|tips| self.mark_damaged_tips(tips))
+    }
+
+    /// Calls `visit` with every tip, oldest first, without holding them all in memory. A damaged
+    /// tip causes an error only after all intact tips were visited.
+    pub fn visit_tips<E: From<NewsroomError>>(
+        &self,
+        visit: impl FnMut(&StoredTip) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.visit_tips_after(0, visit)
+    }
+
+    pub(super) fn visit_tips_after<E: From<NewsroomError>>(
+        &self,
+        mut after: u64,
+        visit: impl FnMut(&StoredTip) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let read_chunk = || {
+            let result = self.list_marked_tips(after, CHUNK_TIP_COUNT);
+            if let Ok(tips) = &result {
+                after = tips.last()?.sequence;
+            }
+            Some(result)
+        };
+        self.visit_chunks(std::iter::from_fn(read_chunk), visit)
+    }
+
+    /// Like [`Inbox::visit_tips`], for those of `sequences` that exist, in that order.
+    pub fn visit_selected_tips<E: From<NewsroomError>>(
+        &self,
+        sequences: &[u64],
+        visit: impl FnMut(&StoredTip) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.visit_chunks(sequences.chunks(CHUNK_TIP_COUNT).map(|item| self.read_tips(item)), visit)
+    }
+
+    fn visit_chunks<E: From<NewsroomError>>(
+        &self,
+        chunks: impl Iterator<Item = Result<Vec<StoredTip>, NewsroomError>>,
+        mut visit: impl FnMut(&StoredTip) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut damaged_sequences = Vec::new();
+        for chunk in chunks {
+            for tip in &chunk? {
+                if tip.is_damaged {
+                    damaged_sequences.push(tip.sequence);
+                } else {
+                    visit(tip)?;
+                }
+            }
+        }
+        Ok(self.report_damage(damaged_sequences)?)
+    }
+
+    /// Returns the tips with those of `sequences` that exist, in that order, including damaged ones.
+    pub fn read_tips(&self, sequences: &[u64]) -> Result<Vec<StoredTip>, NewsroomError> {
+        let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence = ?1");
+        self.run(|connection| {
+            let snapshot = connection.transaction()?;
+            let mut query = snapshot.prepare_cached(&sql)?;
+            let read_row =
+                |sequence| query.query_row([sequence], |row| read_tip(row, ..)).optional();
+            sequences.iter().map(read_row).filter_map(Result::transpose).collect()
+        })
+        .and_then(|tips| self.mark_damaged_tips(tips))
+    }
+
+    /// Returns the highest sequence that any tip has had, or 0.
+    pub fn get_last_sequence(&self) -> Result<u64, NewsroomError> {
+        let sql = "SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'tips'";
+        self.run(|connection| connection.query_row(sql, [], |row| row.get(0)))
+    }
+
+    pub fn count_tips(&self) -> Result<TipCounts, NewsroomError> {
+        let sql =
+            "SELECT (SELECT count(*) FROM tips), (SELECT count(*) FROM tips WHERE is_read = 0)";
+        let read_counts = |row: &Row| Ok(TipCounts { total: row.get(0)?, unread: row.get(1)? });
+        self.run(|connection| connection.query_row(sql, [], read_counts))
+    }
+
+    /// Returns whether a tip with `sequence` exists.
+    pub fn set_read_state(&self, sequence: u64, is_read: bool) -> Result<bool, NewsroomError> {
+        let sql = "UPDATE tips SET is_read = ?2 WHERE sequence = ?1";
+        self.run_transaction(|connection| connection.execute(sql, params![sequence, is_read]))
+            .map(|row_count| row_count > 0)
+    }
+
+    /// Deletes the tips with these sequences, overwrites their bytes in the database and empties
+    /// its log. Only their hashes stay, so that a repeated delivery is discarded.
+    pub fn delete_tips(&self, sequences: &[u64]) -> Result<(), NewsroomError> {
+        for chunk in sequences.chunks(CHUNK_TIP_COUNT) {
+            self.run_transaction(|connection| {
+                let mut delete =
+                    connection.prepare_cached("DELETE FROM tips WHERE sequence = ?1")?;
+                chunk.iter().try_for_each(|sequence| delete.execute([sequence]).map(drop))
+            })?;
+        }
+        if !self.try_truncate_log(BUSY_TIMEOUT)? {
+            return Err(NewsroomError::ErasureBlocked { path: self.path.to_path_buf() });
+        }
+        Ok(())
+    }
+}
+
+fn hash_tip(tip_id: TipId, body: &[u8]) -> [u8; 32] {
+    hash_value("qmix/stored-tip", &(tip_id, body)).0
+}
+
+/// A damaged table may return a row outside `queried_sequences`, and paging would then never end.
+pub(super) fn read_sequence(
+    row: &Row,
+    queried_sequences: impl RangeBounds<u64>,
+) -> rusqlite::Result<u64> {
+    let sequence = row.get(0)?;
+    if !queried_sequences.contains(&sequence) {
+        let message = format!("the file is damaged: tip {sequence} is out of order");
+        return Err(rusqlite::Error::SqliteFailure(
+            ffi::Error::new(ffi::SQLITE_CORRUPT),
+            Some(message),
+        ));
+    }
+    Ok(sequence)
+}
+
+fn read_tip(row: &Row, queried_sequences: impl RangeBounds<u64>) -> rusqlite::Result<StoredTip> {
+    let sequence = read_sequence(row, queried_sequences)?;
+    // Damage can change a column's type as well as its value.
+    let (tip_id, is_read) = (row.get(1).ok(), row.get(3).ok());
+    let received_at = row.get(2).ok().filter(|&seconds: &u64| seconds <= MAX_UNIX_SECONDS);
+    let body = row.get_ref(4)?.as_bytes().ok();
+    Ok(StoredTip {
+        sequence,
+        tip_id: TipId(tip_id.unwrap_or_default()),
+        received_at: received_at.unwrap_or_default(),
+        is_read: is_read.unwrap_or_default(),
+        body: body.unwrap_or_default().into(),
+        is_damaged: tip_id.and(received_at).and(is_read).and(body).is_none(),
+    })
+}

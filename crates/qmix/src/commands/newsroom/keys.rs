@@ -1,0 +1,52 @@
+//! `qmix newsroom keygen`, `add-key` and `public-key`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use qmix_client::newsroom::{KeyRing, NewsroomKey};
+
+use crate::console::write_output;
+use crate::exit::{ExitStatus, WithExitStatus};
+use crate::{errln, outln};
+
+#[derive(Debug, clap::Args)]
+pub struct KeyArguments {
+    /// The mailbox's secret key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+}
+
+impl KeyArguments {
+    pub fn load_keys(&self) -> Result<KeyRing> {
+        KeyRing::load(&self.key).with_exit_status(ExitStatus::BadInput)
+    }
+
+    pub fn generate_key(&self) -> Result<()> {
+        let key = NewsroomKey::generate();
+        key.save(&self.key).with_exit_status(ExitStatus::BadInput)?;
+        errln!(
+            "Wrote the secret key to {}. Back it up: no tip can be read without it.\n\
+             Send this public key to the directory authority:",
+            self.key.display()
+        );
+        outln!("{}", key.get_public());
+        Ok(())
+    }
+
+    pub fn add_key(&self) -> Result<()> {
+        let mut keys = self.load_keys()?;
+        keys.add_key(NewsroomKey::generate());
+        keys.replace_file(&self.key)?;
+        errln!(
+            "Added a key to {}, which keeps the earlier ones. Back it up, and restart `serve`.\n\
+             Ask the directory authority to replace the mailbox's key with this public key:",
+            self.key.display()
+        );
+        outln!("{}", keys.get_newest_key().get_public());
+        Ok(())
+    }
+
+    pub fn print_public_key(&self) -> Result<()> {
+        write_output(&format!("{}\n", self.load_keys()?.get_newest_key().get_public()))
+    }
+}

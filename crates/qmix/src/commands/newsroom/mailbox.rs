@@ -1,0 +1,52 @@
+//! What the commands that follow a mailbox share.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use qmix_client::config::ClientConfig;
+use qmix_client::newsroom::{ExitNetwork, Inbox, KeyProblem, KeyRing};
+
+use super::keys::KeyArguments;
+use crate::errln;
+use crate::exit::{ExitStatus, WithExitStatus};
+
+#[derive(Debug, clap::Args)]
+pub struct MailboxArguments {
+    /// The network's client configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    #[command(flatten)]
+    key: KeyArguments,
+    /// The inbox file, which is created if it does not exist
+    #[arg(long, value_name = "PATH")]
+    pub store: PathBuf,
+}
+
+pub struct OpenMailbox {
+    pub name: String,
+    pub network: ExitNetwork,
+    pub keys: KeyRing,
+    pub inbox: Inbox,
+}
+
+impl MailboxArguments {
+    pub async fn open_mailbox(&self) -> Result<OpenMailbox> {
+        let config = ClientConfig::load(&self.config).with_exit_status(ExitStatus::BadInput)?;
+        let keys = self.key.load_keys()?;
+        let network = ExitNetwork::open(&config).await?;
+        let directory = network.get_directory();
+        let mailboxes = keys.list_mailboxes(&directory).with_exit_status(ExitStatus::BadInput)?;
+        let (name, is_new) = (mailboxes[0].0.name.clone(), !self.store.exists());
+        let inbox = Inbox::open(&self.store).with_exit_status(ExitStatus::BadInput)?;
+        if is_new {
+            errln!("Created the inbox {}.", self.store.display());
+        }
+        Ok(OpenMailbox { name, network, keys, inbox })
+    }
+}
+
+impl OpenMailbox {
+    pub fn list_key_problems(&self) -> Vec<KeyProblem> {
+        self.keys.list_problems(&self.network.get_directory())
+    }
+}

@@ -1,0 +1,33 @@
+// The pane that shows one tip.
+
+import { requestApi } from "./api.js";
+import { formatCount, formatHour, formatTitle, getElement, setHighlightedText } from "./text.js";
+
+export let openTip = null;
+
+/** Shows `tip`, or empties the reader for null. */
+export function showTip(tip) {
+  openTip = tip;
+  document.body.classList.toggle("is-reading", Boolean(tip));
+  getElement("reader").hidden = !tip;
+  getElement("no-selection").hidden = Boolean(tip);
+  getElement("reader-text").replaceChildren();
+  if (!tip) return;
+  setHighlightedText(getElement("reader-text"), tip);
+  getElement("reader-title").textContent = formatTitle(tip);
+  getElement("damage-notice").hidden = !tip.is_damaged;
+  getElement("reader-time").textContent = `Received ${formatHour(tip.received_at, "long")}`;
+  getElement("reader-details").textContent = `ID ${tip.tip_id} · ${formatCount(tip.byte_count, "byte")}`;
+  getElement("reader-text").scrollTop = 0;
+  getElement("reader-title").focus();
+}
+
+/** Marks the matches of `text`, and closes a tip that another window has deleted. */
+export async function refreshReader(text) {
+  const requestedTip = openTip;
+  if (!requestedTip) return;
+  const tip = await (await requestApi(`tips/${openTip.sequence}`, { query: { text } })).json();
+  if (openTip !== requestedTip) return;
+  if (tip) setHighlightedText(getElement("reader-text"), tip);
+  else showTip(null);
+}

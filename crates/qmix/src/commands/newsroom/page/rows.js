@@ -1,0 +1,113 @@
+// The items of the tip list, their check boxes and their keyboard navigation.
+
+import { openTip } from "./reader.js";
+import { formatHour, formatTitle, getElement, setHighlightedText, setText } from "./text.js";
+
+/** A preview starts at most this many characters before the first match. */
+const PREVIEW_CONTEXT_LENGTH = 40;
+
+const list = getElement("tips");
+const scrollArea = list.parentElement;
+
+/** The listed tips with their elements, by sequence. */
+export const rows = new Map();
+/** The start of the range that the next click with Shift selects. */
+let lastCheckedSequence = null;
+
+/** Returns the row that contains `element`. */
+export function findRow(element) {
+  return rows.get(Number(element?.closest("#tips > li")?.dataset.sequence));
+}
+
+export function listCheckedSequences() {
+  return [...rows.keys()].filter((sequence) => rows.get(sequence).checkbox.checked);
+}
+
+/** Returns whether the user would notice if rows left the list. */
+export function isListInUse() {
+  const hasFocus = list.contains(document.activeElement);
+  return Boolean(openTip) || hasFocus || scrollArea.scrollTop > 0 || listCheckedSequences().length > 0;
+}
+
+/** Reuses the existing items and keeps them in position, so that focus and scrolling survive. */
+export function renderRows(tips) {
+  const sequences = new Set(tips.map((tip) => tip.sequence));
+  const isAnchor = (item) => item.offsetTop >= scrollArea.scrollTop && sequences.has(findRow(item).tip.sequence);
+  const anchor = isListInUse() ? [...list.children].find(isAnchor) : null;
+  const anchorOffset = anchor && anchor.offsetTop - scrollArea.scrollTop;
+  for (const [sequence, row] of rows) {
+    if (!sequences.has(sequence)) {
+      row.item.remove();
+      rows.delete(sequence);
+    }
+  }
+  let nextItem = list.firstElementChild;
+  for (const tip of tips) {
+    const row = rows.get(tip.sequence) ?? createRow(tip);
+    if (row.item === nextItem) nextItem = nextItem.nextElementSibling;
+    else list.insertBefore(row.item, nextItem);
+    row.tip = tip;
+    row.button.classList.toggle("unread", !tip.is_read);
+    setText(row.item.querySelector(".read-state"), tip.is_read ? "" : "Unread.");
+    setHighlightedText(row.item.querySelector(".preview"), tip, findPreviewStart(tip));
+  }
+  if (anchor) scrollArea.scrollTop = anchor.offsetTop - anchorOffset;
+  updateTabStop();
+}
+
+/** Returns the offset of a word shortly before the first match. */
+function findPreviewStart({ text, highlights }) {
+  const matchStart = highlights[0]?.[0] ?? 0;
+  if (matchStart <= PREVIEW_CONTEXT_LENGTH) return 0;
+  const spaceOffset = text.indexOf(" ", matchStart - PREVIEW_CONTEXT_LENGTH);
+  return spaceOffset >= 0 && spaceOffset < matchStart ? spaceOffset + 1 : matchStart;
+}
+
+function createRow(tip) {
+  const item = getElement("row-template").content.firstElementChild.cloneNode(true);
+  const row = { item, button: item.querySelector("button"), checkbox: item.querySelector("input") };
+  item.dataset.sequence = tip.sequence;
+  item.querySelector(".tip-title").textContent = formatTitle(tip);
+  item.querySelector("time").textContent = formatHour(tip.received_at, "medium");
+  row.checkbox.ariaLabel = `Select tip ${tip.sequence}`;
+  rows.set(tip.sequence, row);
+  return row;
+}
+
+/** Makes the whole list one tab stop: the focused row, else the open one, else the first. */
+export function updateTabStop() {
+  const openRow = rows.get(openTip?.sequence);
+  const tabStop = findRow(document.activeElement) ?? openRow ?? findRow(list.firstElementChild);
+  for (const row of rows.values()) {
+    row.button.tabIndex = row === tabStop ? 0 : -1;
+    row.button.setAttribute("aria-current", row === openRow);
+  }
+}
+
+list.addEventListener("focusin", updateTabStop);
+
+list.addEventListener("click", ({ target, shiftKey }) => {
+  if (target.type !== "checkbox") return;
+  const { sequence } = findRow(target).tip;
+  if (shiftKey && rows.has(lastCheckedSequence)) {
+    const ends = [sequence, lastCheckedSequence];
+    for (const [other, { checkbox }] of rows) {
+      if (other >= Math.min(...ends) && other <= Math.max(...ends)) checkbox.checked = target.checked;
+    }
+  }
+  lastCheckedSequence = sequence;
+});
+
+list.addEventListener("keydown", (event) => {
+  const { item, checkbox } = findRow(event.target);
+  if (event.key === "x" && !event.ctrlKey && !event.metaKey) checkbox.click();
+  const target = {
+    ArrowDown: item.nextElementSibling,
+    ArrowUp: item.previousElementSibling,
+    Home: list.firstElementChild,
+    End: list.lastElementChild,
+  }[event.key];
+  if (target === undefined) return;
+  event.preventDefault();
+  findRow(target)?.button.focus();
+});

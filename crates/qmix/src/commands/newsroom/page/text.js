@@ -1,0 +1,44 @@
+// Formatting. Tips reach the document only as text nodes.
+
+export const getElement = (id) => document.getElementById(id);
+
+/** Avoids rewriting equal text, which would clear a selection and repeat an announcement. */
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/** Hides the element if `text` is empty. */
+export function setOptionalText(id, text) {
+  setText(getElement(id), text);
+  getElement(id).hidden = !text;
+}
+
+/** Shows the text of `tip` from offset `start` on, with its search matches marked. */
+export function setHighlightedText(element, { text, highlights }, start = 0) {
+  const [prefix, key] = [start ? "…" : "", highlights.join()];
+  if (element.textContent === prefix + text.slice(start) && element.dataset.highlights === key) return;
+  element.dataset.highlights = key;
+  element.replaceChildren(prefix);
+  let offset = start;
+  for (const [matchStart, matchEnd] of highlights) {
+    const mark = document.createElement("mark");
+    mark.textContent = text.slice(matchStart, matchEnd);
+    element.append(text.slice(offset, matchStart), mark);
+    offset = matchEnd;
+  }
+  element.append(text.slice(offset));
+}
+
+export function formatCount(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+export function formatTitle(tip) {
+  return `Tip ${tip.sequence}${tip.is_damaged ? " (damaged)" : ""}`;
+}
+
+/** The inbox keeps only the start of the hour in which a tip arrived. */
+export function formatHour(unixSeconds, dateStyle) {
+  const format = new Intl.DateTimeFormat([], { dateStyle, timeStyle: "short" });
+  return format.formatRange(unixSeconds * 1000, (unixSeconds + 3600) * 1000);
+}

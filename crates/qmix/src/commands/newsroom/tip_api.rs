@@ -1,0 +1,197 @@
+//! The routes of the inbox page that list, change and export tips.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use futures_util::stream;
+use qmix_client::newsroom::{Inbox, NewsroomError, SearchQuery, StoredTip, TipFilter};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::mpsc;
+
+use super::format::{TipFormat, decode_text, write_tips};
+use super::serve::PageState;
+use crate::web::ApiResult;
+
+pub fn build_router() -> Router<Arc<PageState>> {
+    Router::new()
+        .route("/api/tips", get(list_tips).delete(delete_tips))
+        .route("/api/tips/{sequence}", get(get_tip).put(set_read_state).delete(delete_tip))
+        .route("/api/export/{format}", get(export_tips))
+}
+
+/// The tips that meet all conditions in a query string.
+#[derive(Deserialize)]
+struct Selection {
+    #[serde(default)]
+    text: String,
+    #[serde(default)]
+    is_unread_only: bool,
+    /// Excludes this sequence and later ones.
+    before: Option<u64>,
+    sequences: Option<SequenceList>,
+}
+
+/// Ascending sequences. Their text form is separated by commas.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+struct SequenceList(Vec<u64>);
+
+impl TryFrom<String> for SequenceList {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let mut sequences = text.split(',').map(str::parse).collect::<Result<Vec<_>, _>>()?;
+        sequences.sort();
+        Ok(Self(sequences))
+    }
+}
+
+impl Selection {
+    /// Returns the selected sequences, newest first, and the number that only `before` excludes.
+    fn find_tips(&self, inbox: &Inbox) -> Result<(Vec<u64>, usize), NewsroomError> {
+        let filter = TipFilter { text: self.text.clone(), is_unread_only: self.is_unread_only };
+        let mut matches = inbox.find_tips(&filter)?;
+        if let Some(SequenceList(sequences)) = &self.sequences {
+            matches.retain(|sequence| sequences.binary_search(sequence).is_ok());
+        }
+        let newer_count = matches.partition_point(|&item| item >= self.before.unwrap_or(u64::MAX));
+        matches.drain(..newer_count);
+        Ok((matches, newer_count))
+    }
+}
+
+#[derive(Deserialize)]
+struct Limit {
+    limit: usize,
+}
+
+async fn list_tips(
+    State(state): State<Arc<PageState>>,
+    Query(selection): Query<Selection>,
+    Query(Limit { limit }): Query<Limit>,
+) -> ApiResult<impl IntoResponse> {
+    let search = move |inbox: Inbox| {
+        let (mut sequences, newer_count) = selection.find_tips(&inbox)?;
+        let counts =
+            [("x-match-count", newer_count + sequences.len()), ("x-newer-count", newer_count)];
+        sequences.truncate(limit);
+        let (tips, query) = (inbox.read_tips(&sequences)?, SearchQuery::parse(&selection.text));
+        Ok((counts, Json(Vec::from_iter(tips.iter().map(|tip| describe_tip(tip, &query))))))
+    };
+    state.use_inbox(search).await
+}
+
+/// Answers null for a tip that does not exist. The query's `text` only selects the highlights.
+async fn get_tip(
+    State(state): State<Arc<PageState>>,
+    Path(sequence): Path<u32>,
+    Query(Selection { text, .. }): Query<Selection>,
+) -> ApiResult<Json<Option<Value>>> {
+    let tips = state.use_inbox(move |inbox| inbox.read_tips(&[sequence.into()])).await?;
+    Ok(Json(tips.first().map(|tip| describe_tip(tip, &SearchQuery::parse(&text)))))
+}
+
+/// `highlights` has the start and the end of each match in `text`, in UTF-16 code units.
+fn describe_tip(tip: &StoredTip, query: &SearchQuery) -> Value {
+    let (mut byte_offset, mut text_offset) = (0, 0);
+    let mut convert_offset = |offset| {
+        text_offset += decode_text(&tip.body[byte_offset..offset]).encode_utf16().count();
+        byte_offset = offset;
+        text_offset
+    };
+    let ranges = query.find_ranges(&tip.body).into_iter();
+    json!({
+        "sequence": tip.sequence,
+        "tip_id": tip.tip_id,
+        "received_at": tip.received_at,
+        "is_read": tip.is_read,
+        "is_damaged": tip.is_damaged,
+        "byte_count": tip.body.len(),
+        "text": decode_text(&tip.body),
+        "highlights": Vec::from_iter(ranges.map(|item| [item.start, item.end].map(&mut convert_offset))),
+    })
+}
+
+#[derive(Deserialize)]
+struct ReadState {
+    is_read: bool,
+}
+
+async fn set_read_state(
+    State(state): State<Arc<PageState>>,
+    Path(sequence): Path<u32>,
+    Json(ReadState { is_read }): Json<ReadState>,
+) -> ApiResult<StatusCode> {
+    if !state.use_inbox(move |inbox| inbox.set_read_state(sequence.into(), is_read)).await? {
+        return Err((StatusCode::NOT_FOUND, format!("tip {sequence} does not exist")));
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn delete_tip(
+    State(state): State<Arc<PageState>>,
+    Path(sequence): Path<u32>,
+) -> ApiResult<StatusCode> {
+    state.use_inbox(move |inbox| inbox.delete_tips(&[sequence.into()])).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn delete_tips(
+    State(state): State<Arc<PageState>>,
+    Query(selection): Query<Selection>,
+) -> ApiResult<StatusCode> {
+    // Otherwise the selection would include tips that arrived after the user confirmed it.
+    if selection.before.is_none() && selection.sequences.is_none() {
+        return Err((StatusCode::BAD_REQUEST, "the query needs `before` or `sequences`".into()));
+    }
+    state.use_inbox(move |inbox| inbox.delete_tips(&selection.find_tips(&inbox)?.0)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Passes what is written on to a response body.
+struct BodyWriter(mpsc::Sender<io::Result<Vec<u8>>>);
+
+impl io::Write for BodyWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.blocking_send(Ok(bytes.into())).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+async fn export_tips(
+    State(state): State<Arc<PageState>>,
+    Path(format): Path<TipFormat>,
+    Query(selection): Query<Selection>,
+) -> ApiResult<impl IntoResponse> {
+    let (sequences, _) = state.use_inbox(move |inbox| selection.find_tips(&inbox)).await?;
+    let (sender, mut receiver) = mpsc::channel(4);
+    tokio::task::spawn_blocking(move || {
+        match write_tips(&state.mailbox.inbox, sequences, format, BodyWriter(sender.clone()), || ())
+        {
+            Ok(damage) => {
+                drop(state.export_warning.send_replace(damage.map(|error| error.to_string())))
+            }
+            // An error aborts the download, which would otherwise look complete.
+            Err(error) => drop(sender.blocking_send(Err(io::Error::other(error)))),
+        }
+    });
+    let (content_type, disposition) = match format {
+        TipFormat::Csv => ("text/csv; charset=utf-8", "attachment; filename=tips.csv"),
+        TipFormat::Json => ("application/jsonl", "attachment; filename=tips.jsonl"),
+        TipFormat::Text => ("text/plain; charset=utf-8", "attachment; filename=tips.txt"),
+    };
+    let headers =
+        [(header::CONTENT_TYPE, content_type), (header::CONTENT_DISPOSITION, disposition)];
+    Ok((headers, Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)))))
+}
