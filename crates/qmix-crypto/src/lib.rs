@@ -29,8 +29,9 @@ pub use identity::{IdentitySecret, PublicIdentity, Signature};
 pub use layer_key::{EnvelopeKeys, LayerContext, LayerPublicKey, LayerSecret, LayerSeed};
 pub use layout::LayerLayout;
 pub use mailbox::{
-    BUCKET_ENTRY_BYTES, MAX_TIP_BYTES, MailboxPublicKey, MailboxSecret, SealContext, TipId,
-    get_entry_bucket, open_entries, seal_cover, seal_tip, seal_tip_v2,
+    BUCKET_ENTRY_BYTES, MAX_PART_BYTES, MAX_PART_COUNT, MAX_TIP_BYTES, MailboxPublicKey,
+    MailboxSecret, OpenedTip, SealContext, TipId, TipPart, get_entry_bucket, open_entries,
+    open_parts, seal_cover, seal_part, seal_tip, seal_tip_v2,
 };
 pub use merkle::{MerkleProof, MerkleTree};
 pub use peel::{Peeled, Peeler, gather_chunks, peel_layers, peel_packet, sort_packets};

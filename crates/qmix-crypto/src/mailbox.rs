@@ -17,6 +17,10 @@ use crate::{CryptoError, Digest};
 
 /// The longest tip. Shorter tips are padded to this length.
 pub const MAX_TIP_BYTES: usize = 2048;
+/// The longest part of a long tip.
+pub const MAX_PART_BYTES: usize = MAX_TIP_BYTES - HEADER_BYTES;
+/// The most parts of a long tip.
+pub const MAX_PART_COUNT: u8 = 9;
 /// Length of a sealed tip with its bucket number.
 pub const BUCKET_ENTRY_BYTES: usize = CIPHERTEXT_OFFSET + PLAINTEXT_BYTES + TAG_BYTES;
 
@@ -25,7 +29,7 @@ const CIPHERTEXT_OFFSET: usize = ENCAPSULATION_OFFSET + ELEMENT_BYTES;
 const PLAINTEXT_BYTES: usize = size_of::<TipId>() + size_of::<u16>() + MAX_TIP_BYTES;
 /// In version 2, this bit of the length announces a header before the tip.
 const HEADER_FLAG: u16 = 1 << 15;
-/// The index of a part, the number of parts and a 32-byte reply key.
+/// Length of an encoded [`TipPart`].
 const HEADER_BYTES: usize = 34;
 
 /// The random identifier that a source gives a tip. Its text form is hexadecimal.
@@ -44,6 +48,25 @@ const HEADER_BYTES: usize = 34;
     Deserialize,
 )]
 pub struct TipId(#[serde(with = "hex")] pub [u8; 16]);
+
+/// The header of one part of a long tip. All parts share the tip id, `count` and `reply_key`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TipPart {
+    /// From 0 to `count - 1`.
+    pub index: u8,
+    pub count: u8,
+    /// Reserved for replies. Sources set it to zeros.
+    pub reply_key: [u8; 32],
+}
+
+/// The content of one entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OpenedTip {
+    pub id: TipId,
+    /// `None` for a whole tip.
+    pub part: Option<TipPart>,
+    pub body: Vec<u8>,
+}
 
 /// The batch in which an entry arrives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -113,7 +136,7 @@ pub fn seal_tip(
     tip_id: TipId,
     tip: &[u8],
 ) -> Result<Vec<u8>, CryptoError> {
-    seal_entry(rng, build_v1_info(context), bucket, recipient, tip_id, tip)
+    seal_entry(rng, build_v1_info(context), bucket, recipient, tip_id, None, tip)
 }
 
 /// Like [`seal_tip`], for a version 2 entry.
@@ -125,7 +148,20 @@ pub fn seal_tip_v2(
     tip_id: TipId,
     tip: &[u8],
 ) -> Result<Vec<u8>, CryptoError> {
-    seal_entry(rng, build_v2_info(network), bucket, recipient, tip_id, tip)
+    seal_entry(rng, build_v2_info(network), bucket, recipient, tip_id, None, tip)
+}
+
+/// Like [`seal_tip_v2`], for one part of a long tip.
+pub fn seal_part(
+    rng: &mut impl CryptoRng,
+    network: Digest,
+    bucket: u32,
+    recipient: &MailboxPublicKey,
+    tip_id: TipId,
+    part: TipPart,
+    body: &[u8],
+) -> Result<Vec<u8>, CryptoError> {
+    seal_entry(rng, build_v2_info(network), bucket, recipient, tip_id, Some(part), body)
 }
 
 fn seal_entry(
@@ -134,19 +170,25 @@ fn seal_entry(
     bucket: u32,
     recipient: &MailboxPublicKey,
     tip_id: TipId,
+    part: Option<TipPart>,
     tip: &[u8],
 ) -> Result<Vec<u8>, CryptoError> {
-    if tip.len() > MAX_TIP_BYTES {
-        return Err(CryptoError::TipTooLong { length: tip.len(), limit: MAX_TIP_BYTES });
+    let (flag, header) = match part {
+        Some(part) => (HEADER_FLAG, borsh::to_vec(&part).expect("fixed-size fields encode")),
+        None => (0, Vec::new()),
+    };
+    let limit = MAX_TIP_BYTES - header.len();
+    if tip.len() > limit {
+        return Err(CryptoError::TipTooLong { length: tip.len(), limit });
     }
     let ephemeral_scalar = Zeroizing::new(x25519::generate_scalar(rng));
     let (encapsulation, exchange) = x25519::encapsulate(&ephemeral_scalar, &recipient.0);
     if is_zero(&exchange) {
         return Err(CryptoError::InvalidMailboxKey);
     }
-    let tip_length = (tip.len() as u16).to_be_bytes();
+    let tip_length = (flag | tip.len() as u16).to_be_bytes();
     let mut entry = Vec::with_capacity(BUCKET_ENTRY_BYTES);
-    for field in [&bucket.to_be_bytes()[..], &encapsulation, &tip_id.0, &tip_length, tip] {
+    for field in [&bucket.to_be_bytes()[..], &encapsulation, &tip_id.0, &tip_length, &header, tip] {
         entry.extend_from_slice(field);
     }
     entry.resize(BUCKET_ENTRY_BYTES, 0);
@@ -166,11 +208,7 @@ pub fn seal_cover(rng: &mut impl CryptoRng, context: &SealContext, bucket: u32) 
 /// Returns, in order, the tips among the concatenated `entries` that are sealed to `secret` under
 /// `context`, in either version. Skips all other entries and an incomplete last one. Runs on the
 /// calling thread.
-pub fn open_entries(
-    secret: &MailboxSecret,
-    context: &SealContext,
-    entries: &[u8],
-) -> Vec<(TipId, Vec<u8>)> {
+pub fn open_parts(secret: &MailboxSecret, context: &SealContext, entries: &[u8]) -> Vec<OpenedTip> {
     let (entries, _) = entries.as_chunks::<BUCKET_ENTRY_BYTES>();
     let encapsulations: Vec<Point> =
         entries.iter().map(|entry| x25519::read_point(&entry[ENCAPSULATION_OFFSET..])).collect();
@@ -192,14 +230,29 @@ pub fn open_entries(
     tips
 }
 
-/// Returns `None` if the length exceeds the plaintext. Skips the header that `header_flag` announces.
-fn parse_plaintext(plaintext: &[u8], header_flag: u16) -> Option<(TipId, Vec<u8>)> {
+/// Like [`open_parts`], without the headers.
+pub fn open_entries(
+    secret: &MailboxSecret,
+    context: &SealContext,
+    entries: &[u8],
+) -> Vec<(TipId, Vec<u8>)> {
+    open_parts(secret, context, entries).into_iter().map(|tip| (tip.id, tip.body)).collect()
+}
+
+/// Returns `None` if the length exceeds the plaintext, or if `header_flag` announces an invalid header.
+fn parse_plaintext(plaintext: &[u8], header_flag: u16) -> Option<OpenedTip> {
     let (tip_id, remainder) = plaintext.split_first_chunk()?;
-    let (length_field, remainder) = remainder.split_first_chunk()?;
+    let (length_field, mut remainder) = remainder.split_first_chunk()?;
     let length_field = u16::from_be_bytes(*length_field);
-    let offset = if length_field & header_flag == 0 { 0 } else { HEADER_BYTES };
-    let tip = remainder[offset..].get(..usize::from(length_field & !header_flag))?;
-    Some((TipId(*tip_id), tip.to_vec()))
+    let part = match length_field & header_flag {
+        0 => None,
+        _ => Some(TipPart::deserialize(&mut remainder).ok()?),
+    };
+    if part.is_some_and(|part| part.index >= part.count || part.count > MAX_PART_COUNT) {
+        return None;
+    }
+    let body = remainder.get(..usize::from(length_field & !header_flag))?.to_vec();
+    Some(OpenedTip { id: TipId(*tip_id), part, body })
 }
 
 /// Returns the bucket number of `entry`. The sender chose it, so the bucket may not exist.

@@ -52,9 +52,9 @@ fn hpke_crate_opens_a_sealed_tip() {
 fn entry_from_the_hpke_crate_opens_unless_its_length_field_is_too_large() {
     let rng = &mut ChaCha20Rng::seed_from_u64(2);
     let mailbox = MailboxSecret::generate(rng);
-    let content = [&b"tip"[..], &[9; 31], &[b'p'; 2014]].concat();
+    let content = [&[8, 9][..], &[0; 32], &[b'p'; 2014]].concat();
     for (info, length_field, expected_tip) in [
-        (build_v1_info(), 3, Some(&b"tip"[..])),
+        (build_v1_info(), 3, Some(&content[..3])),
         (build_v1_info(), 2049, None),
         (build_v1_info(), 0x8000 + 3, None),
         (build_v2_info(), 2048, Some(&content)),
@@ -126,4 +126,19 @@ fn long_tip_and_low_order_mailbox_key_are_errors() {
     assert_eq!(error.to_string(), "the tip has 2049 bytes; the limit is 2048");
     let result = seal_tip(rng, &CONTEXT, 0, &MailboxPublicKey([0; 32]), TIP_ID, b"tip");
     assert_eq!(result, Err(CryptoError::InvalidMailboxKey));
+}
+
+#[test]
+fn part_opens_with_its_header_unless_that_is_invalid() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(6);
+    let mailbox = MailboxSecret::generate(rng);
+    let (key, body) = (mailbox.get_public(), vec![1; MAX_PART_BYTES]);
+    for (index, count, is_valid) in [(0, 1, true), (8, 9, true), (2, 2, false), (0, 10, false)] {
+        let part = TipPart { index, count, reply_key: [3; 32] };
+        let mut seal = |body: &[u8]| seal_part(rng, CONTEXT.network, 0, &key, TIP_ID, part, body);
+        let expected =
+            is_valid.then(|| OpenedTip { id: TIP_ID, part: Some(part), body: body.clone() });
+        assert_eq!(open_parts(&mailbox, &CONTEXT, &seal(&body).unwrap()).pop(), expected);
+        assert!(seal(&[1; MAX_PART_BYTES + 1]).is_err());
+    }
 }
