@@ -1,17 +1,20 @@
 //! The `simulate` command.
 
+use std::fs::File;
+use std::io::Write;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
+use super::attacks::{ATTACK_KINDS, iter_faulty_sets, run_attacks, search_attacks};
 use super::{Specification, Summary, map_in_parallel, run_scenario, run_seed};
 use crate::history::HistoryWriter;
 use crate::report::write_json;
-use crate::scenario::Scenario;
+use crate::scenario::{FaultKind, Scenario};
 
 #[derive(Debug, clap::Args)]
 #[command(subcommand_negates_reqs = true)]
@@ -46,6 +49,31 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         history: Option<PathBuf>,
     },
+    /// Runs a scenario once for each kind of fault and each set of f members.
+    Attacks {
+        scenario: PathBuf,
+        #[command(flatten)]
+        specification: Specification,
+        /// The kinds, separated by commas [default: crashes, partitions and all Byzantine kinds].
+        #[arg(long, value_delimiter = ',', value_parser = parse_kind)]
+        kinds: Option<Vec<FaultKind>>,
+    },
+    /// Searches for the faults, within f per group, under which a scenario's slowest tip takes longest.
+    Search {
+        scenario: PathBuf,
+        #[command(flatten)]
+        specification: Specification,
+        /// Each round runs 8 variants.
+        #[arg(long, default_value = "20")]
+        rounds: NonZeroUsize,
+        /// Where to write the worst scenario.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+}
+
+fn parse_kind(text: &str) -> Result<FaultKind> {
+    Ok(serde_json::from_value(text.into())?)
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {
@@ -70,6 +98,22 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
             println!("{report}");
             report_path.iter().try_for_each(|path| write_json(path, &report))?;
             Ok(report.passed)
+        }
+        Some(Command::Attacks { scenario, specification, kinds }) => {
+            let scenario = Scenario::load(&scenario)?;
+            let kinds = kinds.unwrap_or(ATTACK_KINDS.into()).into_iter();
+            let cases =
+                kinds.flat_map(|kind| iter_faulty_sets(&scenario).map(move |set| (kind, set)));
+            Ok(run_attacks(&scenario, specification, cases.collect(), thread_count))
+        }
+        Some(Command::Search { scenario, specification, rounds, output }) => {
+            let scenario = Scenario::load(&scenario)?;
+            let mut file = File::create(&output)
+                .with_context(|| format!("cannot create {}", output.display()))?;
+            let (worst, seconds) =
+                search_attacks(&scenario, specification, rounds.get(), thread_count)?;
+            file.write_all(worst.text.as_bytes())?;
+            Ok(seconds <= scenario.expectations.max_delivery_seconds)
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A seed determines the parameters, the faults and the order of all events. See
 //! `docs/simulator.md`.
 
+pub mod attacks;
 mod byzantine;
 mod checker;
 mod class;

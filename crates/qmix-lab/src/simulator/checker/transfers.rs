@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
-use qmix_protocol::blob::Manifest;
-use qmix_protocol::transfer::{Header, Message, ObjectId, Part, decode_chunk};
+use qmix_crypto::{Digest, hash_bytes};
+use qmix_protocol::blob::{Blob, Manifest};
+use qmix_protocol::transfer::{Fragment, Header, Message, ObjectId, Part, decode_chunk};
 use qmix_protocol::{MemberIndex, Peer};
 
 use super::Checker;
@@ -14,8 +15,19 @@ use crate::simulator::node::Node;
 
 pub struct SentFragments {
     header: Header,
-    /// By chunk index, in the order of sending.
-    shards: BTreeMap<u32, Vec<(MemberIndex, Bytes)>>,
+    /// By chunk index.
+    shards: BTreeMap<u32, Shards>,
+}
+
+enum Shards {
+    /// Fewer than f+1 members have sent theirs.
+    Sent(BTreeMap<MemberIndex, Bytes>),
+    /// The hash of each member's shard of the decoded chunk.
+    Expected(Vec<Digest>),
+}
+
+fn hash_shard(bytes: &[u8]) -> Digest {
+    hash_bytes("qmix/simulator-shard", bytes)
 }
 
 impl Checker {
@@ -70,7 +82,7 @@ impl Checker {
         Ok(())
     }
 
-    /// Each shard, together with the first f of its chunk, must decode to the chunk in the header.
+    /// The first f+1 shards must decode to the chunk in the header, and later ones must encode it.
     fn check_shard(
         &mut self,
         from: Peer,
@@ -82,19 +94,31 @@ impl Checker {
         let SentFragments { header, shards } = fragments.context("a shard precedes its header")?;
         let summary =
             *header.0.get(index as usize).context("a shard's index is not in its header")?;
-        let shards = shards.entry(index).or_default();
-        if let Some((_, previous)) = shards.iter().find(|(sender, _)| *sender == from.member) {
-            ensure!(previous == bytes, "the sender has two shards for chunk {index}");
-            return Ok(());
+        let committee = &self.committees[from.group.index()];
+        match shards.entry(index).or_insert(Shards::Sent(BTreeMap::new())) {
+            Shards::Expected(hashes) => ensure!(
+                hashes[from.member.index()] == hash_shard(bytes),
+                "the shard of chunk {index} is wrong"
+            ),
+            Shards::Sent(sent) => {
+                let first = sent.entry(from.member).or_insert(bytes.clone());
+                ensure!(first == bytes, "the sender has two shards for chunk {index}");
+                if sent.len() > committee.fault_count() {
+                    let decoded =
+                        decode_chunk(committee.layout, summary, &Vec::from_iter(sent.clone()));
+                    let (chunk, _) = decoded.with_context(|| {
+                        format!("the shards of chunk {index} do not match the header")
+                    })?;
+                    let blob = Blob { chunks: vec![chunk] };
+                    let fragments = committee
+                        .members()
+                        .iter()
+                        .map(|member| Fragment::encode(&blob, committee.layout, member));
+                    let hashes = fragments.map(|fragment| hash_shard(&fragment.shards[0]));
+                    shards.insert(index, Shards::Expected(hashes.collect()));
+                }
+            }
         }
-        let (layout, shard) =
-            (self.committees[from.group.index()].layout, (from.member, bytes.clone()));
-        if let Some(first_shards) = shards.get(..layout.fault_count()) {
-            let subset = [first_shards, std::slice::from_ref(&shard)].concat();
-            let is_consistent = decode_chunk(layout, summary, &subset).is_some();
-            ensure!(is_consistent, "the shards of chunk {index} do not match the header");
-        }
-        shards.push(shard);
         Ok(())
     }
 }

@@ -1,0 +1,223 @@
+//! Adds faults to a scenario to find its slowest tip: exhaustively for single attacks, and by a
+//! seeded search for combinations.
+
+use std::fmt;
+
+use anyhow::Result;
+use qmix_protocol::MemberSet;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+use super::plan::draw_item;
+use super::{Random, Specification, map_in_parallel, run_isolated, run_scenario};
+use crate::report::Report;
+use crate::scenario::{FaultKind, Scenario};
+
+/// The kinds after whose end a member no longer counts as faulty.
+pub const ATTACK_KINDS: [FaultKind; 14] = {
+    use FaultKind::*;
+    [
+        Kill,
+        Pause,
+        PartitionOutbound,
+        PartitionInbound,
+        SlowLeader,
+        FalseTimeout,
+        Equivocate,
+        Censor,
+        Tamper,
+        Withhold,
+        Silent,
+        Stall,
+        Replay,
+        Flood,
+    ]
+};
+/// The variants of the worst schedule so far that each round of the search runs.
+const CANDIDATE_COUNT: usize = 8;
+const MAX_FAULT_COUNT: usize = 12;
+
+/// One `[[faults]]` table. Times are in tenths of a second.
+#[derive(Clone, Copy)]
+struct Attack {
+    start: u32,
+    end: Option<u32>,
+    /// `None` is every group.
+    group: Option<u8>,
+    members: MemberSet,
+    kind: FaultKind,
+}
+
+impl fmt::Display for Attack {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "\n[[faults]]\nat_seconds = {}", f64::from(self.start) / 10.0)?;
+        if let Some(end) = self.end {
+            writeln!(
+                formatter,
+                "duration_seconds = {}",
+                f64::from(end.saturating_sub(self.start)) / 10.0
+            )?;
+        }
+        let group = self.group.map_or("\"all\"".into(), |group| group.to_string());
+        let kind = toml::Value::try_from(self.kind).map_err(|_| fmt::Error)?;
+        writeln!(
+            formatter,
+            "cascade = 0\ngroup = {group}\nmembers = {:?}\nkind = {kind}",
+            list_indexes(self.members)
+        )
+    }
+}
+
+fn list_indexes(members: MemberSet) -> Vec<u8> {
+    members.iter().map(|member| member.0).collect()
+}
+
+fn add_attacks(base: &Scenario, attacks: &[Attack]) -> Result<Scenario> {
+    Scenario::parse(
+        &(base.text.clone() + &String::from_iter(attacks.iter().map(Attack::to_string))),
+    )
+}
+
+/// Iterates over every set of f members of a group.
+pub fn iter_faulty_sets(scenario: &Scenario) -> impl Iterator<Item = MemberSet> + use<> {
+    let topology = scenario.topology;
+    let subsets = MemberSet::all(topology.group_size.into()).iter_subsets();
+    subsets.filter(move |subset| subset.len() == topology.fault_count())
+}
+
+fn run_on_one_thread(scenario: &Scenario, specification: Specification) -> Result<Report> {
+    run_isolated(|| run_scenario(scenario, specification, None, false))
+}
+
+fn describe_result(result: &Result<Report>) -> String {
+    let report = match result {
+        Ok(report) => report,
+        Err(error) => return format!("FAILED: {error:#}"),
+    };
+    let violations = report.violations.iter().map(|item| format!("; FAILED: {}", item.examples[0]));
+    format!(
+        "{:.1}% saved, slowest {:.1} s from receipt, {:.1} s from submission{}",
+        100.0 * report.tips.saved as f64 / report.tips.offered.max(1) as f64,
+        report.delivery_seconds.max,
+        report.end_to_end_seconds.max,
+        String::from_iter(violations)
+    )
+}
+
+/// Runs `base` once for each case, with its fault in every group from the start. Prints each result
+/// and returns whether all passed.
+pub fn run_attacks(
+    base: &Scenario,
+    specification: Specification,
+    cases: Vec<(FaultKind, MemberSet)>,
+    thread_count: usize,
+) -> bool {
+    let results = map_in_parallel(cases.into_iter(), thread_count, |(kind, members)| {
+        let attack = Attack { start: 0, end: None, group: None, members, kind };
+        let result = add_attacks(base, &[attack])
+            .and_then(|scenario| run_on_one_thread(&scenario, specification));
+        println!("{kind:?} {:?}: {}", list_indexes(members), describe_result(&result));
+        result.is_ok_and(|report| report.passed)
+    });
+    !results.contains(&false)
+}
+
+/// Returns whether no batch that meets its deadline can see more than f faulty members of a group.
+fn is_tolerated(scenario: &Scenario) -> bool {
+    let lifetime = scenario.expectations.max_delivery_seconds;
+    let has_excess = |time: f64| {
+        (0..scenario.topology.groups_per_cascade).any(|group| {
+            scenario.find_excess_time(0, group, time - lifetime..time.next_up()).is_some()
+        })
+    };
+    scenario.list_outages(0).is_empty()
+        && !scenario.faults.iter().any(|fault| has_excess(fault.at_seconds))
+}
+
+fn draw_attack(rng: &mut Random, base: &Scenario) -> Attack {
+    let load_end = (base.duration_seconds * 10.0).ceil() as u32;
+    let start = rng.random_range(0..load_end);
+    Attack {
+        start,
+        end: rng.random::<bool>().then(|| start + rng.random_range(1..=load_end)),
+        group: rng.random::<bool>().then(|| rng.random_range(0..base.topology.groups_per_cascade)),
+        members: iter_faulty_sets(base).choose(rng).expect("a group has f members"),
+        kind: draw_item(rng, &ATTACK_KINDS),
+    }
+}
+
+fn mutate_attacks(rng: &mut Random, base: &Scenario, attacks: &mut Vec<Attack>) {
+    let drawn = draw_attack(rng, base);
+    let Some(index) = (0..attacks.len()).choose(rng) else {
+        return attacks.push(Attack { end: None, group: None, ..drawn });
+    };
+    let old = attacks.remove(index);
+    let groups = 0..base.topology.groups_per_cascade;
+    attacks.extend(match rng.random_range(0..11) {
+        0 => vec![],
+        1 => vec![old, drawn],
+        2 => vec![Attack { kind: drawn.kind, ..old }],
+        3 => vec![Attack { members: drawn.members, ..old }],
+        4 => vec![Attack { start: drawn.start, ..old }],
+        5 => vec![Attack { end: drawn.end, ..old }],
+        6 if old.group.is_none() => {
+            groups.map(|group| Attack { group: Some(group), ..old }).collect()
+        }
+        6 | 7 => vec![old, Attack { kind: drawn.kind, ..old }],
+        8 => vec![old, Attack { members: old.members, ..drawn }],
+        // The fault moves to other members.
+        _ => {
+            let kind = draw_item(rng, &[old.kind, drawn.kind]);
+            let moved = Attack { start: drawn.start, members: drawn.members, kind, ..old };
+            vec![Attack { end: Some(drawn.start), ..old }, moved]
+        }
+    });
+}
+
+fn draw_candidate(rng: &mut Random, base: &Scenario, parent: &[Attack]) -> (Vec<Attack>, Scenario) {
+    loop {
+        let mut attacks = parent.to_vec();
+        (0..rng.random_range(1..4)).for_each(|_| mutate_attacks(rng, base, &mut attacks));
+        if attacks.len() <= MAX_FAULT_COUNT
+            && let Some(scenario) = add_attacks(base, &attacks).ok().filter(is_tolerated)
+        {
+            return (attacks, scenario);
+        }
+    }
+}
+
+/// A failed safety check or a lost tip is worse than any delay.
+fn get_slowest_seconds(result: &Result<Report>) -> f64 {
+    let report = result.as_ref().ok().filter(|report| report.tips.lost == 0);
+    report.map_or(f64::INFINITY, |report| report.delivery_seconds.max)
+}
+
+/// Hill-climbs from `base`, with its seed. Returns the worst scenario and the seconds that its slowest
+/// tip takes from the receipt.
+pub fn search_attacks(
+    base: &Scenario,
+    specification: Specification,
+    round_count: usize,
+    thread_count: usize,
+) -> Result<(Scenario, f64)> {
+    anyhow::ensure!(is_tolerated(base), "scenario {} has more than f faults in a group", base.name);
+    let mut rng = Random::seed_from_u64(base.seed);
+    let (mut worst_attacks, mut worst_scenario, mut worst_seconds) =
+        (Vec::new(), base.clone(), 0.0);
+    for round in 1..=round_count {
+        let candidates =
+            (0..CANDIDATE_COUNT).map(|_| draw_candidate(&mut rng, base, &worst_attacks));
+        let results = map_in_parallel(candidates, thread_count, |(attacks, scenario)| {
+            (run_on_one_thread(&scenario, specification), attacks, scenario)
+        });
+        for (result, attacks, scenario) in results {
+            let seconds = get_slowest_seconds(&result);
+            // Of two equally slow schedules, the shorter one wins.
+            if (seconds, worst_attacks.len()) > (worst_seconds, attacks.len()) {
+                println!("round {round}, {} faults: {}", attacks.len(), describe_result(&result));
+                (worst_attacks, worst_scenario, worst_seconds) = (attacks, scenario, seconds);
+            }
+        }
+    }
+    Ok((worst_scenario, worst_seconds))
+}
