@@ -1,11 +1,15 @@
 //! The erasure code: each member has one shard of a chunk, and any f+1 shards give the chunk.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use qmix_crypto::{Chunk, LayerLayout};
 use rayon::prelude::*;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::ReedSolomonEncoder;
+use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_ORDER, GfElement, ShardsRefMut};
+use reed_solomon_simd::rate::{DefaultRateDecoder, RateDecoder};
 
 use crate::blob::Blob;
 use crate::ids::{MemberIndex, MemberSet};
@@ -75,6 +79,42 @@ fn encode_shard(layout: LayerLayout, chunk: &[u8], sender: MemberIndex) -> Bytes
     Bytes::copy_from_slice(result.recovery(recovery_index).expect("the sender is a member"))
 }
 
+/// One field element for each position of the code: 3f+1, rounded up to a power of two.
+type PositionValues = [GfElement; 8];
+
+thread_local! {
+    /// The erasure locator of each erasure pattern, of which there are 35 for f = 2.
+    static LOCATORS: RefCell<BTreeMap<(PositionValues, usize), PositionValues>> = RefCell::default();
+}
+
+/// Caches the erasure locator, which the library evaluates at all 65,536 points for each decoding.
+struct CachingEngine(DefaultEngine);
+
+impl Engine for CachingEngine {
+    fn fft(&self, data: &mut ShardsRefMut, start: usize, size: usize, limit: usize, skew: usize) {
+        self.0.fft(data, start, size, limit, skew);
+    }
+
+    fn ifft(&self, data: &mut ShardsRefMut, start: usize, size: usize, limit: usize, skew: usize) {
+        self.0.ifft(data, start, size, limit, skew);
+    }
+
+    fn mul(&self, blocks: &mut [[u8; SHARD_ALIGNMENT_BYTES]], logarithm: GfElement) {
+        self.0.mul(blocks, logarithm);
+    }
+
+    fn eval_poly(erasures: &mut [GfElement; GF_ORDER], position_count: usize) {
+        let read_positions = |values: &[GfElement]| std::array::from_fn(|index| values[index]);
+        let locator = LOCATORS.with_borrow_mut(|locators| {
+            *locators.entry((read_positions(erasures), position_count)).or_insert_with(|| {
+                DefaultEngine::eval_poly(erasures, position_count);
+                read_positions(erasures)
+            })
+        });
+        erasures[..locator.len()].copy_from_slice(&locator);
+    }
+}
+
 /// Combines exactly f+1 `shards` of the right length.
 fn combine_shards(
     layout: LayerLayout,
@@ -83,8 +123,9 @@ fn combine_shards(
 ) -> Chunk {
     let (original_count, recovery_count) = count_shards(layout);
     let length = get_shard_length(layout, chunk_length);
-    let mut decoder =
-        ReedSolomonDecoder::new(original_count, recovery_count, length).expect(CODE_INVARIANT);
+    let engine = CachingEngine(DefaultEngine::new());
+    let mut decoder = DefaultRateDecoder::new(original_count, recovery_count, length, engine, None)
+        .expect(CODE_INVARIANT);
     for (sender, shard) in shards {
         match sender.index().checked_sub(original_count) {
             None => decoder.add_original_shard(sender.index(), shard),
