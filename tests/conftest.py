@@ -21,16 +21,22 @@ StartServer = Callable[..., str]
 
 
 @contextmanager
-def run_until_ready(*arguments: str | Path) -> Iterator[str]:
-    """Runs qmix, and yields the rest of its line that starts with "ready"."""
+def run_process_until_ready(*arguments: str | Path) -> Iterator[tuple[int, str]]:
+    """Runs qmix, and yields its process id and the rest of its line that starts with "ready"."""
     with subprocess.Popen([BINARY, *arguments], stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None
             line = next((line for line in process.stdout if line.startswith("ready")), None)
             assert line is not None, f"qmix {arguments[0]} exited before it was ready"
-            yield line.removeprefix("ready").strip()
+            yield process.pid, line.removeprefix("ready").strip()
         finally:
             process.terminate()
+
+
+@contextmanager
+def run_until_ready(*arguments: str | Path) -> Iterator[str]:
+    with run_process_until_ready(*arguments) as (_, text):
+        yield text
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,10 @@
 // Formatting. Tips reach the document only as text nodes.
 
+const HOUR_FORMATS = {
+  medium: new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" }),
+  long: new Intl.DateTimeFormat([], { dateStyle: "long", timeStyle: "short" }),
+};
+
 export const getElement = (id) => document.getElementById(id);
 
 /** Avoids rewriting equal text, which would clear a selection and repeat an announcement. */
@@ -39,6 +44,5 @@ export function formatTitle(tip) {
 
 /** The inbox keeps only the start of the hour in which a tip arrived. */
 export function formatHour(unixSeconds, dateStyle) {
-  const format = new Intl.DateTimeFormat([], { dateStyle, timeStyle: "short" });
-  return format.formatRange(unixSeconds * 1000, (unixSeconds + 3600) * 1000);
+  return HOUR_FORMATS[dateStyle].formatRange(unixSeconds * 1000, (unixSeconds + 3600) * 1000);
 }

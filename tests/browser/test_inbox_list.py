@@ -1,0 +1,116 @@
+"""The inbox page's list, search and selection, with more tips than a test can send."""
+
+import json
+import sqlite3
+from collections.abc import Callable, Iterable
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import Locator, Page, expect
+
+from ..conftest import Devnet, StartServer
+from .test_inbox_page import SCREENSHOTS
+
+AddTips = Callable[[Iterable[str]], None]
+
+
+def insert_tips(store: Path, texts: Iterable[str]) -> None:
+    """An inbox without any hash does not verify its tips."""
+    sql = "INSERT INTO tips (tip_id, received_at, body) VALUES (randomblob(16), 1800000000, ?)"
+    with closing(sqlite3.connect(store, timeout=60)) as connection, connection:
+        connection.executemany(sql, ([text.encode()] for text in texts))
+
+
+def get_row(page: Page, sequence: int) -> Locator:
+    return page.locator(f'[data-sequence="{sequence}"] .tip-row')
+
+
+def export_numbers(page: Page) -> list[int]:
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Export JSON").click()
+    return [json.loads(line)["number"] for line in download.value.path().read_text().splitlines()]
+
+
+@pytest.fixture
+def add_tips(devnet: Devnet, start_server: StartServer, page: Page, tmp_path: Path) -> AddTips:
+    """Opens the page of a new inbox."""
+    arguments = [*devnet.get_newsroom_arguments("newsroom-30")[:-1], tmp_path / "inbox"]
+    page.goto(start_server("newsroom", "serve", *arguments))
+    return lambda texts: insert_tips(tmp_path / "inbox", texts)
+
+
+def test_list_and_export_have_exactly_the_matches(add_tips: AddTips, page: Page) -> None:
+    add_tips(["🙂\u200f " + "filler " * 50 + "José Muñoz signed", "MUNOZ, Jose", "unrelated"])
+    rows = page.locator(".tip-row")
+    page.get_by_label("Unread only").check()
+    expect(page.locator("#result-count")).to_have_text("3 results")
+    get_row(page, 3).click()
+    expect(page.locator("#result-count")).to_have_text("2 results")
+    expect(rows).to_have_count(3)
+    page.get_by_label("Search tips").fill("munoz")
+    expect(rows.locator("mark")).to_have_text(["MUNOZ", "Muñoz"])
+    expect(rows.locator("mark").last).to_be_in_viewport()
+    assert rows.count() == 2
+    assert export_numbers(page) == [1, 2]
+
+    page.get_by_label("Search tips").fill('"jose munoz"')
+    expect(page.locator("#result-count")).to_have_text("1 result")
+    rows.click()
+    expect(page.locator("#reader-text mark")).to_have_text("José Muñoz")
+    expect(page.locator("#reader-text")).to_contain_text(r"\u{200f}")
+    page.screenshot(path=SCREENSHOTS / "inbox-search.png")
+
+
+def test_list_reaches_the_oldest_of_more_than_ten_thousand(add_tips: AddTips, page: Page) -> None:
+    add_tips(["junk"] * 10_100)
+    sequences: set[int] = set()
+    while (oldest := min(sequences, default=10_101)) > 1:
+        if sequences:
+            page.locator("#show-older").click()
+            expect(get_row(page, oldest - 1)).to_be_focused()
+        expect(get_row(page, oldest - 1)).to_be_in_viewport()
+        read_sequences = "items => items.map(item => Number(item.dataset.sequence))"
+        sequences.update(page.locator("#tips li").evaluate_all(read_sequences))
+    assert len(sequences) == 10_100
+    expect(page.locator("#show-older")).to_be_hidden()
+
+
+def test_arrivals_keep_the_position_and_the_focus(add_tips: AddTips, page: Page) -> None:
+    add_tips(["early"] * 40)
+    get_row(page, 15).click()
+    page.keyboard.press("Escape")
+    get_offset = "node => node.parentNode.offsetTop - node.closest('.scroll-area').scrollTop"
+    position = get_row(page, 15).evaluate(get_offset)
+    add_tips(["late"] * 100)
+    expect(page.locator(".tip-row")).to_have_count(140)
+    add_tips(["later"] * 600)
+    expect(page.locator("#show-newer")).to_contain_text("600 newer tips")
+    expect(get_row(page, 15)).to_be_focused()
+    assert abs(get_row(page, 15).evaluate(get_offset) - position) <= 2
+    page.screenshot(path=SCREENSHOTS / "inbox-arrivals.png")
+    page.locator("#show-newer").click()
+    expect(get_row(page, 740)).to_be_focused()
+
+
+def test_selected_tips_are_exported_and_deleted(add_tips: AddTips, page: Page) -> None:
+    add_tips(["junk", "story"] * 100)
+    summary = page.locator("#result-count")
+    page.get_by_label("Select tip 200").click()
+    page.get_by_label("Select tip 198").click(modifiers=["Shift"])
+    get_row(page, 190).press("x")
+    expect(summary).to_have_text("4 of 200 tips selected")
+    assert export_numbers(page) == [190, 198, 199, 200]
+    page.screenshot(path=SCREENSHOTS / "inbox-selection.png")
+
+    page.get_by_label("Search tips").fill("junk")
+    expect(summary).to_have_text("100 results")
+    page.get_by_label("Select all").click()
+    expect(summary).to_have_text("100 of 100 results selected")
+    add_tips(["junk bonds"])
+    expect(summary).to_have_text("100 of 101 results selected")
+    page.get_by_role("button", name="Delete selected").click()
+    expect(page.locator("#delete-title")).to_have_text("Delete 100 tips?")
+    page.locator("#confirm-delete").click()
+    expect(page.locator("#counts")).to_have_text("101 tips, 101 unread")
+    expect(page.locator(".preview")).to_have_text(["junk bonds"])

@@ -1,0 +1,91 @@
+"""What the inbox page shows when its program, its relays or its inbox change."""
+
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from playwright.sync_api import Page, expect
+
+from ..conftest import BINARY, Devnet, run_process_until_ready, run_until_ready
+from .test_inbox_list import get_row, insert_tips
+from .test_inbox_page import SCREENSHOTS
+
+
+@contextmanager
+def suspend_processes(pids: list[int]) -> Iterator[None]:
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_stale_tab_deletes_no_tip_of_another_inbox(
+    devnet: Devnet, page: Page, tmp_path: Path
+) -> None:
+    first, second = (devnet.get_newsroom_arguments(f"newsroom-{index}")[:-1] for index in [31, 32])
+    with run_until_ready("newsroom", "serve", *first, tmp_path / "inbox") as url:
+        insert_tips(tmp_path / "inbox", ["first mailbox"])
+        page.goto(url)
+        get_row(page, 1).click()
+        expect(page.locator("#counts")).to_have_text("1 tip, 0 unread")
+        # A background tab may not poll before the user's next click.
+        page.route("**/api/status*", lambda route: route.abort())
+    (tmp_path / "inbox").unlink()
+
+    # Another path has another token, and a new inbox at the same path has the same one.
+    for name, message in [("other", "The last action failed"), ("inbox", "nothing was changed")]:
+        store, port = tmp_path / name, str(urlsplit(url).port)
+        with run_until_ready("newsroom", "serve", *second, store, "--port", port):
+            insert_tips(store, ["second mailbox"])
+            get_row(page, 1).click()
+            page.locator("#delete").click()
+            with page.expect_response(lambda response: response.request.method == "DELETE"):
+                page.locator("#confirm-delete").click()
+            expect(page.locator("#error-notice")).to_contain_text(message)
+            listing = subprocess.check_output([BINARY, "newsroom", "list", "--store", store])
+            assert b"second mailbox" in listing
+            if name == "inbox":
+                page.unroute("**/api/status*")
+                expect(page.locator(".preview")).to_have_text("second mailbox")
+
+
+def test_badge_follows_the_program_and_the_groups(page: Page, tmp_path: Path) -> None:
+    badge, devnet = page.locator("#connection"), Devnet(tmp_path)
+    arguments = devnet.get_newsroom_arguments("newsroom-0")
+    with (
+        run_until_ready("devnet", "up", "--dir", tmp_path, "--groups", "2"),
+        run_process_until_ready("newsroom", "serve", *arguments) as (pid, url),
+    ):
+        page.goto(url)
+        expect(badge).to_have_text("Receiving")
+        relays = json.loads((tmp_path / "devnet.json").read_text())["relays"]
+        with suspend_processes([pid]):
+            for relay in relays:
+                if relay["group"] == 0 and relay["member"] < 3:
+                    os.kill(relay["pid"], signal.SIGKILL)
+            expect(badge).to_have_text("Not responding")
+        expect(badge).to_have_text("Network problem")
+        expect(page.locator("#network-notice")).to_contain_text("Cascade 0 accepts no tips")
+        page.screenshot(path=SCREENSHOTS / "inbox-outage.png")
+
+
+def test_other_inbox_is_shown_until_it_is_dismissed(
+    devnet: Devnet, page: Page, tmp_path: Path
+) -> None:
+    devnet.send_tip("newsroom-33", b"for both inboxes")
+    devnet.wait_for_tips("newsroom-33", 1)
+    arguments = [*devnet.get_newsroom_arguments("newsroom-33")[:-1], tmp_path / "inbox"]
+    with run_until_ready("newsroom", "serve", *arguments) as url:
+        page.goto(url)
+        expect(page.locator(".preview")).to_have_text("for both inboxes")
+        expect(page.locator("#inbox-notice")).to_contain_text("Another inbox has acknowledged")
+        page.get_by_role("button", name="Dismiss").click()
+        expect(page.locator("#inbox-notice")).to_be_hidden()
