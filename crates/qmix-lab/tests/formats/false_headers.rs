@@ -26,7 +26,11 @@ fn build_cascade() -> Vec<Node> {
         group_count: 3,
         group_size: 7,
         mailbox_count: 1,
-        parameters: Parameters { min_batch_size: 1, ..Parameters::default() },
+        parameters: Parameters {
+            min_batch_size: 1,
+            max_batch_wait_ms: 1500,
+            ..Parameters::default()
+        },
         links: None,
         bandwidth_mbit: None,
         bucket_quota_bytes: None,

@@ -45,7 +45,12 @@ async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade() {
     let mut follower = Follower::start(&network, key, inbox).unwrap();
     let (workload, mut delivered_tips) = (Workload::new(&scenario), BTreeSet::new());
     while !saved_tips.is_subset(&delivered_tips) {
-        for tip in timeout(TIMEOUT, follower.next_tips()).await.unwrap().unwrap().1 {
+        let Ok(tips) = timeout(TIMEOUT, follower.next_tips()).await else {
+            let statuses: Vec<_> =
+                relays.iter().map(|relay| relay.get_handle().get_status()).collect();
+            panic!("only {delivered_tips:?} arrived: {}", serde_json::json!(statuses));
+        };
+        for tip in tips.unwrap().1 {
             let index = workload.find_index(tip.tip_id).unwrap();
             assert_eq!(workload.get_tip(index).generate_body(), tip.body);
             assert!(delivered_tips.insert(index), "tip {index} arrived twice");
