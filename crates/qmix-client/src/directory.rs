@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qmix_protocol::directory::{Directory, DirectoryError, MAX_DIRECTORY_BYTES, SignedDirectory};
+use reqwest::redirect::Policy;
 use reqwest::{Proxy, Url};
 use tokio::sync::watch;
 
@@ -112,6 +113,12 @@ impl DirectoryLoader {
         self.config.cache.as_ref().map_or(Ok(()), |path| Ok(write_public_file(path, bytes)?))
     }
 
+    /// Returns the newest copy in memory or in the cache, without network access.
+    pub fn load_cache(&self) -> Option<Arc<Directory>> {
+        self.read_cache();
+        self.get_directory()
+    }
+
     /// Returns the newest copy in memory.
     pub fn get_directory(&self) -> Option<Arc<Directory>> {
         self.newest.borrow().as_ref().map(|file| file.directory.clone())
@@ -164,7 +171,7 @@ async fn download(
     let stall_timeout = if proxy.is_some() { PROXY_STALL_TIMEOUT } else { DIRECT_STALL_TIMEOUT };
     let mut builder = reqwest::Client::builder()
         .no_proxy()
-        .referer(false)
+        .redirect(Policy::none())
         .connect_timeout(stall_timeout)
         .read_timeout(stall_timeout)
         .timeout(DOWNLOAD_TIMEOUT);
@@ -182,6 +189,13 @@ async fn download(
     let request = builder.build().map_err(describe_error)?.get(url.clone());
     let response = request.send().await.and_then(reqwest::Response::error_for_status);
     let mut response = response.map_err(describe_error)?;
+    if response.status().is_redirection() {
+        // The mirror could send each client to a host of its choice, with an identifying URL.
+        let status = response.status();
+        return Err(format!(
+            "status {status}: redirects are not followed; configure the final URL"
+        ));
+    }
     let mut bytes = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
         if bytes.len() + chunk.len() > MAX_DIRECTORY_BYTES {

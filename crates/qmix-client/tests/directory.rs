@@ -32,8 +32,14 @@ fn encode_directory(version: u64, signer_seed: u8) -> Vec<u8> {
         groups,
     };
     let (network, cascades, mailboxes) = (Digest([1; 32]), vec![cascade], Vec::new());
-    let mut signed =
-        SignedDirectory::new(Directory { network, version, cascades, bucket_count: 1, mailboxes });
+    let mut signed = SignedDirectory::new(Directory {
+        network,
+        version,
+        cascades,
+        bucket_count: 1,
+        mailboxes,
+        ..Directory::default()
+    });
     signed.sign(&IdentitySecret::from_seed([signer_seed; 32])).unwrap();
     signed.encode()
 }

@@ -29,6 +29,7 @@ fn build_directory() -> Directory {
         acknowledgement_key: [index + 100; 32],
         added_version: 1,
         state: if index == 1 { MailboxState::Retired } else { MailboxState::Open },
+        seal_version: 1,
     };
     let cascade = Cascade {
         id: CascadeId(3),
@@ -43,6 +44,7 @@ fn build_directory() -> Directory {
         cascades: vec![cascade],
         bucket_count: 3,
         mailboxes,
+        ..Directory::default()
     }
 }
 

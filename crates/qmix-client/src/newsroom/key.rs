@@ -13,7 +13,9 @@ use super::NewsroomError;
 use crate::files::{read_bytes, write_secret_file};
 
 const SECRET_PREFIX: &str = "qmix-newsroom-secret-v1-";
-const PUBLIC_PREFIX: &str = "qmix-newsroom-v1-";
+/// The public key of a program that opens only version 1 of the tip seal.
+const PUBLIC_PREFIX_V1: &str = "qmix-newsroom-v1-";
+const PUBLIC_PREFIX_V2: &str = "qmix-newsroom-v2-";
 const CHECKSUM_BYTES: usize = 4;
 const MAX_KEY_FILE_BYTES: usize = 4096;
 
@@ -66,6 +68,7 @@ impl NewsroomKey {
         NewsroomPublicKey {
             sealing_key: self.0.sealing.get_public(),
             acknowledgement_key: self.0.acknowledgement.get_public(),
+            seal_version: 2,
         }
     }
 
@@ -93,12 +96,15 @@ impl fmt::Debug for NewsroomKey {
 pub struct NewsroomPublicKey {
     pub sealing_key: MailboxPublicKey,
     pub acknowledgement_key: [u8; 32],
+    /// The highest version of the tip seal that the newsroom's program opens.
+    pub seal_version: u8,
 }
 
 impl fmt::Display for NewsroomPublicKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let keys = [self.sealing_key.0, self.acknowledgement_key];
-        formatter.pad(&encode_token(PUBLIC_PREFIX, keys.as_flattened()))
+        let prefix = if self.seal_version == 1 { PUBLIC_PREFIX_V1 } else { PUBLIC_PREFIX_V2 };
+        formatter.pad(&encode_token(prefix, keys.as_flattened()))
     }
 }
 
@@ -106,9 +112,18 @@ impl FromStr for NewsroomPublicKey {
     type Err = KeyFormatError;
 
     fn from_str(text: &str) -> Result<Self, KeyFormatError> {
-        let bytes = decode_token::<64>(PUBLIC_PREFIX, text)?;
+        let (seal_version, prefix) = if text.contains(PUBLIC_PREFIX_V1) {
+            (1, PUBLIC_PREFIX_V1)
+        } else {
+            (2, PUBLIC_PREFIX_V2)
+        };
+        let bytes = decode_token::<64>(prefix, text)?;
         let (keys, _) = bytes.as_chunks();
-        Ok(Self { sealing_key: MailboxPublicKey(keys[0]), acknowledgement_key: keys[1] })
+        Ok(Self {
+            sealing_key: MailboxPublicKey(keys[0]),
+            acknowledgement_key: keys[1],
+            seal_version,
+        })
     }
 }
 
@@ -123,13 +138,19 @@ pub enum KeyFormatError {
     WrongChecksum,
 }
 
-fn compute_checksum(payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    *hash_bytes("qmix/newsroom-checksum", payload).0.first_chunk().expect("a digest has 32 bytes")
+/// The checksum also detects a changed version in `prefix`.
+fn compute_checksum(prefix: &str, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let domain = if prefix == PUBLIC_PREFIX_V2 {
+        "qmix/newsroom-checksum-v2"
+    } else {
+        "qmix/newsroom-checksum"
+    };
+    *hash_bytes(domain, payload).0.first_chunk().expect("a digest has 32 bytes")
 }
 
 fn encode_token(prefix: &str, payload: &[u8]) -> String {
     let digits = Zeroizing::new(hex::encode(payload));
-    [prefix, &digits, &hex::encode(compute_checksum(payload))].concat()
+    [prefix, &digits, &hex::encode(compute_checksum(prefix, payload))].concat()
 }
 
 fn decode_token<const LENGTH: usize>(
@@ -142,7 +163,7 @@ fn decode_token<const LENGTH: usize>(
     hex::decode_to_slice(digits, &mut bytes)
         .map_err(|_| KeyFormatError::WrongDigits { expected_count: 2 * bytes.len() })?;
     let (payload, checksum) = bytes.split_first_chunk().expect("the buffer is longer than LENGTH");
-    (compute_checksum(payload) == checksum)
+    (compute_checksum(expected_prefix, payload) == checksum)
         .then(|| Zeroizing::new(*payload))
         .ok_or(KeyFormatError::WrongChecksum)
 }

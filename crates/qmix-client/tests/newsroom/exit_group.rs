@@ -166,6 +166,7 @@ impl MockExitGroup {
             acknowledgement_key: get_key().get_public().acknowledgement_key,
             added_version: 1,
             state: MailboxState::Open,
+            seal_version: 2,
         };
         let directory = Directory {
             network: CONTEXT.network,
@@ -173,6 +174,7 @@ impl MockExitGroup {
             cascades: vec![cascade],
             bucket_count: 1,
             mailboxes: vec![mailbox],
+            ..Directory::default()
         };
         Self { observations, directory: watch::Sender::new(directory.into()), _servers: servers }
     }

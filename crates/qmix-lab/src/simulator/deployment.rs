@@ -48,7 +48,7 @@ impl Deployment {
             version: 1,
             cascades: vec![cascade],
             bucket_count: BUCKET_COUNT,
-            mailboxes: Vec::new(),
+            ..Directory::default()
         };
         let mailbox = MailboxSecret::from_bytes([9; 32]);
         Self { directory, committees, mailbox }

@@ -169,8 +169,14 @@ fn build_buckets(arguments: &Arguments, exponent: f64) -> Result<Vec<Bucket>> {
     };
     let newsrooms: Vec<_> = weights.iter().enumerate().map(build_newsroom).collect();
     let (cascades, mailboxes) = Default::default();
-    let mut directory =
-        Directory { network: Digest::default(), version: 1, cascades, bucket_count: 0, mailboxes };
+    let mut directory = Directory {
+        network: Digest::default(),
+        version: 1,
+        cascades,
+        bucket_count: 0,
+        mailboxes,
+        ..Directory::default()
+    };
     add_mailboxes(&mut directory, &newsrooms, arguments.bucket_size)?;
     let total_weight: f64 = weights.iter().sum();
     let mut buckets = vec![Bucket::default(); directory.bucket_count as usize];

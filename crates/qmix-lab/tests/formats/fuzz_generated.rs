@@ -74,7 +74,17 @@ fn generated_requests_and_replies_never_verify() {
 #[test]
 fn generated_directories_cannot_be_signed_with_forged_identities() {
     let secret = IdentitySecret::from_seed([1; 32]);
-    fuzz_type(|directory: Directory| {
+    fuzz_type(|(network, version, cascades, bucket_count, mailboxes, extension)| {
+        let (removed_cascades, authority_sets) = Option::unwrap_or_default(extension);
+        let directory = Directory {
+            network,
+            version,
+            cascades,
+            bucket_count,
+            mailboxes,
+            removed_cascades,
+            authority_sets,
+        };
         let has_cascades = !directory.cascades.is_empty();
         let mut signed = SignedDirectory::new(directory);
         assert!(signed.sign(&secret).is_err() || !has_cascades);

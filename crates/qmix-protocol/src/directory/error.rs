@@ -10,7 +10,9 @@ pub enum DirectoryError {
     TooLarge,
     #[error("the file is not a qmix directory")]
     NotADirectory,
-    #[error("the directory has format version {version}; this program reads version {expected}")]
+    #[error(
+        "the directory has format version {version}; this program reads versions 1 to {expected}"
+    )]
     UnsupportedFormat { version: u8, expected: u8 },
     #[error("the directory is truncated or damaged: {0}")]
     Damaged(String),
@@ -22,6 +24,14 @@ pub enum DirectoryError {
         "the directory has {signature_count} valid authority signatures; the threshold is {threshold}"
     )]
     TooFewSignatures { signature_count: usize, threshold: usize },
+    #[error(
+        "the new authority keys have {signature_count} valid signatures of the previous keys; the threshold is {threshold}"
+    )]
+    TooFewEndorsements { signature_count: usize, threshold: usize },
+    #[error("the directory's authorities are not successors of the configured keys and threshold")]
+    UnknownAuthorities,
+    #[error("the directory was drafted by another release of qmix; sign it with that release")]
+    UnknownContent,
     #[error("invalid directory: {0}")]
     Invalid(String),
     #[error("directory version {version} is a rollback from version {known_version}")]

@@ -1,6 +1,9 @@
 //! The signed list of relays, cascades, mailboxes and parameters.
 
+mod authorities;
+mod encoding;
 mod error;
+mod names;
 mod parameters;
 mod signed;
 mod validation;
@@ -11,15 +14,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{CryptoError, Digest, MailboxPublicKey, PublicIdentity};
 use serde::{Deserialize, Serialize};
 
+pub use authorities::{Authorities, AuthorityKey, AuthoritySet};
 pub use error::DirectoryError;
+pub use names::compute_skeletons;
 pub use parameters::Parameters;
-pub use signed::{Authorities, AuthorityKey, MAX_DIRECTORY_BYTES, SignedDirectory};
+pub use signed::{MAX_DIRECTORY_BYTES, SignedDirectory};
 pub use validation::{validate_address, validate_name};
 
 use crate::committee::Committee;
-use crate::ids::{BucketIndex, CascadeId, GroupIndex};
+use crate::ids::{BatchNumber, BucketIndex, CascadeId, GroupIndex};
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Directory {
     /// Random identifier of the network, which every signature covers.
     pub network: Digest,
@@ -27,11 +32,15 @@ pub struct Directory {
     pub cascades: Vec<Cascade>,
     /// Buckets are numbered `0..bucket_count`. The count never decreases.
     pub bucket_count: u32,
+    /// A newsroom that has replaced its key has several entries with one name. The last is current.
     pub mailboxes: Vec<Mailbox>,
+    pub removed_cascades: Vec<RemovedCascade>,
+    /// Every set of authority keys that the network has had, oldest first. Empty until they change.
+    pub authority_sets: Vec<AuthoritySet>,
 }
 
-/// Only `state` and the members' addresses may change between directory versions. To replace a
-/// member, the authority adds a cascade with the new membership and drains the old one.
+/// Only `state`, `admission_rate` and the members' addresses may change between directory versions.
+/// To replace a member, the authority adds a cascade with the new membership and drains the old one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cascade {
     pub id: CascadeId,
@@ -39,6 +48,16 @@ pub struct Cascade {
     pub parameters: Parameters,
     /// The members of each group, entry group first. A relay may serve several cascades.
     pub groups: Vec<Vec<RelayDescriptor>>,
+}
+
+/// A cascade whose members have stopped. The exit group of `custodian` serves its buckets.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RemovedCascade {
+    pub id: CascadeId,
+    /// The members that signed its batches.
+    pub exit_identities: Vec<PublicIdentity>,
+    pub last_batch: BatchNumber,
+    pub custodian: CascadeId,
 }
 
 #[derive(
@@ -76,6 +95,9 @@ pub struct Mailbox {
     /// The directory version that first listed the mailbox.
     pub added_version: u64,
     pub state: MailboxState,
+    /// The highest version of the tip seal that the newsroom opens. Encoded in the extension.
+    #[borsh(skip)]
+    pub seal_version: u8,
 }
 
 /// A mailbox never returns to `Open`, and never leaves `Retired`.
@@ -106,8 +128,14 @@ impl Directory {
         first_new_bucket.unwrap_or(self.bucket_count).max(1)
     }
 
+    /// Returns the entry with the newest key of the mailbox called `name`.
     pub fn get_mailbox(&self, name: &str) -> Option<&Mailbox> {
-        self.mailboxes.iter().find(|mailbox| mailbox.name == name)
+        self.mailboxes.iter().rfind(|mailbox| mailbox.name == name)
+    }
+
+    /// Returns the number of times that the authority keys have changed.
+    pub fn count_successions(&self) -> usize {
+        self.authority_sets.len().saturating_sub(1)
     }
 }
 

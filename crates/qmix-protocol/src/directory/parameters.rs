@@ -30,6 +30,9 @@ pub struct Parameters {
     pub max_lane_backlog: u32,
     /// Cap on the packets of decided batches that the exit group has not certified yet.
     pub max_undelivered_packet_count: u32,
+    /// Packets per second that the entry group admits. It may change between directory versions.
+    #[borsh(skip)]
+    pub admission_rate: u32,
 }
 
 impl Default for Parameters {
@@ -45,11 +48,18 @@ impl Default for Parameters {
             min_batch_interval_ms: 1500,
             max_lane_backlog: 30_000,
             max_undelivered_packet_count: 500_000,
+            admission_rate: 2500,
         }
     }
 }
 
 impl Parameters {
+    /// Returns the `#[borsh(skip)]` fields, which a directory file stores by name. A parameter that
+    /// is added here needs no new format: a file without it has the default.
+    pub(super) fn list_named_fields(&mut self) -> impl Iterator<Item = (&'static str, &mut u32)> {
+        [("admission_rate", &mut self.admission_rate)].into_iter()
+    }
+
     /// Returns the number of packets in a cover block: f+1 blocks exceed `min_batch_size` by 5%.
     pub fn get_cover_packet_count(&self, fault_count: usize) -> usize {
         (self.min_batch_size as usize * 21).div_ceil(20 * (fault_count + 1))

@@ -1,89 +1,52 @@
-//! The directory file and the authority keys that sign it.
+//! The directory file and its signatures.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
+use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::{Digest, IdentitySecret, Signature, hash_value};
-use serde::{Deserialize, Serialize};
+use borsh::BorshDeserialize;
+use qmix_crypto::{Digest, IdentitySecret, hash_bytes, hash_value};
 
-use super::{Directory, DirectoryError, MailboxState};
+use super::authorities::Signatures;
+use super::encoding::MAX_FORMAT_VERSION;
+use super::{Authorities, AuthorityKey, AuthoritySet, Directory, DirectoryError};
 use crate::context::encode;
 
 /// Upper bound on the length of a directory file.
 pub const MAX_DIRECTORY_BYTES: usize = 16 << 20;
-/// Upper bound on the number of authority keys.
-const MAX_AUTHORITY_COUNT: usize = 64;
 
 const MAGIC: &[u8] = b"QMIXDIR";
-/// Version 2 adds [`MailboxState::Closed`]. A file without it keeps version 1, for older readers.
-const FORMAT_VERSION: u8 = 2;
-
-/// An authority's Ed25519 public key. Its text form is hexadecimal.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-pub struct AuthorityKey(#[serde(with = "hex")] pub [u8; 32]);
-
-impl From<&IdentitySecret> for AuthorityKey {
-    fn from(secret: &IdentitySecret) -> Self {
-        Self(secret.get_public().signing_key)
-    }
-}
-
-impl fmt::Display for AuthorityKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&hex::encode(self.0))
-    }
-}
-
-/// What a client or relay pins: a directory is valid with signatures of `threshold` of `keys`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Authorities {
-    pub network: Digest,
-    pub keys: Vec<AuthorityKey>,
-    pub threshold: usize,
-}
-
-impl Authorities {
-    /// Requires distinct keys and a threshold between 1 and their number.
-    pub fn validate(&self) -> Result<(), DirectoryError> {
-        let (threshold, key_count) = (self.threshold, self.keys.len());
-        let reason = if BTreeSet::from_iter(&self.keys).len() < key_count {
-            "keys lists one key twice".to_owned()
-        } else if !(1..=MAX_AUTHORITY_COUNT).contains(&key_count) {
-            format!("keys has {key_count} entries; expected 1 to {MAX_AUTHORITY_COUNT}")
-        } else if !(1..=key_count).contains(&threshold) {
-            format!("threshold is {threshold}; expected 1 to {key_count}, the number of keys")
-        } else {
-            return Ok(());
-        };
-        Err(DirectoryError::InvalidAuthorities(reason))
-    }
-}
 
 /// A directory with any number of signatures. Decoding does not verify it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedDirectory {
     directory: Directory,
-    signatures: BTreeMap<AuthorityKey, Signature>,
+    format_version: u8,
+    /// The signed encoding of `directory`, which may have parameters of a later release.
+    body: Vec<u8>,
+    signatures: Signatures,
+    /// Item `i` has the signatures of `authority_sets[i]` on its successor. They are outside `body`,
+    /// so old and new key holders can sign a draft in any order.
+    endorsements: Vec<Signatures>,
 }
 
 impl SignedDirectory {
     /// Returns `directory` without signatures.
     pub fn new(directory: Directory) -> Self {
-        Self { directory, signatures: BTreeMap::new() }
+        Self {
+            format_version: directory.get_format_version(),
+            body: directory.encode_body(),
+            signatures: Signatures::new(),
+            endorsements: vec![Signatures::new(); directory.count_successions()],
+            directory,
+        }
+    }
+
+    /// Returns `directory` with only the endorsements that it shares with this version.
+    pub fn draft_successor(&self, directory: Directory) -> Self {
+        let mut draft = Self::new(directory);
+        for (endorsement, known) in draft.endorsements.iter_mut().zip(&self.endorsements) {
+            endorsement.clone_from(known);
+        }
+        draft
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DirectoryError> {
@@ -91,36 +54,38 @@ impl SignedDirectory {
             return Err(DirectoryError::TooLarge);
         }
         match bytes.strip_prefix(MAGIC) {
-            Some(&[version @ 1..=FORMAT_VERSION, ref body @ ..]) => {
-                let signed: Self = borsh::from_slice(body)
-                    .map_err(|error| DirectoryError::Damaged(error.to_string()))?;
-                if version != signed.get_format_version() {
-                    return Err(DirectoryError::Damaged(format!(
-                        "the content does not have format version {version}"
-                    )));
-                }
-                Ok(signed)
+            Some(&[version @ 1..=MAX_FORMAT_VERSION, ref content @ ..]) => {
+                Self::decode_content(version, content)
+                    .map_err(|error| DirectoryError::Damaged(error.to_string()))
             }
             Some(&[version, ..]) => {
-                Err(DirectoryError::UnsupportedFormat { version, expected: FORMAT_VERSION })
+                Err(DirectoryError::UnsupportedFormat { version, expected: MAX_FORMAT_VERSION })
             }
             _ => Err(DirectoryError::NotADirectory),
         }
     }
 
+    fn decode_content(format_version: u8, content: &[u8]) -> io::Result<Self> {
+        let mut input = content;
+        let directory = Directory::decode_body(format_version, &mut input)?;
+        let body = content[..content.len() - input.len()].to_vec();
+        let endorsements = (0..directory.count_successions())
+            .map(|_| Signatures::deserialize(&mut input))
+            .collect::<io::Result<_>>()?;
+        let signatures = borsh::from_slice(input)?;
+        Ok(Self { directory, format_version, body, signatures, endorsements })
+    }
+
     /// Returns the unverified network and version from the first 48 or more bytes of a file.
     pub fn peek_version(prefix: &[u8]) -> Option<(Digest, u64)> {
-        let [1..=FORMAT_VERSION, body @ ..] = prefix.strip_prefix(MAGIC)? else { return None };
+        let [1..=MAX_FORMAT_VERSION, body @ ..] = prefix.strip_prefix(MAGIC)? else { return None };
         BorshDeserialize::deserialize(&mut &*body).ok()
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        [MAGIC, &[self.get_format_version()], &encode(self)].concat()
-    }
-
-    fn get_format_version(&self) -> u8 {
-        let mut states = self.directory.mailboxes.iter().map(|mailbox| mailbox.state);
-        if states.any(|state| state == MailboxState::Closed) { FORMAT_VERSION } else { 1 }
+        let mut bytes = [MAGIC, &[self.format_version], &self.body].concat();
+        bytes.extend(self.endorsements.iter().chain([&self.signatures]).flat_map(encode));
+        bytes
     }
 
     /// Returns the content without checking any signature, for an authority to review.
@@ -130,45 +95,93 @@ impl SignedDirectory {
 
     /// Returns the digest that each signature covers.
     pub fn compute_digest(&self) -> Digest {
-        hash_value("qmix/directory", &self.directory)
+        hash_bytes("qmix/directory", &self.body)
+    }
+
+    /// The digest covers all earlier sets, so an endorsement is invalid in any other sequence.
+    fn compute_succession_digest(&self, index: usize) -> Digest {
+        let sets = &self.directory.authority_sets[..index + 2];
+        hash_value("qmix/authority-succession", &(self.directory.network, sets))
     }
 
     /// Adds a signature if the directory is valid and all proofs of possession verify. Readers rely
-    /// on that check instead of repeating it.
+    /// on that check instead of repeating it. A key of the previous set endorses the current one.
     pub fn sign(&mut self, secret: &IdentitySecret) -> Result<(), DirectoryError> {
         self.directory.validate()?;
         self.directory.validate_identities()?;
-        self.signatures.insert(secret.into(), secret.sign(&self.compute_digest()));
+        if self.body != self.directory.encode_body() {
+            return Err(DirectoryError::UnknownContent);
+        }
+        let key = AuthorityKey::from(secret);
+        if let Some(index) = self.endorsements.len().checked_sub(1)
+            && self.directory.authority_sets[index].keys.contains(&key)
+        {
+            let signature = secret.sign(&self.compute_succession_digest(index));
+            self.endorsements[index].insert(key, signature);
+        }
+        if self.directory.authority_sets.last().is_none_or(|set| set.keys.contains(&key)) {
+            self.signatures.insert(key, secret.sign(&self.compute_digest()));
+        }
         Ok(())
     }
 
-    /// Removes the signatures of keys outside `authorities`, with which anyone can pad a file.
-    pub fn remove_foreign_signatures(&mut self, authorities: &Authorities) {
-        self.signatures.retain(|key, _| authorities.keys.contains(key));
+    /// Returns the keys that must sign this version.
+    pub fn get_signing_set(&self, pinned: &Authorities) -> AuthoritySet {
+        self.directory.authority_sets.last().cloned().unwrap_or_else(|| pinned.to_set())
     }
 
-    /// Returns the keys of `authorities` that have a valid signature here.
-    pub fn find_signers(&self, authorities: &Authorities) -> BTreeSet<AuthorityKey> {
-        let digest = self.compute_digest();
-        let has_signed = |key: &AuthorityKey| {
-            self.signatures.get(key).is_some_and(|signature| signature.verify(&key.0, &digest))
-        };
-        authorities.keys.iter().copied().filter(has_signed).collect()
+    /// Removes the signatures that do not count, with which anyone can pad a file.
+    pub fn remove_foreign_signatures(&mut self, pinned: &Authorities) {
+        let signing_set = self.get_signing_set(pinned);
+        let endorsements = self.endorsements.iter_mut().zip(&self.directory.authority_sets);
+        for (signatures, set) in endorsements.chain([(&mut self.signatures, &signing_set)]) {
+            signatures.retain(|key, _| set.keys.contains(key));
+        }
     }
 
-    /// Returns the directory if it is valid, of the pinned network and signed by enough keys.
-    pub fn verify(self, authorities: &Authorities) -> Result<Directory, DirectoryError> {
-        authorities.validate()?;
-        let (network, expected) = (self.directory.network, authorities.network);
+    /// Returns the number of keys of [`Self::get_signing_set`] that have a valid signature.
+    pub fn count_signers(&self, pinned: &Authorities) -> usize {
+        self.get_signing_set(pinned).count_signers(&self.signatures, &self.compute_digest())
+    }
+
+    /// Returns the number of keys of `authority_sets[index]` that have endorsed its successor.
+    pub fn count_endorsers(&self, index: usize) -> usize {
+        let digest = self.compute_succession_digest(index);
+        self.directory.authority_sets[index].count_signers(&self.endorsements[index], &digest)
+    }
+
+    /// Returns the directory if it is valid, of the pinned network, and signed by enough of the
+    /// `pinned` keys or of their successors.
+    pub fn verify(self, pinned: &Authorities) -> Result<Directory, DirectoryError> {
+        pinned.validate()?;
+        let (network, expected) = (self.directory.network, pinned.network);
         if network != expected {
             return Err(DirectoryError::WrongNetwork { network, expected });
         }
+        self.verify_successions(pinned)?;
         let (signature_count, threshold) =
-            (self.find_signers(authorities).len(), authorities.threshold);
+            (self.count_signers(pinned), self.get_signing_set(pinned).threshold);
         if signature_count < threshold {
             return Err(DirectoryError::TooFewSignatures { signature_count, threshold });
         }
         self.directory.validate()?;
         Ok(self.directory)
+    }
+
+    /// Also verifies the successions before `pinned`: a relay passes its file on to clients that
+    /// have pinned an earlier set.
+    fn verify_successions(&self, pinned: &Authorities) -> Result<(), DirectoryError> {
+        self.directory.validate_authority_sets()?;
+        let sets = &self.directory.authority_sets;
+        if !sets.is_empty() && !sets.contains(&pinned.to_set()) {
+            return Err(DirectoryError::UnknownAuthorities);
+        }
+        for (index, set) in sets[..self.endorsements.len()].iter().enumerate() {
+            let (signature_count, threshold) = (self.count_endorsers(index), set.threshold);
+            if signature_count < threshold {
+                return Err(DirectoryError::TooFewEndorsements { signature_count, threshold });
+            }
+        }
+        Ok(())
     }
 }

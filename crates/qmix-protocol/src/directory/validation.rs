@@ -1,14 +1,19 @@
 //! Rules for one directory version, and for the changes between two.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qmix_crypto::{LayerLayout, PublicIdentity};
 use rayon::prelude::*;
 
-use super::{Cascade, Directory, DirectoryError, MailboxState, Parameters, RelayDescriptor};
+use super::{
+    AuthoritySet, Cascade, Directory, DirectoryError, Mailbox, MailboxState, Parameters,
+    RelayDescriptor,
+};
 
 const MAX_NAME_CHARACTERS: usize = 100;
 const MAX_GROUP_COUNT: usize = 8;
+/// Bounds the signature checks that an unsigned file can cause.
+const MAX_SUCCESSION_COUNT: usize = 100;
 const MAX_BUCKET_COUNT: u32 = 1 << 16;
 /// A cover block must fit in one chunk, even with `MAX_GROUP_COUNT` groups of 7.
 const MAX_MIN_BATCH_SIZE: u32 = 2300;
@@ -76,6 +81,7 @@ impl Parameters {
             ("reseed_epoch_count", self.reseed_epoch_count),
             ("retained_epoch_count", self.retained_epoch_count),
             ("max_undelivered_packet_count", self.max_undelivered_packet_count),
+            ("admission_rate", self.admission_rate),
         ];
         for (name, value) in positive_values {
             require!(value > 0, "parameter {name} is 0; expected at least 1");
@@ -138,8 +144,24 @@ impl Cascade {
 impl Directory {
     /// Checks everything but the relays' keys; see [`Self::validate_identities`].
     pub fn validate(&self) -> Result<(), DirectoryError> {
-        let result = self.validate_cascades().and_then(|()| self.validate_mailboxes());
-        result.map_err(DirectoryError::Invalid)
+        self.validate_authority_sets()?;
+        self.validate_cascades()
+            .and_then(|()| self.validate_removed_cascades())
+            .and_then(|()| self.validate_mailboxes())
+            .map_err(DirectoryError::Invalid)
+    }
+
+    pub(super) fn validate_authority_sets(&self) -> Result<(), DirectoryError> {
+        let (sets, count) = (&self.authority_sets, self.count_successions());
+        let reason = if count > MAX_SUCCESSION_COUNT {
+            format!("the keys have changed {count} times; the limit is {MAX_SUCCESSION_COUNT}")
+        } else if BTreeSet::from_iter(sets).len() < sets.len() {
+            // A client that pins a repeated set would accept the keys between its occurrences.
+            "the network already had these keys with this threshold".to_owned()
+        } else {
+            return sets.iter().try_for_each(AuthoritySet::validate);
+        };
+        Err(DirectoryError::InvalidAuthorities(reason))
     }
 
     /// Checks every relay's keys and proof of possession, at about 1 ms of CPU time each.
@@ -188,17 +210,36 @@ impl Directory {
         Ok(())
     }
 
+    fn validate_removed_cascades(&self) -> Result<(), String> {
+        let mut ids: BTreeSet<_> = self.cascades.iter().map(|cascade| cascade.id).collect();
+        for removed in &self.removed_cascades {
+            let (id, custodian, size) =
+                (removed.id, removed.custodian, removed.exit_identities.len());
+            require!(ids.insert(id), "cascade {id} is listed twice");
+            let exit_group = self.get_cascade(custodian).and_then(|cascade| cascade.groups.last());
+            require!(
+                exit_group.is_some_and(|members| members.len() == size),
+                "removed cascade {id}: custodian {custodian} is not a cascade with groups of {size}"
+            );
+        }
+        Ok(())
+    }
+
     fn validate_mailboxes(&self) -> Result<(), String> {
         let bucket_count = self.bucket_count;
         require!(
             (1..=MAX_BUCKET_COUNT).contains(&bucket_count),
             "bucket_count is {bucket_count}; expected 1 to {MAX_BUCKET_COUNT}"
         );
-        let (mut names, mut keys) = (BTreeSet::new(), BTreeMap::new());
-        for mailbox in &self.mailboxes {
+        let (mut names, mut keys) = (BTreeMap::new(), BTreeMap::new());
+        for (index, mailbox) in self.mailboxes.iter().enumerate() {
             let (name, bucket) = (&mailbox.name, mailbox.bucket);
             validate_name(name).map_err(|reason| format!("mailbox: {reason}"))?;
-            require!(names.insert(name), "mailbox {name:?} is listed twice");
+            if let Some(replaced) = names.insert(name, mailbox) {
+                require!(replaced.state != MailboxState::Open, "mailbox {name:?} is listed twice");
+                require!(replaced.bucket == bucket, "the bucket of mailbox {name:?} changed");
+            }
+            require!(mailbox.seal_version > 0, "mailbox {name:?} has seal_version 0");
             require!(
                 bucket.0 < bucket_count,
                 "mailbox {name:?} has bucket {bucket}; bucket_count is {bucket_count}"
@@ -209,8 +250,11 @@ impl Directory {
                 "mailbox {name:?} has added_version {added_version}; the version is {version}"
             );
             for key in [&mailbox.sealing_key.0, &mailbox.acknowledgement_key] {
-                let owner = *keys.entry(key).or_insert(name);
-                require!(owner == name, "mailboxes {owner:?} and {name:?} have the same key");
+                let (owner_index, owner) = *keys.entry(key).or_insert((index, name));
+                require!(
+                    owner_index == index,
+                    "mailboxes {owner:?} and {name:?} have the same key"
+                );
             }
         }
         Ok(())
@@ -222,7 +266,17 @@ impl Directory {
             require!(successor == self, "the version is the same but the content differs");
             return Ok(());
         }
-        let highest_id = self.cascades.iter().map(|cascade| cascade.id).max();
+        require!(
+            successor.authority_sets.starts_with(&self.authority_sets),
+            "it relies on authority keys that were replaced"
+        );
+        self.validate_cascade_changes(successor)?;
+        self.validate_mailbox_changes(successor)
+    }
+
+    fn validate_cascade_changes(&self, successor: &Directory) -> Result<(), String> {
+        let removed_ids = self.removed_cascades.iter().map(|removed| removed.id);
+        let highest_id = self.cascades.iter().map(|cascade| cascade.id).chain(removed_ids).max();
         for cascade in &successor.cascades {
             let id = cascade.id;
             let Some(known) = self.get_cascade(id) else {
@@ -231,18 +285,37 @@ impl Directory {
             };
             let has_same_members = known.collect_identities() == cascade.collect_identities();
             require!(has_same_members, "the members of cascade {id} changed");
-            require!(known.parameters == cascade.parameters, "cascade {id} changed its parameters");
+            let admission_rate = cascade.parameters.admission_rate;
+            let expected = Parameters { admission_rate, ..known.parameters.clone() };
+            require!(cascade.parameters == expected, "cascade {id} changed its parameters");
         }
+        for removed in &successor.removed_cascades {
+            let id = removed.id;
+            let known = match self.removed_cascades.iter().find(|known| known.id == id) {
+                Some(known) => Some(known.exit_identities.iter().collect()),
+                None => self.get_cascade(id).and_then(|known| known.collect_identities().pop()),
+            };
+            require!(
+                known.is_none_or(|known| known.into_iter().eq(&removed.exit_identities)),
+                "the members of cascade {id} changed"
+            );
+        }
+        Ok(())
+    }
+
+    fn validate_mailbox_changes(&self, successor: &Directory) -> Result<(), String> {
         let (bucket_count, known_count) = (successor.bucket_count, self.bucket_count);
         require!(
             bucket_count >= known_count,
             "bucket_count decreased from {known_count} to {bucket_count}"
         );
-        let mailboxes: BTreeMap<_, _> =
-            successor.mailboxes.iter().map(|mailbox| (&mailbox.name, mailbox)).collect();
+        let mut mailboxes: BTreeMap<_, VecDeque<&Mailbox>> = BTreeMap::new();
+        for mailbox in &successor.mailboxes {
+            mailboxes.entry(&mailbox.name).or_default().push_back(mailbox);
+        }
         for known in &self.mailboxes {
             let name = &known.name;
-            let Some(mailbox) = mailboxes.get(name) else {
+            let Some(mailbox) = mailboxes.get_mut(name).and_then(VecDeque::pop_front) else {
                 return Err(format!("mailbox {name:?} was removed instead of retired"));
             };
             require!(mailbox.bucket == known.bucket, "the bucket of mailbox {name:?} changed");
@@ -254,6 +327,10 @@ impl Directory {
             require!(
                 mailbox.added_version == known.added_version,
                 "added_version of mailbox {name:?} changed"
+            );
+            require!(
+                mailbox.seal_version >= known.seal_version,
+                "seal_version of mailbox {name:?} decreased"
             );
             match known.state {
                 MailboxState::Open => {}

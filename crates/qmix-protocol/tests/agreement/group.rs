@@ -21,8 +21,7 @@ pub fn build_configs(member_count: u8) -> Vec<MemberConfig> {
     let network = Digest::default();
     let committee =
         Arc::new(Committee::new(network, CascadeId(0), GroupIndex(0), identities).unwrap());
-    let directory =
-        Directory { network, version: 1, cascades: vec![], bucket_count: 1, mailboxes: vec![] };
+    let directory = Directory { network, version: 1, bucket_count: 1, ..Directory::default() };
     let build_config = |(index, secret)| MemberConfig {
         signer: Signer {
             committee: committee.clone(),

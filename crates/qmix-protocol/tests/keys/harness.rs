@@ -63,13 +63,7 @@ impl Harness {
                 )
             })
             .collect();
-        let directory = Directory {
-            network,
-            version: 1,
-            cascades: Vec::new(),
-            bucket_count: 1,
-            mailboxes: Vec::new(),
-        };
+        let directory = Directory { network, version: 1, bucket_count: 1, ..Directory::default() };
         let nodes = (secrets.into_iter().enumerate())
             .map(|(index, secret)| {
                 let peer = get_peer(index);

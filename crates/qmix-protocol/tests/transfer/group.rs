@@ -74,8 +74,7 @@ impl Group {
         let network = Digest::default();
         let committee = Committee::new(network, CascadeId(0), GroupIndex(0), identities);
         let committee = Arc::new(committee.unwrap());
-        let directory =
-            Directory { network, version: 1, cascades: vec![], bucket_count: 1, mailboxes: vec![] };
+        let directory = Directory { network, version: 1, bucket_count: 1, ..Directory::default() };
         let build_node = |(index, secret)| {
             let (index, secret) = (MemberIndex(index), Arc::new(secret));
             let config = MemberConfig {

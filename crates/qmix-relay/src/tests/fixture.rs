@@ -213,7 +213,7 @@ impl Network {
             version: 0,
             cascades: vec![Cascade { id, state, parameters: Default::default(), groups }],
             bucket_count: 1,
-            mailboxes: Vec::new(),
+            ..Directory::default()
         };
         let (root, authority) = (TempDir::new().unwrap(), generate());
         let mut network =

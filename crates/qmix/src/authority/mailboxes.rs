@@ -49,6 +49,7 @@ pub fn add_mailboxes(
             acknowledgement_key: newsroom.key.acknowledgement_key,
             added_version: directory.version,
             state: MailboxState::Open,
+            seal_version: newsroom.key.seal_version,
         }
     }));
     Ok(())

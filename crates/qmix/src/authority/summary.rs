@@ -101,6 +101,7 @@ fn describe_mailbox(mailbox: &Mailbox) -> String {
     let key = NewsroomPublicKey {
         sealing_key: mailbox.sealing_key,
         acknowledgement_key: mailbox.acknowledgement_key,
+        seal_version: mailbox.seal_version,
     };
     let state = match mailbox.state {
         MailboxState::Open => "",

@@ -137,7 +137,14 @@ impl Workspace {
         );
         let (network, cascades, mailboxes) =
             (self.config.authorities.network, Vec::new(), Vec::new());
-        let directory = Directory { network, version: 1, cascades, bucket_count: 0, mailboxes };
+        let directory = Directory {
+            network,
+            version: 1,
+            cascades,
+            bucket_count: 0,
+            mailboxes,
+            ..Directory::default()
+        };
         Ok(Draft { directory, next_cascade_id: CascadeId(0) })
     }
 

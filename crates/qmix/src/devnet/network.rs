@@ -158,6 +158,7 @@ impl NetworkSpec {
                 acknowledgement_key: public_key.acknowledgement_key,
                 added_version: 0,
                 state: MailboxState::Open,
+                seal_version: public_key.seal_version,
             }
         };
         Directory {
@@ -166,6 +167,7 @@ impl NetworkSpec {
             cascades: (0..self.cascade_count).into_par_iter().map(build_cascade).collect(),
             bucket_count: self.mailbox_count.div_ceil(MAILBOXES_PER_BUCKET),
             mailboxes: (0..self.mailbox_count).into_par_iter().map(build_mailbox).collect(),
+            ..Directory::default()
         }
     }
 

@@ -19,9 +19,8 @@ fn build_directory(newsrooms: &[Newsroom]) -> Directory {
     let mut directory = Directory {
         network: Digest::default(),
         version: 1,
-        cascades: vec![],
         bucket_count: 0,
-        mailboxes: vec![],
+        ..Directory::default()
     };
     add_mailboxes(&mut directory, newsrooms, DEFAULT_BUCKET_SIZE).unwrap();
     directory

@@ -163,6 +163,7 @@ impl MockNetwork {
             acknowledgement_key: [1; 32],
             state: MailboxState::Open,
             added_version: 1,
+            seal_version: 2,
         };
         let root = TempDir::new().unwrap();
         let authorities =
@@ -176,6 +177,7 @@ impl MockNetwork {
                 cascades: vec![cascade],
                 bucket_count: 4,
                 mailboxes: vec![mailbox],
+                ..Directory::default()
             },
             config: ClientConfig::new(location, authorities),
             root,
@@ -223,6 +225,7 @@ impl MockNetwork {
             acknowledgement_key: [2; 32],
             added_version: 2,
             state: MailboxState::Open,
+            seal_version: 2,
         });
         directory
     }

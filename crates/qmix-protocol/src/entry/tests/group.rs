@@ -158,8 +158,14 @@ impl Group {
         let (groups, mailboxes) = Default::default();
         let (id, state) = (CascadeId(0), CascadeState::Active);
         let cascades = vec![Cascade { id, state, parameters: parameters.clone(), groups }];
-        let directory =
-            Arc::new(Directory { network, version: 1, cascades, bucket_count: 2, mailboxes });
+        let directory = Arc::new(Directory {
+            network,
+            version: 1,
+            cascades,
+            bucket_count: 2,
+            mailboxes,
+            ..Directory::default()
+        });
         let ledger = EntryLedger::new(MEMBER_COUNT);
         let build_node = |(index, secret)| {
             let (index, secret) = (MemberIndex(index), Arc::new(secret));

@@ -186,6 +186,7 @@ pub fn build_mailbox(mailbox: usize, added_version: u64) -> Mailbox {
         acknowledgement_key: key.acknowledgement_key,
         added_version,
         state: MailboxState::Open,
+        seal_version: 2,
     }
 }
 
@@ -241,6 +242,7 @@ impl Group {
             cascades: vec![cascade],
             bucket_count: mailbox_count.div_ceil(MAILBOXES_PER_BUCKET) as u32,
             mailboxes: (0..mailbox_count).map(|mailbox| build_mailbox(mailbox, 1)).collect(),
+            ..Directory::default()
         });
         let build_config = |(index, secret)| MemberConfig {
             signer: Signer {

@@ -145,7 +145,7 @@ fn show_file(workspace: &Workspace, path: &Path) -> Result<()> {
 fn describe_signatures(workspace: &Workspace, signed: &SignedDirectory) -> String {
     let (authorities, version) = (&workspace.config.authorities, signed.get_unverified().version);
     let (signature_count, threshold) =
-        (signed.find_signers(authorities).len(), authorities.threshold);
+        (signed.count_signers(authorities), signed.get_signing_set(authorities).threshold);
     format!(
         "version {version}, digest {}: {signature_count} of {threshold} required signatures",
         signed.compute_digest()

@@ -28,7 +28,7 @@ fn diagnose_group(modify: impl Fn(u8, &mut RelayStatus) -> bool) -> NetworkRepor
         version: 2,
         cascades: vec![Cascade { id, state, parameters: Default::default(), groups }],
         bucket_count: 1,
-        mailboxes: Vec::new(),
+        ..Directory::default()
     };
     let answers = (0..7).map(|index| {
         let (open_batch, retired_batch) = (BatchNumber(100), BatchNumber(98));
