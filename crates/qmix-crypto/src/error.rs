@@ -17,6 +17,10 @@ pub enum CryptoError {
     TipTooLong { length: usize, limit: usize },
     #[error("the mailbox public key is an X25519 point of low order")]
     InvalidMailboxKey,
+    #[error("the one-time key is a point of low order")]
+    InvalidOneTimeKey,
+    #[error("the message is not sealed to this one-time key")]
+    InvalidOneTimeMessage,
     #[error("received {key_count} coin public keys; expected {layer_count}, one per layer")]
     CoinKeyCount { key_count: usize, layer_count: usize },
 }

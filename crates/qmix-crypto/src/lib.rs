@@ -15,6 +15,7 @@ mod layer_key;
 mod layout;
 mod mailbox;
 mod merkle;
+mod one_time;
 mod peel;
 mod secret;
 mod wrap;
@@ -34,6 +35,7 @@ pub use mailbox::{
     open_parts, seal_cover, seal_part, seal_tip, seal_tip_v2,
 };
 pub use merkle::{MerkleProof, MerkleTree};
+pub use one_time::{OneTimePublicKey, OneTimeSecret};
 pub use peel::{Peeled, Peeler, gather_chunks, peel_layers, peel_packet, sort_packets};
 pub use wrap::wrap_packets;
 pub use x25519::get_x25519_backend_name;

@@ -104,8 +104,6 @@ fn main() -> Result<()> {
         Some(path) => {
             let config = RelayConfig::load(path)?;
             let environment = Environment {
-                // The other members exist only in the directory.
-                is_link_open: Arc::new(|_| false),
                 build_member: Arc::new(move |_, _| arguments.build_member()),
                 ..Environment::new(&config)
             };

@@ -15,10 +15,11 @@ mod transport;
 
 pub use config::{RelayConfig, identity_file};
 pub use https::gateway;
-pub use relay::environment::{Direction, Environment};
+pub use relay::environment::Environment;
 pub use relay::handle::{MemberHandle, RelayHandle};
 pub use relay::{Relay, build_router, run_relay};
 pub use runtime::process;
+pub use supervisor::capacity;
 
 #[cfg(test)]
 mod tests;

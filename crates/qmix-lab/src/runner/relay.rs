@@ -14,10 +14,12 @@ use axum::Router;
 use axum::extract::Request;
 use axum::middleware::{self, Next};
 use qmix::devnet::process::ChildArguments;
+use qmix::devnet::{RelayFile, emulate_links};
+use qmix_netem::{Direction, Emulator};
 use qmix_protocol::driver::Event;
 use qmix_protocol::{BatchNumber, MemberIndex};
 use qmix_relay::storage::Volume;
-use qmix_relay::{Direction, Environment, RelayHandle};
+use qmix_relay::{Environment, RelayHandle};
 use serde::{Deserialize, Serialize};
 
 use super::clock::get_monotonic_seconds;
@@ -77,7 +79,7 @@ struct LabHooks {
 }
 
 pub fn run_relay(arguments: &ChildArguments) -> Result<()> {
-    let config = arguments.attach_to_parent()?;
+    let RelayFile { config, link_delay } = arguments.attach_to_parent()?;
     let production = Environment::new(&config);
     let hooks = Arc::new(LabHooks {
         byzantine: Controller::new(),
@@ -95,7 +97,10 @@ pub fn run_relay(arguments: &ChildArguments) -> Result<()> {
         controls.map_while(Result::ok).for_each(|control| control_hooks.handle_control(control));
     });
     std::thread::spawn(move || sample_hooks.send_samples());
-    qmix_relay::run_relay(hooks.build_environment(production), config)
+    let environment = hooks.build_environment(production);
+    let emulator = Emulator::new(link_delay.unwrap_or_default())
+        .with_filter(move |direction| hooks.is_link_open(direction));
+    qmix_relay::run_relay(emulate_links(environment, emulator), config)
 }
 
 fn send_notice(notice: &Notice) {
@@ -181,10 +186,9 @@ impl LabHooks {
 
 impl LabHooks {
     fn build_environment(self: &Arc<Self>, production: Environment) -> Environment {
-        let [links, member, router] = [self; 3].map(Arc::clone);
+        let [member, router] = [self; 2].map(Arc::clone);
         Environment {
             volume: self.clone(),
-            is_link_open: Arc::new(move |direction| links.is_link_open(direction)),
             build_member: Arc::new(move |inner, config| {
                 member.byzantine.wrap_member(inner, config)
             }),
@@ -194,6 +198,7 @@ impl LabHooks {
                 let monotonic_seconds = get_monotonic_seconds();
                 send_notice(&Notice::Event { monotonic_seconds, event: event.clone() });
             }),
+            ..production
         }
     }
 

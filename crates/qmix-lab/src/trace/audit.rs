@@ -18,6 +18,7 @@ use serde::Serialize;
 
 use super::disks::{Disks, iter_layer_seeds};
 use super::experiment::{Run, SOURCE_ADDRESS, TIP_MARKER};
+use super::link_keys::LinkExposure;
 use super::memory::MemoryExposure;
 use super::recorder::Record;
 
@@ -39,6 +40,7 @@ pub struct Audit {
     /// The control for `after_epoch`.
     during_epoch: Exposure,
     after_epoch: Exposure,
+    links: Option<LinkExposure>,
     /// Seeds and contributions that a member stored or received without being a holder.
     misdirected_secret_count: usize,
     /// The control for `misdirected_secret_count`: those that holders received.
@@ -127,6 +129,7 @@ pub(super) fn audit_run(spec: &NetworkSpec, run: &Run) -> Result<Audit> {
     Ok(Audit {
         during_epoch: measure_exposure(spec, run, &run.open_disks, run.open_memory),
         after_epoch: measure_exposure(spec, run, &run.closed_disks, run.closed_memory),
+        links: run.links,
         misdirected_secret_count,
         received_secret_count,
         search: patterns.search_files(&run.network_root, &run.times)?,
@@ -207,7 +210,9 @@ impl Audit {
             ("search.time_count", self.search.time_count, 0..=MAX_TIME_COUNT),
             ("max_log_line_count", self.max_log_line_count, 1..=max_line_count),
         ];
-        let failures = checks.into_iter().filter(|(_, value, range)| !range.contains(value));
+        let checks =
+            checks.into_iter().chain(self.links.into_iter().flat_map(LinkExposure::list_checks));
+        let failures = checks.filter(|(_, value, range)| !range.contains(value));
         let failures =
             failures.map(|(name, value, range)| format!("{name} is {value}; expected {range:?}"));
         failures
@@ -230,6 +235,15 @@ impl fmt::Display for Audit {
                 formatter,
                 "all disks {name} the epoch: {layer_key_count} layer keys, {opened_packet_count} packets opened; \
                  memory: {memory}"
+            )?;
+        }
+        if let Some(LinkExposure { sealed_count, opened_count, control_opened_count, .. }) =
+            self.links
+        {
+            writeln!(
+                formatter,
+                "{sealed_count} recorded messages with secrets: the relays' memory opens \
+                 {opened_count}; that of a relay which keeps its keys (control) {control_opened_count}"
             )?;
         }
         let SearchResult { file_count, byte_count, findings, time_count } = &self.search;

@@ -17,6 +17,7 @@ use qmix_protocol::{CascadeId, Epoch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::disks::Disks;
+use super::link_keys::{CONTROL_RELAY, LinkExposure, search_link_keys};
 use super::memory::{MemoryExposure, search_memory};
 use super::recorder::{Recording, get_unix_time};
 
@@ -54,6 +55,7 @@ pub(super) struct Run {
     /// After it closed.
     pub closed_disks: Disks,
     pub closed_memory: Option<MemoryExposure>,
+    pub links: Option<LinkExposure>,
     /// From the first submission to the last delivery, as Unix times in microseconds.
     pub times: Range<u64>,
     /// The most lines that a relay logged in that time.
@@ -105,6 +107,7 @@ pub(super) async fn run_experiment(spec: &NetworkSpec, root: &Path, tip_count: u
         |memory| memory.is_none_or(|memory| memory.get_counts() == [0; 3]),
     )
     .await?;
+    let links = search_link_keys(&devnet.processes, &recording)?;
     save_monitoring_pages(&devnet, &network_root).await?;
     devnet.processes.iter_mut().try_for_each(RelayProcess::check_running)?;
     Ok(Run {
@@ -116,6 +119,7 @@ pub(super) async fn run_experiment(spec: &NetworkSpec, root: &Path, tip_count: u
         open_memory,
         closed_disks,
         closed_memory,
+        links,
         times,
         max_log_line_count,
     })
@@ -130,6 +134,7 @@ async fn start_network(spec: &NetworkSpec, root: &Path, recording: &Recording) -
     let client_config = spec.write_files(root, &addresses, &spec.list_relays())?;
     let spawn = |relay| {
         RelayProcess::spawn(&["recorded-relay"], root, relay, |command| {
+            command.args((relay == CONTROL_RELAY).then_some("--keep-link-keys"));
             // The search of the logs covers the most verbose level.
             command.arg("--recording").arg(&recording.0).env("QMIX_LOG", "qmix=trace")
         })

@@ -73,7 +73,7 @@ pub(super) fn search_memory(
 }
 
 /// Returns the index of each pattern in the writable memory of the child process `pid`.
-fn search_process(pid: u32, searcher: &AhoCorasick) -> ProcResult<Vec<usize>> {
+pub(super) fn search_process(pid: u32, searcher: &AhoCorasick) -> ProcResult<Vec<usize>> {
     let process = Process::new(pid.cast_signed())?;
     let (memory, mut indexes) = (process.mem()?, Vec::new());
     for map in process.maps()?.iter().filter(|map| map.perms.contains(MMPermissions::WRITE)) {

@@ -6,6 +6,7 @@ pub mod chance;
 mod disks;
 mod evidence;
 mod experiment;
+mod link_keys;
 mod memory;
 pub mod recorder;
 pub mod repeated_sender;

@@ -17,12 +17,17 @@ use qmix_protocol::transfer::{self, ObjectId, Part};
 use qmix_protocol::{Action, Input, Message, Peer, Time};
 use qmix_relay::Environment;
 
+use super::link_keys::record_link_keys;
+
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     child: ChildArguments,
     #[arg(long, value_name = "DIR")]
     recording: PathBuf,
+    /// Keeps the one-time keys of links in memory, as a control.
+    #[arg(long)]
+    keep_link_keys: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -59,11 +64,13 @@ pub(super) fn get_unix_time() -> u64 {
 }
 
 pub fn run_relay(arguments: Arguments) -> Result<()> {
-    let config = arguments.child.attach_to_parent()?;
+    let config = arguments.child.attach_to_parent()?.config;
     let recording = Recording(arguments.recording);
+    let environment =
+        record_link_keys(Environment::new(&config), &recording, arguments.keep_link_keys)?;
     let environment = Environment {
         build_member: Arc::new(move |member, config| recording.wrap_member(member, config)),
-        ..Environment::new(&config)
+        ..environment
     };
     qmix_relay::run_relay(environment, config)
 }

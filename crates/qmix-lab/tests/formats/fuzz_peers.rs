@@ -1,26 +1,24 @@
 //! Mutants of what a relay reads from its peer port: the certificate, the hello and the frames.
 
-use std::io;
 use std::sync::Arc;
 
 use qmix::devnet::RelayId;
-use qmix_client::tls::{build_client_config, extract_signing_key, get_provider, get_server_name};
+use qmix_client::tls::{build_client_config, extract_signing_key, get_provider};
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_protocol::health::Heartbeat;
 use qmix_protocol::{CascadeId, Message};
+use quinn::crypto::rustls::QuicClientConfig;
+use quinn::{ClientConfig, Endpoint};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 
 use crate::mutation::{Mutator, count_panics, scale_rounds};
 use crate::samples::{ENTRY_RELAY, Network, TIMEOUT, build_spec};
 
-/// Cascade 0 and the control class.
-const HELLO: [u8; 5] = [0; 5];
+/// Cascade 0.
+const HELLO: [u8; 4] = [0; 4];
 
 fn build_certified_key(relay: RelayId) -> CertifiedKey {
     let key = PrivatePkcs8KeyDer::from(build_spec().derive_identity(relay).to_pkcs8_der().to_vec());
@@ -33,18 +31,27 @@ fn build_certified_key(relay: RelayId) -> CertifiedKey {
 async fn send_bytes(relay: &RelayDescriptor, key: CertifiedKey, bytes: &[u8]) -> bool {
     let mut config = build_client_config(relay.identity.signing_key);
     config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(key));
-    config.alpn_protocols = vec![b"qmix-peer/3".into()];
-    let stream = TcpStream::connect(&relay.peer_address).await.unwrap();
-    stream.set_nodelay(true).unwrap();
-    let (connector, mut reply) = (TlsConnector::from(Arc::new(config)), Vec::new());
+    config.alpn_protocols = vec![b"qmix-peer/4".into()];
+    let config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(config).unwrap()));
+    let endpoint = Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut is_accepted = false;
     let exchange = async {
-        let mut stream = connector.connect(get_server_name(), stream).await?;
-        stream.write_all(bytes).await?;
-        stream.shutdown().await?;
-        stream.read_to_end(&mut reply).await
+        let address = relay.peer_address.parse()?;
+        let connection = endpoint.connect_with(config, address, "qmix.invalid")?.await?;
+        let (mut writer, mut reader) = connection.open_bi().await?;
+        let (hello, frames) = bytes.split_at(HELLO.len().min(bytes.len()));
+        writer.write_all(hello).await?;
+        if hello.len() < HELLO.len() {
+            writer.finish()?;
+        }
+        reader.read_exact(&mut [0; 32]).await?;
+        is_accepted = true;
+        writer.write_all(frames).await?;
+        writer.finish()?;
+        anyhow::Ok(connection.closed().await)
     };
-    let _: io::Result<_> = timeout(TIMEOUT, exchange).await.expect("the connection stays open");
-    reply == [1]
+    let _ = timeout(TIMEOUT, exchange).await.expect("the connection stays open");
+    is_accepted
 }
 
 // The runtime has one thread, on which `count_panics` observes the relay's tasks.
@@ -56,10 +63,10 @@ async fn relay_accepts_only_a_valid_certificate_and_hello_and_survives_mutated_f
     let config = relay.get_handle().get_member(CascadeId(0)).unwrap().config.clone();
     let [receiver, sender] = [0, 1].map(|member| &config.directory.cascades[0].groups[0][member]);
     let key = build_certified_key(RelayId { member: 1, ..ENTRY_RELAY });
-    let frames = encode(&encode(&Message::Heartbeat(Heartbeat::default()))).repeat(2);
+    let frames = encode(&(false, encode(&Message::Heartbeat(Heartbeat::default())))).repeat(2);
     for round in scale_rounds(200) {
         let hello = mutator.mutate_bytes(&HELLO);
-        let is_valid = matches!(hello[..], [0, 0, 0, 0, 0 | 1, ..]);
+        let is_valid = hello.starts_with(&HELLO);
         assert_eq!(send_bytes(receiver, key.clone(), &hello).await, is_valid, "{hello:?}");
 
         let mut mutant = key.clone();

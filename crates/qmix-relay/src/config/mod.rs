@@ -2,7 +2,6 @@
 
 pub mod identity_file;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -38,19 +37,6 @@ pub struct RelayConfig {
     /// The directory's location and the keys that sign it, as in `client.toml`.
     pub network: ClientConfig,
     pub archive: Option<ArchiveConfig>,
-    pub link_delay: Option<LinkDelayConfig>,
-}
-
-/// Slows the messages that this relay sends to other relays, for development networks only.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct LinkDelayConfig {
-    /// Upper bound of a random addition to each delay.
-    pub jitter_ms: u32,
-    /// Cap on the relay's traffic with all other relays, in each direction.
-    pub bandwidth_mbit: Option<NonZeroU32>,
-    /// The one-way delay to each relay, by its name in the directory. The default is 0.
-    pub delay_ms: BTreeMap<String, u32>,
 }
 
 fn get_default_bandwidth() -> NonZeroU32 {
@@ -59,16 +45,20 @@ fn get_default_bandwidth() -> NonZeroU32 {
 
 impl RelayConfig {
     pub fn load(path: &Path) -> Result<Self> {
-        let mut config: Self = read_toml(path)?;
+        read_toml::<Self>(path)?.resolve_paths(path)
+    }
+
+    /// `path` is the file that holds this configuration.
+    pub fn resolve_paths(mut self, path: &Path) -> Result<Self> {
         let base_directory = get_parent_directory(path);
-        config.network.cache.get_or_insert_with(|| config.data_directory.join("directory"));
-        config.network = config.network.resolve(path)?;
-        config.identity_key_file = base_directory.join(&config.identity_key_file);
-        config.data_directory = base_directory.join(&config.data_directory);
-        if let Some(archive) = &mut config.archive {
+        self.network.cache.get_or_insert_with(|| self.data_directory.join("directory"));
+        self.network = self.network.resolve(path)?;
+        self.identity_key_file = base_directory.join(&self.identity_key_file);
+        self.data_directory = base_directory.join(&self.data_directory);
+        if let Some(archive) = &mut self.archive {
             archive.resolve_location(base_directory);
         }
-        Ok(config)
+        Ok(self)
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -1,4 +1,5 @@
-//! Listening sockets and TLS, shared by the HTTPS port and the peer port.
+//! Sockets and TLS for the HTTPS port and the peer port.
 
 pub(crate) mod listener;
 pub(crate) mod tls;
+pub(crate) mod udp;

@@ -13,16 +13,15 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{NoClientAuth, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
-    DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
+    ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
     SignatureScheme,
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zeroize::Zeroizing;
 
 use crate::https::handshake::PublicAcceptor;
 
 /// The ALPN name of the protocol between relays, with its version.
-const PEER_PROTOCOL: &[u8] = b"qmix-peer/3";
+pub const PEER_PROTOCOL: &[u8] = b"qmix-peer/4";
 
 /// A certificate for the relay's Ed25519 identity key.
 #[derive(Clone)]
@@ -52,18 +51,18 @@ impl TlsIdentity {
     }
 
     /// Accepts any client that proves an Ed25519 key. The caller looks that key up.
-    pub fn build_peer_acceptor(&self) -> TlsAcceptor {
+    pub fn build_peer_server_config(&self) -> ServerConfig {
         let mut config = self.build_server_config(Arc::new(KeyPossessionVerifier));
         config.alpn_protocols = vec![PEER_PROTOCOL.into()];
-        Arc::new(config).into()
+        config
     }
 
     /// Accepts only a server with `signing_key`.
-    pub fn build_peer_connector(&self, signing_key: [u8; 32]) -> TlsConnector {
+    pub fn build_peer_client_config(&self, signing_key: [u8; 32]) -> ClientConfig {
         let mut config = build_client_config(signing_key);
         config.client_auth_cert_resolver = self.0.clone();
         config.alpn_protocols = vec![PEER_PROTOCOL.into()];
-        Arc::new(config).into()
+        config
     }
 
     fn build_server_config(&self, verifier: Arc<dyn ClientCertVerifier>) -> ServerConfig {

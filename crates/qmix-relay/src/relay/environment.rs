@@ -1,14 +1,21 @@
 //! The dependencies of a relay, which the program that runs it supplies.
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
+use qmix_crypto::{OneTimePublicKey, OneTimeSecret};
 use qmix_protocol::CascadeId;
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::driver::{Event, StateMachine};
 use qmix_protocol::member::Member;
+use quinn::AsyncUdpSocket;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 
 use crate::monitoring::log::log_event;
+use crate::net::udp::bind_socket;
 use crate::storage::{LocalVolume, Volume};
 use crate::{RelayConfig, RelayHandle, build_router};
 
@@ -18,17 +25,17 @@ pub type MemberFactory = dyn Fn(Box<Member>, &MemberConfig) -> Box<dyn StateMach
 pub type RouterFactory = dyn Fn(&RelayHandle) -> Router + Send + Sync;
 /// Receives each event once the records before it are durable. It must not block.
 pub type EventSink = dyn Fn(CascadeId, &Event) + Send + Sync;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    Inbound,
-    Outbound,
-}
+/// Binds the socket of the connection to the named relay, or else that of the peer port.
+pub type SocketFactory =
+    dyn Fn(SocketAddr, Option<&str>) -> io::Result<Arc<dyn AsyncUdpSocket>> + Send + Sync;
+/// Returns a new key that seals one message to the given recipient, or else receives one.
+pub type KeyGenerator = dyn Fn(Option<OneTimePublicKey>) -> OneTimeSecret + Send + Sync;
 
 #[derive(Clone)]
 pub struct Environment {
     pub volume: Arc<dyn Volume>,
-    pub is_link_open: Arc<dyn Fn(Direction) -> bool + Send + Sync>,
+    pub bind_socket: Arc<SocketFactory>,
+    pub generate_key: Arc<KeyGenerator>,
     pub build_member: Arc<MemberFactory>,
     pub build_router: Arc<RouterFactory>,
     pub report_event: Arc<EventSink>,
@@ -39,7 +46,9 @@ impl Environment {
     pub fn new(config: &RelayConfig) -> Self {
         Self {
             volume: Arc::new(LocalVolume(config.data_directory.clone())),
-            is_link_open: Arc::new(|_| true),
+            bind_socket: Arc::new(|address, _| bind_socket(address)),
+            // A generator in this process would keep the state from which an erased key came.
+            generate_key: Arc::new(|_| OneTimeSecret::generate(&mut OsRng.unwrap_err())),
             build_member: Arc::new(|member, _| member),
             build_router: Arc::new(build_router),
             report_event: Arc::new(log_event),

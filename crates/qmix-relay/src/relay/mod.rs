@@ -13,6 +13,7 @@ use axum::Router;
 use qmix_client::directory::{DirectoryLoader, LoadError};
 use qmix_protocol::directory::Directory;
 use tokio::sync::watch;
+use tokio_util::sync::DropGuard;
 
 use crate::config::RelayConfig;
 use crate::gossip::{self, Gossip};
@@ -26,12 +27,14 @@ use crate::runtime::scope::Scope;
 use crate::storage::Disk;
 use crate::supervisor::Supervisor;
 use crate::supervisor::invalid_state::NoPeerQuorum;
-use crate::transport::{Shaper, serve_peers};
+use crate::transport::{Uplink, open_server_endpoint, serve_peers};
 use crate::{Environment, RelayHandle, buckets, gateway, monitoring};
 
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Every acknowledged write is durable, so a process need not wait longer for its threads.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time to tell the peers that their connections have ended.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
 /// More threads for network I/O only add wake-ups.
 const MAX_IO_THREAD_COUNT: usize = 8;
 
@@ -40,6 +43,8 @@ pub struct Relay {
     scope: Scope,
     handle: RelayHandle,
     supervisor: Supervisor,
+    peer_endpoint: quinn::Endpoint,
+    _scope_guard: DropGuard,
 }
 
 impl Relay {
@@ -51,13 +56,16 @@ impl Relay {
             environment,
             metrics: Arc::default(),
             tls: TlsIdentity::new(&identity)?,
-            shaper: Shaper::new(config.link_delay.clone().unwrap_or_default()),
+            uplink: Uplink::new(config.bandwidth_mbit),
         });
-        let bind = |name, address| {
-            bind_listener(address).with_context(|| format!("cannot listen on {name} {address}"))
-        };
-        let peer_listener = bind("peer_listen_address", config.peer_listen_address)?;
-        let public_listener = bind("public_listen_address", config.public_listen_address)?;
+        let scope = Scope::create_root();
+        let scope_guard = scope.cancel_on_drop();
+        let (peer_address, public_address) =
+            (config.peer_listen_address, config.public_listen_address);
+        let peer_endpoint = open_server_endpoint(&scope, &services, &identity, peer_address)
+            .with_context(|| format!("cannot listen on peer_listen_address {peer_address}"))?;
+        let public_listener = bind_listener(public_address)
+            .with_context(|| format!("cannot listen on public_listen_address {public_address}"))?;
         let limits = ServerLimits::new(raise_file_limit()?);
 
         let loader = DirectoryLoader::new(config.network.clone());
@@ -71,7 +79,6 @@ impl Relay {
             directory: directory_receiver,
             services: services.clone(),
         };
-        let scope = Scope::create_root();
         let supervisor = Supervisor {
             scope: scope.clone(),
             services: services.clone(),
@@ -81,7 +88,8 @@ impl Relay {
             directory,
             members,
         };
-        let mut relay = Self { scope, handle, supervisor };
+        let mut relay =
+            Self { scope, handle, supervisor, peer_endpoint, _scope_guard: scope_guard };
         match relay.supervisor.update_members().await {
             // The supervisor logs this error, and retries until the member can recover.
             Err(error) if error.is::<NoPeerQuorum>() => {}
@@ -97,8 +105,7 @@ impl Relay {
         scope.spawn_task(server.serve_clients(public_listener));
         scope.spawn_task(gossip.run_exchanges());
         let find_transport = move |cascade| Some(handle.get_member(cascade)?.transport.clone());
-        let acceptor = services.tls.build_peer_acceptor();
-        scope.spawn_task(serve_peers(peer_listener, acceptor, find_transport));
+        scope.spawn_task(serve_peers(scope.clone(), relay.peer_endpoint.clone(), find_transport));
         let handle = relay.get_handle();
         scope.spawn_task(async move {
             loop {
@@ -126,6 +133,8 @@ impl Relay {
             never = self.supervisor.follow_directory() => match never {},
         };
         let stop = async {
+            self.peer_endpoint.close(0u32.into(), b"the relay is stopping");
+            let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.peer_endpoint.wait_idle()).await;
             self.scope.stop().await;
             self.supervisor.stop_members().await;
         };
@@ -137,12 +146,6 @@ impl Relay {
             tracing::warn!("some threads did not stop within {SHUTDOWN_TIMEOUT:?}");
         }
         Ok(())
-    }
-}
-
-impl Drop for Relay {
-    fn drop(&mut self) {
-        self.scope.cancel();
     }
 }
 

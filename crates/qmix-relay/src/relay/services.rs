@@ -6,12 +6,12 @@ use crate::Environment;
 use crate::monitoring::metrics::Metrics;
 use crate::net::tls::TlsIdentity;
 use crate::storage::Disk;
-use crate::transport::Shaper;
+use crate::transport::Uplink;
 
 pub struct Services {
     pub environment: Environment,
     pub disk: Disk,
     pub metrics: Arc<Metrics>,
     pub tls: TlsIdentity,
-    pub shaper: Shaper,
+    pub uplink: Uplink,
 }

@@ -5,11 +5,11 @@ use std::thread;
 
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 /// A panic in any task of a scope or its children marks all of them as failed.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Scope {
     runtime: Handle,
     tracker: TaskTracker,
@@ -85,8 +85,8 @@ impl Scope {
         self.cancellation.is_cancelled()
     }
 
-    pub fn cancel(&self) {
-        self.cancellation.cancel();
+    pub fn cancel_on_drop(&self) -> DropGuard {
+        self.cancellation.clone().drop_guard()
     }
 
     pub async fn wait_for_failure(&self) {
@@ -95,7 +95,7 @@ impl Scope {
 
     /// Cancels the scope and waits for its tasks and threads.
     pub async fn stop(&self) {
-        self.cancel();
+        self.cancellation.cancel();
         self.tracker.close();
         self.tracker.wait().await;
     }

@@ -19,9 +19,10 @@ const SAMPLE_RUN_COUNT: usize = 5;
 const HASHES_PER_TRANSFER: f64 = 25.0;
 
 /// The CPU seconds of two operations on one packet.
-struct PacketCosts {
-    peel_seconds: f64,
-    hash_seconds: f64,
+#[derive(Clone, Copy, Debug)]
+pub struct PacketCosts {
+    pub peel_seconds: f64,
+    pub hash_seconds: f64,
 }
 
 /// Uses the thread's own CPU time, which other processes do not lengthen.
@@ -80,6 +81,15 @@ impl Workload {
     /// Takes a few milliseconds.
     pub fn measure_capacity(&self, bandwidth_mbit: NonZeroU32, thread_count: usize) -> u32 {
         let costs = measure_costs(self.layout, self.packet_length);
+        self.compute_capacity(costs, bandwidth_mbit, thread_count)
+    }
+
+    pub fn compute_capacity(
+        &self,
+        costs: PacketCosts,
+        bandwidth_mbit: NonZeroU32,
+        thread_count: usize,
+    ) -> u32 {
         let cpu_seconds = self.layer_count * costs.peel_seconds
             + self.copy_count * HASHES_PER_TRANSFER * costs.hash_seconds;
         let megabits = 8e-6 * self.copy_count * self.packet_length as f64;

@@ -1,6 +1,6 @@
 //! Starts and stops members as the directory changes.
 
-mod capacity;
+pub mod capacity;
 pub(crate) mod invalid_state;
 
 use std::collections::BTreeMap;

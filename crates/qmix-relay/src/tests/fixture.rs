@@ -1,7 +1,7 @@
 //! A signed directory, relays in this process, and a state machine that the test controls.
 
 use std::io;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -16,6 +16,7 @@ use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::directory::RELAY_VERSION_PATH;
 use qmix_client::files::write_public_file;
 use qmix_crypto::{Digest, IdentitySecret};
+use qmix_netem::{Emulator, LinkSettings};
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::directory::{
     Authorities, Cascade, CascadeState, Directory, RelayDescriptor, SignedDirectory,
@@ -47,6 +48,10 @@ pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) 
 pub fn get_peer(index: usize) -> Peer {
     let (group, member) = (index / GROUP_SIZE, index % GROUP_SIZE);
     Peer { group: GroupIndex(group as u8), member: MemberIndex(member as u8) }
+}
+
+pub fn send_to(index: usize, message: Message) -> Action {
+    Action::Send { to: get_peer(index), message }
 }
 
 /// Returns a control message, or a bulk message of `bulk_bytes`, that carries `sequence_number`.
@@ -145,11 +150,20 @@ impl Probe {
         }))
     }
 
-    fn build_environment(self: &Arc<Self>) -> Environment {
+    fn build_environment(
+        self: &Arc<Self>,
+        production: Environment,
+        settings: LinkSettings,
+    ) -> Environment {
         let [links, member, router, events] = [self; 4].map(Arc::clone);
+        let emulator = Emulator::new(settings)
+            .with_filter(move |_| !links.is_partitioned.load(Ordering::SeqCst));
         Environment {
             volume: self.clone(),
-            is_link_open: Arc::new(move |_| !links.is_partitioned.load(Ordering::SeqCst)),
+            bind_socket: Arc::new(move |address, name| {
+                Ok(emulator.wrap_socket((production.bind_socket)(address, name)?, name))
+            }),
+            generate_key: production.generate_key,
             build_member: Arc::new(move |inner, _| Box::new(ProbeMember(member.clone(), inner))),
             build_router: Arc::new(move |relay| router.clone().build_router(relay)),
             report_event: Arc::new(move |_, event| events.events.lock().push(event.clone())),
@@ -190,21 +204,33 @@ fn reserve_port() -> (socket2::Socket, String) {
     (socket, address.to_string())
 }
 
+/// Reserves a UDP port by binding the TCP port of the same number. It is below the range from which
+/// outgoing connections take their ports.
+fn reserve_peer_port() -> (socket2::Socket, String) {
+    loop {
+        let address = format!("127.0.0.1:{}", rand::random_range(2048..8192));
+        if let Ok(listener) = TcpListener::bind(&address)
+            && UdpSocket::bind(&address).is_ok()
+        {
+            return (listener.into(), address);
+        }
+    }
+}
+
 impl Network {
     pub fn new() -> Self {
         let generate = || IdentitySecret::generate(&mut rand::rng());
         let identities: Vec<_> = (0..GROUP_COUNT * GROUP_SIZE).map(|_| generate()).collect();
         let mut reservations = Vec::new();
-        let mut reserve_address = || {
-            let (socket, address) = reserve_port();
+        let mut reserve_address = |(socket, address)| {
             reservations.push(socket);
             address
         };
         let relays = identities.iter().enumerate().map(|(index, identity)| RelayDescriptor {
             name: format!("relay-{index}"),
             identity: identity.get_public(),
-            peer_address: reserve_address(),
-            public_address: reserve_address(),
+            peer_address: reserve_address(reserve_peer_port()),
+            public_address: reserve_address(reserve_port()),
         });
         let groups = relays.collect::<Vec<_>>().chunks(GROUP_SIZE).map(<[_]>::to_vec).collect();
         let (id, state) = (CascadeId(0), CascadeState::Active);
@@ -252,12 +278,11 @@ impl Network {
             network: ClientConfig::new(location, authorities),
             retention_hours: None,
             archive: None,
-            link_delay: None,
         }
     }
 
     pub async fn start_relay(&self, index: usize) -> (Relay, Arc<Probe>) {
-        start_probed_relay(self.build_config(index)).await
+        start_probed_relay(self.build_config(index), LinkSettings::default()).await
     }
 
     /// Starts relays 0 and 1, and waits until each can send to the other.
@@ -269,9 +294,10 @@ impl Network {
     }
 }
 
-pub async fn start_probed_relay(config: RelayConfig) -> (Relay, Arc<Probe>) {
+pub async fn start_probed_relay(config: RelayConfig, links: LinkSettings) -> (Relay, Arc<Probe>) {
     let probe = Arc::<Probe>::default();
-    (Relay::start(probe.build_environment(), config).await.unwrap(), probe)
+    let environment = probe.build_environment(Environment::new(&config), links);
+    (Relay::start(environment, config).await.unwrap(), probe)
 }
 
 pub async fn stop_relay(relay: Relay) {

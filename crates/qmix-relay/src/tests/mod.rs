@@ -5,6 +5,8 @@ mod fixture;
 mod gossip;
 mod monitoring;
 mod overload;
+mod peer;
+mod peer_port;
 mod server;
 mod supervisor;
 mod timestamps;

@@ -1,155 +1,174 @@
 //! The connections on which a member receives messages.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use qmix_client::tls::extract_signing_key;
 use qmix_protocol::{CascadeId, Message};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinHandle;
+use quinn::{Connection, Endpoint, Incoming, RecvStream, SendStream};
+use rustls::pki_types::CertificateDer;
+use tokio::io::AsyncReadExt;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::wire::{
-    ACCEPTED, Class, HANDSHAKE_TIMEOUT, HELLO_BYTES, Hello, LENGTH_PREFIX_BYTES, MAX_POOL_SIZE,
-    configure_socket,
-};
+use super::endpoint::WINDOW_BYTES;
+use super::wire::{Class, FrameHeader, build_invalid_data_error, decode_body, read_array};
 use super::{Link, Transport};
-use crate::Direction;
-use crate::net::listener::accept_connections;
+use crate::runtime::scope::Scope;
 
-/// Enough for the pools of all peers to connect at once.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A further handshake ends the oldest, so that idle clients cannot lock out peers.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
-/// The time for a frame's body, and the longest silence on a control connection.
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
-/// rustls reads 4 KiB at a time, so this buffer saves most system calls.
-const READ_BUFFER_BYTES: usize = 64 << 10;
+/// A further handshake starts only after its client has shown that its address is not forged.
+const MAX_UNVALIDATED_HANDSHAKE_COUNT: usize = 64;
+/// The bulk messages that one peer may have in flight.
+const MAX_BULK_STREAM_COUNT: u32 = 2048;
 /// The memory that a queued message takes beyond its encoding.
 const MESSAGE_OVERHEAD_BYTES: usize = size_of::<Message>();
 
-type PeerStream = TlsStream<BufReader<TcpStream>>;
-
 /// Accepts connections from the peers of every cascade that `find_transport` knows.
 pub async fn serve_peers(
-    listener: TcpListener,
-    acceptor: TlsAcceptor,
+    scope: Scope,
+    endpoint: Endpoint,
     find_transport: impl Fn(CascadeId) -> Option<Arc<Transport>> + Clone + Send + Sync + 'static,
 ) {
-    if let Err(error) = qmix_client::connection::enlarge_receive_buffer(&listener) {
-        tracing::warn!("cannot set the receive buffer for peers: {error}");
-    }
-    let serve = |stream, _| {
-        let (acceptor, find_transport) = (acceptor.clone(), find_transport.clone());
-        async move {
-            // The port is public, so a failure may concern a client and is not logged.
-            let _ = timeout(HANDSHAKE_TIMEOUT, accept_peer(stream, acceptor, find_transport)).await;
+    let mut handshakes = VecDeque::<AbortOnDropHandle<_>>::new();
+    while let Some(incoming) = endpoint.accept().await {
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if handshakes.len() >= MAX_UNVALIDATED_HANDSHAKE_COUNT && incoming.may_retry() {
+            incoming.retry().expect("may_retry returned true");
+            continue;
         }
-    };
-    accept_connections(listener, MAX_HANDSHAKE_COUNT, serve).await;
+        if handshakes.len() >= MAX_HANDSHAKE_COUNT {
+            handshakes.pop_front();
+        }
+        // The port is public, so a failure may concern a client and is not logged.
+        let handshake = timeout(HANDSHAKE_TIMEOUT, accept_peer(incoming, find_transport.clone()));
+        handshakes
+            .push_back(AbortOnDropHandle::new(scope.spawn_task(async { _ = handshake.await })));
+    }
 }
 
 async fn accept_peer(
-    stream: TcpStream,
-    acceptor: TlsAcceptor,
+    incoming: Incoming,
     find_transport: impl Fn(CascadeId) -> Option<Arc<Transport>>,
 ) -> Option<()> {
-    let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-    let mut stream = acceptor.accept(stream).await.ok()?;
-    // rustls checks the protocol version only if the client names one.
-    stream.get_ref().1.alpn_protocol()?;
-    let signing_key = extract_signing_key(stream.get_ref().1.peer_certificates()?.first()?).ok()?;
-    let mut hello = [0; HELLO_BYTES];
-    stream.read_exact(&mut hello).await.ok()?;
-    let Hello { cascade, class } = borsh::from_slice(&hello).ok()?;
+    let connection = incoming.await.ok()?;
+    let certificates = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
+    let signing_key = extract_signing_key(certificates.first()?).ok()?;
+    let (keys, mut frames) = connection.accept_bi().await.ok()?;
+    let cascade = CascadeId(u32::from_le_bytes(read_array(&mut frames).await.ok()?));
     let transport = find_transport(cascade)?;
     let link = transport.links.values().find(|link| link.signing_key == signing_key)?;
-    link.check_open(Direction::Inbound).ok()?;
-    configure_socket(stream.get_ref().0.get_ref(), class).ok()?;
-    link.start_reader(stream, class);
+    connection.set_receive_window(WINDOW_BYTES.into());
+    connection.set_max_concurrent_uni_streams(MAX_BULK_STREAM_COUNT.into());
+    link.start_reader(connection, keys, frames);
     Some(())
 }
 
+struct Frame {
+    is_sealed: bool,
+    body: Vec<u8>,
+    permit: OwnedSemaphorePermit,
+}
+
 impl Link {
-    /// Closes the peer's oldest connection of `class` if it has too many.
-    fn start_reader(self: &Arc<Self>, mut stream: PeerStream, class: Class) {
-        let readers = &mut self.readers.lock()[class as usize];
-        readers.retain(|reader| !reader.is_finished());
-        let max_count = if class == Class::Control { 1 } else { MAX_POOL_SIZE };
-        let replaced = if readers.len() >= max_count { readers.pop_front() } else { None };
-        replaced.iter().for_each(JoinHandle::abort);
-        let link = self.clone();
-        readers.push_back(self.scope.spawn_task(async move {
+    /// Closes the peer's previous connection.
+    fn start_reader(
+        self: &Arc<Self>,
+        connection: Connection,
+        keys: SendStream,
+        frames: RecvStream,
+    ) {
+        let mut reader = self.reader.lock();
+        let (link, replaced) = (self.clone(), reader.take().inspect(|reader| reader.abort()));
+        *reader = Some(self.scope.spawn_task(async move {
             // Control messages stay in order because the old reader ends first.
             if let Some(replaced) = replaced {
                 let _ = replaced.await;
             }
-            let Err(error) = link.read_messages(&mut stream, class).await;
+            // The peer has restarted or dropped messages, which may include replies.
+            link.peer_seen.notify_waiters();
+            link.loss.notify_one();
+            let Err(error) = tokio::select! {
+                result = link.read_control_stream(keys, frames) => result,
+                result = link.read_bulk_streams(&connection) => result,
+            };
             if error.kind() == io::ErrorKind::InvalidData {
                 link.services.metrics.invalid_frames.inc();
             }
-            tracing::debug!("a {class:?} connection from relay {:?} ended: {error}", link.name);
+            tracing::debug!("the connection from relay {:?} ended: {error}", link.name);
         }));
     }
 
-    async fn read_messages(&self, stream: &mut PeerStream, class: Class) -> io::Result<Infallible> {
-        stream.write_u8(ACCEPTED).await?;
-        stream.flush().await?;
-        if class == Class::Control {
-            // The peer has restarted or dropped messages, which may include replies.
-            self.peer_seen.notify_one();
-            self.loss.notify_one();
-        }
+    async fn read_control_stream(
+        &self,
+        mut keys: SendStream,
+        mut frames: RecvStream,
+    ) -> io::Result<Infallible> {
         loop {
-            let length = match class {
-                Class::Control => timeout(READ_TIMEOUT, stream.read_u32_le()).await??,
-                Class::Bulk => stream.read_u32_le().await?,
-            } as usize;
-            self.check_open(Direction::Inbound)?;
-            if length > 0 {
-                self.read_message(stream, class, length).await?;
+            let key = (self.services.environment.generate_key)(None);
+            keys.write_all(&key.get_public().0).await?;
+            let mut frame = self.read_frame(&mut frames, Class::Control).await?;
+            while !frame.is_sealed {
+                self.deliver_frame(frame, Class::Control)?;
+                frame = self.read_frame(&mut frames, Class::Control).await?;
+            }
+            frame.body = key.open_message(frame.body).map_err(build_invalid_data_error)?;
+            self.deliver_frame(frame, Class::Control)?;
+        }
+    }
+
+    async fn read_bulk_streams(&self, connection: &Connection) -> io::Result<Infallible> {
+        let mut readers = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                stream = connection.accept_uni() => readers.push(self.read_bulk_stream(stream?)),
+                Some(result) = readers.next() => result?,
             }
         }
     }
 
-    async fn read_message(
-        &self,
-        stream: &mut PeerStream,
-        class: Class,
-        length: usize,
-    ) -> io::Result<()> {
-        let build_error = |message| io::Error::new(io::ErrorKind::InvalidData, message);
-        let max_bytes = class.get_max_message_bytes();
+    async fn read_bulk_stream(&self, mut stream: RecvStream) -> io::Result<()> {
+        self.deliver_frame(self.read_frame(&mut stream, Class::Bulk).await?, Class::Bulk)?;
+        // Dropping a stream before its end would make the peer reset it.
+        stream.read_chunk(1, true).await?;
+        Ok(())
+    }
+
+    /// Waits while too much from this peer is queued for the member.
+    async fn read_frame(&self, stream: &mut RecvStream, class: Class) -> io::Result<Frame> {
+        let header = read_array::<{ FrameHeader::BYTE_COUNT }>(stream).await?;
+        let FrameHeader { is_sealed, body_length } = borsh::from_slice(&header)?;
+        let (length, max_bytes) = (body_length as usize, class.get_max_message_bytes());
         if length > max_bytes {
-            return Err(build_error(format!(
-                "a frame has {length} bytes; the limit is {max_bytes}"
-            )));
+            let message = format!("a frame has {length} bytes; the limit is {max_bytes}");
+            return Err(build_invalid_data_error(message));
         }
         let budget = self.budgets[class as usize].clone();
         let permit = budget.acquire_many_owned((length + MESSAGE_OVERHEAD_BYTES) as u32).await;
-        let permit = permit.expect("the semaphore is never closed");
-        let mut frame = Vec::with_capacity(length);
-        let mut body = stream.take(length as u64);
-        let read_body = async {
-            while frame.len() < length {
-                if body.read_buf(&mut frame).await? == 0 {
-                    return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
-                }
+        let mut body = Vec::with_capacity(length);
+        let mut reader = stream.take(body_length.into());
+        while body.len() < length {
+            if reader.read_buf(&mut body).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            Ok(())
-        };
-        timeout(READ_TIMEOUT, read_body).await??;
-        self.services.metrics.received_bytes.inc_by((LENGTH_PREFIX_BYTES + length) as u64);
-        let message = borsh::from_slice(&frame).map_err(|error| build_error(error.to_string()))?;
-        drop(frame);
-        if Class::classify(&message) != class {
-            return Err(build_error(format!("a message is not of class {class:?}")));
         }
-        self.services.shaper.wait_for_bandwidth(Direction::Inbound, class, length).await;
-        self.inputs.push_message(self.peer, message, permit);
+        self.services.metrics.received_bytes.inc_by((FrameHeader::BYTE_COUNT + length) as u64);
+        Ok(Frame { is_sealed, body, permit: permit.expect("the semaphore is never closed") })
+    }
+
+    fn deliver_frame(&self, frame: Frame, class: Class) -> io::Result<()> {
+        let message = decode_body(frame.body.into())?;
+        if Class::classify(&message) != class || message.has_secrets() != frame.is_sealed {
+            return Err(build_invalid_data_error("a message is in the wrong kind of frame"));
+        }
+        self.inputs.push_message(self.peer, message, frame.permit);
         Ok(())
     }
 }

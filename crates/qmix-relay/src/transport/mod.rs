@@ -1,13 +1,15 @@
 //! Mutually authenticated links between a member and the members of its own and adjacent groups.
 
+mod backlog;
+mod congestion;
+mod endpoint;
 mod inbound;
 mod outbound;
 mod send_queue;
-mod shaping;
+mod uplink;
 mod wire;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::io;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -15,17 +17,16 @@ use parking_lot::Mutex;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
 use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, Peer};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
-use tokio_rustls::TlsConnector;
 
+use backlog::Backlog;
+pub use endpoint::open_server_endpoint;
 pub use inbound::serve_peers;
 pub use outbound::Command;
 use send_queue::SendQueue;
-pub use shaping::Shaper;
+pub use uplink::Uplink;
 
-use crate::Direction;
 use crate::driver::InputQueue;
 use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
@@ -34,12 +35,7 @@ use crate::runtime::scope::Scope;
 /// messages share their data with the member.
 const SEND_QUEUE_BYTES: [usize; 2] = [32 << 20, 512 << 20];
 /// The bytes of control and of bulk messages from one peer that may wait for the member.
-const RECEIVE_BUDGET_BYTES: [usize; 2] = [2 << 20, 32 << 20];
-
-/// The pool's connections probe for bandwidth independently, so together they overrun a path's
-/// queue at each burst, and a loss at the end of a chunk costs a retransmission timeout. See
-/// `journal/long-distance-tcp.md`.
-const PEER_RATE_MBIT: std::num::NonZeroU32 = std::num::NonZeroU32::new(420).unwrap();
+const RECEIVE_BUDGET_BYTES: [usize; 2] = [2 << 20, 64 << 20];
 
 /// One member's links.
 pub struct Transport {
@@ -62,30 +58,23 @@ struct Link {
     peer: Peer,
     name: String,
     signing_key: [u8; 32],
-    /// Batches do not flow upstream, so such a link needs no pool.
-    is_upstream: bool,
     address: Mutex<String>,
-    connector: TlsConnector,
     is_connected: AtomicBool,
     last_error: Mutex<Option<String>>,
-    delay_line: mpsc::UnboundedSender<(Instant, Command)>,
     queues: [SendQueue; 2],
-    pacer: shaping::Pacer,
+    /// The bulk message that has its share of the uplink and waits for the connection.
+    released: SendQueue,
+    backlog: Arc<Backlog>,
+    /// Some link of the member may have become able to send a bulk message.
+    readiness: Arc<Notify>,
     budgets: [Arc<Semaphore>; 2],
-    readers: Mutex<[VecDeque<JoinHandle<()>>; 2]>,
+    reader: Mutex<Option<JoinHandle<()>>>,
     /// Messages may have been lost.
     loss: Notify,
     /// The control queue has overflowed.
     overflow: Notify,
     /// The peer has connected, so a reconnect need not wait.
     peer_seen: Notify,
-}
-
-impl Link {
-    fn check_open(&self, direction: Direction) -> io::Result<()> {
-        let is_open = (self.services.environment.is_link_open)(direction);
-        is_open.then_some(()).ok_or(io::ErrorKind::NetworkUnreachable.into())
-    }
 }
 
 /// Returns every member of `cascade`.
@@ -109,9 +98,8 @@ impl Transport {
         let peers = list_members(cascade).filter(|&(peer, _)| {
             peer != own_position && peer.group.0.abs_diff(own_position.group.0) <= 1
         });
+        let readiness = Arc::new(Notify::new());
         let links = peers.map(|(peer, descriptor)| {
-            let signing_key = descriptor.identity.signing_key;
-            let (delay_line, delayed_commands) = mpsc::unbounded_channel();
             let link = Arc::new(Link {
                 scope: scope.clone(),
                 services: services.clone(),
@@ -119,27 +107,28 @@ impl Transport {
                 cascade: cascade.id,
                 peer,
                 name: descriptor.name.clone(),
-                signing_key,
-                is_upstream: peer.group < own_position.group,
+                signing_key: descriptor.identity.signing_key,
                 address: Mutex::new(descriptor.peer_address.clone()),
-                connector: services.tls.build_peer_connector(signing_key),
                 is_connected: AtomicBool::new(false),
                 last_error: Mutex::new(Some("no connection was attempted yet".into())),
-                delay_line,
                 queues: SEND_QUEUE_BYTES.map(SendQueue::new),
-                pacer: shaping::Pacer::new(PEER_RATE_MBIT),
+                released: SendQueue::new(usize::MAX),
+                backlog: Arc::new(Backlog::new(readiness.clone())),
+                readiness: readiness.clone(),
                 budgets: RECEIVE_BUDGET_BYTES.map(|bytes| Arc::new(Semaphore::new(bytes))),
-                readers: Mutex::default(),
+                reader: Mutex::default(),
                 loss: Notify::new(),
                 overflow: Notify::new(),
                 peer_seen: Notify::new(),
             });
             scope.spawn_task(link.clone().maintain_session());
             scope.spawn_task(link.clone().signal_losses());
-            scope.spawn_task(link.clone().run_delay_line(delayed_commands));
             (peer, link)
         });
-        Self { links: links.collect() }
+        let links: BTreeMap<_, _> = links.collect();
+        let (services, order) = (services.clone(), links.values().cloned().collect());
+        scope.spawn_task(async move { services.uplink.schedule_links(order, &readiness).await });
+        Self { links }
     }
 
     /// Never blocks. If a message is lost, the member later gets an `Input::Connected` for `peer`.

@@ -1,51 +1,30 @@
-//! The connections that carry a member's messages to one peer.
-//!
-//! A session is one control connection and a pool of bulk connections. It ends with its control
-//! connection, while a bulk connection is replaced by itself.
+//! The connection that carries a member's messages to one peer. Its lifetime is a session.
 
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use borsh::BorshSerialize;
-use qmix_client::tls::get_server_name;
+use anyhow::{Context, Result, anyhow};
+use qmix_crypto::OneTimePublicKey;
 use qmix_protocol::context::encode;
 use qmix_protocol::transfer::ObjectId;
 use qmix_protocol::{Input, Message};
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_rustls::client::TlsStream;
+use quinn::{Connection, RecvStream, SendStream};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Link;
-use super::send_queue::QueuedMessage;
-use super::wire::{
-    ACCEPTED, Class, HANDSHAKE_TIMEOUT, Hello, LENGTH_PREFIX_BYTES, MAX_POOL_SIZE, configure_socket,
-};
-use crate::Direction;
+use super::send_queue::{Priority, QueuedMessage};
+use super::wire::{Class, FrameHeader, encode_frame, read_array};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// A peer that reconnects repeatedly makes the member resend its state at most this often.
 const MIN_SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
-/// Small messages are combined into writes of up to this size.
-const MAX_COALESCED_BYTES: usize = 16 << 10;
-/// With default kernel buffers a connection carries about 2.5 MB per round trip, so one connection
-/// for each such part of the round trip gives a peer 70 MB/s.
-const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(36);
-const MIN_POOL_SIZE: usize = 2;
-/// Empty frames that a new bulk connection on a long link sends. They open its congestion window to
-/// one chunk, which would otherwise cost the first batch four round trips in every transfer.
-const WARM_UP_BYTES: usize = 256 << 10;
-/// Empty frames that fill two TLS records. The receiver's TLS library decrypts in a buffer that
-/// lasts as long as the connection, and short messages would never overwrite a secret there.
-static SECRET_PADDING: [u8; 32 << 10] = [0; _];
+/// Within a connection, streams with a higher value go first.
+const CONTROL_PRIORITY: i32 = 2;
+const BLOCK_PRIORITY: i32 = 1;
 
 /// A change to a link's send queues.
 pub enum Command {
@@ -53,39 +32,21 @@ pub enum Command {
     CancelShards(ObjectId),
 }
 
+struct ControlStream {
+    frames: SendStream,
+    keys: RecvStream,
+    /// The peer's latest key, unless it has been used.
+    unused_key: Option<OneTimePublicKey>,
+}
+
 impl Link {
     /// Drops `command` if there is no session. Never blocks.
     pub(super) fn submit_command(&self, command: Command) {
-        if !self.is_connected.load(Ordering::SeqCst) {
-            return;
-        }
-        match self.services.shaper.draw_send_time(&self.name) {
-            // The receiver ends first only when the member is stopping.
-            Some(send_time) => drop(self.delay_line.send((send_time, command))),
-            None => self.execute_command(command),
-        }
-    }
-
-    /// Applies the development link delay ahead of the queues, where it occupies no connection.
-    pub(super) async fn run_delay_line(
-        self: Arc<Self>,
-        mut commands: mpsc::UnboundedReceiver<(Instant, Command)>,
-    ) {
-        while let Some((send_time, command)) = commands.recv().await {
-            if send_time > Instant::now() {
-                sleep_until(send_time).await;
-            }
-            if self.is_connected.load(Ordering::SeqCst) {
-                self.execute_command(command);
-            }
-        }
-    }
-
-    fn execute_command(&self, command: Command) {
         match command {
+            _ if !self.is_connected.load(Ordering::SeqCst) => {}
             Command::Send(message) => self.enqueue_message(message),
             Command::CancelShards(object) => {
-                self.queues[Class::Bulk as usize].remove_shards(object)
+                self.queues[Class::Bulk as usize].remove_shards(object);
             }
         }
     }
@@ -102,6 +63,9 @@ impl Link {
         }
         let queue = &self.queues[class as usize];
         if queue.push_message(QueuedMessage { message, encoded_length }) {
+            if class == Class::Bulk {
+                self.readiness.notify_one();
+            }
             return;
         }
         self.services.metrics.queue_overflows.inc();
@@ -113,6 +77,21 @@ impl Link {
             queue.clear();
             self.loss.notify_one();
         }
+    }
+
+    /// Returns the priority of the next bulk message, if the connection can take it now.
+    pub(super) fn get_ready_priority(&self) -> Option<Priority> {
+        let is_ready = self.backlog.is_low() && self.released.get_first_priority().is_none();
+        is_ready.then(|| self.queues[Class::Bulk as usize].get_first_priority())?
+    }
+
+    /// Lets the connection send the next bulk message. Returns its length.
+    pub(super) fn release_bulk_message(&self) -> usize {
+        self.queues[Class::Bulk as usize].pop_message().map_or(0, |message| {
+            let length = message.encoded_length;
+            self.released.push_message(message);
+            length
+        })
     }
 
     /// Gives the member an [`Input::Connected`] after each possible loss.
@@ -134,9 +113,8 @@ impl Link {
             let Err(error) = self.run_session().await;
             self.is_connected.store(false, Ordering::SeqCst);
             self.clear_queues();
-            let message = error.to_string();
-            if self.last_error.lock().replace(message).is_none() {
-                tracing::info!("no link to relay {:?}: {error}", self.name);
+            if self.last_error.lock().replace(format!("{error:#}")).is_none() {
+                tracing::info!("no link to relay {:?}: {error:#}", self.name);
             }
             if start.elapsed() > MAX_RECONNECT_DELAY {
                 delay = MIN_RECONNECT_DELAY;
@@ -147,125 +125,102 @@ impl Link {
         }
     }
 
-    async fn run_session(self: &Arc<Self>) -> io::Result<Infallible> {
-        let (stream, round_trip) = self.open_connection(Class::Control).await?;
+    async fn run_session(&self) -> Result<Infallible> {
+        let address = self.address.lock().clone();
+        let (connection, control) = (timeout(CONNECT_TIMEOUT, self.open_session(&address)).await)
+            .map_err(|_| anyhow!("no answer from UDP address {address}"))??;
         let overflow = self.overflow.notified();
         self.clear_queues();
         self.is_connected.store(true, Ordering::SeqCst);
         self.loss.notify_one();
         self.services.metrics.sessions.inc();
         *self.last_error.lock() = None;
-        tracing::debug!("linked to relay {:?}, round trip {round_trip:?}", self.name);
-        let needed_count = round_trip.div_duration_f32(ROUND_TRIP_PER_CONNECTION).ceil() as usize;
-        let pool_size =
-            if self.is_upstream { 1 } else { needed_count.clamp(MIN_POOL_SIZE, MAX_POOL_SIZE) };
-        let mut pool = JoinSet::new();
-        for _ in 0..pool_size {
-            pool.spawn(self.clone().maintain_bulk_connection(pool_size > MIN_POOL_SIZE));
-        }
-        tokio::select! {
-            result = self.drive_connection(stream, Class::Control) => result,
-            () = overflow => Err(io::Error::other("the peer does not read its messages")),
-        }
+        tracing::debug!("linked to relay {:?}, round trip {:?}", self.name, connection.rtt());
+        let result = tokio::select! {
+            biased;
+            error = connection.closed() => Err(error.into()),
+            () = overflow => Err(anyhow!("the peer does not read its messages")),
+            result = self.write_control_messages(control) => result,
+            result = self.write_bulk_messages(&connection) => result,
+        };
+        connection.close(0u32.into(), &[]);
+        result
     }
 
     fn clear_queues(&self) {
-        self.queues.iter().for_each(|queue| queue.clear());
+        self.queues.iter().chain([&self.released]).for_each(|queue| queue.clear());
+        self.backlog.clear();
     }
 
-    async fn maintain_bulk_connection(self: Arc<Self>, is_long_link: bool) {
-        loop {
-            if let Ok((mut stream, _)) = self.open_connection(Class::Bulk).await
-                && (!is_long_link || self.warm_up(&mut stream).await.is_ok())
-            {
-                let Err(error) = self.drive_connection(stream, Class::Bulk).await;
-                tracing::debug!("a bulk connection to relay {:?} failed: {error}", self.name);
-                self.loss.notify_one();
-            }
-            sleep(MAX_RECONNECT_DELAY).await;
-        }
-    }
-
-    async fn warm_up(&self, stream: &mut TlsStream<TcpStream>) -> io::Result<()> {
-        self.pacer.wait_for_capacity(Class::Bulk, WARM_UP_BYTES).await;
-        stream.write_all(&vec![0; WARM_UP_BYTES]).await?;
-        self.services.metrics.sent_bytes.inc_by(WARM_UP_BYTES as u64);
-        stream.flush().await
-    }
-
-    /// Returns the connection and an estimate of its round-trip time.
-    async fn open_connection(&self, class: Class) -> io::Result<(TlsStream<TcpStream>, Duration)> {
-        self.check_open(Direction::Outbound)?;
-        let address = self.address.lock().clone();
-        let start = Instant::now();
-        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        let connect_duration = start.elapsed();
-        configure_socket(&stream, class)?;
-        let handshake = async {
-            let mut stream = self.connector.connect(get_server_name(), stream).await?;
-            let start = Instant::now();
-            stream.write_all(&encode(&Hello { cascade: self.cascade, class })).await?;
-            stream.flush().await?;
-            if stream.read_u8().await.ok() != Some(ACCEPTED) {
-                let message =
-                    format!("the peer does not accept this relay in cascade {}", self.cascade);
-                return Err(io::Error::other(message));
-            }
-            Ok((stream, connect_duration.min(start.elapsed())))
+    async fn open_session(&self, address: &str) -> Result<(Connection, ControlStream)> {
+        // A handshake is retransmitted at growing intervals, so a second one starts when the peer
+        // shows that it is back.
+        let connect_when_seen = async {
+            self.peer_seen.notified().await;
+            self.open_connection(address).await
         };
-        timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await?
-    }
-
-    async fn drive_connection(
-        &self,
-        stream: TlsStream<TcpStream>,
-        class: Class,
-    ) -> io::Result<Infallible> {
-        let (mut reader, mut writer) = tokio::io::split(stream);
-        tokio::select! {
-            biased;
-            // The peer sends nothing, so a completed read means that the connection has ended.
-            result = reader.read_u8() => Err(result.err().unwrap_or(io::ErrorKind::InvalidData.into())),
-            result = self.write_messages(&mut writer, class) => result,
-        }
-    }
-
-    async fn write_messages(
-        &self,
-        writer: &mut (impl AsyncWrite + Unpin),
-        class: Class,
-    ) -> io::Result<Infallible> {
-        loop {
-            let (frames, has_secrets) = self.collect_frames(class).await?;
-            self.pacer.wait_for_capacity(class, frames.len()).await;
-            self.services.shaper.wait_for_bandwidth(Direction::Outbound, class, frames.len()).await;
-            self.check_open(Direction::Outbound)?;
-            writer.write_all(&frames).await?;
-            if has_secrets {
-                writer.write_all(&SECRET_PADDING).await?;
-            }
-            writer.flush().await?;
-            self.services.metrics.sent_bytes.inc_by(frames.len() as u64);
-        }
-    }
-
-    /// Returns one or more encoded frames, and whether they hold secrets.
-    async fn collect_frames(&self, class: Class) -> io::Result<(Vec<u8>, bool)> {
-        let queue = &self.queues[class as usize];
-        let first = match class {
-            Class::Bulk => queue.wait_for_message().await,
-            Class::Control => match timeout(HEARTBEAT_INTERVAL, queue.wait_for_message()).await {
-                Ok(message) => message,
-                Err(_) => return Ok((vec![0; LENGTH_PREFIX_BYTES], false)),
-            },
+        let connection = tokio::select! {
+            result = self.open_connection(address) => result?,
+            result = connect_when_seen => result?,
         };
-        let mut frames = Vec::with_capacity(LENGTH_PREFIX_BYTES + first.encoded_length);
-        let (mut next, mut has_secrets) = (Some(first), false);
-        while let Some(QueuedMessage { message, encoded_length }) = next {
-            has_secrets |= message.has_secrets();
-            (encoded_length as u32, message).serialize(&mut frames)?;
-            next = queue.pop_message(MAX_COALESCED_BYTES.saturating_sub(frames.len()));
+        let (mut frames, mut keys) = connection.open_bi().await?;
+        frames.set_priority(CONTROL_PRIORITY)?;
+        frames.write_all(&encode(&self.cascade)).await?;
+        let key = read_array(&mut keys).await.ok().with_context(|| {
+            format!("the peer does not accept this relay in cascade {}", self.cascade)
+        })?;
+        Ok((connection, ControlStream { frames, keys, unused_key: Some(OneTimePublicKey(key)) }))
+    }
+
+    /// Tries all IP addresses of `address` at once.
+    async fn open_connection(&self, address: &str) -> Result<Connection> {
+        let connect = |address| Box::pin(async move { Ok(self.start_handshake(address)?.await?) });
+        let handshakes: Vec<_> = tokio::net::lookup_host(address).await?.map(connect).collect();
+        anyhow::ensure!(!handshakes.is_empty(), "{address} has no IP address");
+        futures_util::future::select_ok(handshakes).await.map(|(connection, _)| connection)
+    }
+
+    async fn write_control_messages(&self, mut stream: ControlStream) -> Result<Infallible> {
+        loop {
+            let queued = self.queues[Class::Control as usize].wait_for_message().await;
+            let frame_length = FrameHeader::BYTE_COUNT + queued.encoded_length;
+            self.services.uplink.charge_bytes(frame_length);
+            if queued.message.has_secrets() {
+                self.write_sealed_frame(&mut stream, queued.message).await?;
+            } else {
+                stream.frames.write_all_chunks(&mut encode_frame(queued.message)).await?;
+            }
+            self.services.metrics.sent_bytes.inc_by(frame_length as u64);
         }
-        Ok((frames, has_secrets))
+    }
+
+    /// TLS keys last as long as their connection, so secrets get a key that both ends erase at once.
+    async fn write_sealed_frame(&self, stream: &mut ControlStream, message: Message) -> Result<()> {
+        let recipient = match stream.unused_key.take() {
+            Some(key) => key,
+            None => {
+                OneTimePublicKey(timeout(CONNECT_TIMEOUT, read_array(&mut stream.keys)).await??)
+            }
+        };
+        let key = (self.services.environment.generate_key)(Some(recipient));
+        let body = key.seal_message(recipient, &encode(&{ message }))?;
+        let header = encode(&FrameHeader { is_sealed: true, body_length: body.len() as u32 });
+        Ok(stream.frames.write_all(&[header, body].concat()).await?)
+    }
+
+    async fn write_bulk_messages(&self, connection: &Connection) -> Result<Infallible> {
+        loop {
+            let QueuedMessage { message, encoded_length } = self.released.wait_for_message().await;
+            let frame_length = (FrameHeader::BYTE_COUNT + encoded_length) as u64;
+            self.backlog.add_bytes(frame_length);
+            self.readiness.notify_one();
+            let mut stream = connection.open_uni().await?;
+            if message.get_shard_object().is_none() {
+                stream.set_priority(BLOCK_PRIORITY)?;
+            }
+            stream.write_all_chunks(&mut encode_frame(message)).await?;
+            stream.finish()?;
+            self.services.metrics.sent_bytes.inc_by(frame_length);
+        }
     }
 }

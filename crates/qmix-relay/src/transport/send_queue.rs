@@ -1,4 +1,4 @@
-//! A bounded priority queue of outgoing messages that several connections may share.
+//! A bounded priority queue of outgoing messages, with one consumer.
 
 use std::collections::BTreeMap;
 
@@ -18,19 +18,18 @@ impl QueuedMessage {
     }
 }
 
-/// The object of a shard, and a sequence number. Messages leave in ascending order.
-type Priority = (Option<ObjectId>, u64);
+/// The object of a shard. Messages leave in ascending order, so all others precede shards.
+pub type Priority = Option<ObjectId>;
 
 pub struct SendQueue {
     max_bytes: usize,
     state: Mutex<State>,
-    /// Wakes connections in the order in which they became idle, which keeps all of them warm.
     available: Notify,
 }
 
 #[derive(Default)]
 struct State {
-    messages: BTreeMap<Priority, QueuedMessage>,
+    messages: BTreeMap<(Priority, u64), QueuedMessage>,
     next_sequence_number: u64,
     byte_count: usize,
 }
@@ -47,9 +46,9 @@ impl SendQueue {
         if byte_count > self.max_bytes {
             return false;
         }
-        let priority = (message.message.get_shard_object(), state.next_sequence_number);
+        let key = (message.message.get_shard_object(), state.next_sequence_number);
         state.next_sequence_number += 1;
-        state.messages.insert(priority, message);
+        state.messages.insert(key, message);
         state.byte_count = byte_count;
         drop(state);
         self.available.notify_one();
@@ -64,11 +63,13 @@ impl SendQueue {
         state.byte_count -= removed_bytes;
     }
 
-    /// Returns the next message unless its encoding exceeds `max_length`.
-    pub fn pop_message(&self, max_length: usize) -> Option<QueuedMessage> {
+    pub fn get_first_priority(&self) -> Option<Priority> {
+        self.state.lock().messages.first_key_value().map(|(&(priority, _), _)| priority)
+    }
+
+    pub fn pop_message(&self) -> Option<QueuedMessage> {
         let mut state = self.state.lock();
-        let entry = state.messages.first_entry();
-        let message = entry.filter(|entry| entry.get().encoded_length <= max_length)?.remove();
+        let (_, message) = state.messages.pop_first()?;
         state.byte_count -= message.count_bytes();
         Some(message)
     }
@@ -76,15 +77,10 @@ impl SendQueue {
     /// Cancelling it loses no message.
     pub async fn wait_for_message(&self) -> QueuedMessage {
         loop {
-            let mut notified = std::pin::pin!(self.available.notified());
-            if let Some(message) = self.pop_message(usize::MAX) {
-                return message;
+            match self.pop_message() {
+                Some(message) => return message,
+                None => self.available.notified().await,
             }
-            notified.as_mut().enable();
-            if let Some(message) = self.pop_message(usize::MAX) {
-                return message;
-            }
-            notified.await;
         }
     }
 
@@ -119,7 +115,7 @@ mod tests {
             }) => Some((batch.0, index)),
             _ => None,
         };
-        std::iter::from_fn(|| queue.pop_message(usize::MAX)).map(describe).collect()
+        std::iter::from_fn(|| queue.pop_message()).map(describe).collect()
     }
 
     #[test]

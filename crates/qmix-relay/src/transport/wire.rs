@@ -1,33 +1,29 @@
-//! The format and the socket options of a connection between relays.
+//! The format of a connection between relays, which carries messages in one direction.
 //!
-//! A connection carries messages in one direction. After the TLS handshake the sender writes a
-//! [`Hello`] and the receiver answers [`ACCEPTED`]. Each frame is a little-endian `u32` length and
-//! a Borsh-encoded message; an empty frame is a heartbeat.
+//! The sender opens a bidirectional control stream, and writes the cascade's id and then frames. The
+//! receiver answers with a one-time key, and with the next one after each sealed frame. Each bulk
+//! message is one frame on a unidirectional stream of its own, so a lost datagram delays no other.
+//!
+//! A frame is a [`FrameHeader`] and a body: a Borsh-encoded message, which is sealed to the latest
+//! one-time key if it holds secrets. The bytes of a shard follow its encoding, which has none, so
+//! that neither end copies them.
 
 use std::io;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_protocol::CascadeId;
+use bytes::{Buf, Bytes};
+use qmix_protocol::context::encode;
 use qmix_protocol::message::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES};
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use qmix_protocol::{Message, transfer};
 
-pub const HELLO_BYTES: usize = 5;
-pub const ACCEPTED: u8 = 1;
-pub const LENGTH_PREFIX_BYTES: usize = 4;
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Upper bound on the bulk connections from one member to another.
-pub const MAX_POOL_SIZE: usize = 32;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     Control,
     Bulk,
 }
 
 impl Class {
-    pub fn classify(message: &qmix_protocol::Message) -> Self {
+    pub fn classify(message: &Message) -> Self {
         if message.is_bulk() { Self::Bulk } else { Self::Control }
     }
 
@@ -39,36 +35,49 @@ impl Class {
     }
 }
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Hello {
-    pub cascade: CascadeId,
-    pub class: Class,
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct FrameHeader {
+    pub is_sealed: bool,
+    pub body_length: u32,
 }
 
-/// Makes the kernel report a dead connection, and tunes the connection for long links.
-pub fn configure_socket(stream: &TcpStream, class: Class) -> io::Result<()> {
-    let socket = SockRef::from(stream);
-    socket.set_tcp_nodelay(true)?;
-    // Closing discards unsent data, which the member sends again after `Input::Connected`.
-    socket.set_linger(Some(Duration::ZERO))?;
-    let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
-    socket.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(5)))?;
-    #[cfg(target_os = "linux")]
-    {
-        let timeout_seconds = if class == Class::Control { 8 } else { 20 };
-        socket.set_tcp_user_timeout(Some(Duration::from_secs(timeout_seconds)))?;
-        // A stalled connection then holds little beyond its window; the others take the rest.
-        socket.set_tcp_notsent_lowat(128 << 10)?;
-        // BBR keeps its window across the idle time between batches, and CUBIC does not.
-        if let Err(error) = socket.set_tcp_congestion(b"bbr") {
-            static WARNING: std::sync::Once = std::sync::Once::new();
-            WARNING.call_once(|| {
-                tracing::warn!(
-                    "cannot select BBR ({error}), so long links will be slower; load tcp_bbr and \
-                     add bbr to net.ipv4.tcp_allowed_congestion_control"
-                );
-            });
-        }
+impl FrameHeader {
+    pub const BYTE_COUNT: usize = 5;
+}
+
+pub fn build_invalid_data_error(message: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.to_string())
+}
+
+fn get_shard_bytes(message: &mut Message) -> Option<&mut Bytes> {
+    match message {
+        Message::Transfer(transfer::Message::Shard { bytes, .. }) => Some(bytes),
+        _ => None,
     }
-    Ok(())
+}
+
+/// Returns the parts of a frame that is not sealed.
+pub fn encode_frame(mut message: Message) -> [Bytes; 3] {
+    let shard_bytes = get_shard_bytes(&mut message).map(std::mem::take).unwrap_or_default();
+    let encoding = encode(&message);
+    let body_length = (encoding.len() + shard_bytes.len()) as u32;
+    [encode(&FrameHeader { is_sealed: false, body_length }).into(), encoding.into(), shard_bytes]
+}
+
+pub fn decode_body(mut body: Bytes) -> io::Result<Message> {
+    let mut message = Message::deserialize_reader(&mut (&mut body).reader())?;
+    match get_shard_bytes(&mut message) {
+        Some(bytes) if bytes.is_empty() => *bytes = body,
+        None if body.is_empty() => {}
+        _ => return Err(build_invalid_data_error("a frame has bytes outside its message")),
+    }
+    Ok(message)
+}
+
+pub async fn read_array<const LENGTH: usize>(
+    stream: &mut quinn::RecvStream,
+) -> io::Result<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    tokio::io::AsyncReadExt::read_exact(stream, &mut bytes).await?;
+    Ok(bytes)
 }

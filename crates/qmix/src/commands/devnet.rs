@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use qmix_client::files::{read_toml, write_public_file, write_secret_file};
-use qmix_relay::Environment;
 use qmix_relay::process::wait_for_shutdown;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -15,6 +14,7 @@ use serde_json::json;
 use crate::devnet::process::ChildArguments;
 use crate::devnet::{Devnet, LinkSpec, NetworkSpec};
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::{errln, outln};
 
 const FORMAT_VERSION: u32 = 1;
 const MAX_DELAY_MS: u32 = 10_000;
@@ -73,8 +73,8 @@ impl Arguments {
                 }
             }
             Command::Relay(arguments) => {
-                let config = arguments.attach_to_parent()?;
-                std::thread::spawn(|| qmix_relay::run_relay(Environment::new(&config), config))
+                let file = arguments.attach_to_parent()?;
+                std::thread::spawn(|| file.run_relay())
                     .join()
                     .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
             }
@@ -92,9 +92,9 @@ impl UpArguments {
         spec.write_newsroom_keys(&root)?;
         let mut devnet = Devnet::start(&spec, &root, first_port).await?;
         write_process_list(&devnet, &root)?;
-        eprintln!("started {} relays; waiting until they accept tips", devnet.processes.len());
+        errln!("started {} relays; waiting until they accept tips", devnet.processes.len());
         devnet.wait_until_ready().await?;
-        println!(
+        outln!(
             "ready: {} relays, {} mailboxes, client configuration {}",
             devnet.processes.len(),
             spec.mailbox_count,

@@ -2,6 +2,7 @@
 
 pub mod network;
 pub mod process;
+mod relay_file;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use network::{LinkSpec, NetworkSpec, RelayId, get_mailbox_name};
 pub use process::RelayProcess;
+pub use relay_file::{RelayFile, emulate_links};
 
 /// Bound on the time from the start of the relays to the end of the key ceremony.
 pub const READY_TIMEOUT: Duration = Duration::from_secs(180);

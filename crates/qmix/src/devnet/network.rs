@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,16 +12,19 @@ use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::files::write_public_file;
 use qmix_client::newsroom::NewsroomKey;
 use qmix_crypto::{Digest, IdentitySecret, hash_value};
+use qmix_netem::LinkSettings;
 use qmix_protocol::directory::{
     Authorities, Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters,
     RelayDescriptor, SignedDirectory,
 };
 use qmix_protocol::ids::{BucketIndex, CascadeId};
 use qmix_relay::RelayConfig;
-use qmix_relay::config::{ArchiveConfig, DEFAULT_BANDWIDTH_MBIT, LinkDelayConfig};
+use qmix_relay::config::{ArchiveConfig, DEFAULT_BANDWIDTH_MBIT};
 use qmix_relay::identity_file::write_identity_file;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+
+use super::RelayFile;
 
 /// Mailboxes with consecutive indexes share a bucket.
 pub const MAILBOXES_PER_BUCKET: u32 = 8;
@@ -204,9 +207,10 @@ impl NetworkSpec {
                     location: "archive".into(),
                     bucket_quota_bytes,
                 }),
-                link_delay: self.links.map(|links| self.build_link_delay(relay, links)),
             };
-            create_if_missing(&relay.get_config_path(root), |path| config.save(path))?;
+            let link_delay = self.links.map(|links| self.build_link_delay(relay, links));
+            let file = RelayFile { config, link_delay };
+            create_if_missing(&relay.get_config_path(root), |path| file.save(path))?;
             create_if_missing(&relay.get_path(root, "identity.key"), |path| {
                 write_identity_file(path, &self.derive_identity(relay))
             })
@@ -227,7 +231,7 @@ impl NetworkSpec {
     }
 
     /// A link has the same delay in both directions.
-    fn build_link_delay(&self, relay: RelayId, links: LinkSpec) -> LinkDelayConfig {
+    fn build_link_delay(&self, relay: RelayId, links: LinkSpec) -> LinkSettings {
         let [min_delay, max_delay] = links.delay_ms.map(u64::from);
         let draw_delay = |peer: RelayId| {
             let link = (self.seed, relay.min(peer).to_string(), relay.max(peer).to_string());
@@ -236,7 +240,7 @@ impl NetworkSpec {
             (peer.to_string(), (min_delay + draw % (max_delay - min_delay + 1)) as u32)
         };
         let peers = (0..self.group_count).flat_map(|group| self.list_members(relay.cascade, group));
-        LinkDelayConfig {
+        LinkSettings {
             jitter_ms: links.jitter_ms,
             bandwidth_mbit: links.bandwidth_mbit,
             delay_ms: peers.filter(|&peer| peer != relay).map(draw_delay).collect(),
@@ -249,7 +253,10 @@ impl NetworkSpec {
             * self.cascade_count as usize
             * usize::from(self.group_count)
             * usize::from(self.group_size);
-        let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+        let is_free = |port| {
+            let address = (Ipv4Addr::LOCALHOST, port);
+            TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+        };
         let slot_size = port_count.next_multiple_of(PORT_SLOT_SIZE);
         let slot_count = LOOPBACK_PORTS.len() / slot_size;
         // Processes that start together have different ids, so they do not race for one slot.

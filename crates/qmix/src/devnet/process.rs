@@ -6,11 +6,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use qmix_relay::RelayConfig;
 use qmix_relay::process::raise_file_limit;
 use rustix::process::{self, Pid, Signal};
 
-use super::RelayId;
+use super::{RelayFile, RelayId};
 
 const LOG_TAIL_LINE_COUNT: usize = 4;
 
@@ -25,9 +24,9 @@ pub struct ChildArguments {
 
 impl ChildArguments {
     /// Calls [`attach_to_parent`] and loads the relay's configuration.
-    pub fn attach_to_parent(&self) -> Result<RelayConfig> {
+    pub fn attach_to_parent(&self) -> Result<RelayFile> {
         attach_to_parent(self.parent_pid)?;
-        RelayConfig::load(&self.config)
+        RelayFile::load(&self.config)
     }
 }
 

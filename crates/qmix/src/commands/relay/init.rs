@@ -34,7 +34,7 @@ pub struct Arguments {
     /// The DNS name or IP address at which others reach this machine
     #[arg(long)]
     host: Host,
-    /// The TCP port for other relays
+    /// The UDP port for other relays
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     peer_port: u16,
     /// The TCP port for sources and newsrooms
@@ -100,7 +100,7 @@ impl Arguments {
         );
         outln!("1. Back up {} and keep it secret.", identity_path.display());
         outln!("2. Send {} to the directory authority.", descriptor_path.display());
-        outln!("3. Open TCP ports {} and {}.", self.peer_port, self.public_port);
+        outln!("3. Open UDP port {} and TCP port {}.", self.peer_port, self.public_port);
         outln!("4. Run: qmix relay run --config {}", config_path.display());
         outln!("{storage_advice}");
         if has_identity {
@@ -135,7 +135,6 @@ impl Arguments {
             network,
             retention_hours: None,
             archive,
-            link_delay: None,
         })
     }
 }

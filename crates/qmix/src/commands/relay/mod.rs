@@ -7,8 +7,7 @@ mod storage;
 
 use std::path::PathBuf;
 
-use qmix_relay::{Environment, RelayConfig};
-
+use crate::devnet::RelayFile;
 use crate::exit::{ExitStatus, WithExitStatus};
 
 const CONFIG_FILE: &str = "relay.toml";
@@ -41,8 +40,8 @@ impl Arguments {
             Command::Init(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
             Command::Move(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
             Command::Run { config } => {
-                let config = RelayConfig::load(&config).with_exit_status(ExitStatus::BadInput)?;
-                if let Some(archive) = &config.archive {
+                let file = RelayFile::load(&config).with_exit_status(ExitStatus::BadInput)?;
+                if let Some(archive) = &file.config.archive {
                     let runtime =
                         tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                     let result = runtime.block_on(archive.check_location());
@@ -50,7 +49,7 @@ impl Arguments {
                     runtime.shutdown_background();
                     result.with_exit_status(ExitStatus::BadInput)?;
                 }
-                qmix_relay::run_relay(Environment::new(&config), config)
+                file.run_relay()
             }
         }
     }

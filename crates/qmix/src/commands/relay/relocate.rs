@@ -4,13 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use qmix_client::files::{read_text, write_public_file};
-use qmix_relay::RelayConfig;
 use qmix_relay::identity_file::read_identity_file;
 use toml_edit::DocumentMut;
 
 use super::host::Host;
 use super::{CONFIG_FILE, DESCRIPTOR_FILE};
 use crate::authority::{read_descriptor, write_descriptor};
+use crate::devnet::RelayFile;
 use crate::outln;
 
 #[derive(Debug, clap::Args)]
@@ -21,7 +21,7 @@ pub struct Arguments {
     /// The DNS name or IP address at which others reach this machine
     #[arg(long)]
     host: Host,
-    /// The TCP port for other relays [default: the port in descriptor.toml]
+    /// The UDP port for other relays [default: the port in descriptor.toml]
     #[arg(long, value_name = "PORT")]
     peer_port: Option<u16>,
     /// The TCP port for sources and newsrooms [default: the port in descriptor.toml]
@@ -33,7 +33,7 @@ impl Arguments {
     pub fn run(self) -> Result<()> {
         let (config_path, descriptor_path) =
             (self.dir.join(CONFIG_FILE), self.dir.join(DESCRIPTOR_FILE));
-        let config = RelayConfig::load(&config_path)?;
+        let config = RelayFile::load(&config_path)?.config;
         let mut descriptor = read_descriptor(&descriptor_path)?;
         ensure!(
             read_identity_file(&config.identity_key_file)?.get_public() == descriptor.identity,

@@ -1,0 +1,86 @@
+//! UDP sockets for QUIC.
+
+use std::io::{self, IoSliceMut};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::{Arc, Once};
+use std::task::{Context, Poll};
+
+use quinn::udp::{RecvMeta, Transmit};
+use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
+use socket2::SockRef;
+
+/// The most that one system call sends or one receive buffer gets, as one datagram or as several.
+pub const MAX_PAYLOAD_BYTES: u16 = 65_507;
+/// The kernel drops what arrives beyond the buffer while the relay's threads wait for a core. It
+/// lowers the size to `net.core.rmem_max` or `net.core.wmem_max`.
+const BUFFER_BYTES: usize = 32 << 20;
+const MIN_BUFFER_BYTES: usize = 4 << 20;
+
+pub fn bind_socket(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+    let socket = std::net::UdpSocket::bind(address)?;
+    let options = SockRef::from(&socket);
+    options.set_send_buffer_size(BUFFER_BYTES)?;
+    options.set_recv_buffer_size(BUFFER_BYTES)?;
+    let buffer_bytes = options.recv_buffer_size()?;
+    if buffer_bytes < MIN_BUFFER_BYTES {
+        static WARNING: Once = Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "a UDP receive buffer has only {buffer_bytes} bytes, so links will be slower; set \
+                 net.core.rmem_max and net.core.wmem_max to {BUFFER_BYTES}"
+            );
+        });
+    }
+    Ok(Arc::new(LargeMtuSocket(TokioRuntime.wrap_udp_socket(socket)?)))
+}
+
+/// quinn batches datagrams by their number, which exceeds [`MAX_PAYLOAD_BYTES`] on a path with jumbo
+/// frames. This socket batches them by size.
+#[derive(Debug)]
+struct LargeMtuSocket(Arc<dyn AsyncUdpSocket>);
+
+impl AsyncUdpSocket for LargeMtuSocket {
+    fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        let Some(segment_size) = transmit.segment_size else { return self.0.try_send(transmit) };
+        let batch_bytes = usize::from(MAX_PAYLOAD_BYTES) / segment_size * segment_size;
+        for (index, contents) in transmit.contents.chunks(batch_bytes).enumerate() {
+            let result = self.0.try_send(&Transmit { contents, ..*transmit });
+            // After an error quinn repeats the whole transmission, so later batches count as lost.
+            if index == 0 {
+                result?;
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_recv(
+        &self,
+        context: &mut Context,
+        buffers: &mut [IoSliceMut<'_>],
+        metadata: &mut [RecvMeta],
+    ) -> Poll<io::Result<usize>> {
+        self.0.poll_recv(context, buffers, metadata)
+    }
+
+    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
+        self.0.clone().create_io_poller()
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+
+    fn max_transmit_segments(&self) -> usize {
+        self.0.max_transmit_segments()
+    }
+
+    /// quinn sizes a receive buffer as this many of the largest datagrams.
+    fn max_receive_segments(&self) -> usize {
+        1
+    }
+
+    fn may_fragment(&self) -> bool {
+        self.0.may_fragment()
+    }
+}

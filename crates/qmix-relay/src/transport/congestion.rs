@@ -1,0 +1,301 @@
+//! Congestion control for bursts on long links. See `journal/transport.md`.
+//!
+//! CUBIC and BBR size their window by what a connection sent in a round trip, so they spread a burst
+//! over a whole round trip, however fast the path is. This controller keeps a rate instead, also
+//! across idle time. The rate falls when the path drops or queues much of a round's data, and rises
+//! while it is what delays that data.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn_proto::RttEstimator;
+
+use super::backlog::Backlog;
+
+/// The first rate and the lowest, as fractions of the relay's bandwidth. A member sends a handoff
+/// to seven peers at once.
+const INITIAL_RATE_FRACTION: f64 = 1.0 / 7.0;
+const MIN_RATE_FRACTION: f64 = 1.0 / 256.0;
+/// A path may lose this fraction of the bytes for other reasons than congestion.
+const MAX_RANDOM_LOSS: f64 = 0.03;
+/// So few lost datagrams show nothing, however small the round is.
+const MAX_RANDOM_LOSS_COUNT: u64 = 2;
+/// Votes wait in the path's queue too, so a longer mean delay there counts as congestion.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// A longer delay shows that a queue is forming, so the rate does not rise.
+const MAX_JITTER: Duration = Duration::from_millis(50);
+/// After congestion, the rate is this fraction of the rate that the path carried.
+const DECREASE_FACTOR: f64 = 0.8;
+/// A queue takes several rounds to drain. Meanwhile the rate keeps this fraction of what arrives.
+const DRAIN_FACTOR: f64 = 0.9;
+/// Each round without congestion adds this to the relative increase per round. The rate thus stays
+/// below that of the last congestion for many rounds, and still finds a faster path.
+const INCREASE_STEP: f64 = 0.002;
+/// The same above a utilization of `SATURATION`, where a low rate delays more than a loss does.
+const SATURATED_INCREASE_STEP: f64 = 0.03;
+const SATURATION: f64 = 0.9;
+const MAX_INCREASE: f64 = 0.2;
+/// A round lasts a round trip, and at least this long.
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(100);
+/// The rate rises only if sending took this fraction of the round, so only a used rate is kept.
+const MIN_UTILIZATION: f64 = 0.5;
+/// The window covers at least this time, for which a busy peer may delay its acknowledgements.
+const MIN_WINDOW_DURATION: Duration = Duration::from_millis(20);
+const MIN_WINDOW_DATAGRAM_COUNT: u64 = 4;
+/// The lowest round-trip time expires within twice this time, since routes change.
+const BASE_RTT_PERIOD: Duration = Duration::from_secs(10);
+
+/// The datagrams that were acknowledged or lost since the last change of the rate.
+#[derive(Clone, Copy, Default)]
+struct Round {
+    start: Option<Instant>,
+    acknowledged_bytes: u64,
+    lost_bytes: u64,
+    /// The sum of the round-trip times of all acknowledged bytes.
+    byte_seconds: f64,
+}
+
+/// Rates are in bytes per second.
+#[derive(Clone)]
+pub struct RateController {
+    backlog: Arc<Backlog>,
+    max_rate: f64,
+    rate: f64,
+    increase: f64,
+    /// Datagrams from before this time say nothing about the current rate.
+    decrease_time: Instant,
+    round: Round,
+    rtt: Duration,
+    /// The lowest round-trip times of the previous period and of the current one.
+    min_rtts: [Duration; 2],
+    period_start: Instant,
+    datagram_bytes: u64,
+}
+
+impl RateController {
+    pub fn new(backlog: Arc<Backlog>, max_rate: f64) -> Self {
+        Self {
+            backlog,
+            max_rate,
+            rate: INITIAL_RATE_FRACTION * max_rate,
+            increase: MAX_INCREASE,
+            decrease_time: Instant::now(),
+            round: Round::default(),
+            rtt: Duration::ZERO,
+            min_rtts: [Duration::MAX; 2],
+            period_start: Instant::now(),
+            datagram_bytes: 1,
+        }
+    }
+
+    fn get_base_rtt(&self) -> Duration {
+        self.min_rtts[0].min(self.min_rtts[1])
+    }
+
+    fn record_delivery(&mut self, now: Instant, send_time: Instant, byte_count: u64) {
+        if now >= self.period_start + BASE_RTT_PERIOD {
+            (self.min_rtts, self.period_start) = ([self.min_rtts[1], Duration::MAX], now);
+        }
+        self.min_rtts[1] = self.min_rtts[1].min(now - send_time);
+        if send_time >= self.decrease_time {
+            self.round.start.get_or_insert(now);
+            self.round.acknowledged_bytes += byte_count;
+            self.round.byte_seconds += byte_count as f64 * (now - send_time).as_secs_f64();
+        }
+    }
+
+    fn update_rate(&mut self, now: Instant) {
+        let duration = self.round.start.map_or(Duration::ZERO, |start| now - start);
+        let min_duration = self.rtt.max(MIN_ROUND_DURATION);
+        if duration < min_duration {
+            return;
+        }
+        let round = std::mem::take(&mut self.round);
+        let sent_bytes = (round.acknowledged_bytes + round.lost_bytes) as f64;
+        let excused_bytes = MAX_RANDOM_LOSS_COUNT * self.datagram_bytes;
+        let loss = round.lost_bytes.saturating_sub(excused_bytes) as f64 / sent_bytes;
+        let mean_rtt = round.byte_seconds / round.acknowledged_bytes as f64;
+        let queue_delay = mean_rtt - self.get_base_rtt().as_secs_f64();
+        let utilization = sent_bytes / (self.rate * min_duration.as_secs_f64());
+        // A few datagrams did not cause a queue, and a lower rate would not shorten it.
+        let is_burst = sent_bytes > self.rate * MIN_WINDOW_DURATION.as_secs_f64();
+        if loss > MAX_RANDOM_LOSS || is_burst && queue_delay > MAX_QUEUE_DELAY.as_secs_f64() {
+            let delivery_rate = round.acknowledged_bytes as f64 / duration.as_secs_f64();
+            let carried_fraction =
+                if utilization > SATURATION { delivery_rate / self.rate } else { 1.0 - loss };
+            // An outage loses everything at any rate, so the decrease is bounded.
+            let reduced_rate = self.rate * DECREASE_FACTOR * carried_fraction.clamp(0.5, 1.0);
+            self.rate = reduced_rate.max(DRAIN_FACTOR * delivery_rate).min(self.rate);
+            (self.increase, self.decrease_time) = (0.0, now);
+        } else if utilization > MIN_UTILIZATION && queue_delay < MAX_JITTER.as_secs_f64() {
+            let step =
+                if utilization > SATURATION { SATURATED_INCREASE_STEP } else { INCREASE_STEP };
+            self.increase = (self.increase + step).min(MAX_INCREASE);
+            self.rate *= 1.0 + self.increase;
+        }
+        self.rate = self.rate.clamp(MIN_RATE_FRACTION * self.max_rate, self.max_rate);
+    }
+}
+
+impl ControllerFactory for RateController {
+    fn build(self: Arc<Self>, _now: Instant, mtu: u16) -> Box<dyn Controller> {
+        Box::new(Self { datagram_bytes: mtu.into(), ..Self::clone(&self) })
+    }
+}
+
+impl Controller for RateController {
+    fn on_sent(&mut self, _now: Instant, byte_count: u64, _packet_number: u64) {
+        self.backlog.remove_datagrams(byte_count, byte_count.div_ceil(self.datagram_bytes));
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        self.rtt = rtt.get();
+        self.record_delivery(now, sent, bytes);
+    }
+
+    fn on_end_acks(&mut self, now: Instant, _: u64, is_app_limited: bool, _: Option<u64>) {
+        if is_app_limited {
+            self.backlog.clear();
+        }
+        self.update_rate(now);
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, send_time: Instant, _: bool, lost_bytes: u64) {
+        self.backlog.add_bytes(lost_bytes);
+        if send_time >= self.decrease_time {
+            // Zero bytes mean that a router has marked a datagram instead of dropping it.
+            self.round.lost_bytes += if lost_bytes == 0 { self.datagram_bytes } else { lost_bytes };
+        }
+    }
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.datagram_bytes = mtu.into();
+    }
+
+    /// quinn paces a connection at 1.25 windows per round trip. The window does not grow with a long
+    /// queue, and so limits it before the rate reacts.
+    fn window(&self) -> u64 {
+        let rtt = self.rtt.min(self.get_base_rtt().saturating_add(MAX_QUEUE_DELAY));
+        let window = self.rate * rtt.max(MIN_WINDOW_DURATION).as_secs_f64();
+        (window as u64).max(MIN_WINDOW_DATAGRAM_COUNT * self.datagram_bytes)
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RTT: Duration = Duration::from_millis(400);
+    const MAX_RATE: f64 = 100e6;
+
+    /// A path that a sender with unlimited data uses, one round trip at a time.
+    struct Path {
+        controller: RateController,
+        now: Instant,
+        capacity: f64,
+        random_loss: f64,
+        queued_bytes: f64,
+        max_queued_bytes: f64,
+    }
+
+    impl Path {
+        fn new(capacity: f64) -> Self {
+            let controller = RateController::new(Arc::new(Backlog::new(Arc::default())), MAX_RATE);
+            let controller = RateController { rtt: RTT, datagram_bytes: 1400, ..controller };
+            let (now, random_loss) = (Instant::now(), 0.0);
+            Self {
+                controller,
+                now,
+                capacity,
+                random_loss,
+                queued_bytes: 0.0,
+                max_queued_bytes: 0.0,
+            }
+        }
+
+        /// Returns the bytes that overflow the queue.
+        fn advance_clock(&mut self, duration: Duration) -> f64 {
+            let excess_rate = self.controller.rate - self.capacity;
+            let byte_count = (self.queued_bytes + excess_rate * duration.as_secs_f64()).max(0.0);
+            self.now += duration;
+            let queued_bytes = byte_count.min(self.max_queued_bytes);
+            let rtt = RTT + Duration::from_secs_f64(queued_bytes / self.capacity);
+            let window = RateController { rtt, ..self.controller.clone() }.window() as f64;
+            self.queued_bytes =
+                (window - self.capacity * RTT.as_secs_f64()).clamp(0.0, queued_bytes);
+            byte_count - queued_bytes
+        }
+
+        /// Returns the mean rate of the rounds.
+        fn run_rounds(&mut self, round_count: u32) -> f64 {
+            let mut rate_sum = 0.0;
+            for _ in 0..round_count {
+                rate_sum += self.controller.rate;
+                let (send_time, rate) = (self.now, self.controller.rate);
+                // A round starts with the acknowledgement of the first datagram at the new rate.
+                self.advance_clock(
+                    RTT + Duration::from_secs_f64(self.queued_bytes / self.capacity),
+                );
+                let delivered_bytes = rate.min(self.capacity) * RTT.as_secs_f64();
+                self.controller.record_delivery(self.now, send_time, delivered_bytes as u64);
+                let lost_bytes = self.advance_clock(RTT) + self.random_loss * delivered_bytes;
+                self.controller.on_congestion_event(self.now, send_time, false, lost_bytes as u64);
+                self.controller.update_rate(self.now);
+            }
+            rate_sum / f64::from(round_count)
+        }
+    }
+
+    #[test]
+    fn rate_follows_the_capacity_of_the_path_down_and_up() {
+        let mut path = Path::new(0.0);
+        for capacity in [2e6, 60e6, 10e6] {
+            path.capacity = capacity;
+            path.run_rounds(30);
+            let relative_rate = path.run_rounds(30) / capacity;
+            assert!((0.85..1.05).contains(&relative_rate), "{relative_rate} of {capacity}");
+        }
+    }
+
+    #[test]
+    fn random_loss_does_not_lower_the_rate() {
+        let mut path = Path { random_loss: 0.01, ..Path::new(MAX_RATE) };
+        path.run_rounds(20);
+        assert_eq!(path.run_rounds(10), MAX_RATE);
+    }
+
+    #[test]
+    fn deep_queue_stays_short() {
+        let mut path = Path { max_queued_bytes: f64::MAX, ..Path::new(30e6) };
+        for _ in 0..300 {
+            path.run_rounds(1);
+            assert!(path.queued_bytes < 0.6 * path.capacity, "{}", path.queued_bytes);
+        }
+    }
+
+    #[test]
+    fn idle_time_changes_nothing() {
+        let Path { mut controller, mut now, .. } = Path::new(MAX_RATE);
+        let rate = controller.rate;
+        for _ in 0..1000 {
+            now += RTT;
+            controller.record_delivery(now, now - RTT, 100);
+            controller.update_rate(now);
+        }
+        assert_eq!(controller.rate, rate);
+    }
+}

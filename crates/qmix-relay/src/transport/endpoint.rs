@@ -1,0 +1,117 @@
+//! The QUIC endpoints of links, and their settings.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use aws_lc_rs::hmac;
+use qmix_crypto::{IdentitySecret, hash_bytes};
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::{
+    AckFrequencyConfig, AsyncTimer, AsyncUdpSocket, ClientConfig, Connecting, Endpoint,
+    EndpointConfig, MtuDiscoveryConfig, Runtime, ServerConfig, TokioRuntime, TransportConfig,
+};
+use quinn_proto::RandomConnectionIdGenerator;
+
+use super::Link;
+use super::congestion::RateController;
+use super::wire::Class;
+use crate::net::udp::MAX_PAYLOAD_BYTES;
+use crate::relay::services::Services;
+use crate::runtime::scope::Scope;
+
+/// The memory for the unread data of one connection. It allows 100 MB/s at a round trip of 600 ms.
+pub const WINDOW_BYTES: u32 = 64 << 20;
+/// What a connection may send before it is known to come from a peer.
+const INITIAL_WINDOW_BYTES: u32 = 1 << 10;
+const IDLE_TIMEOUT_MS: u32 = 8000;
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Heavy loss resembles a path that has stopped carrying large datagrams, so they are soon tried again.
+const MTU_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Acknowledging every second datagram, as is the default, would cost CPU time and gain nothing.
+const DATAGRAMS_PER_ACKNOWLEDGEMENT: u32 = 32;
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(5);
+
+fn build_transport_config() -> TransportConfig {
+    let mut mtu_discovery = MtuDiscoveryConfig::default();
+    mtu_discovery.upper_bound(MAX_PAYLOAD_BYTES).black_hole_cooldown(MTU_RETRY_DELAY);
+    let mut acknowledgements = AckFrequencyConfig::default();
+    acknowledgements
+        .ack_eliciting_threshold(DATAGRAMS_PER_ACKNOWLEDGEMENT.into())
+        .max_ack_delay(Some(MAX_ACKNOWLEDGEMENT_DELAY));
+    let mut config = TransportConfig::default();
+    config
+        .max_concurrent_bidi_streams(1u32.into())
+        .max_concurrent_uni_streams(0u32.into())
+        .datagram_receive_buffer_size(None)
+        .receive_window(INITIAL_WINDOW_BYTES.into())
+        .stream_receive_window((2 * Class::Bulk.get_max_message_bytes() as u32).into())
+        .send_window(WINDOW_BYTES.into())
+        .send_fairness(false)
+        .max_idle_timeout(Some(quinn::VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
+        .mtu_discovery_config(Some(mtu_discovery))
+        .ack_frequency_config(Some(acknowledgements));
+    config
+}
+
+/// Opens the peer port. It is released when `scope` stops.
+pub fn open_server_endpoint(
+    scope: &Scope,
+    services: &Services,
+    identity: &IdentitySecret,
+    address: SocketAddr,
+) -> anyhow::Result<Endpoint> {
+    let tls_config = QuicServerConfig::try_from(services.tls.build_peer_server_config())?;
+    let mut transport = build_transport_config();
+    transport.mtu_discovery_config(None);
+    let mut server_config = ServerConfig::with_crypto(Arc::new(tls_config));
+    server_config.transport_config(transport.into()).migration(false);
+    // With this key, a restarted relay ends its old connections without a timeout at the peers.
+    let reset_key = hash_bytes("qmix v1 stateless reset", identity.expose_seed());
+    let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key.0)));
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::default()));
+    config.max_udp_payload_size(MAX_PAYLOAD_BYTES)?;
+    let socket = (services.environment.bind_socket)(address, None)?;
+    let runtime = Arc::new(scope.clone());
+    Ok(Endpoint::new_with_abstract_socket(config, Some(server_config), socket, runtime)?)
+}
+
+impl Link {
+    /// Each connection has its own socket, of the family of `address`.
+    pub(super) fn start_handshake(&self, address: SocketAddr) -> anyhow::Result<Connecting> {
+        let controller = RateController::new(self.backlog.clone(), self.services.uplink.rate);
+        let mut transport = build_transport_config();
+        transport.congestion_controller_factory(Arc::new(controller));
+        transport.keep_alive_interval(Some(KEEP_ALIVE_INTERVAL));
+        let tls_config = self.services.tls.build_peer_client_config(self.signing_key);
+        let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls_config)?));
+        config.transport_config(transport.into());
+        let local_ip: IpAddr = match address {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        let socket =
+            (self.services.environment.bind_socket)((local_ip, 0).into(), Some(&self.name))?;
+        let runtime = Arc::new(self.scope.clone());
+        let endpoint =
+            Endpoint::new_with_abstract_socket(Default::default(), None, socket, runtime)?;
+        Ok(endpoint.connect_with(config, address, &qmix_client::tls::get_server_name().to_str())?)
+    }
+}
+
+/// quinn's tasks end with the scope, and their panics stop the relay.
+impl Runtime for Scope {
+    fn new_timer(&self, deadline: Instant) -> Pin<Box<dyn AsyncTimer>> {
+        TokioRuntime.new_timer(deadline)
+    }
+
+    fn spawn(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+        self.spawn_task(task);
+    }
+
+    fn wrap_udp_socket(&self, socket: std::net::UdpSocket) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        TokioRuntime.wrap_udp_socket(socket)
+    }
+}
