@@ -137,7 +137,9 @@ fn publish_report(report: &Report, path: Option<PathBuf>) -> Result<bool> {
 fn main() -> ExitCode {
     let command = Command::parse();
     qmix::cli::initialize_logging();
-    match run_command(command) {
+    let result = run_command(command);
+    qmix::console::flush_stderr();
+    match result {
         Ok(has_passed) => ExitCode::from(u8::from(!has_passed)),
         Err(error) => {
             eprintln!("error: {error:#}");

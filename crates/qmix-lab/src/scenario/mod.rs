@@ -15,6 +15,8 @@ pub use fault::{Fault, FaultKind, MemberSelector, Scope};
 
 /// Schedules store milliseconds in 32 bits.
 const MAX_DURATION_SECONDS: f64 = 1_000_000.0;
+/// The `admission_rate` of a scenario that sets none, so that only the relays' capacity limits it.
+const UNLIMITED_ADMISSION_RATE: u32 = 1_000_000;
 /// What a relay without a cap declares, so that the declaration does not limit its capacity.
 const UNCAPPED_BANDWIDTH_MBIT: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 
@@ -208,7 +210,11 @@ impl Scenario {
     }
 
     pub fn parse(text: &str) -> Result<Self> {
-        let scenario = Self { text: text.into(), ..toml::from_str(text)? };
+        let mut scenario = Self { text: text.into(), ..toml::from_str(text)? };
+        let table: toml::Table = toml::from_str(text)?;
+        if table.get("parameters").and_then(|table| table.get("admission_rate")).is_none() {
+            scenario.parameters.admission_rate = UNLIMITED_ADMISSION_RATE;
+        }
         scenario.validate()?;
         Ok(scenario)
     }
