@@ -37,6 +37,11 @@ pub fn set_cascade_state(
     Ok(())
 }
 
+pub fn set_admission_rate(directory: &mut Directory, id: CascadeId, rate: u32) -> Result<()> {
+    find_cascade(directory, id)?.parameters.admission_rate = rate;
+    Ok(())
+}
+
 /// Removes a cascade that was never published, or that is draining in the published version.
 pub fn remove_cascade(
     directory: &mut Directory,

@@ -6,17 +6,22 @@ mod descriptor;
 mod drain;
 mod mailboxes;
 mod newsroom_list;
+mod succession;
 mod summary;
 mod workspace;
 
 pub use buckets::DEFAULT_BUCKET_SIZE;
 pub use cascades::{
-    find_member_cascade, remove_cascade, replace_member, set_cascade_state, split_into_cascades,
-    update_relay,
+    find_member_cascade, remove_cascade, replace_member, set_admission_rate, set_cascade_state,
+    split_into_cascades, update_relay,
 };
 pub use descriptor::{read_descriptor, write_descriptor};
 pub use drain::{check_cascade_is_drained, check_cascade_is_empty};
-pub use mailboxes::{add_mailboxes, set_mailbox_state};
+pub use mailboxes::{
+    add_mailbox, add_mailboxes, close_mailbox, import_mailboxes, replace_mailbox_key,
+    retire_mailbox,
+};
 pub use newsroom_list::{Newsroom, normalize_name, parse_newsroom_list, read_newsroom_list};
+pub use succession::list_authority_sets;
 pub use summary::{describe_directory, list_changes};
 pub use workspace::{Draft, Workspace, read_signed_directory};

@@ -4,18 +4,42 @@ use std::collections::BTreeMap;
 
 use qmix_client::newsroom::NewsroomPublicKey;
 use qmix_protocol::directory::{
-    Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters, RelayDescriptor,
+    AuthoritySet, Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters,
+    RelayDescriptor, RemovedCascade,
 };
 
 /// Returns one line for each cascade, group, relay and mailbox.
 pub fn describe_directory(directory: &Directory) -> Vec<String> {
     let cascades = directory.cascades.iter().flat_map(describe_cascade);
-    cascades.chain(directory.mailboxes.iter().map(describe_mailbox)).collect()
+    (directory.authority_sets.last().into_iter().flat_map(|set| describe_authorities(set, set)))
+        .chain(cascades)
+        .chain(directory.removed_cascades.iter().map(describe_removed_cascade))
+        .chain(directory.mailboxes.iter().map(describe_mailbox))
+        .collect()
 }
 
 /// Returns lines that cover every difference that a valid successor can have.
 pub fn list_changes(published: Option<&Directory>, draft: &Directory) -> Vec<String> {
     let Some(published) = published else { return describe_directory(draft) };
+    let mut lines = Vec::new();
+    if let [.., previous, current] = &draft.authority_sets[..]
+        && draft.authority_sets != published.authority_sets
+    {
+        lines.extend(describe_authorities(previous, current));
+    }
+    lines.extend(list_cascade_changes(published, draft));
+    lines.extend(list_mailbox_changes(published, draft));
+    let (old_format, format) = (published.get_format_version(), draft.get_format_version());
+    if old_format < 3 && format == 3 {
+        lines.push(format!(
+            "format version: {old_format} -> {format}. Upgrade the relays and newsrooms first, and \
+             offer sources the new client: older programs cannot read this version."
+        ));
+    }
+    lines
+}
+
+fn list_cascade_changes(published: &Directory, draft: &Directory) -> Vec<String> {
     let mut lines = Vec::new();
     for cascade in &draft.cascades {
         let id = cascade.id;
@@ -32,6 +56,10 @@ pub fn list_changes(published: Option<&Directory>, draft: &Directory) -> Vec<Str
                 get_state_name(cascade.state)
             ));
         }
+        let (old_rate, rate) = (known.parameters.admission_rate, cascade.parameters.admission_rate);
+        if old_rate != rate {
+            lines.push(format!("cascade {id}: admission_rate {old_rate} -> {rate}"));
+        }
         for (old, new) in
             known.iter_members().zip(cascade.iter_members()).filter(|(old, new)| old != new)
         {
@@ -40,22 +68,57 @@ pub fn list_changes(published: Option<&Directory>, draft: &Directory) -> Vec<Str
     }
     let removed = published.cascades.iter().filter(|known| draft.get_cascade(known.id).is_none());
     lines.extend(removed.map(|known| format!("remove cascade {}", known.id)));
+    let (known, current) = (&published.removed_cascades, &draft.removed_cascades);
+    lines.extend(current.iter().filter(|item| !known.contains(item)).map(describe_removed_cascade));
+    let dropped = known.iter().filter(|known| current.iter().all(|item| item.id != known.id));
+    lines
+        .extend(dropped.map(|known| format!("delete the buckets of removed cascade {}", known.id)));
+    lines
+}
+
+fn list_mailbox_changes(published: &Directory, draft: &Directory) -> Vec<String> {
+    let mut lines = Vec::new();
     let listed: BTreeMap<_, _> =
-        published.mailboxes.iter().map(|mailbox| (&mailbox.name, mailbox)).collect();
+        published.mailboxes.iter().map(|mailbox| (mailbox.sealing_key, mailbox)).collect();
     for mailbox in &draft.mailboxes {
-        match listed.get(&mailbox.name) {
-            None => lines.push(format!("add {}", describe_mailbox(mailbox))),
-            Some(known) if *known != mailbox => {
-                let verb = if mailbox.state == MailboxState::Closed { "close" } else { "retire" };
-                lines.push(format!("{verb} mailbox {:?}", mailbox.name))
-            }
-            Some(_) => {}
+        let name = &mailbox.name;
+        let Some(known) = listed.get(&mailbox.sealing_key) else {
+            let action = if published.get_mailbox(name).is_some() { "new key for" } else { "add" };
+            lines.push(format!("{action} {}", describe_mailbox(mailbox)));
+            continue;
+        };
+        if known.state != mailbox.state {
+            let verb = if mailbox.state == MailboxState::Closed { "close" } else { "retire" };
+            let part = if draft.get_mailbox(name) == Some(mailbox) { "" } else { "an old key of " };
+            lines.push(format!("{verb} {part}mailbox {name:?}"));
+        }
+        let (old_seal, seal) = (known.seal_version, mailbox.seal_version);
+        if old_seal != seal {
+            lines.push(format!("mailbox {name:?}: seal version {old_seal} -> {seal}"));
         }
     }
     if draft.bucket_count != published.bucket_count {
         lines.push(format!("buckets: {} -> {}", published.bucket_count, draft.bucket_count));
     }
     lines
+}
+
+fn describe_authorities(previous: &AuthoritySet, current: &AuthoritySet) -> Vec<String> {
+    let describe_key = |key| match (previous.keys.contains(key), current.keys.contains(key)) {
+        (true, true) => format!("  key {key}"),
+        (true, false) => format!("  remove key {key}"),
+        (false, _) => format!("  add key {key}"),
+    };
+    let title =
+        format!("authorities: {} of {} keys must sign", current.threshold, current.keys.len());
+    [title].into_iter().chain(previous.keys.union(&current.keys).map(describe_key)).collect()
+}
+
+fn describe_removed_cascade(removed: &RemovedCascade) -> String {
+    let RemovedCascade { id, last_batch, custodian, .. } = removed;
+    format!(
+        "cascade {id} is removed; cascade {custodian} serves its buckets up to batch {last_batch}"
+    )
 }
 
 fn get_state_name(state: CascadeState) -> &'static str {

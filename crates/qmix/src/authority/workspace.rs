@@ -15,9 +15,12 @@ use qmix_client::files::{FileError, read_bytes, write_public_file};
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{
-    AuthorityKey, Cascade, CascadeState, Directory, MAX_DIRECTORY_BYTES, Parameters,
-    RelayDescriptor, SignedDirectory,
+    AuthorityKey, AuthoritySet, Cascade, CascadeState, Directory, MAX_DIRECTORY_BYTES, Mailbox,
+    MailboxState, Parameters, RelayDescriptor, SignedDirectory,
 };
+
+use super::mailboxes::check_new_names;
+use super::succession::{check_succession, pin_authority_set};
 
 const CONFIG_FILE: &str = "client.toml";
 const DRAFT_FILE: &str = "draft.bin";
@@ -102,6 +105,26 @@ impl Workspace {
         self.published_versions.last().map(|&version| self.get_version_path(version))
     }
 
+    /// Returns the keys that sign the published version.
+    pub fn get_authority_set(&self) -> AuthoritySet {
+        let newest = self.published.as_ref().and_then(|published| published.authority_sets.last());
+        newest.cloned().unwrap_or_else(|| self.config.authorities.to_set())
+    }
+
+    /// Returns the first published version in which the key of `mailbox` is not open.
+    pub fn find_closed_version(&self, mailbox: &Mailbox) -> Result<Option<u64>> {
+        let is_closed = |item: &Mailbox| {
+            item.sealing_key == mailbox.sealing_key && item.state != MailboxState::Open
+        };
+        for &version in &self.published_versions {
+            let signed = read_signed_directory(&self.get_version_path(version))?;
+            if signed.get_unverified().mailboxes.iter().any(is_closed) {
+                return Ok(Some(version));
+            }
+        }
+        Ok(None)
+    }
+
     pub fn read_draft(&self) -> Result<Option<SignedDirectory>> {
         let path = self.path.join(DRAFT_FILE);
         let draft = path.exists().then(|| read_signed_directory(&path)).transpose()?;
@@ -135,16 +158,8 @@ impl Workspace {
             self.published.is_none(),
             "a directory is already published; change it with the `mailbox`, `cascade` and `member` commands"
         );
-        let (network, cascades, mailboxes) =
-            (self.config.authorities.network, Vec::new(), Vec::new());
-        let directory = Directory {
-            network,
-            version: 1,
-            cascades,
-            bucket_count: 0,
-            mailboxes,
-            ..Directory::default()
-        };
+        let network = self.config.authorities.network;
+        let directory = Directory { network, version: 1, ..Directory::default() };
         Ok(Draft { directory, next_cascade_id: CascadeId(0) })
     }
 
@@ -153,28 +168,30 @@ impl Workspace {
         let directory = draft.directory;
         self.check_draft(&directory)?;
         if self.read_draft()?.is_none_or(|stored| *stored.get_unverified() != directory) {
-            write_public_file(
-                &self.path.join(DRAFT_FILE),
-                &SignedDirectory::new(directory).encode(),
-            )?;
+            let draft = match self.get_published_path() {
+                Some(path) => read_signed_directory(&path)?.draft_successor(directory),
+                None => SignedDirectory::new(directory),
+            };
+            write_public_file(&self.path.join(DRAFT_FILE), &draft.encode())?;
         }
         Ok(())
     }
 
     pub fn sign_draft(&self, secret: &IdentitySecret) -> Result<()> {
-        let key = AuthorityKey::from(secret);
-        ensure!(
-            self.config.authorities.keys.contains(&key),
-            "{CONFIG_FILE} does not list key {key} as an authority"
-        );
         let mut draft = self.read_draft()?.context("there is no draft to sign")?;
         self.check_draft(draft.get_unverified())?;
+        let key = AuthorityKey::from(secret);
+        let sets = [self.get_authority_set(), draft.get_signing_set(&self.config.authorities)];
+        ensure!(
+            sets.iter().any(|set| set.keys.contains(&key)),
+            "{CONFIG_FILE} does not list key {key} as an authority"
+        );
         draft.sign(secret)?;
         Ok(write_public_file(&self.path.join(DRAFT_FILE), &draft.encode())?)
     }
 
     /// Makes the signed draft the published version, copies the published version to `output`, and
-    /// returns its number.
+    /// returns its number. Pins new authority keys in `client.toml`.
     pub fn publish(&mut self, output: &Path) -> Result<u64> {
         if let Some(draft) = self.read_draft()? {
             let bytes = draft.encode();
@@ -195,6 +212,10 @@ impl Workspace {
             output,
             &read_bytes(&self.get_version_path(version), MAX_DIRECTORY_BYTES)?,
         )?;
+        let set = self.get_authority_set();
+        if set != self.config.authorities.to_set() {
+            pin_authority_set(&self.path.join(CONFIG_FILE), &set)?;
+        }
         Ok(version)
     }
 
@@ -210,6 +231,8 @@ impl Workspace {
         let (network, expected) = (directory.network, self.config.authorities.network);
         ensure!(network == expected, "the draft is for network {network}; expected {expected}");
         directory.validate()?;
+        check_succession(self.published.as_ref(), directory, &self.config.authorities)?;
+        check_new_names(self.published.as_ref(), directory)?;
         Ok(self
             .published
             .as_ref()

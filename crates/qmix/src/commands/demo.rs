@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::devnet::{Devnet, NetworkSpec, get_mailbox_name};
+use crate::outln;
 
 const TIP_COUNT: u32 = 200;
 const SEND_INTERVAL: Duration = Duration::from_millis(20);
@@ -66,7 +67,7 @@ struct Demo {
 async fn run_demo(root: &Path) -> Result<()> {
     let spec = NetworkSpec::generate_default();
     let mut devnet = Devnet::start(&spec, root, spec.find_free_ports()?).await?;
-    println!(
+    outln!(
         "Started {} relay processes in {} groups of {}. They are generating their keys.",
         devnet.processes.len(),
         spec.group_count,
@@ -94,7 +95,7 @@ async fn run_demo(root: &Path) -> Result<()> {
         );
     }
 
-    println!("Sending {TIP_COUNT} tips to {} newsrooms.", spec.mailbox_count);
+    outln!("Sending {TIP_COUNT} tips to {} newsrooms.", spec.mailbox_count);
     demo.send_tips(0..TIP_COUNT / 2).await?;
     demo.wait_until(|demo| demo.saved_count == TIP_COUNT / 2).await?;
     for group in 0..spec.group_count {
@@ -104,7 +105,7 @@ async fn run_demo(root: &Path) -> Result<()> {
         devnet.processes.retain(|process| {
             process.relay.group != group || !members.contains(&process.relay.member.into())
         });
-        println!("Killed members {} and {} of group {group}.", members[0], members[1]);
+        outln!("Killed members {} and {} of group {group}.", members[0], members[1]);
     }
     demo.send_tips(TIP_COUNT / 2..TIP_COUNT).await?;
     demo.wait_until(|demo| (demo.saved_count, demo.delivered_count) == (TIP_COUNT, TIP_COUNT))
@@ -112,7 +113,7 @@ async fn run_demo(root: &Path) -> Result<()> {
 
     let mut latencies: Vec<_> = demo.tips.values().filter_map(|tip| tip.latency).collect();
     latencies.sort_unstable();
-    println!(
+    outln!(
         "All {} tips were saved and arrived exactly once, unaltered.\n\
          From submission to inbox: median {:.1?}, slowest {:.1?}.",
         latencies.len(),
@@ -180,7 +181,7 @@ impl Demo {
 
     fn print_progress(&self) {
         let Self { tips, saved_count, delivered_count, .. } = self;
-        println!("  sent {:3}  saved {saved_count:3}  delivered {delivered_count:3}", tips.len());
+        outln!("  sent {:3}  saved {saved_count:3}  delivered {delivered_count:3}", tips.len());
     }
 
     fn check_outcome(&mut self, outcome: Outcome) -> Result<()> {

@@ -1,29 +1,23 @@
 //! The `qmix authority` commands that change the draft.
 
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use qmix_client::files::read_toml;
-use qmix_client::newsroom::NewsroomPublicKey;
 use qmix_protocol::CascadeId;
-use qmix_protocol::directory::{CascadeState, MailboxState, Parameters};
+use qmix_protocol::directory::{CascadeState, Parameters};
 use rayon::prelude::*;
 
-use crate::authority::{
-    self, DEFAULT_BUCKET_SIZE, Draft, Newsroom, Workspace, read_descriptor, read_newsroom_list,
-};
+use super::keys::KeysCommand;
+use super::mailbox::{BucketArguments, MailboxCommand};
+use crate::authority::{self, Draft, Workspace, read_descriptor};
 use crate::commands::status::query_relays;
-
-const UNRANKED_WARNING: &str = "Warning: the list has no popularity column. A popular newsroom \
-that shares a bucket with small ones is the obvious recipient of its tips, and a published \
-mailbox never changes its bucket.";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Draft the first directory from relay descriptors and a list of newsrooms
     Build {
-        /// A CSV file with the columns name, public_key and optionally popularity
+        /// A CSV file with the columns name, public_key and popularity
         #[arg(long, value_name = "FILE")]
         newsrooms: PathBuf,
         #[command(flatten)]
@@ -31,7 +25,7 @@ pub enum Command {
         #[command(flatten)]
         cascades: CascadeArguments,
     },
-    /// Add, close or retire mailboxes in the draft
+    /// Add, close or retire mailboxes in the draft, or replace their keys
     #[command(subcommand)]
     Mailbox(MailboxCommand),
     /// Add, activate, drain or remove a cascade in the draft
@@ -40,13 +34,9 @@ pub enum Command {
     /// Replace a member or change its addresses in the draft
     #[command(subcommand)]
     Member(MemberCommand),
-}
-
-#[derive(Debug, clap::Args)]
-pub struct BucketArguments {
-    /// The minimum number of mailboxes in a new bucket
-    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_BUCKET_SIZE)]
-    bucket_size: NonZeroUsize,
+    /// Change the authority keys or the threshold in the draft
+    #[command(subcommand)]
+    Keys(KeysCommand),
 }
 
 #[derive(Debug, clap::Args)]
@@ -66,34 +56,6 @@ pub struct CascadeArguments {
 }
 
 #[derive(Debug, clap::Subcommand)]
-pub enum MailboxCommand {
-    /// Add one mailbox to an existing bucket
-    Add {
-        name: String,
-        /// The key that `qmix newsroom keygen` printed
-        public_key: String,
-        /// Use the bucket of this mailbox, which is about as popular [default: the smallest bucket]
-        #[arg(long, value_name = "NAME")]
-        like: Option<String>,
-    },
-    /// Add the newsrooms of a CSV file that are not listed yet
-    Import {
-        file: PathBuf,
-        #[command(flatten)]
-        buckets: BucketArguments,
-    },
-    /// Make sources refuse a mailbox for good; relays still keep its tips
-    Close { name: String },
-    /// Let relays delete the tips that a closed mailbox has not fetched
-    Retire {
-        name: String,
-        /// Retire an open mailbox, and lose the tips of sources that have an older version
-        #[arg(long)]
-        force: bool,
-    },
-}
-
-#[derive(Debug, clap::Subcommand)]
 pub enum CascadeCommand {
     /// Add standby cascades
     Add(CascadeArguments),
@@ -108,6 +70,8 @@ pub enum CascadeCommand {
     },
     /// Make a cascade close its epoch, deliver its tips and refuse new ones
     Drain { id: u32 },
+    /// Change the number of packets per second that a cascade admits
+    SetRate { id: u32, rate: u32 },
     /// Remove a drained cascade, after asking its relays whether every tip was fetched
     Remove {
         id: u32,
@@ -145,10 +109,13 @@ impl Command {
                 cascades.add_cascades(&mut draft, CascadeState::Active)?;
                 advice.extend(
                     MailboxCommand::Import { file: newsrooms, buckets }
-                        .apply(workspace, &mut draft)?,
+                        .apply(workspace, &mut draft.directory)?,
                 );
             }
-            Self::Mailbox(command) => advice.extend(command.apply(workspace, &mut draft)?),
+            Self::Mailbox(command) => {
+                advice.extend(command.apply(workspace, &mut draft.directory)?)
+            }
+            Self::Keys(command) => command.apply(workspace, &mut draft.directory)?,
             Self::Cascade(command) => command.apply(workspace, &mut draft).await?,
             Self::Member(command) => advice.extend(command.apply(&mut draft)?),
         }
@@ -177,63 +144,6 @@ impl CascadeArguments {
     }
 }
 
-impl MailboxCommand {
-    /// Returns a warning, if there is one.
-    fn apply(self, workspace: &Workspace, draft: &mut Draft) -> Result<Option<String>> {
-        let directory = &mut draft.directory;
-        match self {
-            Self::Add { name, public_key, like } => {
-                let name = authority::normalize_name(&name);
-                ensure!(
-                    directory.get_mailbox(&name).is_none(),
-                    "mailbox {name:?} is already listed"
-                );
-                // Clap would quote a secret key that was passed by mistake.
-                let key: NewsroomPublicKey =
-                    public_key.parse().context("the public key is invalid")?;
-                let find_bucket = |name: String| {
-                    let mailbox = directory
-                        .get_mailbox(&name)
-                        .filter(|mailbox| mailbox.state == MailboxState::Open);
-                    mailbox
-                        .map(|mailbox| mailbox.bucket)
-                        .with_context(|| format!("--like {name:?} is not an open mailbox"))
-                };
-                let bucket = like.map(find_bucket).transpose()?;
-                authority::add_mailboxes(
-                    directory,
-                    &[Newsroom { name, key, popularity: None }],
-                    DEFAULT_BUCKET_SIZE,
-                )?;
-                if let Some((mailbox, bucket)) = directory.mailboxes.last_mut().zip(bucket) {
-                    mailbox.bucket = bucket;
-                }
-            }
-            Self::Import { file, buckets } => {
-                let newsrooms = read_newsroom_list(&file)?;
-                authority::add_mailboxes(directory, &newsrooms, buckets.bucket_size)?;
-                let is_unranked = newsrooms.iter().any(|newsroom| newsroom.popularity.is_none());
-                if is_unranked && directory.bucket_count > 1 {
-                    return Ok(Some(UNRANKED_WARNING.into()));
-                }
-            }
-            Self::Close { name } => {
-                authority::set_mailbox_state(directory, &name, MailboxState::Closed)?
-            }
-            Self::Retire { name, force } => {
-                let published =
-                    workspace.published.as_ref().and_then(|item| item.get_mailbox(&name));
-                ensure!(
-                    force || published.is_none_or(|mailbox| mailbox.state != MailboxState::Open),
-                    "mailbox {name:?} may still get tips; publish `mailbox close` first, or pass --force to lose them"
-                );
-                authority::set_mailbox_state(directory, &name, MailboxState::Retired)?;
-            }
-        }
-        Ok(None)
-    }
-}
-
 impl CascadeCommand {
     async fn apply(self, workspace: &Workspace, draft: &mut Draft) -> Result<()> {
         let (id, state) = match self {
@@ -248,6 +158,9 @@ impl CascadeCommand {
                 (id, CascadeState::Standby)
             }
             Self::Drain { id } => (id, CascadeState::Draining),
+            Self::SetRate { id, rate } => {
+                return authority::set_admission_rate(&mut draft.directory, CascadeId(id), rate);
+            }
             Self::Remove { id, force } => {
                 let (id, published) = (CascadeId(id), workspace.published.as_ref());
                 authority::remove_cascade(&mut draft.directory, published, id)?;

@@ -1,18 +1,21 @@
 //! `qmix authority`.
 
 mod edit;
+mod keys;
+mod mailbox;
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_crypto::{Digest, IdentitySecret};
-use qmix_protocol::directory::{Authorities, AuthorityKey, SignedDirectory};
+use qmix_protocol::directory::{AuthorityKey, SignedDirectory};
 use qmix_relay::identity_file::{read_identity_file, write_identity_file};
 
 use crate::authority::{Workspace, describe_directory, list_changes, read_signed_directory};
+use crate::console::write_output;
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::{errln, outln};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -31,17 +34,19 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
     },
+    /// Print the public key of a signing key
+    PublicKey {
+        /// The secret key file
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
     /// Start a new network and write its client.toml
     Init {
         /// The URL at which the directory will be published, or a path relative to client.toml
         #[arg(long, value_name = "URL")]
         url: DirectoryLocation,
-        /// An authority's public key; repeat it for each authority
-        #[arg(long = "authority", value_name = "PUBLIC_KEY", required = true, value_parser = parse_key)]
-        keys: Vec<AuthorityKey>,
-        /// The number of signatures that a directory needs [default: a majority]
-        #[arg(long, value_name = "COUNT")]
-        threshold: Option<usize>,
+        #[command(flatten)]
+        keys: keys::KeyArguments,
     },
     #[command(flatten)]
     Edit(edit::Command),
@@ -65,12 +70,6 @@ enum Command {
     Discard,
 }
 
-fn parse_key(text: &str) -> Result<AuthorityKey> {
-    let key = hex::FromHex::from_hex(text.trim());
-    key.map(AuthorityKey)
-        .context("expected the 64 hexadecimal digits that `qmix authority keygen` prints")
-}
-
 impl Arguments {
     pub async fn run(self) -> Result<()> {
         self.command.run(&self.dir).await.with_exit_status(ExitStatus::BadInput)
@@ -83,17 +82,19 @@ impl Command {
             Self::Keygen { key } => {
                 let secret = IdentitySecret::generate(&mut rand::rng());
                 write_identity_file(&key, &secret)?;
-                eprintln!(
+                errln!(
                     "Wrote {}. Keep it offline and back it up. The public key is:",
                     key.display()
                 );
-                println!("{}", AuthorityKey::from(&secret));
+                outln!("{}", AuthorityKey::from(&secret));
             }
-            Self::Init { url, keys, threshold } => {
-                let threshold = threshold.unwrap_or(keys.len() / 2 + 1);
-                let authorities = Authorities { network: Digest(rand::random()), keys, threshold };
+            Self::PublicKey { key } => {
+                write_output(&format!("{}\n", AuthorityKey::from(&read_identity_file(&key)?)))?
+            }
+            Self::Init { url, keys } => {
+                let authorities = keys.into_authorities(Digest(rand::random()));
                 let config_path = Workspace::create(path, &ClientConfig::new(url, authorities))?;
-                println!(
+                outln!(
                     "Wrote {}. Give it to relay operators, newsrooms and sources.",
                     config_path.display()
                 );
@@ -101,21 +102,31 @@ impl Command {
             Self::Edit(command) => {
                 let workspace = Workspace::open(path)?;
                 let advice = command.run(&workspace).await?;
-                show_workspace(&workspace)?;
-                print_lines(advice);
+                outln!("{}", [describe_workspace(&workspace)?, advice].concat().join("\n"));
             }
-            Self::Show { file: None } => show_workspace(&Workspace::open(path)?)?,
-            Self::Show { file: Some(file) } => show_file(&Workspace::open(path)?, &file)?,
+            Self::Show { file } => {
+                let workspace = Workspace::open(path)?;
+                let lines = match file {
+                    Some(file) => describe_file(&workspace, &file)?,
+                    None => describe_workspace(&workspace)?,
+                };
+                write_output(&(lines.join("\n") + "\n"))?;
+            }
             Self::Sign { key } => {
                 let workspace = Workspace::open(path)?;
                 workspace.sign_draft(&read_identity_file(&key)?)?;
-                show_workspace(&workspace)?;
+                outln!("{}", describe_workspace(&workspace)?.join("\n"));
             }
             Self::Publish { output } => {
                 let mut workspace = Workspace::open(path)?;
                 let version = workspace.publish(&output)?;
-                let (output, location) = (output.display(), workspace.config.directory);
-                println!("Wrote version {version} to {output}. Clients fetch it from {location}.");
+                let (output, location) = (output.display(), &workspace.config.directory);
+                outln!("Wrote version {version} to {output}. Clients fetch it from {location}.");
+                if workspace.get_authority_set() != workspace.config.authorities.to_set() {
+                    outln!(
+                        "client.toml now has the new keys. Distribute it; the old one keeps working."
+                    );
+                }
             }
             Self::Discard => Workspace::open(path)?.discard_draft()?,
         }
@@ -123,23 +134,33 @@ impl Command {
     }
 }
 
-fn show_workspace(workspace: &Workspace) -> Result<()> {
+fn describe_workspace(workspace: &Workspace) -> Result<Vec<String>> {
     let Some(draft) = workspace.read_draft()? else {
         let path = workspace
             .get_published_path()
             .context("there is no directory yet; run `qmix authority build`")?;
-        return show_file(workspace, &path);
+        return describe_file(workspace, &path);
     };
-    print_lines(list_changes(workspace.published.as_ref(), draft.get_unverified()));
-    print_lines([format!("Draft of {}", describe_signatures(workspace, &draft))]);
-    Ok(())
+    let mut lines = list_changes(workspace.published.as_ref(), draft.get_unverified());
+    lines.push(format!("Draft of {}", describe_signatures(workspace, &draft)));
+    let index = workspace.published.as_ref().map_or(0, |published| published.count_successions());
+    if index < draft.get_unverified().count_successions() {
+        let (count, threshold) =
+            (draft.count_endorsers(index), workspace.get_authority_set().threshold);
+        lines.push(format!(
+            "Change of keys: {count} of {threshold} required signatures of the old keys"
+        ));
+    }
+    Ok(lines)
 }
 
-fn show_file(workspace: &Workspace, path: &Path) -> Result<()> {
+fn describe_file(workspace: &Workspace, path: &Path) -> Result<Vec<String>> {
     let signed = read_signed_directory(path)?;
-    print_lines(describe_directory(signed.get_unverified()));
-    print_lines([format!("Directory {}", describe_signatures(workspace, &signed))]);
-    Ok(())
+    let mut lines = describe_directory(signed.get_unverified());
+    lines.push(format!("Directory {}", describe_signatures(workspace, &signed)));
+    let error = signed.verify(&workspace.config.authorities).err();
+    lines.extend(error.map(|error| format!("Not valid for client.toml: {error}")));
+    Ok(lines)
 }
 
 fn describe_signatures(workspace: &Workspace, signed: &SignedDirectory) -> String {
@@ -150,10 +171,4 @@ fn describe_signatures(workspace: &Workspace, signed: &SignedDirectory) -> Strin
         "version {version}, digest {}: {signature_count} of {threshold} required signatures",
         signed.compute_digest()
     )
-}
-
-/// Stops early if the reader, such as `head`, closes standard output.
-fn print_lines(lines: impl IntoIterator<Item = String>) {
-    let mut output = std::io::stdout().lock();
-    lines.into_iter().try_for_each(|line| writeln!(output, "{line}")).ok();
 }
