@@ -253,7 +253,10 @@ fn samples_of_format_version_1_open() {
         fs::copy(samples.join(name), workspace.get_path(name)).unwrap();
     }
     let public_key = fs::read_to_string(samples.join("sample.public")).unwrap();
-    assert_eq!(workspace.run_successfully("public-key --key sample.key"), public_key);
+    let new_key: NewsroomPublicKey =
+        workspace.run_successfully("public-key --key sample.key").parse().unwrap();
+    assert_eq!(new_key.seal_version, 2);
+    assert_eq!(format!("{}\n", NewsroomPublicKey { seal_version: 1, ..new_key }), public_key);
     workspace.run_successfully("restore --input sample.backup --key sample.key --store restored");
     for name in ["sample.inbox", "restored"] {
         let listing = workspace.run_successfully(&format!("list --store {name}"));

@@ -5,7 +5,7 @@ use std::io::Read;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use qmix_crypto::{Digest, SealContext, TipId, hash_value, open_entries};
+use qmix_crypto::{Digest, OpenedTip, SealContext, hash_value, open_parts};
 use qmix_protocol::{BatchNumber, CascadeId, Epoch};
 use rayon::prelude::*;
 
@@ -115,10 +115,10 @@ impl Segment {
     }
 
     /// Returns the tips for `key`, in order.
-    pub fn open_tips(&self, network: Digest, key: &NewsroomKey) -> Vec<(TipId, Vec<u8>)> {
+    pub fn open_tips(&self, network: Digest, key: &NewsroomKey) -> Vec<OpenedTip> {
         let open_page = |(epoch, entries): &(Epoch, Bytes)| {
             let context = SealContext { network, cascade: self.range.cascade.0, epoch: epoch.0 };
-            open_entries(key.sealing_secret(), &context, entries)
+            open_parts(key.sealing_secret(), &context, entries)
         };
         self.pages.par_iter().flat_map_iter(open_page).collect()
     }

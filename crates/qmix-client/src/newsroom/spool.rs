@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::sync_channel;
 
-use qmix_crypto::{Digest, TipId, hash_value};
+use qmix_crypto::{Digest, OpenedTip, hash_value};
 
 use super::inbox::Cursors;
 use super::position::PageRange;
@@ -44,10 +44,8 @@ pub fn drain_spool(keys: impl Into<KeyRing>, inbox: &Inbox) -> Result<(), Newsro
 struct OpenedSegment {
     file: File,
     path: PathBuf,
-    content: Result<(PageRange, Tips), DecodeError>,
+    content: Result<(PageRange, Vec<OpenedTip>), DecodeError>,
 }
-
-type Tips = Vec<(TipId, Vec<u8>)>;
 
 /// Several processes may use one spool. Every method blocks.
 pub(super) struct Spool {

@@ -4,6 +4,7 @@ mod exit_group;
 #[path = "../source/mock/https.rs"]
 mod https;
 mod inbox;
+mod long_tips;
 mod lost_segments;
 mod low_disk;
 mod search;

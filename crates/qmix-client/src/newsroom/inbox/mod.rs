@@ -2,6 +2,7 @@
 
 mod cursors;
 mod keys;
+mod long_tips;
 mod notices;
 mod print_cursor;
 pub(super) mod schema;

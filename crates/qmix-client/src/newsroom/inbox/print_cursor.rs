@@ -6,7 +6,7 @@ use super::{Inbox, StoredTip};
 use crate::newsroom::NewsroomError;
 
 impl Inbox {
-    /// Calls `print` with each tip for which no earlier call, in any process, has succeeded.
+    /// Calls `print` with each complete tip for which no earlier call, in any process, has succeeded.
     /// Concurrent calls wait for each other. A killed process repeats at most one tip.
     ///
     /// Progress is fsynced only at the end, so a power loss can repeat more.

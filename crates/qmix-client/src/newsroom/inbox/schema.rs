@@ -45,6 +45,10 @@ const VERSION_3_MIGRATION: &str = "
     INSERT INTO cursors SELECT 1, cascade, batch, page_count, checksum FROM old_cursors;
     DROP TABLE old_cursors;
 
+    ALTER TABLE tips ADD long_tip_id BLOB;
+    ALTER TABLE tips ADD part_ranges BLOB;
+    CREATE INDEX incomplete_tips ON tips (long_tip_id) WHERE long_tip_id IS NOT NULL;
+
     CREATE TABLE notices (notice_id INTEGER PRIMARY KEY AUTOINCREMENT, content TEXT NOT NULL UNIQUE);
 
     CREATE TABLE print_cursor (sequence INTEGER NOT NULL);

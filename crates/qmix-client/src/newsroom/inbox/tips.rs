@@ -3,10 +3,11 @@
 use std::ops::RangeBounds;
 use std::time::SystemTime;
 
-use qmix_crypto::{TipId, hash_value};
+use qmix_crypto::{Digest, OpenedTip, TipId, hash_value};
 use qmix_protocol::{BatchNumber, CascadeId};
-use rusqlite::{OptionalExtension, Row, ffi, params};
+use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
 
+use super::long_tips::count_missing_parts;
 use super::{BUSY_TIMEOUT, Inbox};
 use crate::newsroom::NewsroomError;
 use crate::newsroom::position::{BucketPosition, PageRange};
@@ -18,7 +19,7 @@ const ARRIVAL_RESOLUTION_SECONDS: u64 = 3600;
 const MAX_UNIX_SECONDS: u64 = 253_370_764_800;
 /// A long operation releases the connection after this many tips.
 const CHUNK_TIP_COUNT: usize = 1024;
-const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body";
+const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body, part_ranges";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredTip {
@@ -30,6 +31,8 @@ pub struct StoredTip {
     pub received_at: u64,
     pub is_read: bool,
     pub body: Vec<u8>,
+    /// The number of parts of a long tip for which `body` has only a marker.
+    pub missing_part_count: usize,
     /// The stored row has changed, so any other field may be wrong. Only [`Inbox::read_tips`] and
     /// [`Inbox::search_tips`] return such tips.
     pub is_damaged: bool,
@@ -39,6 +42,8 @@ pub struct StoredTip {
 pub struct TipCounts {
     pub total: u64,
     pub unread: u64,
+    /// Long tips that lack parts.
+    pub incomplete: u64,
 }
 
 impl Inbox {
@@ -51,7 +56,12 @@ impl Inbox {
         tips: &[(TipId, Vec<u8>)],
     ) -> Result<usize, NewsroomError> {
         let (start, end) = (BucketPosition::default(), BucketPosition::after_batch(batch));
-        let new_count = self.store_range(PageRange { cascade, start, end }, tips)?;
+        let tips = Vec::from_iter(tips.iter().cloned().map(|(id, body)| OpenedTip {
+            id,
+            part: None,
+            body,
+        }));
+        let new_count = self.store_range(PageRange { cascade, start, end }, &tips)?;
         self.truncate_log().map(|()| new_count)
     }
 
@@ -60,30 +70,52 @@ impl Inbox {
     pub(in crate::newsroom) fn store_range(
         &self,
         range: PageRange,
-        tips: &[(TipId, Vec<u8>)],
+        tips: &[OpenedTip],
     ) -> Result<usize, NewsroomError> {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let received_at = now - now % ARRIVAL_RESOLUTION_SECONDS;
         // Without an fsync for a cursor alone, the first request after a power loss would show the
         // relays the last batch that had a tip.
         self.run_transaction(|connection| {
-            let mut insert_digest =
-                connection.prepare_cached("INSERT OR IGNORE INTO tip_digests VALUES (?1)")?;
-            let mut insert_tip = connection.prepare_cached(
-                "INSERT INTO tips (tip_id, received_at, body) VALUES (?1, ?2, ?3)",
-            )?;
             let mut new_count = 0;
-            for tip in tips {
-                if insert_digest.execute([hash_tip(tip.0, &tip.1)])? == 1 {
-                    new_count += insert_tip.execute(params![tip.0.0, received_at, tip.1])?;
-                }
+            for OpenedTip { id, part, body } in tips {
+                new_count += usize::from(match part {
+                    Some(part) => self.store_part(connection, *id, *part, body)?,
+                    None => self.store_whole_tip(connection, *id, body)?,
+                });
             }
             self.advance_cursor(connection, range)?;
             Ok(new_count)
         })
     }
 
-    /// Returns the first `limit` tips whose sequence is above `after`, oldest first.
+    /// Returns whether the inbox has never held this tip.
+    pub(super) fn store_whole_tip(
+        &self,
+        transaction: &Connection,
+        tip_id: TipId,
+        body: &[u8],
+    ) -> rusqlite::Result<bool> {
+        let is_new = self.insert_digest(transaction, hash_tip(tip_id, body))?;
+        if is_new {
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let received_at = now - now % ARRIVAL_RESOLUTION_SECONDS;
+            let sql = "INSERT INTO tips (tip_id, received_at, body) VALUES (?1, ?2, ?3)";
+            transaction.prepare_cached(sql)?.execute(params![tip_id.0, received_at, body])?;
+        }
+        Ok(is_new)
+    }
+
+    /// Returns whether `digest` is new.
+    pub(super) fn insert_digest(
+        &self,
+        transaction: &Connection,
+        digest: Digest,
+    ) -> rusqlite::Result<bool> {
+        let mut insert =
+            transaction.prepare_cached("INSERT OR IGNORE INTO tip_digests VALUES (?1)")?;
+        Ok(insert.execute([digest.0])? == 1)
+    }
+
+    /// Returns the first `limit` complete tips whose sequence is above `after`, oldest first.
     pub fn list_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
         let tips = self.list_marked_tips(after, limit)?;
         let damaged_tips = tips.iter().filter(|tip| tip.is_damaged);
@@ -99,31 +131,43 @@ impl Inbox {
     }
 
     /// SQLite has no checksums, but the hash that discards repeats of a tip also reveals a change.
-    fn mark_damaged_tips(&self, mut tips: Vec<StoredTip>) -> Result<Vec<StoredTip>, NewsroomError> {
-        self.run(|connection| {
-            let snapshot = connection.transaction()?;
-            // Format version 1 also allows a file without any hash, which cannot be verified.
-            let mut query = snapshot.prepare_cached(
-                "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)",
-            )?;
-            for tip in &mut tips {
-                tip.is_damaged |= !query.exists([hash_tip(tip.tip_id, &tip.body)])?;
-            }
-            Ok(tips)
-        })
+    fn verify_tip(
+        &self,
+        transaction: &Connection,
+        mut tip: StoredTip,
+    ) -> rusqlite::Result<StoredTip> {
+        // Format version 1 also allows a file without any hash, which cannot be verified.
+        let sql = "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)";
+        let digest = hash_tip(tip.tip_id, &tip.body);
+        tip.is_damaged |= !transaction.prepare_cached(sql)?.exists([digest.0])?;
+        Ok(tip)
+    }
+
+    pub(super) fn read_verified_tip(
+        &self,
+        transaction: &Connection,
+        sequence: u64,
+    ) -> rusqlite::Result<Option<StoredTip>> {
+        let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence = ?1");
+        let read_row = |row: &Row| self.verify_tip(transaction, read_tip(row, ..)?);
+        transaction.prepare_cached(&sql)?.query_row([sequence], read_row).optional()
     }
 
     fn list_marked_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
-        let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence > ?1 ORDER BY sequence");
+        let sql = format!(
+            "SELECT {TIP_COLUMNS} FROM tips WHERE sequence > ?1 AND long_tip_id IS NULL
+             ORDER BY sequence"
+        );
         self.run(|connection| {
-            let read_row = |row: &Row| read_tip(row, after.saturating_add(1)..);
-            connection.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect()
+            let snapshot = connection.transaction()?;
+            let read_row =
+                |row: &Row| self.verify_tip(&snapshot, read_tip(row, after.saturating_add(1)..)?);
+            snapshot.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect()
         })
-        .and_then(|tips| self.mark_damaged_tips(tips))
     }
 
-    /// Calls `visit` with every tip, oldest first, without holding them all in memory. A damaged
-    /// tip causes an error only after all intact tips were visited.
+    /// Calls `visit` with every complete tip, oldest first, without holding them all in memory. A
+    /// damaged tip causes an error only after all intact tips were visited.
     pub fn visit_tips<E: From<NewsroomError>>(
         &self,
         visit: impl FnMut(&StoredTip) -> Result<(), E>,
@@ -175,15 +219,12 @@ impl Inbox {
 
     /// Returns the tips with those of `sequences` that exist, in that order, including damaged ones.
     pub fn read_tips(&self, sequences: &[u64]) -> Result<Vec<StoredTip>, NewsroomError> {
-        let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence = ?1");
         self.run(|connection| {
             let snapshot = connection.transaction()?;
-            let mut query = snapshot.prepare_cached(&sql)?;
-            let read_row =
-                |sequence| query.query_row([sequence], |row| read_tip(row, ..)).optional();
-            sequences.iter().map(read_row).filter_map(Result::transpose).collect()
+            let tips =
+                sequences.iter().map(|&sequence| self.read_verified_tip(&snapshot, sequence));
+            tips.filter_map(Result::transpose).collect()
         })
-        .and_then(|tips| self.mark_damaged_tips(tips))
     }
 
     /// Returns the highest sequence that any tip has had, or 0.
@@ -194,8 +235,11 @@ impl Inbox {
 
     pub fn count_tips(&self) -> Result<TipCounts, NewsroomError> {
         let sql =
-            "SELECT (SELECT count(*) FROM tips), (SELECT count(*) FROM tips WHERE is_read = 0)";
-        let read_counts = |row: &Row| Ok(TipCounts { total: row.get(0)?, unread: row.get(1)? });
+            "SELECT (SELECT count(*) FROM tips), (SELECT count(*) FROM tips WHERE is_read = 0),
+             (SELECT count(*) FROM tips WHERE long_tip_id IS NOT NULL)";
+        let read_counts = |row: &Row| {
+            Ok(TipCounts { total: row.get(0)?, unread: row.get(1)?, incomplete: row.get(2)? })
+        };
         self.run(|connection| connection.query_row(sql, [], read_counts))
     }
 
@@ -223,8 +267,8 @@ impl Inbox {
     }
 }
 
-fn hash_tip(tip_id: TipId, body: &[u8]) -> [u8; 32] {
-    hash_value("qmix/stored-tip", &(tip_id, body)).0
+fn hash_tip(tip_id: TipId, body: &[u8]) -> Digest {
+    hash_value("qmix/stored-tip", &(tip_id, body))
 }
 
 /// A damaged table may return a row outside `queried_sequences`, and paging would then never end.
@@ -249,12 +293,21 @@ fn read_tip(row: &Row, queried_sequences: impl RangeBounds<u64>) -> rusqlite::Re
     let (tip_id, is_read) = (row.get(1).ok(), row.get(3).ok());
     let received_at = row.get(2).ok().filter(|&seconds: &u64| seconds <= MAX_UNIX_SECONDS);
     let body = row.get_ref(4)?.as_bytes().ok();
+    let part_ranges = row.get_ref(5)?.as_blob_or_null().ok();
+    let missing_part_count =
+        part_ranges.and_then(|bytes| bytes.map_or(Some(0), count_missing_parts));
     Ok(StoredTip {
         sequence,
         tip_id: TipId(tip_id.unwrap_or_default()),
         received_at: received_at.unwrap_or_default(),
         is_read: is_read.unwrap_or_default(),
         body: body.unwrap_or_default().into(),
-        is_damaged: tip_id.and(received_at).and(is_read).and(body).is_none(),
+        missing_part_count: missing_part_count.unwrap_or_default(),
+        is_damaged: tip_id
+            .and(received_at)
+            .and(is_read)
+            .and(body)
+            .and(missing_part_count)
+            .is_none(),
     })
 }

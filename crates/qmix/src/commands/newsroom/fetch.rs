@@ -163,6 +163,9 @@ fn report_key_problems(problems: Vec<KeyProblem>) -> Result<()> {
 
 /// Prints the notices of `inbox`, and fails if it may lack tips.
 fn report_notices(inbox: &Inbox) -> Result<()> {
+    if let count @ 1.. = inbox.count_tips()?.incomplete {
+        errln!("note: long tips that still lack parts: {count}; `qmix newsroom list` shows them");
+    }
     let notices = inbox.list_notices()?;
     notices.iter().for_each(|(_, notice)| errln!("warning: {notice}"));
     let advice =

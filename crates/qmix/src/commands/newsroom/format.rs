@@ -32,7 +32,7 @@ impl<W: Write> TipWriter<W> {
     }
 
     pub fn write_tip(&mut self, tip: &StoredTip) -> io::Result<()> {
-        let StoredTip { sequence, is_read, .. } = tip;
+        let StoredTip { sequence, is_read, missing_part_count, .. } = tip;
         let (tip_id, received_at) = (hex::encode(tip.tip_id.0), format_time(tip.received_at));
         let output = &mut self.output;
         match self.format {
@@ -40,6 +40,7 @@ impl<W: Write> TipWriter<W> {
                 // No value can contain a character that JSON escapes.
                 let body = BASE64_STANDARD.encode(&tip.body);
                 write!(output, r#"{{"body_base64":"{body}","is_read":{is_read},"#)?;
+                write!(output, r#""missing_part_count":{missing_part_count},"#)?;
                 write!(output, r#""number":{sequence},"received_at":"{received_at}","#)?;
                 writeln!(output, r#""tip_id":"{tip_id}"}}"#)
             }

@@ -113,6 +113,7 @@ fn describe_tip(tip: &StoredTip, query: &SearchQuery) -> Value {
         "received_at": tip.received_at,
         "is_read": tip.is_read,
         "is_damaged": tip.is_damaged,
+        "missing_part_count": tip.missing_part_count,
         "byte_count": tip.body.len(),
         "text": decode_text(&tip.body),
         "highlights": Vec::from_iter(ranges.map(|item| [item.start, item.end].map(&mut convert_offset))),

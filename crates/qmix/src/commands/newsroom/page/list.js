@@ -76,7 +76,8 @@ function showSelection() {
   const { query, count } = getSelectedTips();
   selectAll.checked = count > 0;
   selectAll.indeterminate = count > 0 && count < matchCount;
-  const summary = formatCount(matchCount, isFiltered() ? "result" : "tip");
+  const noun = view.filter.text.trim() ? "result" : "tip";
+  const summary = formatCount(matchCount, view.filter.is_unread_only ? `unread ${noun}` : noun);
   setText(getElement("result-count"), count ? `${count.toLocaleString("en")} of ${summary} selected` : summary);
   getElement("delete-selected").hidden = !count;
   setText(getElement("export-scope"), count ? `${count.toLocaleString("en")} selected:` : `${summary}:`);

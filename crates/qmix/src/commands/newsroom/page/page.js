@@ -30,8 +30,13 @@ async function refreshPage() {
     listedRevision = null;
   }
   if (status.revision === listedRevision) return;
-  await refreshReader(list.view.filter.text);
+  const removedTip = await refreshReader(list.view.filter.text);
   await list.refreshList(status.last_sequence);
+  if (removedTip?.missing_part_count && !openTip) {
+    // Each further part of a long tip gives it a new sequence.
+    const successor = [...rows.values()].find(({ tip }) => tip.tip_id === removedTip.tip_id);
+    if (successor) await readTip(successor.tip);
+  }
   listedRevision = status.revision;
 }
 

@@ -22,12 +22,13 @@ export function showTip(tip) {
   getElement("reader-title").focus();
 }
 
-/** Marks the matches of `text`, and closes a tip that another window has deleted. */
+/** Marks the matches of `text`. Closes and returns a tip that no longer exists. */
 export async function refreshReader(text) {
   const requestedTip = openTip;
-  if (!requestedTip) return;
+  if (!requestedTip) return null;
   const tip = await (await requestApi(`tips/${openTip.sequence}`, { query: { text } })).json();
-  if (openTip !== requestedTip) return;
+  if (openTip !== requestedTip) return null;
   if (tip) setHighlightedText(getElement("reader-text"), tip);
   else showTip(null);
+  return tip ? null : requestedTip;
 }

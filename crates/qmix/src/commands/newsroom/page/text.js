@@ -39,7 +39,8 @@ export function formatCount(count, noun) {
 }
 
 export function formatTitle(tip) {
-  return `Tip ${tip.sequence}${tip.is_damaged ? " (damaged)" : ""}`;
+  if (tip.is_damaged) return `Tip ${tip.sequence} (damaged)`;
+  return `Tip ${tip.sequence}${tip.missing_part_count ? ` (${formatCount(tip.missing_part_count, "part")} missing)` : ""}`;
 }
 
 /** The inbox keeps only the start of the hour in which a tip arrived. */

@@ -1,0 +1,75 @@
+//! The parts of a long tip become one tip.
+
+use bytes::Bytes;
+use qmix_client::newsroom::{Follower, NewsroomError, StoredTip};
+use qmix_crypto::{TipId, TipPart, seal_part};
+
+use crate::exit_group::{CONTEXT, MockExitGroup, Workspace, get_key};
+
+struct Delivery {
+    workspace: Workspace,
+    batches: Vec<Bytes>,
+}
+
+impl Delivery {
+    /// Delivers one of 3 parts, and returns the text and the missing part count of each stored tip.
+    async fn deliver_part(&mut self, index: u8, text: &str) -> Vec<(String, usize)> {
+        let (key, part) =
+            (get_key().get_public().sealing_key, TipPart { index, count: 3, reply_key: [0; 32] });
+        let entry = seal_part(
+            &mut rand::rng(),
+            CONTEXT.network,
+            0,
+            &key,
+            TipId([1; 16]),
+            part,
+            text.as_bytes(),
+        );
+        self.batches.push(entry.unwrap().into());
+        let inbox = &self.workspace.inbox;
+        MockExitGroup::start(&self.batches).await.run_follower(Follower::start, inbox).await;
+        let tips = inbox.search_tips(&Default::default(), 9).unwrap().into_iter();
+        let tips = tips.inspect(|tip| assert!(!tip.is_damaged));
+        tips.map(|tip| (String::from_utf8(tip.body).unwrap(), tip.missing_part_count)).collect()
+    }
+
+    fn print_new_tips(&self) -> Vec<Vec<u8>> {
+        let mut bodies = Vec::new();
+        let record_tip = |tip: &StoredTip| {
+            bodies.push(tip.body.clone());
+            Ok::<_, NewsroomError>(())
+        };
+        self.workspace.inbox.print_new_tips(record_tip).unwrap();
+        bodies
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reordered_and_repeated_parts_are_printed_as_one_tip() {
+    let mut delivery = Delivery { workspace: Workspace::new(), batches: Vec::new() };
+    delivery.deliver_part(2, "end").await;
+    let incomplete = [("same\n[part 2 of 3 is missing]\nend".into(), 1)];
+    assert_eq!(delivery.deliver_part(0, "same").await, incomplete);
+    assert_eq!(delivery.deliver_part(2, "end").await, incomplete);
+    assert!(delivery.print_new_tips().is_empty());
+    assert_eq!(delivery.workspace.inbox.count_tips().unwrap().incomplete, 1);
+    for index in [1, 0] {
+        assert_eq!(delivery.deliver_part(index, "same").await, [("samesameend".into(), 0)]);
+    }
+    assert_eq!(delivery.print_new_tips(), [b"samesameend"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_part_stays_deleted_and_no_later_part_is_dropped() {
+    let mut delivery = Delivery { workspace: Workspace::new(), batches: Vec::new() };
+    delivery.deliver_part(0, "deleted").await;
+    delivery.workspace.inbox.delete_tips(&[1]).unwrap();
+    assert_eq!(delivery.deliver_part(0, "deleted").await, []);
+    delivery.deliver_part(1, "first").await;
+    let build_tip =
+        |text| (format!("\n[part 1 of 3 is missing]\n{text}\n[part 3 of 3 is missing]\n"), 2);
+    assert_eq!(
+        delivery.deliver_part(1, "conflicting").await,
+        ["conflicting", "first"].map(build_tip)
+    );
+}
