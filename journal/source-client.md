@@ -54,11 +54,43 @@ temporary delays: three round trips of 100 to 600 ms per connection, and 1.5 to 
 | One stalling, one censoring | 3.8 s | 8.7 s | 9.0 s | 1.35 |
 | Censoring | 3.6 s | 8.8 s | 9.1 s | 1.57 |
 
+## One request per packet
+
+A tip took four round trips: TCP, TLS, health and post. The options were compared on paper.
+
+| Option | Problem |
+|---|---|
+| Cache the epoch's keys and post at once | A real source sends every 2 minutes, and an epoch lasts 10, so with several cascades its cache is mostly stale. Only the lab's shared client would gain. A stale packet costs an exclusion proof, and a packet posted to a cascade without a quorum cannot move to another. |
+| The health answer in the certificate | Needs an X.509 parser, and burdens every other connection. |
+| The health answer as TLS 0.5-RTT data (chosen) | The ClientHello has to ask for it. |
+
+The ClientHello asks with ordinary values, the ALPN name `http/1.1` and Ed25519 as the only signature scheme. That no longer
+names the program, but it is still a fingerprint, as is the relay's public address.
+
+The hedge followed. The old second and third posts were 0.65 s apart, so they were parallel in effect. Now both connect at
+3.2 s and post at 4.2 s: a slow honest receipt wastes two handshakes instead of two lane entries. Calculated for round trips of 600 ms, the
+packet reaches an honest gateway after at most 5.2 s instead of 7.7 s. A gateway that offers a closed epoch or claims a newer
+directory still costs more than that.
+
 ## Text in the outbox
 
-A sealed tip is bound to its epoch, so a new packet needs the text. Storing it always would put every tip
-on disk; never storing it would lose tips whose epoch closed during an outage. The text is written only
-when a run ends without a receipt. A crash therefore leaves a packet that can be settled but not replaced.
+A version 1 entry is bound to its epoch, so a new packet needed the text. The first outbox wrote the text when a run ended
+without a receipt, and a crash lost every waiting tip. The version 2 seal omits the epoch. The difficulty was a newsroom that
+cannot open it yet:
+
+| Option | Outcome |
+|---|---|
+| Encrypt the text with a local key | The key is on the same disk. In the kernel's keyring it does not survive a reboot. |
+| Store a version 2 entry and wait for the upgrade | Durable, but it may never leave. Kept as the last resort. |
+| Seal one version 1 entry for each of the next 1,024 epochs (chosen) | 2.2 MB per cascade, and the source must know an epoch. |
+
+The cascade is still chosen without regard to the tip. If no stored entry fits, the slot carries cover.
+
+## The mirror's timing
+
+Using the cache and never asking the mirror would leave an old cache to the mercy of relays that have since been replaced. A
+timeout would still let the mirror choose any time below it. So the source waits a fixed time, and the download continues behind it.
+The mirror keeps one choice, once per version: whether a source with an older cache has to fetch the version from a gateway.
 
 ## Building packets
 
@@ -67,6 +99,6 @@ would keep all cores at the expensive rate first, so requests wait 30 ms for oth
 
 ## Finding a repeated tip in the outbox
 
-`Outbox::create_entry` reads every entry. With entries of 10.9 KB in the page cache, that took 0.7 ms for 10 entries and
+`Outbox::claim_tip` reads every entry. With entries of 10.9 KB in the page cache, that took 0.7 ms for 10 entries and
 46 ms (45 to 65) for 1,000: medians of 5 in the test profile. It stays, since a send takes longer than that over any
 long link, and an index on disk would be another file that holds tip identifiers.

@@ -2,14 +2,18 @@
 
 import http.client
 import shutil
+import signal
 import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 from playwright.sync_api import BrowserContext, Page, expect
 
-from ..conftest import Devnet, StartServer, run_until_ready
+from ..conftest import BINARY, Devnet, StartServer, run_until_ready
 
 # No slot occurs during a test.
 LONG_INTERVAL = "30000000"
@@ -84,6 +88,67 @@ def test_invalid_form_keeps_the_text_on_a_narrow_screen(
     assert page.evaluate("document.documentElement.scrollWidth") <= 320
     page.get_by_role("button", name="Discard").click()
     expect(page.locator("#tips li")).to_have_count(0)
+
+
+def send_from_page(page: Page, mailbox: str, text: str) -> None:
+    fill_form(page, mailbox, text)
+    page.get_by_role("button", name="Send tip").dblclick(delay=100)
+    expect(page.get_by_label("Your tip", exact=True)).to_have_value("")
+    page.get_by_role("button", name="Send tip").click()
+    expect(page.get_by_role("alert")).to_be_hidden(timeout=1000)
+
+
+@contextmanager
+def run_source_until_killed(page: Page, *arguments: str | Path) -> Iterator[subprocess.Popen[str]]:
+    command = [BINARY, "source", "serve", "--cover-interval", LONG_INTERVAL, *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout is not None
+            page.goto(process.stdout.readline().removeprefix("ready").strip())
+            yield process
+        finally:
+            process.kill()
+
+
+def test_waiting_tips_are_sealed_and_survive_a_crash_with_the_tab_open(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    texts, badges = ["first text", "second text"], page.locator("#tips .badge")
+    with run_source_until_killed(page, "--config", devnet.config, "--outbox", tmp_path) as process:
+        for text in [*texts, "discarded text"]:
+            send_from_page(page, "newsroom-3218", text)
+        expect(badges).to_have_text(["Waiting"] * 3)
+        page.get_by_role("button", name="Discard").first.dblclick(delay=200)
+        expect(page.locator("#closing-advice")).to_contain_text("keep the program running")
+        expect(badges).to_have_text(["Waiting"] * 2)
+        process.send_signal(signal.SIGSTOP)
+        expect(badges).to_have_text(["Unknown"] * 2)
+        process.send_signal(signal.SIGCONT)
+        expect(badges).to_have_text(["Waiting"] * 2)
+    expect(badges).to_have_text(["Unknown"] * 2)
+    disk = b"".join(path.name.encode() + path.read_bytes() for path in tmp_path.iterdir())
+
+    start_source(start_server, devnet.config, tmp_path, "--no-cover")
+    expect(badges).to_have_text(["Saved"] * 2)
+    expect(page.locator("#closing-advice")).to_contain_text("close this tab and the program")
+    tips = devnet.wait_for_tips("newsroom-3218", 2)
+    assert sorted(body.decode() for _, body in tips) == texts
+    for secret in (field for tip in tips for field in tip):
+        assert secret not in disk and secret.hex().encode() not in disk
+    assert b"newsroom-" not in disk
+
+
+def test_list_is_complete_and_a_reload_asks_before_it_discards_a_draft(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    page.goto(start_source(start_server, devnet.config, tmp_path, "--no-cover"))
+    fill_form(page, "newsroom-6", "A draft.")
+    page.get_by_role("combobox").fill("")
+    expect(page.locator("#mailbox-options li")).to_have_count(4000)
+    with page.expect_event("dialog") as dialog:
+        page.evaluate("setTimeout(() => location.reload())")
+    dialog.value.dismiss()
+    expect(page.get_by_label("Your tip", exact=True)).to_have_value("A draft.")
 
 
 def test_refusal_is_explained(

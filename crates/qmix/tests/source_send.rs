@@ -2,7 +2,10 @@
 
 mod support;
 
-use std::process::Output;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -22,6 +25,59 @@ fn parse_saved_tip(output: &Output) -> String {
 
 fn count_outbox_files(devnet: &Devnet) -> usize {
     std::fs::read_dir(devnet.path().join("outbox")).unwrap().count()
+}
+
+fn list_entries(devnet: &Devnet) -> Vec<PathBuf> {
+    let items = std::fs::read_dir(devnet.path().join("outbox")).into_iter().flatten().flatten();
+    items.map(|item| item.path()).filter(|path| path.extension() == Some("json".as_ref())).collect()
+}
+
+/// Writes a configuration whose mirror answers its first requests after `delays_seconds`, and then
+/// sends one byte per second.
+fn start_slow_mirror(devnet: &Devnet, delays_seconds: [u64; 2]) -> PathBuf {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let text = std::fs::read_to_string(devnet.path().join("client.toml")).unwrap();
+    let mut config: toml::Table = text.parse().unwrap();
+    config["directory"] = format!("http://{}/", listener.local_addr().unwrap()).into();
+    let path = devnet.path().join("slow-mirror.toml");
+    std::fs::write(&path, config.to_string()).unwrap();
+    let directory = std::fs::read(devnet.path().join("directory.bin")).unwrap();
+    std::thread::spawn(move || {
+        let accept_request = || {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            stream.write_all(b"HTTP/1.0 200 OK\r\n\r\n").unwrap();
+            stream
+        };
+        for seconds in delays_seconds {
+            let mut stream = accept_request();
+            std::thread::sleep(Duration::from_secs(seconds));
+            stream.write_all(&directory).ok();
+        }
+        let mut stream = accept_request();
+        while stream.write_all(&[0]).is_ok() {
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    });
+    path
+}
+
+#[test]
+fn mirror_does_not_choose_when_a_tip_is_posted() {
+    let devnet = Devnet::start(&["--groups", "1"]);
+    let config_path = start_slow_mirror(&devnet, [5, 0]);
+    let send_tip = || {
+        let (mut command, start_time) = (create_command(), Instant::now());
+        command.args(["source", "send", "--to", MAILBOX, "--config"]).arg(&config_path);
+        (run_with_input(&mut command, b"tip"), start_time.elapsed().as_secs())
+    };
+    assert_exit_code(&send_tip().0, 3, "would let the mirror choose when the tip is posted");
+    // With a cache, a prompt mirror does not shorten the wait, and an endless one does not extend it.
+    for _ in 0..2 {
+        let (output, seconds) = send_tip();
+        assert_exit_code(&output, 0, "");
+        assert!((2..30).contains(&seconds), "the command took {seconds} s");
+    }
 }
 
 #[test]
@@ -52,6 +108,7 @@ fn tips_arrive_byte_for_byte() {
         2,
         "\"newsroom-16\" is not among the 16",
     );
+    assert_exit_code(&devnet.send_tip("newsrom-9", b"x", &[]), 2, "did you mean \"newsroom-9\"?");
     assert_exit_code(&devnet.send_tip(MAILBOX, b"x", &["--timeout", "0"]), 3, "not posted");
 
     let longest: Vec<u8> = (0..2048).map(|index| (2048 - index) as u8).collect();
@@ -66,6 +123,15 @@ fn tips_arrive_byte_for_byte() {
     expected.sort();
     assert_eq!(count_outbox_files(&devnet), 0);
     assert_eq!(devnet.wait_for_tips(MAILBOX, expected.len()), expected);
+
+    let mut command = devnet.create_client_command(["source", "send"]);
+    let output = run_with_input(command.args(["--to", "NEWSROOM-1"]), b"x");
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.starts_with("saved") && text.split(' ').all(|word| word.len() < 32), "{text}");
+    let open_full_device = || std::fs::File::create("/dev/full").unwrap();
+    command.stdout(open_full_device()).stderr(open_full_device());
+    assert_exit_code(&run_with_input(&mut command, b"x"), 0, "");
+
     // This mailbox shares the bucket.
     assert_eq!(devnet.fetch_tips("newsroom-8", 0), []);
 }
@@ -75,22 +141,44 @@ fn interrupted_tip_is_resumed_and_arrives_once() {
     // A receipt takes two round trips between members, which leaves time for the signal.
     let devnet = Devnet::start(&["--groups", "1", "--delay-ms", "300-300"]);
     let path = devnet.path().join("tip.txt");
-    std::fs::write(&path, "interrupted").unwrap();
-    let mut command = devnet.create_client_command(["source", "send"]);
-    command.args(["--to", MAILBOX]).arg(path).stderr(std::process::Stdio::piped());
-    let child = command.spawn().unwrap();
-    wait_until(|| {
-        let items = std::fs::read_dir(devnet.path().join("outbox")).into_iter().flatten().flatten();
-        items.map(|item| item.path()).any(|path| path.extension() == Some("json".as_ref()))
-    });
-    support::send_signal(child.id(), Signal::INT);
-    assert_exit_code(&child.wait_with_output().unwrap(), 4, "qmix source resume");
-    assert_eq!(count_outbox_files(&devnet), 1);
+    let interrupt_command = |name, arguments: &[&str], signal| {
+        let mut command = devnet.create_client_command(["source", name]);
+        let child =
+            command.args(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        wait_until(|| !list_entries(&devnet).is_empty());
+        support::send_signal(child.id(), signal);
+        child.wait_with_output().unwrap()
+    };
+    let resume =
+        || devnet.create_client_command(["source", "resume"]).arg("--json").output().unwrap();
+    let arguments = ["--to", MAILBOX, path.to_str().unwrap()];
 
-    let output = devnet.create_client_command(["source", "resume"]).arg("--json").output().unwrap();
-    let expected = (parse_saved_tip(&output), b"interrupted".to_vec());
+    std::fs::write(&path, "interrupted").unwrap();
+    assert_exit_code(&interrupt_command("send", &arguments, Signal::INT), 4, "qmix source resume");
+    assert_eq!(count_outbox_files(&devnet), 1);
+    let entry = std::fs::read_to_string(&list_entries(&devnet)[0]).unwrap();
+    let [object] = &parse_json_lines(&resume())[..] else { panic!("expected one JSON object") };
+    assert!(object["receipt"]["signer_count"].as_u64().unwrap() >= 5);
     assert_eq!(count_outbox_files(&devnet), 0);
-    assert_eq!(devnet.wait_for_tips(MAILBOX, 1), [expected]);
+
+    std::fs::write(&path, "sent twice").unwrap();
+    interrupt_command("send", &arguments, Signal::KILL);
+    let id = parse_saved_tip(&devnet.send_tip(MAILBOX, b"sent twice", &[]));
+    assert_eq!(count_outbox_files(&devnet), 0);
+
+    interrupt_command("serve", &["--cover-interval", "0.2"], Signal::KILL);
+    assert!(!list_entries(&devnet).is_empty());
+    let output = resume();
+    assert_exit_code(&output, 0, "outbox: 0");
+    assert!(output.stdout.is_empty() && list_entries(&devnet).is_empty());
+
+    let mut tips = devnet.wait_for_tips(MAILBOX, 2);
+    tips.sort_by_key(|(_, body)| body.clone());
+    assert_eq!(
+        (&tips[0].1[..], &tips[1..]),
+        (&b"interrupted"[..], &[(id, b"sent twice".into())][..])
+    );
+    assert!(!entry.contains(&tips[0].0) && !entry.contains(&hex::encode("interrupted")));
 }
 
 #[test]

@@ -4,24 +4,31 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use qmix_crypto::{MailboxPublicKey, seal_cover, seal_tip, wrap_packets};
+use qmix_protocol::directory::Mailbox;
 use tokio::sync::oneshot;
 
 use super::network::DirectoryView;
-use super::tip::Content;
-use super::{InputError, Packet, RefusalError, SendError, Tip, VerifiedEpoch};
+use super::{InputError, Packet, RefusalError, Tip, VerifiedEpoch};
 
 /// Time for which the first request of a batch waits for others. A packet costs several times less
 /// in a full batch than alone.
 const BATCH_DELAY: Duration = Duration::from_millis(30);
 const MAX_BATCH_SIZE: usize = 128;
 
-enum Payload {
-    Tip(Tip, MailboxPublicKey),
-    Cover,
+pub(super) enum Payload {
+    Tip {
+        tip: Tip,
+        bucket: u32,
+        key: MailboxPublicKey,
+    },
+    /// A bucket entry that is sealed already.
+    Entry(Vec<u8>),
+    Cover {
+        bucket: u32,
+    },
 }
 
 struct BuildRequest {
-    bucket: u32,
     payload: Payload,
     response: oneshot::Sender<Result<Vec<u8>, InputError>>,
 }
@@ -30,29 +37,29 @@ struct BuildRequest {
 pub(super) struct BuildQueue(Mutex<Vec<BuildRequest>>);
 
 impl VerifiedEpoch {
-    pub(super) async fn build_packet(
-        self: &Arc<Self>,
-        view: &DirectoryView,
-        content: &Content,
-    ) -> Result<Packet, SendError> {
-        // Cover for a bucket that the epoch's version lacks would be alone there. The count takes
-        // time, so it is computed for tips too.
+    /// Returns cover for a random bucket of the epoch's directory version. In a later bucket it
+    /// would be alone. The first call takes time, so it precedes the packets of tips too.
+    pub(super) fn draw_cover(&self, view: &DirectoryView) -> Payload {
         let bucket_count = *(self.bucket_count)
             .get_or_init(|| view.directory.count_buckets_at(self.min_directory_version));
-        let (bucket, payload) = match content {
-            Content::Tip(tip) => {
-                let mailbox = view.find_mailbox(&tip.mailbox)?;
-                // An exit group that does not know the mailbox would delete its tips unread, and
-                // an entry group that does not know its bucket would send no cover there.
-                if mailbox.added_version > self.min_directory_version {
-                    return Err(RefusalError::MailboxNotOpen { name: tip.mailbox.clone() }.into());
-                }
-                (mailbox.bucket.0, Payload::Tip(tip.clone(), mailbox.sealing_key))
-            }
-            Content::Cover => (rand::random_range(0..bucket_count), Payload::Cover),
-        };
+        Payload::Cover { bucket: rand::random_range(0..bucket_count) }
+    }
+
+    /// An exit group that does not know `mailbox` would delete its tips unread, and an entry group
+    /// that does not know its bucket would send no cover there.
+    pub(super) fn check_mailbox(&self, mailbox: &Mailbox) -> Result<(), RefusalError> {
+        if mailbox.added_version > self.min_directory_version {
+            return Err(RefusalError::MailboxNotOpen { name: mailbox.name.clone() });
+        }
+        Ok(())
+    }
+
+    pub(super) async fn build_packet(
+        self: &Arc<Self>,
+        payload: Payload,
+    ) -> Result<Packet, InputError> {
         let (response, receiver) = oneshot::channel();
-        self.enqueue_request(BuildRequest { bucket, payload, response });
+        self.enqueue_request(BuildRequest { payload, response });
         let bytes = receiver.await.expect("every queued request is answered")?.into();
         Ok(Packet { cascade: self.cascade, epoch: self.epoch, bytes })
     }
@@ -84,13 +91,14 @@ impl VerifiedEpoch {
     fn build_batch(&self, requests: Vec<BuildRequest>) {
         let rng = &mut rand::rng();
         let (mut entries, mut responses) = (Vec::new(), Vec::new());
-        for BuildRequest { bucket, payload, response } in requests {
-            let entry = match &payload {
-                Payload::Tip(tip, key) => {
-                    seal_tip(rng, &self.seal_context, bucket, key, tip.id, &tip.body)
+        for BuildRequest { payload, response } in requests {
+            let entry = match payload {
+                Payload::Tip { tip, bucket, key } => {
+                    seal_tip(rng, &self.seal_context, bucket, &key, tip.id, &tip.body)
                         .map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })
                 }
-                Payload::Cover => Ok(seal_cover(rng, &self.seal_context, bucket)),
+                Payload::Entry(entry) => Ok(entry),
+                Payload::Cover { bucket } => Ok(seal_cover(rng, &self.seal_context, bucket)),
             };
             match entry {
                 Ok(entry) => {

@@ -1,8 +1,6 @@
 //! Verification of epoch keys, timestamps and receipt certificates.
 
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use std::time::UNIX_EPOCH;
 
 use qmix_crypto::{Digest, EnvelopeKeys, LayerContext, SealContext, hash_value};
 use qmix_protocol::api::{EpochKeys, EpochTimestamps, ReceiptStatement, SignedTimestamp};
@@ -18,14 +16,6 @@ const CACHE_DOMAIN: &str = "qmix/source-cache";
 const EPOCH_CACHE_SIZE: usize = 64;
 const RECEIPT_CACHE_SIZE: usize = 2048;
 const TIMESTAMP_CACHE_SIZE: usize = 256;
-/// The limit on a timestamp's age allows for clocks that are an hour apart. It is drawn for each
-/// check, so that a gateway cannot read the source's clock from the result.
-const MAX_TIMESTAMP_AGE_MINUTES: Range<u32> = 90..120;
-
-/// Returns the system time in the unit of a timestamp.
-pub fn get_unix_minute() -> u32 {
-    (UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 60) as u32
-}
 
 /// The keys of one cascade and epoch, certified by every group.
 #[non_exhaustive]
@@ -77,20 +67,19 @@ impl CascadeView {
         self.cache.epochs.get_or_insert_async(&cache_key, verification).await.ok()
     }
 
-    /// Requires recent timestamps of f+1 entry members for `epoch` or an earlier one.
-    pub fn verify_timestamps(&self, epoch: Epoch, timestamps: &EpochTimestamps) -> bool {
+    /// Requires timestamps of f+1 entry members for `epoch` or an earlier one, and returns the oldest.
+    pub fn verify_timestamps(&self, epoch: Epoch, timestamps: &EpochTimestamps) -> Option<u32> {
         let committee = self.entry_committee();
-        let max_age = rand::random_range(MAX_TIMESTAMP_AGE_MINUTES);
-        let min_minute = get_unix_minute().saturating_sub(max_age);
         let is_valid = |(&member, timestamp): (_, &SignedTimestamp)| {
             let SignedTimestamp { statement, signature } = timestamp;
             let cache_key = hash_value(CACHE_DOMAIN, &(member, timestamp));
             let verify = || committee.verify(member, statement, signature).then_some(()).ok_or(());
             statement.epoch <= epoch
-                && statement.unix_minute >= min_minute
                 && self.cache.timestamps.get_or_insert_with(&cache_key, verify).is_ok()
         };
-        timestamps.len() > committee.fault_count() && timestamps.iter().all(is_valid)
+        let is_proof =
+            timestamps.len() > committee.fault_count() && timestamps.iter().all(is_valid);
+        timestamps.values().map(|item| item.statement.unix_minute).min().filter(|_| is_proof)
     }
 
     /// Requires 2f+1 signatures of the entry group.

@@ -19,8 +19,16 @@ pub enum SendError {
     #[error("the packet was posted but has no receipt: {reason}")]
     Pending { packet: Packet, reason: String },
     /// The packet will never be delivered, and the tip's text is not available for a new one.
-    #[error("the packet's epoch closed without it, so the tip must be sent again")]
+    #[error("the network never took the tip, so it must be sent again")]
     Excluded,
+    /// The packet's epoch is no longer retained, or its cascade is no longer listed.
+    #[error("the relays can no longer say whether they took the tip, so it is not sent again")]
+    Expired,
+    /// A sealed tip does not name its recipient, so the user must rule out `names`.
+    #[error("the stored tip may be for {names:?}, which closed or replaced their keys")]
+    UncertainRecipient { names: Vec<String> },
+    #[error("the stored tip's mailbox closed or replaced its key")]
+    ClosedRecipient,
     #[error("outbox: {0}")]
     Outbox(#[from] FileError),
 }
@@ -56,4 +64,41 @@ pub enum RefusalError {
     MailboxNotOpen { name: String },
     #[error("the timeout expired or the command was interrupted before the packet was posted")]
     Stopped,
+    #[error(
+        "the newsroom uses an older qmix, for which a tip can be stored only after the network has \
+         answered once; try again in a few minutes"
+    )]
+    NoKnownEpoch,
+    #[error(
+        "the newsroom uses an older qmix, which could not open the stored tip now; if the tip is \
+         over a week old, write it again"
+    )]
+    NoEntryForEpoch,
+    #[error("the directory is older than the stored tip")]
+    RecipientNotListed,
+}
+
+impl RefusalError {
+    /// Returns the reason for a reader who does not know how the network works.
+    pub(super) fn to_plain_text(&self) -> String {
+        let text = match self {
+            Self::Refusing { reason: RefusalReason::Overloaded, .. } => "the network is busy",
+            Self::Unreachable { .. } | Self::Stopped => {
+                "the network cannot be reached; check your internet connection, and Tor or another \
+                 SOCKS5 proxy if you use one"
+            }
+            Self::MailboxNotOpen { .. } => "the newsroom is new and opens within about 20 minutes",
+            Self::NoKnownEpoch | Self::NoEntryForEpoch => return self.to_string(),
+            _ => "a part of the network is out of service",
+        };
+        text.into()
+    }
+
+    /// Returns whether the network took a cover packet instead of the tip.
+    pub(super) fn depends_on_recipient(&self) -> bool {
+        matches!(
+            self,
+            Self::MailboxNotOpen { .. } | Self::NoEntryForEpoch | Self::RecipientNotListed
+        )
+    }
 }

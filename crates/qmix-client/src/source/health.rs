@@ -1,6 +1,7 @@
 //! The choice of an epoch and a gateway. Neither depends on the recipient.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
@@ -13,6 +14,10 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::network::CascadeView;
 use super::{MAX_RESPONSE_BYTES, RefusalError, Source, VerifiedEpoch};
 use crate::connection::{ConnectOptions, Connection, ConnectionError};
+
+/// The limit on a timestamp's age allows for clocks that are an hour apart. It is drawn for each
+/// check, so that a gateway cannot read the source's clock from the result.
+const MAX_TIMESTAMP_AGE_MINUTES: Range<i64> = 90..120;
 
 /// What a source accepts as evidence that an epoch is the one for new packets.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +62,8 @@ impl Route {
 struct Offer {
     epoch: Arc<VerifiedEpoch>,
     is_proven_open: bool,
+    /// A time that f+1 members have signed.
+    proven_minute: Option<u32>,
     directory_version: u64,
     connection: Connection,
 }
@@ -103,7 +110,7 @@ impl Source {
         let mut unasked = shuffle_members(cascade.entry_committee().members()).into_iter();
         let mut requests = FuturesUnordered::new();
         let mut votes = BTreeMap::<Epoch, usize>::new();
-        let mut failures = Vec::new();
+        let (mut failures, mut proven_minutes) = (Vec::new(), Vec::new());
         let (mut awaited, mut suspects) = (MemberSet::EMPTY, MemberSet::EMPTY);
         let mut hedge_time = start_time + self.timing.health_hedge_delay;
         let mut new_request_count =
@@ -129,13 +136,22 @@ impl Source {
             };
             awaited.remove(member);
             match result {
-                Ok(Offer { epoch, is_proven_open, directory_version, connection }) => {
+                Ok(Offer {
+                    epoch,
+                    is_proven_open,
+                    proven_minute,
+                    directory_version,
+                    connection,
+                }) => {
                     suspects.remove(member);
+                    proven_minutes.extend(proven_minute);
                     let vote_count = votes.entry(epoch.epoch).or_default();
                     *vote_count += 1;
                     if *vote_count > fault_count
                         || (is_proven_open && evidence == EpochEvidence::ProofOrVotes)
                     {
+                        self.network.clock.adjust_time(&proven_minutes, fault_count);
+                        self.network.record_epoch(cascade.id, epoch.epoch);
                         let gateway = Some((member, connection));
                         return Ok(Admission {
                             epoch,
@@ -180,16 +196,19 @@ impl Source {
         match request_health(&mut connection, cascade).await? {
             Health::Refusing(refusal) => Err(HealthFailure::Refused(refusal.reason)),
             Health::Accepting { epoch, keys, opening_proof, timestamps, directory_version } => {
+                let proven_minute = cascade.verify_timestamps(epoch, &timestamps);
+                let age = proven_minute.map(|minute| self.network.clock.get_age_minutes(minute));
+                let is_recent =
+                    age.is_some_and(|age| age <= rand::random_range(MAX_TIMESTAMP_AGE_MINUTES));
                 let is_proven_open = match opening_proof {
-                    Some(proof) if proof.statement.epoch == epoch => {
-                        cascade.verify_timestamps(epoch, &timestamps)
-                            && cascade.verify_receipt_certificate(&proof).await
+                    Some(proof) if is_recent && proof.statement.epoch == epoch => {
+                        cascade.verify_receipt_certificate(&proof).await
                     }
                     _ => false,
                 };
                 let epoch = cascade.verify_keys(epoch, keys).await;
                 let epoch = epoch.ok_or(HealthFailure::InvalidKeys)?;
-                Ok(Offer { epoch, is_proven_open, directory_version, connection })
+                Ok(Offer { epoch, is_proven_open, proven_minute, directory_version, connection })
             }
         }
     }

@@ -10,29 +10,36 @@ use tokio::time::{sleep, timeout};
 
 use super::MAX_RESPONSE_BYTES;
 use super::post::Exchange;
+use super::settlement::Settlement;
 use crate::connection::{Connection, ConnectionError};
 use crate::threads::run_blocking;
 
 enum Verdict {
     Included(BlsSignature),
     Excluded,
+    /// The member lacks the hashes, and its epoch is too far ahead to fetch them.
+    Expired,
 }
 
 impl Exchange<'_> {
-    /// Runs until 2f+1 members have signed that the packet is included. Returns `None` once f+1
-    /// have signed that it never will be.
-    pub async fn resolve_inclusion(&self) -> Option<Receipt> {
+    /// Runs until 2f+1 members have signed that the packet is included, f+1 have signed that it
+    /// never will be, or f+1 no longer retain its epoch.
+    pub async fn resolve_inclusion(&self) -> Settlement {
         let committee = self.cascade.entry_committee();
         let mut verdicts: FuturesUnordered<_> = (committee.members().iter())
             .map(|member| async move { (member, self.wait_for_verdict(member).await) })
             .collect();
         let mut collector = CertificateCollector::default();
-        let mut excluded_count = 0;
+        let (mut excluded_count, mut expired_count) = (0, 0);
         while let Some((member, verdict)) = verdicts.next().await {
             let Verdict::Included(signature) = verdict else {
-                excluded_count += 1;
-                if excluded_count > committee.fault_count() {
-                    return None;
+                let (count, settlement) = match verdict {
+                    Verdict::Expired => (&mut expired_count, Settlement::Expired),
+                    _ => (&mut excluded_count, Settlement::Excluded),
+                };
+                *count += 1;
+                if *count > committee.fault_count() {
+                    return settlement;
                 }
                 continue;
             };
@@ -43,7 +50,7 @@ impl Exchange<'_> {
             })
             .await;
             if let Some(certificate) = certificate {
-                return Some(Receipt::Decided(certificate));
+                return Settlement::Saved(Receipt::Decided(certificate));
             }
         }
         self.progress.set_reason("the entry members' answers conflict".into());
@@ -82,7 +89,13 @@ impl Exchange<'_> {
                     self.cascade.entry_committee().verify(member, &statement, &signature);
                 is_valid.then_some(Verdict::Excluded)
             }
-            InclusionResponse::Pending | InclusionResponse::Unknown => None,
+            InclusionResponse::Pending => None,
+            InclusionResponse::Unknown => {
+                let path = format!("/v1/cascades/{}/epoch", self.cascade.id);
+                let open_epoch: u64 = connection.get_borsh(&path, MAX_RESPONSE_BYTES).await?;
+                let age = open_epoch.saturating_sub(self.query.epoch.0);
+                (age > self.cascade.retained_epoch_count.into()).then_some(Verdict::Expired)
+            }
         };
         Ok((verdict, connection))
     }

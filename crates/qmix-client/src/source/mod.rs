@@ -31,15 +31,20 @@
 //! ```
 
 mod builder;
+mod clock;
+mod entry_file;
 mod epoch;
 mod error;
 mod health;
 mod inclusion;
+mod mirror;
 mod network;
 mod outbox;
 mod post;
 mod scheduler;
+mod sealed;
 mod selection;
+mod settlement;
 mod submission;
 mod timing;
 mod tip;
@@ -52,18 +57,21 @@ use qmix_protocol::directory::Directory;
 use qmix_protocol::{CascadeId, MemberIndex};
 use tokio::time::sleep;
 
-pub use epoch::{VerifiedEpoch, get_unix_minute};
+pub use clock::get_unix_minute;
+pub use epoch::VerifiedEpoch;
 pub use error::{InputError, RefusalError, SendError};
-pub use outbox::{Outbox, OutboxEntry};
+pub use outbox::{ClaimedEntry, Outbox};
 pub use scheduler::{DEFAULT_SLOT_INTERVAL, Scheduler, SchedulerStatus, TipState, TipStatus};
-pub use submission::{Packet, Saved};
+pub use submission::{ContentKind, Packet, Saved};
 pub use timing::Timing;
 pub use tip::Tip;
 
 use crate::config::ClientConfig;
 use crate::connection::{ConnectOptions, Connection, ConnectionError};
 use crate::directory::LoadError;
+use mirror::Mirror;
 use network::{CascadeView, Network};
+use outbox::OutboxEntry;
 use submission::Submission;
 
 /// Upper bound on a gateway's response. The longest is a health answer with eight groups' keys.
@@ -80,11 +88,27 @@ pub struct Source {
 }
 
 impl Source {
-    /// Loads the directory.
+    /// Loads the directory. With a cached copy, this takes a time that the mirror does not choose.
     pub async fn open(config: &ClientConfig) -> Result<Self, LoadError> {
+        Self::open_with(config, None).await
+    }
+
+    /// Like [`Self::open`], for a caller that posts at once. Without a cached copy, it fails if the
+    /// mirror is slow, after waiting up to `timeout` to fill the cache.
+    pub async fn open_in_fixed_time(
+        config: &ClientConfig,
+        timeout: Duration,
+    ) -> Result<Self, LoadError> {
+        Self::open_with(config, Some(timeout)).await
+    }
+
+    async fn open_with(
+        config: &ClientConfig,
+        late_timeout: Option<Duration>,
+    ) -> Result<Self, LoadError> {
         let proxy = config.proxy.as_deref().map(Arc::from);
         let timing = if proxy.is_some() { Timing::PROXIED } else { Timing::DIRECT };
-        let network = Arc::new(Network::load(config).await?);
+        let network = Arc::new(Network::load(Mirror::new(config), late_timeout).await?);
         Ok(Self { network, proxy, local_address: None, timing })
     }
 
@@ -101,35 +125,49 @@ impl Source {
         self.network.get_view().directory.clone()
     }
 
+    /// Returns by how much the system clock is ahead of the relays, or 0 if it is close to them.
+    pub fn get_clock_error_minutes(&self) -> i64 {
+        self.network.clock.get_error_minutes()
+    }
+
+    /// Waits for a directory download that continues in the background, so that it is cached.
+    pub async fn wait_for_mirror(&self) {
+        self.network.mirror.wait_for_download().await;
+    }
+
     /// Sends `tip` without an outbox.
     pub async fn send(&self, tip: Tip, timeout: Duration) -> Result<Saved, SendError> {
-        self.submit(Submission::from_tip(tip), None, sleep(timeout)).await
+        self.submit(&mut Submission::from_tip(tip), None, sleep(timeout)).await
     }
 
     /// Sends `tip` and keeps its packet in `outbox` until there is a receipt, or until `stop`
-    /// completes. After [`SendError::Pending`], continue with [`Self::resume`].
+    /// completes. After [`SendError::Pending`], call it again or use [`Self::resume`].
     pub async fn send_with_outbox(
         &self,
         tip: Tip,
         outbox: &Outbox,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        let entry = outbox.create_entry(Some(tip.id), self.get_directory().network)?;
-        self.submit(Submission::from_tip(tip), Some(&entry), stop).await
+        self.resume(outbox.claim_tip(tip, self.get_directory().network)?, stop).await
     }
 
-    /// Continues to send an entry that an earlier run left in the outbox.
+    /// Sends an entry of an outbox, and removes it once it is saved or can never be delivered.
     pub async fn resume(
         &self,
-        entry: OutboxEntry,
+        ClaimedEntry { entry, mut submission }: ClaimedEntry,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        self.submit(entry.read_submission()?, Some(&entry), stop).await
+        let result = self.submit(&mut submission, Some(&entry), stop).await;
+        if let Err(SendError::Input(_) | SendError::Excluded) = result {
+            entry.remove().await?;
+        }
+        result
     }
 
     /// Posts `packet` as it is, without a health check. It is never replaced by a new packet.
     pub async fn post_packet(&self, packet: Packet, timeout: Duration) -> Result<Saved, SendError> {
-        self.submit(Submission::from_packet(packet), None, sleep(timeout)).await
+        let mut submission = Submission { packet: Some(packet), ..Submission::default() };
+        self.submit(&mut submission, None, sleep(timeout)).await
     }
 
     /// Runs the health check of `cascade` and returns the verified keys for new packets.

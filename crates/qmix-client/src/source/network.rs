@@ -1,33 +1,51 @@
 //! The newest directory, indexed for sending.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use qmix_protocol::CascadeId;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::{CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor};
+use qmix_protocol::{CascadeId, Epoch};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 use super::InputError;
+use super::clock::NetworkClock;
 use super::epoch::VerificationCache;
-use crate::config::ClientConfig;
-use crate::directory::{DirectoryLoader, LoadError};
+use super::mirror::Mirror;
+use crate::directory::LoadError;
 
 /// The state that all clones of a source share.
 pub(super) struct Network {
-    loader: DirectoryLoader,
-    /// The time at which the last fetch from the mirror ended. Locked during a fetch.
+    pub mirror: Mirror,
+    pub clock: NetworkClock,
+    /// The time at which the last wait for the mirror ended. Locked during a wait.
     fetch_time: Mutex<Instant>,
     view: watch::Sender<Arc<DirectoryView>>,
+    /// The latest epoch of each cascade that has passed a health check.
+    known_epochs: std::sync::Mutex<BTreeMap<CascadeId, Epoch>>,
 }
 
 impl Network {
-    pub async fn load(config: &ClientConfig) -> Result<Self, LoadError> {
-        let loader = DirectoryLoader::new(config.clone());
-        let view = watch::Sender::new(DirectoryView::new(loader.load_and_log_warning().await?));
-        Ok(Self { loader, fetch_time: Mutex::new(Instant::now()), view })
+    /// See [`Mirror::load`] for `late_timeout`.
+    pub async fn load(mirror: Mirror, late_timeout: Option<Duration>) -> Result<Self, LoadError> {
+        let view = watch::Sender::new(DirectoryView::new(mirror.load(late_timeout).await?));
+        let (clock, known_epochs) = Default::default();
+        Ok(Self { mirror, clock, fetch_time: Mutex::new(Instant::now()), view, known_epochs })
+    }
+
+    pub fn record_epoch(&self, cascade: CascadeId, epoch: Epoch) {
+        let mut epochs = self.known_epochs.lock().expect("no code panics under the lock");
+        let known_epoch = epochs.entry(cascade).or_default();
+        *known_epoch = epoch.max(*known_epoch);
+    }
+
+    /// Omits the cascades that are not active.
+    pub fn list_known_epochs(&self) -> BTreeMap<CascadeId, Epoch> {
+        let mut epochs = self.known_epochs.lock().expect("no code panics under the lock").clone();
+        epochs.retain(|&id, _| self.view.borrow().directory.is_cascade_active(id));
+        epochs
     }
 
     pub fn get_view(&self) -> Arc<DirectoryView> {
@@ -61,21 +79,21 @@ impl Network {
 
     /// Adopts the directory file that `relay` served, if it is valid and newer.
     pub fn import_file(&self, bytes: &[u8], relay: &RelayDescriptor) {
-        if let Err(error) = self.loader.import_file(bytes, &relay.name) {
+        if let Err(error) = self.mirror.loader.import_file(bytes, &relay.name) {
             tracing::warn!("{error}");
         }
         self.update_view();
     }
 
     async fn poll_mirror(&self) {
-        // The loader has a copy, so it reports a failed fetch as a warning.
-        drop(self.loader.load_and_log_warning().await);
+        self.mirror.poll().await;
         self.update_view();
     }
 
-    fn update_view(&self) {
+    /// Adopts the newest version that has arrived. The caller, not the mirror, chooses the time.
+    pub fn update_view(&self) {
         self.view.send_modify(|view| {
-            if let Some(directory) = self.loader.get_directory()
+            if let Some(directory) = self.mirror.loader.get_directory()
                 && directory.version > view.directory.version
             {
                 *view = DirectoryView::new(directory);
@@ -133,6 +151,7 @@ impl DirectoryView {
                 id,
                 entry_members: cascade.groups.first()?.clone(),
                 committees: cascade.build_committees(self.directory.network).ok()?,
+                retained_epoch_count: cascade.parameters.retained_epoch_count,
                 cache: VerificationCache::default(),
             }))
         };
@@ -144,6 +163,7 @@ pub(super) struct CascadeView {
     pub id: CascadeId,
     pub entry_members: Vec<RelayDescriptor>,
     pub committees: Vec<Arc<Committee>>,
+    pub retained_epoch_count: u32,
     pub cache: VerificationCache,
 }
 

@@ -1,44 +1,34 @@
-//! Packets without a receipt, kept on disk for later runs.
+//! Tips and packets without a receipt, kept on disk for later runs.
 //!
-//! An entry is `<name>.json`. While a process sends it, it holds a lock on `<name>.lock`, so two
-//! processes never replace one packet with two. The name is random: a file system may keep the name
-//! of a deleted file, and the newsroom knows the tip's identifier.
+//! An entry is `<name>.json`, with a table of version 1 entries in `<name>.sealed` if its newsroom
+//! needs them. While a process sends it, it holds a lock on `<name>.lock`, so two processes never
+//! replace one packet with two. The name is random: a file system may keep the name of a deleted
+//! file, and the newsroom knows the tip's identifier.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use qmix_crypto::{Digest, TipId};
-use serde::{Deserialize, Serialize};
+use qmix_crypto::{BUCKET_ENTRY_BYTES, Digest, TipId};
+use qmix_protocol::directory::Directory;
 use tokio::sync::Mutex;
-use zeroize::Zeroizing;
 
-use super::Packet;
+use super::entry_file::{encode_entry_file, read_entry_file};
+use super::sealed::Fingerprint;
 use super::submission::Submission;
+use super::{ContentKind, Tip};
 use crate::files::{
-    FileError, create_directory, get_parent_directory, read_text, replace_secret_file,
-    sync_directory,
+    FileError, create_directory, get_parent_directory, replace_secret_file, sync_directory,
 };
 use crate::threads::run_blocking;
 
-const FORMAT_VERSION: u32 = 1;
+const V1_TABLE_EXTENSION: &str = "sealed";
 
 /// The bytes whose hexadecimal encoding is the stem of an entry's file names.
 type EntryName = [u8; 16];
 
-#[derive(Serialize, Deserialize)]
-struct EntryFile {
-    format_version: u32,
-    network: Digest,
-    #[serde(flatten)]
-    submission: Submission,
-}
-
-/// A directory of pending packets.
-///
-/// While a tip is being sent, its entry holds only the encrypted packet. If sending stops without a
-/// receipt, the recipient and text are added, because a later run may have to build a new packet.
+/// A directory of packets and of tips that are sealed to their newsrooms.
 #[derive(Clone, Debug)]
 pub struct Outbox {
     path: PathBuf,
@@ -53,7 +43,7 @@ impl Outbox {
         Ok(Self { path: path.into(), keeps_text: true })
     }
 
-    /// Never writes a recipient or text. A later run then ends with [`super::SendError::Excluded`]
+    /// Stores only packets. A later run then ends with [`super::SendError::Excluded`]
     /// if the packet's epoch closed without it.
     pub fn without_text(self) -> Self {
         Self { keeps_text: false, ..self }
@@ -69,52 +59,73 @@ impl Outbox {
 
     /// Locks and returns the entries of `network` that no other process is sending. An unreadable
     /// entry is logged and left on disk.
-    pub fn claim_entries(&self, network: Digest) -> Result<Vec<OutboxEntry>, FileError> {
-        let mut entries = Vec::new();
-        for path in self.list_entry_paths()? {
-            let Some(entry) = self.lock_entry(&path, network)? else { continue };
-            match read_entry_file(&path) {
-                Ok(Some(file)) if file.network == network => {
-                    entries.push(OutboxEntry { tip_id: file.submission.get_tip_id(), ..entry });
-                }
-                Ok(_) => {}
-                Err(error) => tracing::warn!("outbox: skipping an entry: {error}"),
+    pub fn claim_entries(&self, network: Digest) -> Result<Vec<ClaimedEntry>, FileError> {
+        let claims =
+            self.list_entry_names()?.into_iter().map(|name| self.claim_entry(name, network));
+        claims.filter_map(Result::transpose).collect()
+    }
+
+    /// Returns the unclaimed entry of an earlier tip with the recipient and text of `tip`, or else a
+    /// new entry, which is not on disk yet.
+    pub fn claim_tip(&self, tip: Tip, network: Digest) -> Result<ClaimedEntry, FileError> {
+        let recover_id =
+            |submission: &Submission| submission.fingerprint.as_ref()?.recover_id(&tip);
+        for name in self.list_entry_names()? {
+            if let Ok(Some(stored)) = read_entry_file(&self.get_entry_path(name), network)
+                && let Some(id) = recover_id(&stored)
+                && let Some(mut claim) = self.claim_entry(name, network)?
+            {
+                claim.submission.tip = Some(tip.with_id(id));
+                claim.submission.abandon_expired_packet();
+                return Ok(claim);
             }
         }
-        Ok(entries)
+        let fingerprint = self.keeps_text.then(|| Fingerprint::new(&tip));
+        let submission = Submission { fingerprint, ..Submission::from_tip(tip) };
+        Ok(ClaimedEntry { entry: self.create_entry(network)?, submission })
     }
 
-    /// `tip_id` is `None` for cover. Fails if an entry holds the text of that tip.
-    pub(super) fn create_entry(
+    pub(super) fn create_entry(&self, network: Digest) -> Result<OutboxEntry, FileError> {
+        let name = rand::random();
+        self.lock_entry(name, network)?
+            .ok_or_else(|| FileError::Exists { path: self.get_entry_path(name) })
+    }
+
+    fn claim_entry(
         &self,
-        tip_id: Option<TipId>,
+        name: EntryName,
         network: Digest,
-    ) -> Result<OutboxEntry, FileError> {
-        let has_tip = |path: &PathBuf| matches!(read_entry_file(path), Ok(Some(file)) if file.submission.get_tip_id() == tip_id);
-        if tip_id.is_some()
-            && let Some(path) = self.list_entry_paths()?.into_iter().find(has_tip)
-        {
-            return Err(FileError::Exists { path });
-        }
-        let path = self.path.join(format!("{}.json", hex::encode(rand::random::<EntryName>())));
-        let entry = self.lock_entry(&path, network)?.ok_or(FileError::Exists { path })?;
-        Ok(OutboxEntry { tip_id, ..entry })
+    ) -> Result<Option<ClaimedEntry>, FileError> {
+        let Some(entry) = self.lock_entry(name, network)? else { return Ok(None) };
+        let submission = read_entry_file(&entry.path, network)
+            .inspect_err(|error| tracing::warn!("outbox: skipping an entry: {error}"));
+        // A text that an earlier run stored is sealed, not dropped.
+        let entry = OutboxEntry { keeps_text: true, ..entry };
+        Ok(submission.ok().flatten().map(|submission| ClaimedEntry { entry, submission }))
     }
 
-    fn list_entry_paths(&self) -> Result<Vec<PathBuf>, FileError> {
+    fn get_entry_path(&self, name: EntryName) -> PathBuf {
+        self.path.join(format!("{}.json", hex::encode(name)))
+    }
+
+    fn list_entry_names(&self) -> Result<Vec<EntryName>, FileError> {
         let paths: io::Result<Vec<_>> =
             fs::read_dir(&self.path).and_then(|items| items.map(|item| Ok(item?.path())).collect());
         let paths = paths.map_err(|cause| FileError::Read { path: self.path.clone(), cause })?;
-        Ok(paths.into_iter().filter(|path| parse_entry_name(path).is_some()).collect())
+        Ok(paths.iter().filter_map(|path| parse_entry_name(path)).collect())
     }
 
     /// Returns `None` if another holder has the lock.
-    fn lock_entry(&self, path: &Path, network: Digest) -> Result<Option<OutboxEntry>, FileError> {
+    fn lock_entry(
+        &self,
+        name: EntryName,
+        network: Digest,
+    ) -> Result<Option<OutboxEntry>, FileError> {
+        let (path, keeps_text) = (self.get_entry_path(name), self.keeps_text);
         let lock_path = path.with_extension("lock");
         let lock = EntryLock::acquire(&lock_path);
         let lock = lock.map_err(|cause| FileError::Write { path: lock_path, cause })?;
-        let (path, keeps_text) = (path.into(), self.keeps_text);
-        let build_entry = |lock| OutboxEntry { tip_id: None, network, path, keeps_text, lock };
+        let build_entry = |lock| OutboxEntry { name, network, path, keeps_text, lock };
         Ok(lock.map(|lock| build_entry(Arc::new(Mutex::new(lock)))))
     }
 }
@@ -152,69 +163,82 @@ impl Drop for EntryLock {
     }
 }
 
-/// The exclusive right to send one outbox entry.
+/// An outbox entry with its content, which only this process may send.
 #[derive(Debug)]
-pub struct OutboxEntry {
-    tip_id: Option<TipId>,
+pub struct ClaimedEntry {
+    pub(super) entry: OutboxEntry,
+    pub(super) submission: Submission,
+}
+
+impl ClaimedEntry {
+    pub fn kind(&self) -> ContentKind {
+        self.submission.kind
+    }
+
+    /// Returns `None` for cover and for a sealed tip.
+    pub fn tip_id(&self) -> Option<TipId> {
+        self.submission.tip.as_ref().map(Tip::id)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.entry.path
+    }
+
+    /// Records that a sealed tip is for none of `names`. See [`super::SendError::UncertainRecipient`].
+    pub fn exclude_recipients(&mut self, directory: &Directory, names: &[String]) {
+        if let Some(sealed) = &mut self.submission.sealed {
+            sealed.exclude_candidates(directory, names);
+        }
+    }
+}
+
+/// The locked files of one entry.
+#[derive(Debug)]
+pub(super) struct OutboxEntry {
+    pub name: EntryName,
+    pub keeps_text: bool,
     network: Digest,
     path: PathBuf,
-    keeps_text: bool,
     /// Each write holds the mutex, so a write whose future was cancelled precedes the next one.
     lock: Arc<Mutex<EntryLock>>,
 }
 
 impl OutboxEntry {
-    /// Returns `None` for cover, and for an earlier run's packet whose text was not stored.
-    pub fn tip_id(&self) -> Option<TipId> {
-        self.tip_id
+    /// Replaces the entry's file atomically and durably.
+    pub async fn store(&self, submission: &Submission) -> Result<(), FileError> {
+        let content = encode_entry_file(self.network, submission);
+        self.run_exclusively(move |path| replace_secret_file(path, &content)).await
     }
 
-    pub(super) fn read_submission(&self) -> Result<Submission, FileError> {
-        let file = read_entry_file(&self.path)?;
-        file.map(|file| file.submission).ok_or_else(|| FileError::invalid(&self.path, "is missing"))
-    }
-
-    /// Durably stores `packet`, without adding or removing content.
-    pub(super) async fn store_packet(&self, packet: Packet) -> Result<(), FileError> {
-        self.update_file(|stored| stored.packet = Some(packet)).await
-    }
-
-    /// Stores what a later run needs to continue.
-    pub(super) async fn suspend(&self, submission: Submission) -> Result<(), FileError> {
-        let content = submission.content.filter(|_| self.keeps_text);
-        self.update_file(move |stored| {
-            *stored =
-                Submission { packet: submission.packet, content: content.or(stored.content.take()) }
-        })
-        .await
-    }
-
-    pub(super) async fn remove(&self) -> Result<(), FileError> {
-        self.run_exclusively(|path| {
-            let result = match fs::remove_file(path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                result => result.and_then(|()| sync_directory(get_parent_directory(path))),
-            };
-            result.map_err(|cause| FileError::Write { path: path.into(), cause })
-        })
-        .await
-    }
-
-    async fn update_file(
-        &self,
-        update: impl FnOnce(&mut Submission) + Send + 'static,
-    ) -> Result<(), FileError> {
-        let network = self.network;
+    pub async fn store_v1_table(&self, table: Vec<u8>) -> Result<(), FileError> {
         self.run_exclusively(move |path| {
-            let stored = read_entry_file(path)?.map(|file| file.submission);
-            let mut submission = stored.unwrap_or(Submission { packet: None, content: None });
-            update(&mut submission);
-            if submission.packet.is_none() && submission.content.is_none() {
-                return Ok(());
-            }
-            let file = EntryFile { format_version: FORMAT_VERSION, network, submission };
-            let text = serde_json::to_vec_pretty(&file).expect("all keys are strings");
-            replace_secret_file(path, &Zeroizing::new(text))
+            replace_secret_file(&path.with_extension(V1_TABLE_EXTENSION), &table)
+        })
+        .await
+    }
+
+    pub fn read_v1_entry(&self, index: u64) -> Result<Vec<u8>, FileError> {
+        let path = self.path.with_extension(V1_TABLE_EXTENSION);
+        let read = || {
+            let (mut file, mut entry) = (File::open(&path)?, vec![0; BUCKET_ENTRY_BYTES]);
+            file.seek(SeekFrom::Start(index * BUCKET_ENTRY_BYTES as u64))?;
+            file.read_exact(&mut entry).map(|()| entry)
+        };
+        read().map_err(|cause| FileError::Read { path, cause })
+    }
+
+    pub async fn remove(&self) -> Result<(), FileError> {
+        self.run_exclusively(|path| {
+            let remove_files = || {
+                for path in [path, &path.with_extension(V1_TABLE_EXTENSION)] {
+                    match fs::remove_file(path) {
+                        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                        result => result?,
+                    }
+                }
+                sync_directory(get_parent_directory(path))
+            };
+            remove_files().map_err(|cause| FileError::Write { path: path.into(), cause })
         })
         .await
     }
@@ -230,25 +254,4 @@ impl OutboxEntry {
         })
         .await
     }
-}
-
-/// Returns `None` if there is no file at `path`.
-fn read_entry_file(path: &Path) -> Result<Option<EntryFile>, FileError> {
-    #[derive(Deserialize)]
-    struct Header {
-        format_version: u32,
-    }
-    let text = match read_text(path) {
-        Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
-            return Ok(None);
-        }
-        result => result?,
-    };
-    let build_error = |error| FileError::invalid(path, error);
-    let Header { format_version } = serde_json::from_str(&text).map_err(build_error)?;
-    if format_version != FORMAT_VERSION {
-        let reason = format!("format_version is {format_version}; expected {FORMAT_VERSION}");
-        return Err(FileError::invalid(path, reason));
-    }
-    serde_json::from_str(&text).map(Some).map_err(build_error)
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::health::{Route, shuffle_members};
 use super::network::CascadeView;
-use super::submission::Progress;
+use super::settlement::Progress;
 use super::{MAX_RESPONSE_BYTES, Packet, Source};
 use crate::connection::{Connection, ConnectionError, decode_body};
 

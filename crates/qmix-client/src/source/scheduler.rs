@@ -2,50 +2,61 @@
 //!
 //! A slot carries the oldest queued tip, or else cover. Both take the same path through the health
 //! check, the outbox, the retries and the replacement of an excluded packet. A tip that is refused
-//! waits for the next slot, as the next cover packet would.
+//! waits for the next slot, as the next cover packet would. Packets that have no receipt at the end
+//! of their attempt share every second slot, so they neither add traffic nor block new tips.
 
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use futures_util::future::{join_all, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use qmix_crypto::TipId;
+use qmix_protocol::directory::MailboxState;
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use serde::Serialize;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{Notify, OnceCell};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::sealed::{Fingerprint, MAX_V1_CASCADE_COUNT, needs_v1_seal};
 use super::submission::Submission;
-use super::tip::Content;
-use super::{Outbox, OutboxEntry, RefusalError, SendError, Source, Tip};
+use super::{ClaimedEntry, ContentKind, Outbox, SendError, Source, Tip};
 use crate::files::FileError;
 
 /// The default mean time between two slots, and so the mean time for which a tip waits.
 pub const DEFAULT_SLOT_INTERVAL: Duration = Duration::from_secs(120);
-/// Without cover, the time after which a refused tip is tried again.
-const REFUSAL_RETRY_INTERVAL: Duration = Duration::from_secs(15);
+/// Without cover, the mean time after which refused and unsettled tips are tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "state", content = "reason", rename_all = "lowercase")]
+#[serde(tag = "state", content = "reason", rename_all = "snake_case")]
 pub enum TipState {
     /// Nothing is posted, and the tip waits for a slot.
     Queued,
     /// Like `Queued`, after the network refused the tip's last slot.
     Refused(String),
-    /// The tip has its slot and no receipt yet.
+    /// The tip has had its slot and has no receipt yet.
     Pending,
     Saved,
     /// The tip will not be delivered.
     Failed(String),
+    /// The tip waits for [`Scheduler::confirm_tip`], because it may be for one of these mailboxes,
+    /// which have closed or replaced their keys.
+    UncertainRecipient(Vec<String>),
+    /// The tip waits for [`Scheduler::confirm_tip`], because it may have been delivered.
+    Expired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct TipStatus {
+    /// The tip's identifier, or the name of an earlier run's outbox entry.
     pub id: TipId,
-    /// `None` for an earlier run's packet whose content was not stored. It may be cover.
+    /// `None` for a tip of an earlier run.
     pub mailbox: Option<String>,
+    pub kind: ContentKind,
     #[serde(flatten)]
     pub state: TipState,
 }
@@ -56,54 +67,76 @@ pub struct SchedulerStatus {
     pub tips: Vec<TipStatus>,
     /// `None` without cover.
     pub next_slot_seconds: Option<f64>,
+    pub slot_interval_seconds: Option<f64>,
     pub saved_cover_count: u64,
     /// The reason for which the latest slot was refused, if it was.
     pub refusal: Option<String>,
 }
 
 struct Job {
-    /// The tip's identifier, or a random one if `entry` has none.
     id: TipId,
-    submission: Submission,
-    entry: OutboxEntry,
+    claim: ClaimedEntry,
 }
 
 impl Job {
-    fn new(submission: Submission, entry: OutboxEntry) -> Self {
-        Self { id: entry.tip_id().unwrap_or_else(|| TipId(rand::random())), submission, entry }
+    fn new(claim: ClaimedEntry) -> Self {
+        Self { id: claim.tip_id().unwrap_or(TipId(claim.entry.name)), claim }
     }
 }
 
 #[derive(Default)]
 struct State {
     /// Tips without a packet.
-    queue: VecDeque<Job>,
-    /// Packets of earlier runs. They need no slot.
-    resumed: Vec<Job>,
+    queued: VecDeque<Job>,
+    /// Tips and cover with a packet.
+    unsettled: VecDeque<Job>,
+    /// Tips that wait for the user.
+    held: VecDeque<Job>,
+    was_last_slot_retry: bool,
     next_slot_time: Option<Instant>,
     status: SchedulerStatus,
 }
 
 impl State {
     /// Does nothing for cover, which is not listed.
-    fn set_tip_state(&mut self, id: TipId, state: TipState) {
-        if let Some(tip) = self.status.tips.iter_mut().find(|tip| tip.id == id) {
-            tip.state = state;
+    fn set_tip_state(&mut self, job: &Job, state: TipState) {
+        let Submission { kind, tip, .. } = &job.claim.submission;
+        if let Some(status) = self.status.tips.iter_mut().find(|status| status.id == job.id) {
+            status.state = state;
+        } else if *kind != ContentKind::Cover {
+            let mailbox = tip.as_ref().map(|tip| tip.mailbox.clone());
+            self.status.tips.push(TipStatus { id: job.id, mailbox, kind: *kind, state });
         }
     }
 
-    fn add_job(&mut self, job: Job) {
-        let has_packet = job.submission.packet.is_some();
-        let (id, state) = (job.id, if has_packet { TipState::Pending } else { TipState::Queued });
-        match &job.submission.content {
-            Some(Content::Cover) => {}
-            Some(Content::Tip(tip)) => {
-                self.status.tips.push(TipStatus { id, mailbox: Some(tip.mailbox.clone()), state });
+    /// Adds `job` to the list in which it waits after `error`.
+    fn add_job(&mut self, job: Job, error: Option<SendError>) {
+        let has_packet = job.claim.submission.packet.is_some();
+        let state = match &error {
+            Some(SendError::Expired) => TipState::Expired,
+            _ if has_packet => TipState::Pending,
+            None => TipState::Queued,
+            Some(SendError::Refused(error)) => TipState::Refused(error.to_plain_text()),
+            Some(error @ SendError::Outbox(_)) => TipState::Refused(error.to_string()),
+            Some(SendError::UncertainRecipient { names }) => {
+                TipState::UncertainRecipient(names.clone())
             }
-            None => self.status.tips.push(TipStatus { id, mailbox: None, state }),
+            Some(error) => TipState::Failed(error.to_string()),
+        };
+        self.set_tip_state(&job, state.clone());
+        match (state, error) {
+            (TipState::Pending, _) => self.unsettled.push_back(job),
+            (_, Some(SendError::Refused(error))) if !error.depends_on_recipient() => {
+                self.queued.push_front(job)
+            }
+            (TipState::Queued | TipState::Refused(_), _) => self.queued.push_back(job),
+            _ => self.held.push_back(job),
         }
-        if has_packet { self.resumed.push(job) } else { self.queue.push_back(job) }
     }
+}
+
+fn take_job(jobs: &mut VecDeque<Job>, id: TipId) -> Option<Job> {
+    jobs.remove(jobs.iter().position(|job| job.id == id)?)
 }
 
 /// Sends tips and cover for as long as [`Scheduler::run`] runs.
@@ -112,68 +145,110 @@ pub struct Scheduler {
     outbox: Outbox,
     slot_interval: Option<Duration>,
     state: Mutex<State>,
+    /// One for each tip of this run. Locked while a tip is added.
+    fingerprints: tokio::sync::Mutex<Vec<Fingerprint>>,
+    epoch_probe: OnceCell<()>,
     tip_added: Notify,
 }
 
 impl Scheduler {
-    /// Takes over the entries of `outbox`. `slot_interval` is the mean time between slots; with
-    /// `None` there is no cover, and tips are sent at once.
-    pub fn new(
+    /// Takes over the entries of `outbox`, and seals those that hold a text. `slot_interval` is the
+    /// mean time between slots; with `None` there is no cover, and tips are sent at once.
+    pub async fn open(
         source: Source,
         outbox: Outbox,
         slot_interval: Option<Duration>,
     ) -> Result<Self, FileError> {
-        let mut state = State::default();
-        for entry in outbox.claim_entries(source.get_directory().network)? {
-            state.add_job(Job::new(entry.read_submission()?, entry));
+        let claims = outbox.claim_entries(source.get_directory().network)?;
+        let (state, fingerprints, epoch_probe, tip_added) = Default::default();
+        let scheduler =
+            Self { source, outbox, slot_interval, state, fingerprints, epoch_probe, tip_added };
+        for mut claim in claims {
+            if claim.submission.tip.is_some()
+                && let Err(error) = scheduler.store_tip(&mut claim).await
+            {
+                tracing::warn!("{} is not sealed yet: {error}", claim.path().display());
+            }
+            scheduler.add_job(Job::new(claim));
         }
-        Ok(Self { source, outbox, slot_interval, state: state.into(), tip_added: Notify::new() })
+        Ok(scheduler)
     }
 
-    /// Queues `tip` in memory. With cover, this causes no network traffic.
-    pub fn enqueue_tip(&self, tip: Tip) -> Result<(), SendError> {
+    /// Seals `tip`, stores it durably and queues it. With cover, this causes no network traffic.
+    /// Returns its identifier, or that of an equal tip of this run that still waits for its receipt.
+    pub async fn enqueue_tip(&self, tip: Tip) -> Result<TipId, SendError> {
         let view = self.source.network.get_view();
         view.find_mailbox(&tip.mailbox)?;
-        let entry = self.outbox.create_entry(Some(tip.id), view.directory.network)?;
-        self.lock_state().add_job(Job::new(Submission::from_tip(tip), entry));
-        self.tip_added.notify_one();
-        Ok(())
+        let mut fingerprints = self.fingerprints.lock().await;
+        let is_active = |id: &TipId| {
+            self.lock_state().status.tips.iter().any(|status| {
+                status.id == *id
+                    && matches!(
+                        status.state,
+                        TipState::Queued | TipState::Refused(_) | TipState::Pending
+                    )
+            })
+        };
+        if let Some(id) =
+            fingerprints.iter().filter_map(|item| item.recover_id(&tip)).find(is_active)
+        {
+            return Ok(id);
+        }
+        fingerprints.push(Fingerprint::new(&tip));
+        let (id, entry) = (tip.id, self.outbox.create_entry(view.directory.network)?);
+        let mut claim = ClaimedEntry { entry, submission: Submission::from_tip(tip) };
+        if let Err(error) = self.store_tip(&mut claim).await {
+            claim.entry.remove().await?;
+            return Err(error);
+        }
+        self.add_job(Job::new(claim));
+        Ok(id)
     }
 
-    /// Discards a tip that has not been posted. Returns `false` if `id` is not in the queue.
+    /// Discards a tip that is queued or waits for the user. Returns `false` if `id` is no such tip.
     pub async fn cancel_tip(&self, id: TipId) -> Result<bool, FileError> {
         let job = {
-            let mut state = self.lock_state();
-            let index = state.queue.iter().position(|job| job.id == id);
-            let Some(job) = index.and_then(|index| state.queue.remove(index)) else {
-                return Ok(false);
-            };
-            state.status.tips.retain(|tip| tip.id != id);
-            job
+            let state = &mut *self.lock_state();
+            take_job(&mut state.queued, id).or_else(|| take_job(&mut state.held, id))
         };
-        job.entry.remove().await.map(|()| true)
+        let Some(job) = job else { return Ok(false) };
+        if let Err(error) = job.claim.entry.remove().await {
+            self.add_job(job);
+            return Err(error);
+        }
+        self.lock_state().status.tips.retain(|tip| tip.id != id);
+        Ok(true)
+    }
+
+    /// Queues a tip in the state `Expired` again, or records that one in the state
+    /// `UncertainRecipient` is for none of `excluded_names`. Returns `false` if `id` does not wait.
+    pub fn confirm_tip(&self, id: TipId, excluded_names: &[String]) -> bool {
+        let Some(mut job) = take_job(&mut self.lock_state().held, id) else { return false };
+        job.claim.exclude_recipients(&self.source.get_directory(), excluded_names);
+        job.claim.submission.abandon_expired_packet();
+        self.add_job(job);
+        true
     }
 
     pub fn get_status(&self) -> SchedulerStatus {
         let state = self.lock_state();
         let slot_time = state.next_slot_time.filter(|_| self.slot_interval.is_some());
         let next_slot_seconds = slot_time.map(|time| (time - Instant::now()).as_secs_f64());
-        SchedulerStatus { next_slot_seconds, ..state.status.clone() }
+        let slot_interval_seconds = self.slot_interval.as_ref().map(Duration::as_secs_f64);
+        SchedulerStatus { next_slot_seconds, slot_interval_seconds, ..state.status.clone() }
     }
 
-    /// Runs until `stop` completes, then stores the pending and queued tips in the outbox.
-    pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<(), FileError> {
+    /// Runs until `stop` completes.
+    pub async fn run(&self, stop: impl Future<Output = ()>) {
         let stop = pin!(stop);
         let stop = stop.shared();
-        let resumed = std::mem::take(&mut self.lock_state().resumed);
-        let mut jobs: FuturesUnordered<_> =
-            resumed.into_iter().map(|job| self.run_job(job, stop.clone())).collect();
+        let mut epoch_probe = pin!(self.probe_epochs().fuse());
+        let mut jobs = FuturesUnordered::new();
         let mut slot_time = self.schedule_slot();
-        // Without cover, the queued tips of an earlier run leave at once.
-        self.tip_added.notify_one();
         loop {
             tokio::select! {
                 () = stop.clone() => break,
+                () = &mut epoch_probe => continue,
                 Some(()) = jobs.next() => continue,
                 () = sleep_until(slot_time) => slot_time = self.schedule_slot(),
                 () = self.tip_added.notified(), if self.slot_interval.is_none() => {}
@@ -181,58 +256,92 @@ impl Scheduler {
             jobs.extend(self.fill_slot().into_iter().map(|job| self.run_job(job, stop.clone())));
         }
         jobs.count().await;
-        let queue = std::mem::take(&mut self.lock_state().queue);
-        for job in queue {
-            job.entry.suspend(job.submission).await?;
+    }
+
+    /// Learns the epochs for which version 1 entries are sealed. With cover this happens once, at the
+    /// start, so that a new tip causes no traffic.
+    async fn probe_epochs(&self) {
+        let probe = async || {
+            let view = self.source.network.get_view();
+            let mut mailboxes = view.directory.mailboxes.iter();
+            if mailboxes
+                .any(|mailbox| mailbox.state == MailboxState::Open && needs_v1_seal(mailbox))
+            {
+                let active_ids = view.partition_cascades().0.into_iter();
+                let ids = active_ids.choose_multiple(&mut rand::rng(), MAX_V1_CASCADE_COUNT);
+                join_all(ids.into_iter().map(|id| self.source.check_cascade(id))).await;
+            }
+        };
+        self.epoch_probe.get_or_init(probe).await;
+        if self.slot_interval.is_none() && self.source.network.list_known_epochs().is_empty() {
+            probe().await;
         }
-        Ok(())
+    }
+
+    async fn store_tip(&self, claim: &mut ClaimedEntry) -> Result<(), SendError> {
+        self.probe_epochs().await;
+        self.source.store_submission(&mut claim.submission, &claim.entry).await
+    }
+
+    fn add_job(&self, job: Job) {
+        let error = job.claim.submission.check_sendable(&self.source.network.get_view()).err();
+        self.lock_state().add_job(job, error);
+        self.tip_added.notify_one();
     }
 
     fn schedule_slot(&self) -> Instant {
-        let delay = self.slot_interval.map_or(REFUSAL_RETRY_INTERVAL, |mean| {
-            mean.mul_f64(rand::rng().sample(rand_distr::Exp1))
-        });
+        let delay = match self.slot_interval {
+            Some(mean) => mean.mul_f64(rand::rng().sample(rand_distr::Exp1)),
+            None => RETRY_INTERVAL.mul_f64(rand::random_range(0.0..2.0)),
+        };
         *self.lock_state().next_slot_time.insert(Instant::now() + delay)
     }
 
     fn fill_slot(&self) -> Vec<Job> {
-        let mut state = self.lock_state();
+        let state = &mut *self.lock_state();
         if self.slot_interval.is_none() {
-            return state.queue.drain(..).collect();
+            return state.unsettled.drain(..).chain(state.queued.drain(..)).collect();
         }
+        state.was_last_slot_retry = !state.was_last_slot_retry && !state.unsettled.is_empty();
+        let jobs = if state.was_last_slot_retry { &mut state.unsettled } else { &mut state.queued };
         let create_cover = || {
-            let network = self.source.get_directory().network;
-            let entry = self.outbox.create_entry(None, network);
+            let entry = self.outbox.create_entry(self.source.get_directory().network);
             let entry = entry.inspect_err(|error| tracing::warn!("outbox: {error}")).ok()?;
-            Some(Job::new(Submission { packet: None, content: Some(Content::Cover) }, entry))
+            Some(Job::new(ClaimedEntry { entry, submission: Submission::new_cover() }))
         };
-        state.queue.pop_front().or_else(create_cover).into_iter().collect()
+        jobs.pop_front().or_else(create_cover).into_iter().collect()
     }
 
-    async fn run_job(&self, job: Job, stop: impl Future<Output = ()>) {
-        let (id, is_cover) = (job.id, job.submission.content == Some(Content::Cover));
-        self.lock_state().set_tip_state(id, TipState::Pending);
-        let result = self.source.submit(job.submission.clone(), Some(&job.entry), stop).await;
+    async fn run_job(&self, mut job: Job, stop: impl Future<Output = ()> + Unpin) {
+        self.lock_state().set_tip_state(&job, TipState::Pending);
+        let ClaimedEntry { entry, submission } = &mut job.claim;
+        let is_cover = submission.kind == ContentKind::Cover;
+        let attempt_timeout = pin!(sleep(2 * self.source.timing.request_timeout));
+        let stop = select(stop, attempt_timeout).map(drop);
+        let error = self.source.submit(submission, Some(entry), stop).await.err();
+        // The entry stays without its tip, so that the failure is reported after a restart too.
+        if let Some(SendError::Input(_) | SendError::Excluded) = error {
+            (submission.tip, submission.sealed, submission.fingerprint) = (None, None, None);
+            if let Err(error) = entry.store(submission).await {
+                tracing::warn!("outbox: {error}");
+            }
+        }
         let mut state = self.lock_state();
-        let tip_state = match result {
-            Ok(_) => {
+        match &error {
+            None => {
                 state.status.saved_cover_count += u64::from(is_cover);
                 state.status.refusal = None;
-                TipState::Saved
+                return state.set_tip_state(&job, TipState::Saved);
             }
-            Err(SendError::Refused(error)) => {
-                if !is_cover {
-                    state.queue.push_front(job);
-                }
-                if !matches!(error, RefusalError::MailboxNotOpen { .. }) {
-                    state.status.refusal = Some(error.to_string());
-                }
-                TipState::Refused(error.to_string())
+            Some(SendError::Refused(error)) if !error.depends_on_recipient() => {
+                state.status.refusal = Some(error.to_plain_text());
             }
-            Err(SendError::Pending { .. }) => TipState::Pending,
-            Err(error) => TipState::Failed(error.to_string()),
-        };
-        state.set_tip_state(id, tip_state);
+            Some(error @ SendError::Outbox(_)) => state.status.refusal = Some(error.to_string()),
+            Some(_) => {}
+        }
+        if !job.claim.submission.is_finished_cover() {
+            state.add_job(job, error);
+        }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

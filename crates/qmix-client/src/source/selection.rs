@@ -43,6 +43,7 @@ impl Source {
         evidence: EpochEvidence,
     ) -> Result<(Arc<DirectoryView>, Admission), RefusalError> {
         let mut retry_count = 0;
+        self.network.update_view();
         loop {
             let view = self.network.get_view();
             let (mut active_ids, mut other_ids) = view.partition_cascades();
@@ -72,6 +73,7 @@ impl Source {
                 Err(RefusalError::NoActiveCascade) => {
                     self.network.wait_for_refresh(OUTDATED_REFRESH_INTERVAL).await;
                 }
+                Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) => {}
                 Err(_) => self.network.refresh(REFUSED_REFRESH_INTERVAL).await,
             }
             if let Ok(admission) = &mut result
@@ -195,11 +197,10 @@ impl Source {
     }
 
     /// Returns whether the source now has `min_version` or a later one. The mirror comes first to
-    /// spare the gateways' bandwidth, but cannot hold the source back by stalling.
+    /// spare the gateways' bandwidth.
     async fn fetch_from_mirror(&self, min_version: u64) -> bool {
         if self.network.get_version() < min_version {
-            let refresh = self.network.wait_for_refresh(OUTDATED_REFRESH_INTERVAL);
-            timeout(OUTDATED_REFRESH_INTERVAL + self.timing.post_hedge_delay, refresh).await.ok();
+            self.network.wait_for_refresh(OUTDATED_REFRESH_INTERVAL).await;
         }
         self.network.get_version() >= min_version
     }

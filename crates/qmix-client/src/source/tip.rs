@@ -40,6 +40,11 @@ impl Tip {
         self
     }
 
+    pub fn with_mailbox(mut self, mailbox: &str) -> Self {
+        mailbox.clone_into(&mut self.mailbox);
+        self
+    }
+
     pub fn id(&self) -> TipId {
         self.id
     }
@@ -56,12 +61,4 @@ impl fmt::Debug for Tip {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Tip(<redacted>)")
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub(super) enum Content {
-    Tip(Tip),
-    /// An entry for a random bucket, sealed to a discarded key.
-    Cover,
 }

@@ -127,7 +127,7 @@ async fn unsigned_answers_do_not_force_a_second_packet() {
             network.wait_until(|state| state.requests.iter().filter(is_query).count() > 70).await;
         };
         let result = source.send_with_outbox(create_tip(), &network.open_outbox(), stop).await;
-        assert_eq!(matches!(result, Err(SendError::Pending { .. })), expected_count == 1);
+        assert_eq!(matches!(result, Err(SendError::Expired)), expected_count == 1);
         assert_eq!(deliver_all_posts(&network), expected_count);
     }
 }

@@ -134,3 +134,23 @@ async fn mailbox_that_the_exit_group_does_not_know_is_refused_with_the_usual_tra
     network.lock_state().faults = [Behavior::OfferEpoch(4999)].into();
     source.send(Tip::new("new", TEXT).unwrap(), TIMEOUT).await.unwrap();
 }
+
+#[tokio::test]
+async fn wrong_clock_is_reported_and_shows_only_in_the_first_health_check() {
+    for (error_minutes, expected_counts) in [(300, [3, 1]), (-300, [1, 1])] {
+        let network = MockNetwork::start(&[]).await;
+        network.lock_state().clock_offset_minutes = -error_minutes;
+        let source = network.open_source().await;
+        for expected_count in expected_counts {
+            source.send(create_tip(), TIMEOUT).await.unwrap();
+            assert_eq!(std::mem::take(&mut network.lock_state().connection_count), expected_count);
+            assert!(source.get_clock_error_minutes().abs_diff(error_minutes.into()) <= 1);
+        }
+    }
+
+    // Two members with old timestamps cannot move the clock back.
+    let network = MockNetwork::start(&[Behavior::OfferEpoch(4900); 2]).await;
+    let source = network.open_source().await;
+    source.send(create_tip(), TIMEOUT).await.unwrap();
+    assert_eq!(source.get_clock_error_minutes(), 0);
+}

@@ -8,3 +8,4 @@ mod mock;
 mod outbox;
 mod proxy;
 mod scheduler;
+mod sealed;

@@ -78,8 +78,9 @@ async fn source_sends_no_cover_to_a_bucket_that_only_its_own_version_has() {
         network.publish_directory(network.build_extended_directory());
         network.lock_state().directory_version = certified_version;
         let (source, slot_interval) = (network.open_source().await, Duration::from_millis(30));
-        let scheduler = Scheduler::new(source, network.open_outbox(), Some(slot_interval)).unwrap();
-        scheduler.run(network.wait_until(|state| state.included.len() >= 100)).await.unwrap();
+        let scheduler =
+            Scheduler::open(source, network.open_outbox(), Some(slot_interval)).await.unwrap();
+        scheduler.run(network.wait_until(|state| state.included.len() >= 100)).await;
         let packets = network.lock_state().included.clone();
         let buckets =
             packets.iter().map(|packet| get_entry_bucket(&network.peel_all_layers(packet)));

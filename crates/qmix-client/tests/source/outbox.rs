@@ -2,12 +2,13 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use qmix_client::source::{Outbox, Packet, Saved, SendError};
+use qmix_client::source::{Outbox, Packet, Saved, SendError, Tip};
 use qmix_crypto::{Digest, TipId};
 use qmix_protocol::Epoch;
 use tokio::time::sleep;
 
 use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, create_tip};
+use crate::scheduler::{LONG_INTERVAL, create_scheduler};
 
 const SAMPLE_NAME: &str = "000102030405060708090a0b0c0d0e0f.json";
 const SAMPLE: &str = include_str!("samples/000102030405060708090a0b0c0d0e0f.json");
@@ -61,30 +62,20 @@ async fn later_run_posts_the_same_bytes() {
 }
 
 #[tokio::test]
-async fn tip_identifier_is_in_no_file_name_and_is_stored_only_with_the_text() {
-    for keeps_text in [true, false] {
-        let network = MockNetwork::start(&[]).await;
-        let outbox = network.open_outbox();
-        let outbox = if keeps_text { outbox } else { outbox.without_text() };
-        let (id, _) = leave_pending_tip(&network, &outbox).await;
-        let [entry] = outbox.claim_entries(network.directory.network).unwrap().try_into().unwrap();
-        assert_eq!(entry.tip_id(), keeps_text.then_some(id));
-        assert_eq!(network.read_outbox_files()[0].contains(&hex::encode(id.0)), keeps_text);
-        let items = std::fs::read_dir(outbox.path()).unwrap();
-        let names: Vec<_> = items.map(|item| item.unwrap().file_name()).collect();
-        assert_eq!(names.len(), 2, "expected the entry and its lock");
-        assert!(!format!("{names:?}").contains(&hex::encode(id.0)));
-    }
-}
-
-#[tokio::test]
-async fn pending_tip_gets_no_second_entry() {
+async fn pending_tip_is_sealed_and_is_resumed_when_it_is_sent_again() {
     let network = MockNetwork::start(&[]).await;
     let (source, outbox) = (network.open_source().await, network.open_outbox());
-    let (id, _) = leave_pending_tip(&network, &outbox).await;
-    let result = source.send_with_outbox(create_tip().with_id(id), &outbox, sleep(TIMEOUT)).await;
-    assert!(matches!(result, Err(SendError::Outbox(_))), "{result:?}");
+    let (id, packet) = leave_pending_tip(&network, &outbox).await;
+    network.assert_outbox_lacks(&[TEXT.as_bytes(), &id.0]);
+    let claim_tip = |tip| outbox.claim_tip(tip, network.directory.network).unwrap();
+    for (mailbox, text) in [(MAILBOX, "another text"), ("another mailbox", TEXT)] {
+        assert_ne!(claim_tip(Tip::new(mailbox, text).unwrap()).tip_id(), Some(id));
+    }
+    assert_eq!(claim_tip(create_tip()).tip_id(), Some(id));
+    let result = source.send_with_outbox(create_tip(), &outbox, sleep(TIMEOUT)).await;
+    assert_eq!(result.unwrap().packet, packet);
     assert_eq!(network.count_distinct_packets(), 1);
+    assert!(network.read_outbox_files().is_empty());
 }
 
 #[tokio::test]
@@ -102,10 +93,13 @@ async fn later_run_does_not_replace_a_packet_whose_epoch_is_forgotten() {
     let outbox = network.open_outbox();
     leave_pending_tip(&network, &outbox).await;
     network.lock_state().epoch = Epoch(9000);
-    let [entry] = outbox.claim_entries(network.directory.network).unwrap().try_into().unwrap();
-    let stop = network.wait_until(|state| state.requests.len() > 60);
-    let result = network.open_source().await.resume(entry, stop).await;
-    assert!(matches!(result, Err(SendError::Pending { .. })), "{result:?}");
+    // The second run would time out if it asked again.
+    for behavior in [Behavior::Honest, Behavior::Stall] {
+        network.lock_state().default_behavior = behavior;
+        let [entry] = outbox.claim_entries(network.directory.network).unwrap().try_into().unwrap();
+        let result = network.open_source().await.resume(entry, sleep(TIMEOUT)).await;
+        assert!(matches!(result, Err(SendError::Expired)), "{result:?}");
+    }
     assert_eq!(network.count_distinct_packets(), 1);
 }
 
@@ -119,20 +113,26 @@ async fn excluded_packet_without_text_is_reported() {
 }
 
 #[tokio::test]
-async fn sample_of_format_1_is_resumed() {
-    let network = MockNetwork::start(&[]).await;
-    std::fs::write(network.open_outbox().path().join(SAMPLE_NAME), SAMPLE).unwrap();
-    resume_only_entry(&network).await.unwrap();
-    assert_eq!(network.lock_state().posts[0].bytes, [0xab; 16][..]);
-    let id = TipId(std::array::from_fn(|index| index as u8));
-    assert_eq!(network.deliver_tips(), [(id, b"sample".to_vec())]);
+async fn sample_of_format_1_is_resumed_with_or_without_being_sealed_first() {
+    for is_sealed in [false, true] {
+        let network = MockNetwork::start(&[]).await;
+        std::fs::write(network.open_outbox().path().join(SAMPLE_NAME), SAMPLE).unwrap();
+        if is_sealed {
+            create_scheduler(&network, LONG_INTERVAL).await;
+            network.assert_outbox_lacks(&[b"sample"]);
+        }
+        resume_only_entry(&network).await.unwrap();
+        assert_eq!(network.lock_state().posts[0].bytes, [0xab; 16][..]);
+        let id = TipId(std::array::from_fn(|index| index as u8));
+        assert_eq!(network.deliver_tips(), [(id, b"sample".to_vec())]);
+    }
 }
 
 #[tokio::test]
 async fn unreadable_entries_are_skipped_and_kept() {
     let network = MockNetwork::start(&[]).await;
     let outbox = network.open_outbox();
-    for text in [&SAMPLE[..100], &SAMPLE.replace("\"format_version\": 1", "\"format_version\": 2")]
+    for text in [&SAMPLE[..100], &SAMPLE.replace("\"format_version\": 1", "\"format_version\": 3")]
     {
         std::fs::write(outbox.path().join(SAMPLE_NAME), text).unwrap();
         assert!(outbox.claim_entries(network.directory.network).unwrap().is_empty());

@@ -3,20 +3,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use qmix_client::source::{Scheduler, TipState};
+use qmix_client::source::{Scheduler, Tip, TipState};
 use qmix_protocol::Epoch;
 
-use crate::mock::{Behavior, MockNetwork, TEXT, create_tip, wait_until};
+use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, create_tip, wait_until};
 
 const SHORT_INTERVAL: Option<Duration> = Some(Duration::from_millis(150));
 /// No slot occurs during a test.
-const LONG_INTERVAL: Option<Duration> = Some(Duration::from_secs(1 << 30));
+pub const LONG_INTERVAL: Option<Duration> = Some(Duration::from_secs(1 << 30));
 
-async fn create_scheduler(network: &MockNetwork, interval: Option<Duration>) -> Scheduler {
-    Scheduler::new(network.open_source().await, network.open_outbox(), interval).unwrap()
+pub async fn create_scheduler(network: &MockNetwork, interval: Option<Duration>) -> Scheduler {
+    Scheduler::open(network.open_source().await, network.open_outbox(), interval).await.unwrap()
 }
 
-fn list_states(scheduler: &Scheduler) -> Vec<TipState> {
+pub fn list_states(scheduler: &Scheduler) -> Vec<TipState> {
     scheduler.get_status().tips.into_iter().map(|tip| tip.state).collect()
 }
 
@@ -27,10 +27,10 @@ async fn tips_and_cover_cause_equal_requests() {
     let tip = create_tip();
     let steps = async {
         wait_until(|| scheduler.get_status().saved_cover_count >= 3).await;
-        scheduler.enqueue_tip(tip.clone()).unwrap();
+        scheduler.enqueue_tip(tip.clone()).await.unwrap();
         wait_until(|| list_states(&scheduler) == [TipState::Saved]).await;
     };
-    scheduler.run(steps).await.unwrap();
+    scheduler.run(steps).await;
     assert_eq!(network.deliver_tips(), [(tip.id(), TEXT.into())]);
     assert_eq!(BTreeSet::from_iter(&network.lock_state().requests).len(), 2);
     assert!(network.read_outbox_files().iter().all(|file| !file.contains(&hex::encode(TEXT))));
@@ -40,20 +40,22 @@ async fn tips_and_cover_cause_equal_requests() {
 async fn tip_causes_no_traffic_before_its_slot_and_survives_a_restart() {
     let network = MockNetwork::start(&[]).await;
     let scheduler = create_scheduler(&network, LONG_INTERVAL).await;
-    let (tip, discarded_tip) = (create_tip(), create_tip());
+    let (tip, discarded_tip) = (create_tip(), Tip::new(MAILBOX, "discarded").unwrap());
     let steps = async {
-        scheduler.enqueue_tip(tip.clone()).unwrap();
-        scheduler.enqueue_tip(discarded_tip.clone()).unwrap();
+        scheduler.enqueue_tip(tip.clone()).await.unwrap();
+        scheduler.enqueue_tip(discarded_tip.clone()).await.unwrap();
         tokio::time::sleep(Duration::from_millis(300)).await;
         assert!(scheduler.cancel_tip(discarded_tip.id()).await.unwrap());
         assert_eq!(list_states(&scheduler), [TipState::Queued]);
-        assert!(network.read_outbox_files().is_empty());
+        assert_eq!(scheduler.enqueue_tip(create_tip()).await.unwrap(), tip.id());
+        assert_eq!(network.read_outbox_files().len(), 1);
     };
-    scheduler.run(steps).await.unwrap();
+    scheduler.run(steps).await;
     assert_eq!(network.lock_state().connection_count, 0);
+    drop(scheduler);
 
     let scheduler = create_scheduler(&network, None).await;
-    scheduler.run(wait_until(|| list_states(&scheduler) == [TipState::Saved])).await.unwrap();
+    scheduler.run(wait_until(|| list_states(&scheduler) == [TipState::Saved])).await;
     assert_eq!(network.deliver_tips(), [(tip.id(), TEXT.into())]);
     assert_eq!(network.count_distinct_packets(), 1);
     assert!(network.read_outbox_files().is_empty());
@@ -64,13 +66,13 @@ async fn refused_tip_takes_a_later_slot() {
     let network = MockNetwork::start(&[]).await;
     network.lock_state().default_behavior = Behavior::Refuse;
     let scheduler = create_scheduler(&network, SHORT_INTERVAL).await;
-    scheduler.enqueue_tip(create_tip()).unwrap();
+    scheduler.enqueue_tip(create_tip()).await.unwrap();
     let steps = async {
         wait_until(|| matches!(list_states(&scheduler)[..], [TipState::Refused(_)])).await;
         network.lock_state().default_behavior = Behavior::Honest;
         wait_until(|| list_states(&scheduler) == [TipState::Saved]).await;
     };
-    scheduler.run(steps).await.unwrap();
+    scheduler.run(steps).await;
     assert_eq!(network.deliver_tips().len(), 1);
 }
 
@@ -79,20 +81,29 @@ async fn cover_is_resumed_and_replaced_like_a_tip() {
     let network = MockNetwork::start(&[]).await;
     network.lock_state().default_behavior = Behavior::Censor;
     let scheduler = create_scheduler(&network, SHORT_INTERVAL).await;
-    scheduler.enqueue_tip(create_tip()).unwrap();
+    scheduler.enqueue_tip(create_tip()).await.unwrap();
     let stop = wait_until(|| network.count_distinct_packets() >= 3);
-    scheduler.run(stop).await.unwrap();
+    scheduler.run(stop).await;
     let pending_count = network.read_outbox_files().len();
     assert!(pending_count >= 3);
+    drop(scheduler);
 
     network.lock_state().default_behavior = Behavior::Honest;
     network.lock_state().epoch = Epoch(5001);
+    let old_packets = std::mem::take(&mut network.lock_state().posts);
     let scheduler = create_scheduler(&network, LONG_INTERVAL).await;
-    let stop = wait_until(|| {
-        scheduler.get_status().saved_cover_count == pending_count as u64 - 1
-            && list_states(&scheduler) == [TipState::Saved]
-    });
-    scheduler.run(stop).await.unwrap();
-    assert_eq!(network.lock_state().included.len(), pending_count);
+    assert_eq!(list_states(&scheduler), [TipState::Pending]);
+    scheduler.run(tokio::time::sleep(Duration::from_millis(500))).await;
+    assert!(network.lock_state().included.is_empty(), "a packet was resumed outside a slot");
+    drop(scheduler);
+
+    let scheduler = create_scheduler(&network, SHORT_INTERVAL).await;
+    let old_paths =
+        network.open_outbox().path().read_dir().unwrap().map(|item| item.unwrap().path());
+    let old_paths: Vec<_> = old_paths.collect();
+    scheduler.run(wait_until(|| !old_paths.iter().any(|path| path.exists()))).await;
+    assert_eq!(list_states(&scheduler), [TipState::Saved]);
+    assert!(old_packets.iter().all(|packet| network.lock_state().posts.contains(packet)));
+    assert!(scheduler.get_status().saved_cover_count >= pending_count as u64 - 1);
     assert_eq!(network.deliver_tips().len(), 1);
 }

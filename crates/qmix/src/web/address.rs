@@ -16,20 +16,16 @@ pub struct PageAddress {
 }
 
 impl PageAddress {
-    /// Listens on `requested_port`, or else on the port in the file at `path`, or else on any free
-    /// port. A new port gets a new token, because open tabs send the old token to the old port.
-    pub async fn bind(
-        requested_port: Option<u16>,
-        path: &Path,
-    ) -> anyhow::Result<(Self, TcpListener)> {
+    /// Listens on `port`. If it is 0, prefers the port in the file at `path` to any other free
+    /// one. A new port gets a new token, because open tabs send the old token to the old port.
+    pub async fn bind(port: u16, path: &Path) -> anyhow::Result<(Self, TcpListener)> {
         let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
         if let Ok(address) = read_toml::<Self>(path)
-            && requested_port.is_none_or(|port| port == address.port)
+            && [0, address.port].contains(&port)
             && let Ok(listener) = listen(address.port).await
         {
             return Ok((address, listener));
         }
-        let port = requested_port.unwrap_or(0);
         let listener =
             listen(port).await.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
         let address = Self { port: listener.local_addr()?.port(), token: rand::random() };

@@ -21,8 +21,8 @@ pub type ApiResult<T> = Result<T, (StatusCode, String)>;
 #[derive(Debug, clap::Args)]
 pub struct PageArguments {
     /// The port on 127.0.0.1 [default: the port of the last run, or any free port]
-    #[arg(long)]
-    pub port: Option<u16>,
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    pub port: u16,
 }
 
 /// The files of one page, served as `/TOKEN/`, and `page.js` and `page.css` below it, next to the
@@ -64,7 +64,7 @@ impl PageServer {
         let router = Router::new()
             .fallback_service(Router::new().nest(&self.address.get_path_prefix(), router))
             .layer(from_fn_with_state(self.address, guard::guard_request));
-        println!("ready {}", self.address.get_url());
+        crate::outln!("ready {}", self.address.get_url());
         Ok(axum::serve(self.listener, router).await?)
     }
 }

@@ -41,6 +41,7 @@ pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: T
         .route("/v1/cascades/{cascade}/health", get(get_health))
         .route("/v1/cascades/0/epochs/{epoch}/packets", post(submit_packet))
         .route("/v1/cascades/0/inclusion", post(query_inclusion))
+        .route("/v1/cascades/0/epoch", get(get_epoch))
         .route(RELAY_FILE_PATH, get(get_directory))
         .route(RELAY_VERSION_PATH, get(get_directory_version))
         .with_state(member.clone());
@@ -84,12 +85,13 @@ impl Member {
         behavior: Behavior,
         epoch: Epoch,
         open_epoch: Epoch,
+        unix_minute: u32,
     ) -> EpochTimestamps {
         let defect = match behavior {
             Behavior::OfferFirstEpoch(defect) => Some(defect),
             _ => None,
         };
-        let (epoch, unix_minute) = (epoch.min(open_epoch), get_unix_minute());
+        let epoch = epoch.min(open_epoch);
         let age_minutes = EPOCH_MINUTES * (open_epoch.0 - epoch.0) as u32;
         let genuine = TimestampStatement { epoch, unix_minute: unix_minute - age_minutes };
         let statement = match defect {
@@ -142,7 +144,8 @@ async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
     // For an epoch that has not opened, the best available certificate is of the open one.
     let proof = member.build_receipt(epoch.min(open_epoch), Digest::default(), 5).certificate;
     let opening_proof = state.has_opening_proof.then_some(proof);
-    let timestamps = member.build_timestamps(behavior, epoch, open_epoch);
+    let unix_minute = get_unix_minute().strict_add_signed(state.clock_offset_minutes);
+    let timestamps = member.build_timestamps(behavior, epoch, open_epoch, unix_minute);
     let directory_version =
         get_served_version(&state) + u64::from(behavior == Behavior::ClaimVersion);
     encode(&Health::Accepting {
@@ -152,6 +155,10 @@ async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
         timestamps,
         directory_version,
     })
+}
+
+async fn get_epoch(State(member): State<Member>, uri: Uri) -> Vec<u8> {
+    encode(&member.register_request(&uri, &[]).await.1)
 }
 
 fn get_served_version(state: &super::State) -> u64 {

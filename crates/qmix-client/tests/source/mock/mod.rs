@@ -96,6 +96,8 @@ pub struct State {
     /// The entry group's certificates name no higher version.
     pub max_entry_directory_version: u64,
     pub has_opening_proof: bool,
+    /// The members' time minus the system time.
+    pub clock_offset_minutes: i32,
     /// The directory that the members serve.
     pub served_directory: Option<SignedDirectory>,
     /// Members take these behaviors in the order in which a source first connects to them.
@@ -188,6 +190,7 @@ impl MockNetwork {
                 directory_version: 1,
                 max_entry_directory_version: u64::MAX,
                 has_opening_proof: true,
+                clock_offset_minutes: 0,
                 served_directory: None,
                 faults: faults.iter().copied().collect(),
                 default_behavior: Behavior::Honest,
@@ -248,6 +251,33 @@ impl MockNetwork {
         let items = std::fs::read_dir(self.open_outbox().path()).unwrap();
         let texts = items.map(|item| std::fs::read_to_string(item.unwrap().path()).unwrap());
         texts.filter(|text| !text.is_empty()).collect()
+    }
+
+    /// Requires that no name or content of an outbox file holds one of `secrets`, raw or in hexadecimal.
+    pub fn assert_outbox_lacks(&self, secrets: &[&[u8]]) {
+        let items = std::fs::read_dir(self.open_outbox().path()).unwrap().map(Result::unwrap);
+        let bytes = items.flat_map(|item| {
+            [item.file_name().into_encoded_bytes(), std::fs::read(item.path()).unwrap()]
+        });
+        let bytes: Vec<u8> = bytes.flatten().collect();
+        assert!(!bytes.is_empty());
+        for secret in
+            secrets.iter().flat_map(|&secret| [secret.to_vec(), hex::encode(secret).into()])
+        {
+            assert!(!bytes.windows(secret.len()).any(|window| window == secret));
+        }
+    }
+
+    /// Returns the number of included tips for [`MAILBOX`] that open outside their cascade.
+    pub fn count_v2_tips(&self) -> usize {
+        let context = SealContext { network: NETWORK, cascade: u32::MAX, epoch: 0 };
+        let entries: Vec<_> = self
+            .lock_state()
+            .included
+            .iter()
+            .flat_map(|packet| self.peel_all_layers(packet))
+            .collect();
+        open_entries(&self.mailbox_secret, &context, &entries).len()
     }
 
     pub fn entry_committee(&self) -> &Committee {

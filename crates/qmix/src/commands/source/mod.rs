@@ -4,6 +4,7 @@ mod send;
 mod serve;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use qmix_client::config::ClientConfig;
 use qmix_client::directory::LoadError;
@@ -43,21 +44,26 @@ struct ClientArguments {
     /// The network's client.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Directory for packets without a receipt [default: "outbox" next to the configuration]
+    /// Directory for tips without a receipt [default: "outbox" next to the configuration]
     #[arg(long, value_name = "DIR")]
     outbox: Option<PathBuf>,
-    /// Never write a tip's text to the outbox; a pending tip may then have to be sent again
+    /// Keep no sealed copy of a tip in the outbox; an interrupted tip may then have to be sent again
     #[arg(long)]
     no_stored_text: bool,
 }
 
 impl ClientArguments {
-    async fn open_client(&self) -> anyhow::Result<(Source, Outbox)> {
+    /// `timeout` is given by a command that posts at once.
+    async fn open_client(&self, timeout: Option<Duration>) -> anyhow::Result<(Source, Outbox)> {
         let config = ClientConfig::load(&self.config).with_exit_status(ExitStatus::BadInput)?;
         let default_path = get_parent_directory(&self.config).join("outbox");
         let outbox = Outbox::open(self.outbox.as_ref().unwrap_or(&default_path));
         let outbox = outbox.with_exit_status(ExitStatus::BadInput)?;
-        let source = match Source::open(&config).await {
+        let result = match timeout {
+            Some(timeout) => Source::open_in_fixed_time(&config, timeout).await,
+            None => Source::open(&config).await,
+        };
+        let source = match result {
             result @ Err(LoadError::Download { .. }) => {
                 result.with_exit_status(ExitStatus::Refused)
             }

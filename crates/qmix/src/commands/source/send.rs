@@ -1,23 +1,28 @@
 //! `qmix source send` and `qmix source resume`.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{self, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use qmix_client::source::{InputError, Outbox, Saved, SendError, Source, Tip};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use qmix_client::source::{
+    ClaimedEntry, ContentKind, InputError, Outbox, Saved, SendError, Source, Tip,
+};
 use qmix_crypto::{MAX_TIP_BYTES, TipId};
 use qmix_protocol::api::Receipt;
 use qmix_protocol::context::encode;
 use qmix_relay::process::wait_for_shutdown;
 use serde_json::json;
-use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use super::ClientArguments;
 use crate::arguments::parse_seconds;
 use crate::exit::{ExitStatus, WithExitStatus};
+use crate::{errln, outln};
 
 /// Time that earlier tips get after the new one is saved.
 const RESUME_GRACE_PERIOD: Duration = Duration::from_secs(10);
@@ -27,10 +32,10 @@ const MAX_COUNTED_BYTES: u64 = 1 << 30;
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Exit codes: 0 saved; 2 bad input; 3 refused, nothing was posted; \
-4 posted without a receipt: run `qmix source resume` instead of sending the tip again.")]
+4 posted without a receipt: run `qmix source resume`, or the same command again.")]
 pub struct SendArguments {
     #[command(flatten)]
-    common: ResumeArguments,
+    common: CommonArguments,
     /// The newsroom's mailbox
     #[arg(long, value_name = "NAME")]
     to: String,
@@ -40,6 +45,15 @@ pub struct SendArguments {
 
 #[derive(Debug, clap::Args)]
 pub struct ResumeArguments {
+    #[command(flatten)]
+    common: CommonArguments,
+    /// State that no stored tip is for this mailbox, which has closed or replaced its key
+    #[arg(long, value_name = "NAME")]
+    not_to: Vec<String>,
+}
+
+#[derive(Debug, clap::Args)]
+struct CommonArguments {
     #[command(flatten)]
     client: ClientArguments,
     /// Time to wait for a receipt
@@ -54,57 +68,82 @@ impl SendArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let tip =
             read_tip(&self.to, self.file.as_deref()).with_exit_status(ExitStatus::BadInput)?;
-        let (source, outbox) = self.common.client.open_client().await?;
+        let (source, outbox) = self.common.client.open_client(Some(self.common.timeout)).await?;
         let stop = create_stop_token(self.common.timeout);
-        let mut earlier_tips = resume_entries(&source, &outbox, &stop)?;
-        let id = tip.id();
-        let result = show_progress(source.send_with_outbox(tip, &outbox, stop.cancelled())).await;
-        self.common.print_outcome(Some(id), &result);
-        cancel_after(&stop, if result.is_ok() { RESUME_GRACE_PERIOD } else { Duration::ZERO });
-        while let Some(task) = earlier_tips.join_next().await {
-            let (id, result) = task?;
-            let outcome = result.map_or_else(|error| error.to_string(), |_| "saved".into());
-            eprintln!("earlier {}: {outcome}", describe_tip(id));
-        }
-        result.map(drop).or_else(|error| convert_error(error, &outbox))
+        let directory = source.get_directory();
+        let name = directory.match_mailbox(&self.to).map_or(&self.to, |mailbox| &mailbox.name);
+        let claim = outbox.claim_tip(tip.with_mailbox(name), directory.network)?;
+        let (id, earlier_claims) = (claim.tip_id(), claim_entries(&source, &outbox)?);
+        let send = async {
+            let result = show_progress(source.resume(claim, stop.cancelled())).await;
+            self.common.print_outcome(id, ContentKind::Tip, &result);
+            if let Err(SendError::Refused(_)) = result {
+                stop.run_until_cancelled(source.wait_for_mirror()).await;
+            }
+            cancel_after(&stop, if result.is_ok() { RESUME_GRACE_PERIOD } else { Duration::ZERO });
+            result
+        };
+        let (result, outcomes) =
+            tokio::join!(send, resume_entries(&source, earlier_claims, &stop, |_| ()));
+        outcomes.iter().for_each(|outcome| errln!("earlier {outcome}"));
+        result.map(drop).or_else(|error| convert_error(error, &source, &outbox))
     }
 }
 
 impl ResumeArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (source, outbox) = self.client.open_client().await?;
-        let mut tasks = resume_entries(&source, &outbox, &create_stop_token(self.timeout))?;
-        eprintln!("tips to resume from {}: {}", outbox.path().display(), tasks.len());
+        let Self { common, not_to } = self;
+        let (source, outbox) = common.client.open_client(Some(common.timeout)).await?;
+        let stop = create_stop_token(common.timeout);
+        let mut claims = claim_entries(&source, &outbox)?;
+        claims
+            .iter_mut()
+            .for_each(|claim| claim.exclude_recipients(&source.get_directory(), &not_to));
+        let tip_count = claims.iter().filter(|claim| claim.kind() != ContentKind::Cover).count();
+        errln!("tips to resume from {}: {tip_count}", outbox.path().display());
+        let report_outcome = |outcome: &ResumeOutcome| {
+            common.print_outcome(outcome.id, outcome.kind, &outcome.result);
+            if outcome.result.is_err() {
+                errln!("{outcome}");
+            }
+        };
         let (mut pending_count, mut failed_count) = (0, 0);
-        while let Some(task) = show_progress(tasks.join_next()).await {
-            let (id, result) = task?;
-            self.print_outcome(id, &result);
-            let Err(error) = result else { continue };
-            eprintln!("{}: {error}", describe_tip(id));
-            match error {
-                SendError::Excluded | SendError::Input(_) => failed_count += 1,
-                _ => pending_count += 1,
+        for outcome in show_progress(resume_entries(&source, claims, &stop, report_outcome)).await {
+            match outcome.result {
+                Ok(_) => {}
+                Err(SendError::Pending { .. } | SendError::Refused(_) | SendError::Outbox(_)) => {
+                    pending_count += 1
+                }
+                Err(_) => failed_count += 1,
             }
         }
-        anyhow::ensure!(failed_count == 0, "tips that will not be delivered: {failed_count}");
+        anyhow::ensure!(failed_count == 0, "tips that cannot be resumed: {failed_count}");
         if pending_count > 0 {
             let error = anyhow!("tips that stay in the outbox: {pending_count}");
             return Err(error).with_exit_status(ExitStatus::Pending);
         }
         Ok(())
     }
+}
 
-    fn print_outcome(&self, id: Option<TipId>, result: &Result<Saved, SendError>) {
+impl CommonArguments {
+    /// Only `--json` prints `id`, since a terminal's history would link this computer to the tip.
+    fn print_outcome(
+        &self,
+        id: Option<TipId>,
+        kind: ContentKind,
+        result: &Result<Saved, SendError>,
+    ) {
         match result {
             Ok(saved) if self.json => {
-                println!("{}", json!({"tip_id": id, "receipt": describe_receipt(saved)}));
+                outln!("{}", json!({"tip_id": id, "receipt": describe_receipt(saved)}));
             }
             Err(SendError::Pending { .. }) if self.json => {
-                println!("{}", json!({"tip_id": id, "receipt": null}));
+                outln!("{}", json!({"tip_id": id, "receipt": null}));
             }
-            Ok(saved) => println!(
-                "saved: {} has a receipt from {} members of cascade {}",
-                describe_tip(id),
+            Ok(saved) => outln!(
+                "saved: the {} has a receipt from {} members of cascade {}",
+                describe_kind(kind),
                 saved.receipt.get_signers().len(),
                 saved.packet.cascade
             ),
@@ -113,9 +152,8 @@ impl ResumeArguments {
     }
 }
 
-/// `id` is `None` if the outbox held only the packet.
-fn describe_tip(id: Option<TipId>) -> String {
-    format!("tip {}", id.map_or("without stored text".into(), |id| hex::encode(id.0)))
+fn describe_kind(kind: ContentKind) -> &'static str {
+    if kind == ContentKind::Tip { "tip" } else { "packet (a tip or cover, from an older qmix)" }
 }
 
 fn describe_receipt(Saved { packet, receipt, .. }: &Saved) -> serde_json::Value {
@@ -136,18 +174,23 @@ fn describe_receipt(Saved { packet, receipt, .. }: &Saved) -> serde_json::Value 
     })
 }
 
-fn convert_error(error: SendError, outbox: &Outbox) -> anyhow::Result<()> {
+fn convert_error(error: SendError, source: &Source, outbox: &Outbox) -> anyhow::Result<()> {
     let (status, error) = match error {
+        SendError::Input(InputError::UnknownMailbox { ref name, .. })
+            if let Some(mailbox) = source.get_directory().suggest_mailbox(name) =>
+        {
+            (ExitStatus::BadInput, anyhow!("{error}; did you mean {:?}?", mailbox.name))
+        }
         SendError::Input(_) => (ExitStatus::BadInput, anyhow!(error)),
         SendError::Refused(_) => {
             (ExitStatus::Refused, anyhow!("{error}. The tip was not posted; try again later"))
         }
         SendError::Pending { .. } => {
-            let advice = "run `qmix source resume` later, and do not send the tip again";
+            let advice = "run `qmix source resume` later";
             let path = outbox.path().display();
             (ExitStatus::Pending, anyhow!("{error}. It stays in {path}; {advice}"))
         }
-        SendError::Excluded | SendError::Outbox(_) => (ExitStatus::Failure, anyhow!(error)),
+        _ => (ExitStatus::Failure, anyhow!(error)),
     };
     Err(error).with_exit_status(status)
 }
@@ -166,7 +209,7 @@ fn read_tip(mailbox: &str, path: Option<&Path>) -> anyhow::Result<Tip> {
         Ok((body, io::copy(&mut reader.take(excess_limit), &mut io::sink())?))
     };
     if path.is_none() && io::stdin().is_terminal() {
-        eprintln!("Type the tip, then press Ctrl-D on an empty line.");
+        errln!("Type the tip, then press Ctrl-D on an empty line.");
     }
     let (body, excess_length) = read().with_context(|| format!("cannot read {name}"))?;
     anyhow::ensure!(
@@ -187,7 +230,7 @@ async fn show_progress<T>(future: impl Future<Output = T>) -> T {
             return output;
         }
         let seconds = start_time.elapsed().as_secs();
-        eprintln!(
+        errln!(
             "no receipt after {seconds} s; still trying (Ctrl-C keeps a posted tip in the outbox)"
         );
     }
@@ -213,17 +256,45 @@ fn cancel_after(stop: &CancellationToken, delay: Duration) {
     });
 }
 
-type ResumeOutcome = (Option<TipId>, Result<Saved, SendError>);
+struct ResumeOutcome {
+    id: Option<TipId>,
+    kind: ContentKind,
+    path: PathBuf,
+    result: Result<Saved, SendError>,
+}
 
-fn resume_entries(
+impl fmt::Display for ResumeOutcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} in {}: ", describe_kind(self.kind), self.path.display())?;
+        let Err(error) = &self.result else { return formatter.write_str("saved") };
+        let advice = match error {
+            SendError::UncertainRecipient { .. } => {
+                "; if it is not, run `qmix source resume --not-to NAME`, and otherwise delete the file"
+            }
+            SendError::Expired | SendError::ClosedRecipient => "; send it again or delete the file",
+            _ => "",
+        };
+        write!(formatter, "{error}{advice}")
+    }
+}
+
+fn claim_entries(source: &Source, outbox: &Outbox) -> anyhow::Result<Vec<ClaimedEntry>> {
+    outbox.claim_entries(source.get_directory().network).with_exit_status(ExitStatus::BadInput)
+}
+
+/// Resumes cover too, or a gateway would learn which packets are tips. It has no outcome.
+async fn resume_entries(
     source: &Source,
-    outbox: &Outbox,
+    claims: Vec<ClaimedEntry>,
     stop: &CancellationToken,
-) -> anyhow::Result<JoinSet<ResumeOutcome>> {
-    let entries = outbox.claim_entries(source.get_directory().network);
-    let tasks = entries.with_exit_status(ExitStatus::BadInput)?.into_iter().map(|entry| {
-        let (source, stop) = (source.clone(), stop.clone());
-        async move { (entry.tip_id(), source.resume(entry, stop.cancelled()).await) }
-    });
-    Ok(tasks.collect())
+    report_outcome: impl Fn(&ResumeOutcome),
+) -> Vec<ResumeOutcome> {
+    let resume = async |claim: ClaimedEntry| {
+        let (id, kind, path) = (claim.tip_id(), claim.kind(), claim.path().into());
+        ResumeOutcome { id, kind, path, result: source.resume(claim, stop.cancelled()).await }
+    };
+    let outcomes: FuturesUnordered<_> = claims.into_iter().map(resume).collect();
+    let outcomes =
+        outcomes.filter(|outcome| std::future::ready(outcome.kind != ContentKind::Cover));
+    outcomes.inspect(report_outcome).collect().await
 }

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 use super::ClientArguments;
 use crate::arguments::parse_seconds;
+use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::web::{ApiResult, Page, PageArguments, PageServer};
 
@@ -57,16 +58,16 @@ struct PageState {
 
 impl ServeArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (source, outbox) = self.client.open_client().await?;
+        let (source, outbox) = self.client.open_client(None).await?;
         let server = PageServer::bind(&self.page, &outbox.path().join("page.toml")).await?;
         let slot_interval = (!self.no_cover).then_some(self.cover_interval);
-        let scheduler = Scheduler::new(source.clone(), outbox.clone(), slot_interval);
+        let scheduler = Scheduler::open(source.clone(), outbox.clone(), slot_interval).await;
         let scheduler = scheduler.with_exit_status(ExitStatus::BadInput)?;
         let state = Arc::new(PageState { source, scheduler, keeps_text: outbox.keeps_text() });
         let api = Router::new()
             .route("/api/mailboxes", get(list_mailboxes))
             .route("/api/tips", get(get_status).post(enqueue_tip))
-            .route("/api/tips/{id}", delete(cancel_tip))
+            .route("/api/tips/{id}", delete(cancel_tip).post(confirm_tip))
             .with_state(state.clone());
         let shutdown = wait_for_shutdown();
         let mut server_result = Ok(());
@@ -76,16 +77,11 @@ impl ServeArguments {
                 () = shutdown => {}
             }
         };
-        state.scheduler.run(serve_until_shutdown).await?;
-        for tip in state.scheduler.get_status().tips {
-            let outcome = match tip.state {
-                TipState::Saved | TipState::Failed(_) => continue,
-                TipState::Queued | TipState::Refused(_) if !state.keeps_text => {
-                    "was not sent".into()
-                }
-                _ => format!("stays in {} for the next run", outbox.path().display()),
-            };
-            eprintln!("tip {} {outcome}", hex::encode(tip.id.0));
+        state.scheduler.run(serve_until_shutdown).await;
+        let tips = state.scheduler.get_status().tips;
+        let unsaved_count = tips.iter().filter(|tip| tip.state != TipState::Saved).count();
+        if unsaved_count > 0 {
+            errln!("tips without a receipt: {unsaved_count}; run this command again to continue");
         }
         server_result
     }
@@ -102,6 +98,8 @@ async fn list_mailboxes(State(state): State<Arc<PageState>>) -> Json<Vec<String>
 async fn get_status(State(state): State<Arc<PageState>>) -> Json<Value> {
     let mut status = json!(state.scheduler.get_status());
     status["directory_version"] = state.source.get_directory().version.into();
+    status["clock_error_minutes"] = state.source.get_clock_error_minutes().into();
+    status["keeps_text"] = state.keeps_text.into();
     Json(status)
 }
 
@@ -115,14 +113,12 @@ async fn enqueue_tip(
     State(state): State<Arc<PageState>>,
     Json(NewTip { mailbox, text }): Json<NewTip>,
 ) -> ApiResult<Json<Value>> {
-    let enqueue = || {
-        let tip = Tip::new(mailbox, text)?;
-        let id = tip.id();
-        state.scheduler.enqueue_tip(tip).map(|()| id)
-    };
-    match enqueue() {
+    // A separate task finishes the write even if the tab is closed meanwhile.
+    let enqueue = async move { state.scheduler.enqueue_tip(Tip::new(mailbox, text)?).await };
+    match tokio::spawn(enqueue).await.expect("the task does not panic") {
         Ok(id) => Ok(Json(json!({ "tip_id": id }))),
         Err(SendError::Input(error)) => Err((StatusCode::BAD_REQUEST, error.to_string())),
+        Err(SendError::Refused(error)) => Err((StatusCode::CONFLICT, error.to_string())),
         Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
     }
 }
@@ -131,9 +127,19 @@ async fn cancel_tip(
     State(state): State<Arc<PageState>>,
     Path(id): Path<TipId>,
 ) -> ApiResult<StatusCode> {
-    match state.scheduler.cancel_tip(id).await {
-        Ok(true) => Ok(StatusCode::NO_CONTENT),
-        Ok(false) => Err((StatusCode::CONFLICT, "the tip is no longer in the queue".into())),
-        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
-    }
+    let result = state.scheduler.cancel_tip(id).await;
+    report_change(result.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?)
+}
+
+async fn confirm_tip(
+    State(state): State<Arc<PageState>>,
+    Path(id): Path<TipId>,
+    Json(excluded_names): Json<Vec<String>>,
+) -> ApiResult<StatusCode> {
+    report_change(state.scheduler.confirm_tip(id, &excluded_names))
+}
+
+fn report_change(is_changed: bool) -> ApiResult<StatusCode> {
+    let build_error = || (StatusCode::CONFLICT, "the tip is no longer waiting".into());
+    is_changed.then_some(StatusCode::NO_CONTENT).ok_or_else(build_error)
 }

@@ -1,15 +1,49 @@
 const MAX_TIP_BYTES = 2048;
-const MAX_OPTION_COUNT = 50;
 const POLL_INTERVAL_MS = 700;
+/** A suspended program accepts connections and never answers. */
+const STATUS_TIMEOUT_MS = 3000;
 
-/** For each tip state: the badge's text and style, and the explanation. */
+/** For each tip state: the badge's text and style, the explanation, and the labels of its buttons. */
 const TIP_STATES = {
-  queued: ["Waiting", "", "Not sent yet. It leaves with one of the next packets. Keep the program running."],
-  pending: ["Pending", "warning", "On its way, but not confirmed yet. Keep the program running and do not send it again."],
-  refused: ["Refused", "danger", "Not sent: the network cannot take it now. The program will try again."],
-  saved: ["Saved", "success", "The network signed a receipt and will deliver it once. This program no longer has the text."],
-  failed: ["Not sent", "danger", "This tip will not be delivered."],
+  queued: {
+    label: "Waiting", style: "warning", discard: "Discard",
+    explain: (tip) => `Not sent yet. It leaves ${describeWait(tip)}.`,
+  },
+  pending: {
+    label: "Pending", style: "warning",
+    explain: () => "On its way, but not confirmed yet. That usually takes seconds, and the program keeps trying. Do not send it again.",
+  },
+  refused: {
+    label: "Refused", style: "danger", discard: "Discard",
+    explain: (tip) => `Not sent: ${tip.reason}. The program tries again ${describeWait(tip)}.`,
+  },
+  saved: {
+    label: "Saved", style: "success",
+    explain: () => "The network has confirmed it and will deliver it once. It is no longer on this computer.",
+  },
+  failed: {
+    label: "Not sent", style: "danger", discard: "Dismiss",
+    explain: (tip) => `This tip will not be delivered: ${tip.reason}.`,
+  },
+  uncertain_recipient: {
+    label: "Needs an answer", style: "danger", discard: "Discard", confirm: "No, send it",
+    explain: (tip) => `Not sent yet. Is this tip for ${tip.reason.join(" or ")}? Since you wrote it, that newsroom has ` +
+      "closed or changed its key. If it is, discard it and write it again.",
+  },
+  expired: {
+    label: "Unconfirmed", style: "danger", discard: "Discard", confirm: "Send again",
+    explain: () => "It is too late to find out whether this tip arrived. Sending it twice could help the newsroom to identify you.",
+  },
+  unknown: {
+    label: "Unknown", style: "danger",
+    explain: () => "This page cannot tell what has happened to this tip until the program runs again.",
+  },
 };
+const STOPPED_TEXT =
+  "The program has stopped or does not answer. Run “qmix source serve” again, and this page continues. " +
+  "If the program shows another address, open that one.";
+const NO_ANSWER_TEXT =
+  "The program did not answer. Your text is still here. Start the program, and send the tip again only if it is not listed under “Your tips”.";
 const COVER_ON_TEXT =
   "The program sends packets at random times, and a tip takes the next one. Someone who watches " +
   "your connection can see that you run it, but not whether you sent a tip. Leave it running before and after.";
@@ -26,6 +60,7 @@ const createSearchKey = (name) => name.normalize("NFKD").replace(/\p{M}/gu, "").
 /** Pairs of a name and its search key, in alphabetical order. */
 let mailboxes = [];
 let directoryVersion = null;
+let latestStatus = null;
 let activeOptionIndex = -1;
 const tipElements = new Map();
 
@@ -39,9 +74,9 @@ function showNotice(id, text) {
   getElement(id).hidden = text === "";
 }
 
-async function callApi(method, path, body) {
+async function callApi(method, path, body, signal) {
   const headers = { "content-type": "application/json" };
-  const response = await fetch(path, { method, headers, body: JSON.stringify(body) });
+  const response = await fetch(path, { method, headers, body: JSON.stringify(body), signal });
   if (!response.ok) throw new Error(await response.text());
   return response.status === 204 ? null : response.json();
 }
@@ -68,7 +103,7 @@ function renderMailboxHint() {
 }
 
 function showOptions(names) {
-  const options = names.slice(0, MAX_OPTION_COUNT).map((name, index) =>
+  const options = names.map((name, index) =>
     Object.assign(document.createElement("li"), { id: `option-${index}`, role: "option", textContent: name }));
   optionList.replaceChildren(...options);
   optionList.hidden = options.length === 0;
@@ -134,10 +169,12 @@ function findFormError() {
 }
 
 let isSubmitting = false;
+/** The form is empty because its tip was accepted, so a repeated submission is no error. */
+let isAccepted = false;
 
 async function submitTip(event) {
   event.preventDefault();
-  if (isSubmitting) return;
+  if (isSubmitting || isAccepted) return;
   const [invalidField, message] = findFormError() ?? [null, ""];
   showNotice("form-error", message);
   if (invalidField) {
@@ -149,44 +186,83 @@ async function submitTip(event) {
   try {
     const { tip_id } = await callApi("POST", "api/tips", { mailbox: findChosenMailbox(), text: textInput.value });
     textInput.value = "";
+    isAccepted = true;
     renderByteCounter();
     await refreshStatus();
     tipElements.get(tip_id)?.scrollIntoView({ block: "nearest" });
   } catch (error) {
-    showNotice("form-error", `The tip was not sent: ${error.message}`);
+    showNotice("form-error", error instanceof TypeError ? NO_ANSWER_TEXT : `The tip was not sent: ${error.message}.`);
   } finally {
     isSubmitting = false;
   }
 }
 
-async function discardTip(id) {
+async function changeTip(event, method, id, body) {
+  // After the first click of a double click, another tip's button may be under the pointer.
+  if (event.detail > 1) return;
   try {
-    await callApi("DELETE", `api/tips/${id}`);
-    textInput.focus();
+    await callApi(method, `api/tips/${id}`, body);
+    textInput.focus({ preventScroll: true });
   } catch (error) {
-    showNotice("form-error", `The tip was not discarded: ${error.message}`);
+    showNotice("form-error", `The tip was not changed: ${error.message}.`);
   }
   await refreshStatus();
+}
+
+/** Estimates when the slot of a queued tip comes. */
+function describeWait(tip) {
+  const { tips, next_slot_seconds, slot_interval_seconds } = latestStatus;
+  if (next_slot_seconds === null) return "within a minute";
+  const queueIndex = tips.filter(({ state }) => state === "queued" || state === "refused").indexOf(tip);
+  const minutes = Math.ceil((next_slot_seconds + queueIndex * slot_interval_seconds) / 60);
+  return minutes <= 1 ? "in about a minute" : `in about ${formatNumber(minutes)} minutes`;
+}
+
+function renderButton(button, label, handleClick) {
+  setText(button, label ?? "");
+  button.hidden = !label;
+  button.onclick = handleClick;
 }
 
 function renderTip(tip) {
   if (!tipElements.has(tip.id)) {
     const element = getElement("tip-template").content.firstElementChild.cloneNode(true);
-    element.querySelector("strong").textContent = tip.mailbox ?? "Packet from an earlier run";
-    element.querySelector("button").addEventListener("click", () => discardTip(tip.id));
+    const earlierTitle = tip.kind === "tip" ? "Tip from an earlier run" : "Tip or cover from an earlier run";
+    element.querySelector("strong").textContent = tip.mailbox ?? earlierTitle;
     getElement("tips").prepend(element);
     tipElements.set(tip.id, element);
   }
   const element = tipElements.get(tip.id);
-  const [label, style, explanation] = TIP_STATES[tip.state];
+  const { label, style, explain, discard, confirm } = TIP_STATES[tip.state];
   const badge = element.querySelector(".badge");
   setText(badge, label);
   badge.className = `badge ${style}`;
-  setText(element.querySelector("p"), tip.reason ? `${explanation} Reason: ${tip.reason}.` : explanation);
-  element.querySelector("button").hidden = tip.state !== "queued" && tip.state !== "refused";
+  setText(element.querySelector("p"), explain(tip));
+  renderButton(element.querySelector(".confirm"), confirm, (event) => changeTip(event, "POST", tip.id, tip.reason ?? []));
+  renderButton(element.querySelector(".discard"), discard, (event) => changeTip(event, "DELETE", tip.id));
+}
+
+function describeClosing({ tips, keeps_text, next_slot_seconds }) {
+  if (!tips.some(({ state }) => ["queued", "refused", "pending"].includes(state))) {
+    const advice = next_slot_seconds === null ? "" : " Leaving the program running for a while hides when you sent a tip.";
+    return `Nothing is being sent. You can close this tab and the program.${advice}`;
+  }
+  return "You can close this tab, but keep the program running until every tip is saved. If it stops earlier, " + (keeps_text
+    ? "your tips stay encrypted on this computer and continue when you start it again."
+    : "you may have to write your tips again.");
+}
+
+function describeProblems({ refusal, clock_error_minutes }) {
+  const hours = Math.round(Math.abs(clock_error_minutes) / 60);
+  return [
+    refusal && `Tips cannot leave right now: ${refusal}.`,
+    hours > 0 && `This computer’s clock is about ${formatNumber(hours)} h ${clock_error_minutes > 0 ? "ahead" : "behind"}, ` +
+      "which can make you recognisable. Correct its time and time zone.",
+  ].filter(Boolean).join(" ");
 }
 
 function renderStatus(status) {
+  latestStatus = status;
   status.tips.forEach(renderTip);
   for (const [id, element] of tipElements) {
     if (status.tips.some((tip) => tip.id === id)) continue;
@@ -203,12 +279,13 @@ function renderStatus(status) {
   const seconds = Math.ceil(status.next_slot_seconds ?? 0);
   setText(getElement("next-slot"), `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`);
   setText(getElement("cover-count"), formatNumber(status.saved_cover_count));
-  showNotice("network-notice", status.refusal ? `The network refused the last packet (${status.refusal}).` : "");
+  showNotice("network-notice", describeProblems(status));
+  showNotice("closing-advice", describeClosing(status));
 }
 
 async function refreshStatus() {
   try {
-    const status = await callApi("GET", "api/tips");
+    const status = await callApi("GET", "api/tips", undefined, AbortSignal.timeout(STATUS_TIMEOUT_MS));
     if (status.directory_version !== directoryVersion) {
       const names = await callApi("GET", "api/mailboxes");
       names.sort(new Intl.Collator("en", { numeric: true }).compare);
@@ -219,7 +296,12 @@ async function refreshStatus() {
     renderStatus(status);
   } catch {
     showNotice("cover-badge", "");
-    showNotice("network-notice", "The program has stopped. Run “qmix source serve” again to continue.");
+    showNotice("network-notice", STOPPED_TEXT);
+    showNotice("closing-advice", "");
+    getElement("cover-figures").hidden = true;
+    for (const tip of latestStatus?.tips ?? []) {
+      if (tip.state !== "saved") renderTip({ ...tip, state: "unknown" });
+    }
   }
 }
 
@@ -239,7 +321,11 @@ mailboxInput.addEventListener("keydown", handleMailboxKey);
 optionList.addEventListener("mousedown", (event) => event.preventDefault());
 optionList.addEventListener("click", (event) => event.target.role === "option" && chooseOption(event.target));
 textInput.addEventListener("input", renderByteCounter);
-getElement("tip-form").addEventListener("input", () => showNotice("form-error", ""));
+getElement("tip-form").addEventListener("input", () => {
+  isAccepted = false;
+  showNotice("form-error", "");
+});
+addEventListener("beforeunload", (event) => textInput.value !== "" && event.preventDefault());
 getElement("tip-form").addEventListener("submit", submitTip);
 renderByteCounter();
 pollStatus();

@@ -1,0 +1,287 @@
+//! The life of one tip or cover entry, from the health check to the receipt.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
+
+use qmix_protocol::api::Receipt;
+use rand::seq::IteratorRandom;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::builder::Payload;
+use super::health::{EpochEvidence, Route};
+use super::network::DirectoryView;
+use super::post::Exchange;
+use super::sealed::{MAX_V1_CASCADE_COUNT, SealedTip, build_v1_table, needs_v1_seal};
+use super::submission::Submission;
+use super::{
+    ContentKind, OutboxEntry, Packet, RefusalError, Saved, SendError, Source, VerifiedEpoch,
+};
+use crate::threads::run_blocking;
+
+/// The final answer of an entry group about a packet.
+pub(super) enum Settlement {
+    Saved(Receipt),
+    /// No batch will ever hold the packet.
+    Excluded,
+    /// The group no longer has the hashes of the packet's epoch.
+    Expired,
+}
+
+/// What remains known of a submission's requests when they are cancelled.
+#[derive(Default)]
+pub(super) struct Progress {
+    post_count: AtomicU32,
+    reason: Mutex<Option<String>>,
+}
+
+impl Progress {
+    pub fn count_post(&self) {
+        self.post_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Records the latest obstacle.
+    pub fn set_reason(&self, reason: String) {
+        *self.reason.lock().expect("no code panics under the lock") = Some(reason);
+    }
+
+    fn into_reason(self) -> String {
+        let reason = self.reason.into_inner().expect("no code panics under the lock");
+        reason.unwrap_or_else(|| "no answer in time".into())
+    }
+}
+
+impl Source {
+    /// Drives `submission` until it is settled or `stop` completes. Removes `entry` after a receipt,
+    /// and updates it while a packet is unsettled.
+    pub(super) async fn submit(
+        &self,
+        submission: &mut Submission,
+        entry: Option<&OutboxEntry>,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Saved, SendError> {
+        let progress = Progress::default();
+        let result = tokio::select! {
+            biased;
+            result = self.settle_submission(submission, entry, &progress) => Some(result),
+            () = stop => None,
+        };
+        let result = result.unwrap_or_else(|| match submission.packet.clone() {
+            Some(packet) => Err(SendError::Pending { packet, reason: progress.into_reason() }),
+            None => Err(RefusalError::Stopped.into()),
+        });
+        let result = result.map_err(|error| self.prefer_input_error(submission, error));
+        let cleanup = match (entry, &result) {
+            (Some(entry), _) if result.is_ok() || submission.is_finished_cover() => {
+                entry.remove().await.map_err(Into::into)
+            }
+            (Some(entry), Err(SendError::Pending { .. } | SendError::Expired)) => {
+                self.store_submission(submission, entry).await
+            }
+            _ => Ok(()),
+        };
+        // A caller that saw an error instead of the outcome might send the tip a second time.
+        if let Err(error) = cleanup {
+            tracing::warn!("the outbox was not updated: {error}");
+        }
+        result
+    }
+
+    /// Durably stores all that a later run needs to build a new packet.
+    pub(super) async fn store_submission(
+        &self,
+        submission: &mut Submission,
+        entry: &OutboxEntry,
+    ) -> Result<(), SendError> {
+        let view = self.network.get_view();
+        seal_submission(&view, submission, entry)?;
+        if let (Some(tip), Some(sealed)) = (&submission.tip, &mut submission.sealed)
+            && let Ok(mailbox) = view.find_mailbox(&tip.mailbox)
+            && needs_v1_seal(mailbox)
+            && sealed.v1_ranges.is_empty()
+        {
+            let mut epochs = self.network.list_known_epochs();
+            if let Some(packet) = &submission.packet {
+                epochs.entry(packet.cascade).or_insert(packet.epoch);
+            }
+            let ranges = epochs.into_iter().choose_multiple(&mut rand::rng(), MAX_V1_CASCADE_COUNT);
+            if ranges.is_empty() {
+                return Err(RefusalError::NoKnownEpoch.into());
+            }
+            let (network, mailbox, tip) = (view.directory.network, mailbox.clone(), tip.clone());
+            let build = move || (build_v1_table(network, &mailbox, &tip, &ranges), ranges);
+            let (table, ranges) = run_blocking(build).await;
+            entry.store_v1_table(table?).await?;
+            sealed.v1_ranges = ranges;
+        }
+        Ok(entry.store(submission).await?)
+    }
+
+    /// Replaces a refusal if the recipient is not in a directory that may be current.
+    fn prefer_input_error(&self, submission: &Submission, error: SendError) -> SendError {
+        match (&error, &submission.tip) {
+            (SendError::Refused(RefusalError::DirectoryOutdated { .. }), _) => error,
+            (SendError::Refused(_), Some(tip)) => {
+                self.network.get_view().find_mailbox(&tip.mailbox).err().map_or(error, Into::into)
+            }
+            _ => error,
+        }
+    }
+
+    async fn settle_submission(
+        &self,
+        submission: &mut Submission,
+        entry: Option<&OutboxEntry>,
+        progress: &Progress,
+    ) -> Result<Saved, SendError> {
+        submission.check_sendable(&self.network.get_view())?;
+        let mut route = Route::without_gateway();
+        loop {
+            if let Some(packet) = &submission.packet {
+                match self.settle_packet(packet, route, progress).await {
+                    Settlement::Saved(receipt) => {
+                        let post_count = progress.post_count.load(Ordering::Relaxed);
+                        return Ok(Saved { packet: packet.clone(), receipt, post_count });
+                    }
+                    Settlement::Expired => {
+                        submission.is_expired = true;
+                        return Err(SendError::Expired);
+                    }
+                    Settlement::Excluded if submission.kind == ContentKind::Unknown => {
+                        submission.packet = None;
+                        return Err(SendError::Excluded);
+                    }
+                    Settlement::Excluded => {}
+                }
+            }
+            let result = match &submission.packet {
+                None => self.prepare_packet(submission, entry, EpochEvidence::ProofOrVotes).await,
+                Some(excluded) => self.replace_packet(excluded, submission, entry, progress).await,
+            };
+            submission.packet = None;
+            let packet;
+            (packet, route) = result?;
+            if let Some(entry) = entry {
+                seal_submission(&self.network.get_view(), submission, entry)?;
+            }
+            // From here on the outbox may hold the packet, even if this future is cancelled.
+            submission.packet = Some(packet);
+            if let Some(entry) = entry {
+                // A packet that a later run would not find must never be posted.
+                let result = entry.store(submission).await;
+                result.inspect_err(|_| submission.packet = None)?;
+            }
+        }
+    }
+
+    async fn settle_packet(
+        &self,
+        packet: &Packet,
+        route: Route,
+        progress: &Progress,
+    ) -> Settlement {
+        let Some(cascade) = self.network.get_view().get_cascade(packet.cascade).cloned() else {
+            return Settlement::Expired;
+        };
+        let query = packet.build_query();
+        let exchange = Exchange { source: self, cascade: &cascade, packet, query, progress };
+        let inclusion_trigger = Notify::new();
+        let inclusion = async {
+            inclusion_trigger.notified().await;
+            exchange.resolve_inclusion().await
+        };
+        tokio::select! {
+            receipt = exchange.post_until_saved(route, &inclusion_trigger) => Settlement::Saved(receipt),
+            settlement = inclusion => settlement,
+        }
+    }
+
+    async fn prepare_packet(
+        &self,
+        submission: &Submission,
+        entry: Option<&OutboxEntry>,
+        mut evidence: EpochEvidence,
+    ) -> Result<(Packet, Route), SendError> {
+        let (mut has_posted_cover, mut retry_count) = (false, 0);
+        loop {
+            let (view, admission) = match self.choose_cascade(evidence).await {
+                // The replacement of an excluded tip is retried in the same way.
+                Err(_) if has_posted_cover => {
+                    sleep(self.timing.draw_retry_delay(retry_count)).await;
+                    retry_count += 1;
+                    continue;
+                }
+                result => result?,
+            };
+            let cover = admission.epoch.draw_cover(&view);
+            let error = match build_packet(&view, &admission.epoch, submission, entry).await {
+                Ok(packet) => return Ok((packet, admission.route)),
+                Err(error) => error,
+            };
+            // A mirror chooses the directory version. If the traffic showed that the recipient is
+            // missing, new or retired in it, the mirror would learn when the recipient was listed.
+            let cover = admission.epoch.build_packet(cover).await?;
+            let settlement =
+                self.settle_packet(&cover, admission.route, &Progress::default()).await;
+            // If the cover is excluded, the epoch was stale, and the mailbox may be open by now.
+            if !matches!(settlement, Settlement::Excluded) {
+                return Err(error);
+            }
+            (evidence, has_posted_cover) = (EpochEvidence::Votes, true);
+        }
+    }
+
+    /// Retries until a cascade takes a packet for a later epoch than that of `excluded`. The epoch
+    /// needs f+1 votes, so one gateway cannot name a closed epoch twice.
+    async fn replace_packet(
+        &self,
+        excluded: &Packet,
+        submission: &Submission,
+        entry: Option<&OutboxEntry>,
+        progress: &Progress,
+    ) -> Result<(Packet, Route), SendError> {
+        let mut retry_count = 0;
+        loop {
+            match self.prepare_packet(submission, entry, EpochEvidence::Votes).await {
+                Ok((new, _)) if new.cascade == excluded.cascade && new.epoch <= excluded.epoch => {}
+                Err(SendError::Refused(error)) if !error.depends_on_recipient() => {
+                    progress.set_reason(error.to_string());
+                }
+                result => return result,
+            }
+            sleep(self.timing.draw_retry_delay(retry_count)).await;
+            retry_count += 1;
+        }
+    }
+}
+
+fn seal_submission(
+    view: &DirectoryView,
+    submission: &mut Submission,
+    entry: &OutboxEntry,
+) -> Result<(), SendError> {
+    if let (Some(tip), None, true) = (&submission.tip, &submission.sealed, entry.keeps_text) {
+        submission.sealed = Some(SealedTip::new(view, tip)?);
+    }
+    Ok(())
+}
+
+/// Prefers the text to the stored entry, which would match a recorded bucket if the disk were seized.
+async fn build_packet(
+    view: &DirectoryView,
+    epoch: &Arc<VerifiedEpoch>,
+    submission: &Submission,
+    entry: Option<&OutboxEntry>,
+) -> Result<Packet, SendError> {
+    let payload = match (&submission.tip, submission.sealed.as_ref().zip(entry)) {
+        (Some(tip), _) => {
+            let mailbox = view.find_mailbox(&tip.mailbox)?;
+            epoch.check_mailbox(mailbox)?;
+            Payload::Tip { tip: tip.clone(), bucket: mailbox.bucket.0, key: mailbox.sealing_key }
+        }
+        (None, Some((sealed, entry))) => Payload::Entry(sealed.select_entry(view, epoch, entry)?),
+        (None, None) if submission.kind == ContentKind::Cover => epoch.draw_cover(view),
+        (None, None) => return Err(SendError::Excluded),
+    };
+    Ok(epoch.build_packet(payload).await?)
+}
