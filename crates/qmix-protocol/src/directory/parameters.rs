@@ -30,7 +30,8 @@ pub struct Parameters {
     pub max_lane_backlog: u32,
     /// Cap on the packets of decided batches that the exit group has not certified yet.
     pub max_undelivered_packet_count: u32,
-    /// Packets per second that the entry group admits. It may change between directory versions.
+    /// Packets per second, without cover, that any 2f+1 gateways admit together. It may change between
+    /// directory versions.
     #[borsh(skip)]
     pub admission_rate: u32,
 }

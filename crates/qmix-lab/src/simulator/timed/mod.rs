@@ -53,6 +53,7 @@ fn scale_parameters(mut parameters: Parameters, scale: u32) -> Parameters {
         &mut parameters.min_batch_size,
         &mut parameters.epoch_packet_count,
         &mut parameters.max_lane_backlog,
+        &mut parameters.admission_rate,
         &mut parameters.max_undelivered_packet_count,
     ] {
         *packet_count = (*packet_count / scale).max(1);

@@ -173,8 +173,7 @@ impl Admission {
         let (config, committee) = (&context.config, context.committee());
         let cascade = config.directory.get_cascade(committee.cascade);
         let parameters = cascade.map_or(&config.parameters, |cascade| &cascade.parameters);
-        let rate =
-            f64::from(parameters.max_undelivered_packet_count) / committee.quorum_size() as f64;
+        let rate = f64::from(parameters.admission_rate) / committee.quorum_size() as f64;
         let Some(capacity) = capacity else { return rate };
         let recent_rates = self.lanes.iter().map(|usage| usage.recent_rate);
         let total = self.interval.subtract_cover_rate(f64::from(capacity) * MAX_UTILIZATION);

@@ -248,7 +248,7 @@ impl Group {
     pub fn set_admission_rate(&mut self, indices: Range<usize>, admission_rate: u32) {
         for node in &mut self.nodes[indices] {
             let directory = Arc::make_mut(&mut node.context.config.directory);
-            directory.cascades[0].parameters.max_undelivered_packet_count = admission_rate;
+            directory.cascades[0].parameters.admission_rate = admission_rate;
         }
         self.run_step();
     }
