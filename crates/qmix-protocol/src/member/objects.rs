@@ -33,9 +33,12 @@ impl RunningMember {
         from: Peer,
         message: transfer::Message,
     ) {
-        self.transfers.handle_message(context, from, message, |object| {
+        let refuted = self.transfers.handle_message(context, from, message, |object| {
             get_object(self.entry.as_ref(), &self.acceptor, &self.mixer, object)
         });
+        if let Some(ObjectId::Batch(batch, Part::Step { step, slice })) = refuted {
+            self.mixer.forget_step(batch, step, slice);
+        }
     }
 
     /// Gives a decoded object to its module, unless it contradicts a certificate.

@@ -248,15 +248,15 @@ impl RunningMember {
         }
     }
 
-    /// A stuck batch may rest on what more than f members said while they cheated, so the member
-    /// forgets that and hears them again.
+    /// A stuck batch may rest on what more than f members said while they cheated, so the members
+    /// attest and sign everything again.
     fn poll_watchdog(&mut self, context: &mut Context) {
         let oldest_batch = self.certifier.retired_batch().next();
         if self
             .watchdog
             .poll(context, self.mixer.is_announced(oldest_batch).then_some(oldest_batch))
         {
-            self.mixer.recompute_steps(self.certifier.find_first_uncertified_batch());
+            self.transfers.resend_headers(context);
             self.certifier.forget_signatures();
             self.acceptor.forget_signatures();
         }

@@ -27,6 +27,7 @@ pub struct Batch {
     waiting_runs: BTreeMap<RunStart, Vec<Bytes>>,
     received_steps: BTreeSet<RunStart>,
     slice_outputs: BTreeMap<u8, Bytes>,
+    has_unmerged_output: bool,
 }
 
 fn count_bytes(packets: &[Bytes]) -> usize {
@@ -34,10 +35,6 @@ fn count_bytes(packets: &[Bytes]) -> usize {
 }
 
 impl Batch {
-    pub fn is_filtered(&self) -> bool {
-        !self.slice_byte_counts.is_empty()
-    }
-
     pub fn count_input_bytes(&self) -> usize {
         self.slice_byte_counts.iter().sum()
     }
@@ -59,11 +56,11 @@ impl Batch {
 
     pub fn handle_slice_output(&mut self, slice: u8, output: Bytes) {
         self.slice_outputs.insert(slice, output);
+        self.has_unmerged_output = true;
     }
 
-    /// Makes the member download its steps and compute their runs again.
-    pub fn forget_steps(&mut self) {
-        self.received_steps.clear();
+    pub fn forget_step(&mut self, step: u8, slice: u8) {
+        self.received_steps.remove(&(step, slice));
     }
 
     pub fn list_missing(&self, context: &Context, batch: BatchNumber, missing: &mut Vec<Missing>) {
@@ -127,13 +124,11 @@ impl Batch {
     }
 
     pub fn start_merge(&mut self, context: &mut Context, batch: BatchNumber) {
-        let slices = 0..self.slice_byte_counts.len() as u8;
-        if !self.is_filtered() || !slices.clone().all(|item| self.slice_outputs.contains_key(&item))
-        {
+        let is_complete = self.slice_outputs.len() == self.slice_byte_counts.len();
+        if !is_complete || !std::mem::take(&mut self.has_unmerged_output) {
             return;
         }
-        let outputs: Vec<_> =
-            slices.filter_map(|slice| self.slice_outputs.remove(&slice)).collect();
+        let outputs: Vec<_> = self.slice_outputs.values().cloned().collect();
         let (layout, own_index) = (context.committee().layout, context.own_index());
         let packet_length = context.get_packet_length(layout.layer_count());
         let work = Work { byte_count: 2 * count_bytes(&outputs), ..Work::default() };

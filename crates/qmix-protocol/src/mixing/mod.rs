@@ -183,12 +183,11 @@ impl Mixer {
         self.outputs.retain(|&batch, _| is_output_retained(retired_batch, batch));
     }
 
-    /// Downloads the steps of `first_batch` and all later batches again, and recomputes what follows.
-    ///
-    /// If more than f members lied in turn, f+1 of them may have attested one wrong step. Once they
-    /// have stopped, each call corrects at least one more step.
-    pub fn recompute_steps(&mut self, first_batch: BatchNumber) {
-        self.batches.range_mut(first_batch..).for_each(|(_, batch)| batch.forget_steps());
+    /// Makes the member download a refuted step again, and recompute what follows from it.
+    pub fn forget_step(&mut self, batch: BatchNumber, step: u8, slice: u8) {
+        if let Some(batch) = self.batches.get_mut(&batch) {
+            batch.forget_step(step, slice);
+        }
     }
 
     /// Returns, once, this member's fragment of the output that the certified `statement` names.

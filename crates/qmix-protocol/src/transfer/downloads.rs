@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use super::assembly::Assembly;
 use super::route::{Senders, get_senders, is_pushed};
-use super::{JobOutput, Message, Missing, ObjectId, Part};
+use super::{Header, JobOutput, Message, Missing, ObjectId, Part};
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::driver::{Job, Work};
-use crate::ids::{BatchNumber, MemberIndex, Peer, Time};
+use crate::ids::{BatchNumber, MemberIndex, MemberSet, Peer, Time};
 use crate::job::DecodingResult;
 use crate::window::{RETRY_INTERVAL, is_in_window};
 
@@ -27,6 +27,8 @@ struct Download {
     is_pushed: bool,
     /// When each sender is asked next. A sender without an entry has neither sent nor been asked.
     request_times: BTreeMap<MemberIndex, Time>,
+    /// The header of a delivered step, and the senders whose latest header since then differs.
+    delivered: Option<(Header, MemberSet)>,
 }
 
 fn create_assembly(context: &Context, senders: Senders) -> Assembly {
@@ -41,6 +43,7 @@ impl Download {
             missing_since: None,
             is_pushed: true,
             request_times: BTreeMap::new(),
+            delivered: None,
         }
     }
 
@@ -120,6 +123,28 @@ impl Downloads {
         Some(assembly)
     }
 
+    /// Returns whether f+1 senders, so an honest one, now contradict the delivered step `object`.
+    pub fn check_refutation(
+        &mut self,
+        context: &Context,
+        from: Peer,
+        object: ObjectId,
+        header: &Header,
+    ) -> bool {
+        let download = self.downloads.get_mut(&object).filter(|item| item.senders.contains(from));
+        download.is_some_and(|download| {
+            let refuted = download.delivered.take_if(|(delivered, dissenters)| {
+                if delivered == header {
+                    dissenters.remove(from.member);
+                } else {
+                    dissenters.insert(from.member);
+                }
+                dissenters.len() > context.committee().fault_count()
+            });
+            refuted.is_some()
+        })
+    }
+
     /// Makes every request to `peer` due.
     pub fn handle_connected(&mut self, now: Time, peer: Peer) {
         for download in self.downloads.values_mut() {
@@ -138,10 +163,11 @@ impl Downloads {
     ) -> Option<Blob> {
         let download = self.downloads.get_mut(&object)?;
         let assembly = download.assembly.as_mut()?;
-        let mut liars = result.liars;
+        let (mut liars, header) = (result.liars, result.header.clone());
         let blob = assembly.handle_result(result);
         if blob.is_some() && matches!(object, ObjectId::Batch(_, Part::Step { .. })) {
             liars = liars.union(assembly.get_dissenters());
+            download.delivered = Some((header, MemberSet::EMPTY));
         }
         if download.senders.group == context.own_group() {
             liars.iter().for_each(|member| context.report_liar(member, "it sent a wrong fragment"));

@@ -57,18 +57,23 @@ pub struct Transfers {
 
 impl Transfers {
     /// `get_blob` returns a requested object if the member keeps all of it.
+    ///
+    /// Returns a step that was delivered and is now refuted, which takes more than f liars.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
         from: Peer,
         message: Message,
         get_blob: impl FnOnce(ObjectId) -> Option<Blob>,
-    ) {
+    ) -> Option<ObjectId> {
         let (downloads, retired_batch) = (&mut self.downloads, self.retired_batch);
         match message {
             Message::Header { object, header } => {
                 if from.group == context.own_group() {
                     self.silent_batch_counts.remove(&from.member);
+                }
+                if downloads.check_refutation(context, from, object, &header) {
+                    return Some(object);
                 }
                 let byte_count = header.count_own_bytes();
                 if let Some(assembly) =
@@ -91,6 +96,7 @@ impl Transfers {
                 self.uploads.handle_done(context, retired_batch, from, object);
             }
         }
+        None
     }
 
     /// Returns an object once it is decoded.
@@ -118,6 +124,11 @@ impl Transfers {
     /// Sends this member's fragment of a trusted object to the members that need it.
     pub fn push_fragment(&mut self, context: &mut Context, object: ObjectId, fragment: Fragment) {
         self.uploads.push_fragment(context, object, fragment);
+    }
+
+    /// Attests every step again, so that a joiner that trusted a wrong one learns of it.
+    pub fn resend_headers(&self, context: &mut Context) {
+        self.uploads.resend_headers(context);
     }
 
     /// Keeps the fragments of later batches, and those for which `is_retained` holds.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::route::{is_pushed, may_send};
-use super::{Fragment, JobOutput, Message, ObjectId};
+use super::{Fragment, JobOutput, Message, ObjectId, Part};
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::driver::{Action, Job, Work};
@@ -142,6 +142,18 @@ impl Uploads {
             upload.served_peers.entry(from).or_insert(context.now);
             if upload.fragment.is_some() {
                 context.actions.push(Action::CancelShards { to: from, object });
+            }
+        }
+    }
+
+    pub fn resend_headers(&self, context: &mut Context) {
+        for (&object, upload) in &self.uploads {
+            if let (ObjectId::Batch(_, Part::Step { .. }), Some(fragment)) =
+                (object, &upload.fragment)
+            {
+                for &peer in upload.served_peers.keys() {
+                    context.send(peer, Message::Header { object, header: fragment.header.clone() });
+                }
             }
         }
     }

@@ -59,6 +59,7 @@ pub struct Node {
     /// It stays missing until `expected` arrives.
     missing: Option<(Missing, Blob)>,
     pub decoded: Vec<Blob>,
+    pub refuted: Vec<ObjectId>,
     pub cancellations: Vec<(u8, ObjectId)>,
     pub received_shard_bytes: usize,
     /// Messages to it are lost.
@@ -89,6 +90,7 @@ impl Group {
                 objects: BTreeMap::new(),
                 missing: None,
                 decoded: Vec::new(),
+                refuted: Vec::new(),
                 cancellations: Vec::new(),
                 received_shard_bytes: 0,
                 is_disconnected: false,
@@ -128,7 +130,12 @@ impl Group {
         }
         let from = Peer { group: GroupIndex(0), member: MemberIndex(from) };
         let get_blob = |object| node.objects.get(&object).cloned();
-        node.transfers.handle_message(&mut node.context, from, message, get_blob);
+        node.refuted.extend(node.transfers.handle_message(
+            &mut node.context,
+            from,
+            message,
+            get_blob,
+        ));
     }
 
     /// Returns whether the member did anything.

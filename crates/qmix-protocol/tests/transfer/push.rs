@@ -96,3 +96,17 @@ fn step_arrives_once_more_than_f_liars_have_corrected_themselves() {
         assert_eq!(group.get_node(JOINER).decoded, std::slice::from_ref(&blob));
     }
 }
+
+#[test]
+fn three_holders_refute_a_delivered_step_and_two_do_not() {
+    let (mut group, blob, forged) =
+        (Group::new(), build_blob(1, 900, 900), build_blob(2, 900, 900));
+    group.push_blob(&[0, 1, 3], STEP, &forged);
+    group.push_blob(&[4, 6, 4], STEP, &blob);
+    assert_eq!(group.get_node(JOINER).refuted, []);
+    group.push_blob(&[0], STEP, &blob);
+    assert_eq!(group.get_node(JOINER).refuted, [STEP]);
+    group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
+    group.run_for(RETRY_INTERVAL);
+    assert_eq!(group.get_node(JOINER).decoded, [forged, blob]);
+}
