@@ -3,6 +3,7 @@
 pub(crate) mod log;
 pub(crate) mod metrics;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,12 +13,13 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use parking_lot::Mutex;
-use qmix_protocol::BatchNumber;
 use qmix_protocol::api::MemberStatus;
+use qmix_protocol::{BatchNumber, CascadeId};
 use serde::{Deserialize, Serialize};
 
 use crate::RelayHandle;
 use crate::buckets::BucketStatus;
+use crate::net::tls::PEER_PROTOCOL;
 use crate::storage::DiskStatus;
 pub use crate::transport::LinkFailure;
 
@@ -29,10 +31,28 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RelayStatus {
     pub software_version: String,
+    /// Only relays with the same value connect.
+    #[serde(default = "get_unreported_protocol")]
+    pub peer_protocol: String,
     pub directory_version: u64,
     pub disk: DiskStatus,
     /// One for each cascade that the relay serves.
     pub members: Vec<MemberDetails>,
+    /// The bucket stores of the removed cascades that the relay serves.
+    #[serde(default)]
+    pub removed_cascades: BTreeMap<CascadeId, BucketStatus>,
+}
+
+/// Returns the peer protocol of the release whose status has no such field.
+fn get_unreported_protocol() -> String {
+    "qmix-peer/3".into()
+}
+
+impl RelayStatus {
+    pub fn get_buckets(&self, cascade: CascadeId) -> Option<&BucketStatus> {
+        let member = self.members.iter().find(|member| member.status.cascade == cascade);
+        member.and_then(|member| member.buckets.as_ref()).or(self.removed_cascades.get(&cascade))
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,9 +80,11 @@ impl RelayHandle {
         });
         RelayStatus {
             software_version: env!("CARGO_PKG_VERSION").into(),
+            peer_protocol: String::from_utf8_lossy(PEER_PROTOCOL).into(),
             directory_version: self.get_directory().version,
             disk: self.services.disk.get_status(),
             members: members.collect(),
+            removed_cascades: BTreeMap::new(),
         }
     }
 }

@@ -29,9 +29,10 @@ pub type Answers = BTreeMap<[u8; 32], Result<RelayStatus, String>>;
 
 pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkReport {
     let diagnose_cascade = |cascade: &Cascade| {
+        let peer_protocol = find_common_protocol(cascade, answers);
         let groups = (0..).zip(&cascade.groups).map(|(index, relays)| {
             let relays = relays.iter().map(|relay| Relay::new(cascade, relay, answers)).collect();
-            Group { directory, index: GroupIndex(index), relays }.diagnose_group()
+            Group { directory, peer_protocol, index: GroupIndex(index), relays }.diagnose_group()
         });
         let groups: Vec<_> = groups.collect();
         let health = groups.iter().map(|group| group.health).max().unwrap_or(Health::Down);
@@ -43,6 +44,13 @@ pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkRepo
         cascades.iter().any(|cascade| cascade.health != Health::Healthy),
     );
     NetworkReport { health, directory_version: directory.version, cascades }
+}
+
+fn find_common_protocol<'a>(cascade: &Cascade, answers: &'a Answers) -> &'a str {
+    let statuses = cascade.iter_members().flat_map(|relay| &answers[&relay.identity.signing_key]);
+    let mut counts = BTreeMap::<&str, usize>::new();
+    statuses.for_each(|status| *counts.entry(&status.peer_protocol).or_default() += 1);
+    counts.into_iter().max_by_key(|&(_, count)| count).unwrap_or_default().0
 }
 
 fn has_kind(problems: &[Problem], kinds: &[ProblemKind]) -> bool {
@@ -66,6 +74,8 @@ impl<'a> Relay<'a> {
 
 struct Group<'a> {
     directory: &'a Directory,
+    /// The most frequent one in the cascade.
+    peer_protocol: &'a str,
     index: GroupIndex,
     relays: Vec<Relay<'a>>,
 }
@@ -121,6 +131,10 @@ impl Group<'_> {
             epoch: self.get_vouched(|status| status.epoch),
             open_batch,
             retired_batch: self.get_vouched(|status| status.retired_batch),
+            retained_seconds: self.select_vouched(
+                self.iter_details()
+                    .filter_map(|details| Some(details.buckets.as_ref()?.retained_seconds)),
+            ),
             problems,
             notices,
             members,
@@ -191,6 +205,10 @@ impl Group<'_> {
             (Ok(_), Some(details)) => problems.extend(self.find_member_problems(details)),
         }
         problems.extend(relay.answer.into_iter().flat_map(|item| self.find_relay_problems(item)));
+        if has_kind(&problems, &[ProtocolMismatch]) {
+            problems.retain(|problem| problem.kind != Unreachable);
+            is_down = true;
+        }
         let disk = relay.answer.ok().map(|status| &status.disk);
         is_down |= has_kind(&problems, &[Recovering])
             || disk.is_some_and(|disk| disk.write_error.is_some());
@@ -198,6 +216,8 @@ impl Group<'_> {
             member,
             name: relay.name.into(),
             health: Health::classify(is_down, !problems.is_empty()),
+            software_version: relay.answer.ok().map(|status| status.software_version.clone()),
+            peer_protocol: relay.answer.ok().map(|status| status.peer_protocol.clone()),
             disk_free_bytes: disk.map(|disk| disk.free_bytes),
             disk_remaining_seconds: disk.and_then(|disk| disk.remaining_seconds),
             problems,
@@ -256,6 +276,20 @@ impl Group<'_> {
             let reason = format!("it uses directory version {version}, not {expected}");
             problems.push(Problem::new(OldDirectory, reason));
         }
+        let (protocol, expected) = (&status.peer_protocol, self.peer_protocol);
+        if protocol != expected {
+            let reason =
+                format!("its peer protocol is {protocol:?}; most of its cascade has {expected:?}");
+            problems.push(Problem::new(ProtocolMismatch, reason));
+        }
+        let alarms = status.removed_cascades.iter().flat_map(|(id, buckets)| {
+            buckets
+                .alarms
+                .iter()
+                .map(move |alarm| format!("for the removed cascade {id} it reports {alarm:?}"))
+        });
+        problems
+            .extend(alarms.take(MAX_LISTED_ALARM_COUNT).map(|reason| Problem::new(Alarm, reason)));
         problems
     }
 }

@@ -43,6 +43,7 @@ pub enum ProblemKind {
     Lying,
     MissingDealing,
     OldDirectory,
+    ProtocolMismatch,
     Disk,
     Alarm,
     NoQuorum,
@@ -67,6 +68,7 @@ impl ProblemKind {
             Self::Lying => "Treat the relay as compromised: the authority replaces it.",
             Self::MissingDealing => "Start or restart the relay.",
             Self::OldDirectory => "Check that the relay can load the directory from its mirror.",
+            Self::ProtocolMismatch => "Install the same release on all relays of the cascade.",
             Self::Disk => "Free or add disk space. On an exit relay, configure an archive.",
             Self::Alarm => "Read the relay's log.",
             Self::NoQuorum => "Restore the members below. Saved tips wait until then.",
@@ -116,6 +118,8 @@ pub struct GroupReport {
     pub epoch: Epoch,
     pub open_batch: BatchNumber,
     pub retired_batch: BatchNumber,
+    /// In an exit group, the age of the oldest acknowledged batch that f+1 members keep.
+    pub retained_seconds: Option<u64>,
     pub problems: Vec<Problem>,
     /// Findings that do not affect `health`.
     pub notices: Vec<Problem>,
@@ -128,6 +132,8 @@ pub struct MemberReport {
     pub name: String,
     /// `Down` if the member does not count toward its group's quorum.
     pub health: Health,
+    pub software_version: Option<String>,
+    pub peer_protocol: Option<String>,
     pub disk_free_bytes: Option<u64>,
     pub disk_remaining_seconds: Option<u64>,
     pub problems: Vec<Problem>,
@@ -165,6 +171,9 @@ impl GroupReport {
             health.get_label(),
             members.len(),
         );
+        if let Some(seconds) = self.retained_seconds {
+            line += &format!(", retains {}", format_duration(seconds));
+        }
         if let Some(seconds) = members.iter().filter_map(|item| item.disk_remaining_seconds).min() {
             line += &format!(", first disk full in {}", format_duration(seconds));
         }
@@ -176,6 +185,9 @@ impl MemberReport {
     fn format_summary(&self) -> String {
         let Self { member, name, health, .. } = self;
         let mut line = format!("    member {member} ({name}): {}", health.get_label());
+        if let (Some(version), Some(protocol)) = (&self.software_version, &self.peer_protocol) {
+            line += &format!(", qmix {} ({})", version.escape_debug(), protocol.escape_debug());
+        }
         if let Some(byte_count) = self.disk_free_bytes {
             line += &format!(", {} free", format_bytes(byte_count));
         }

@@ -154,3 +154,15 @@ fn relay_reports_its_disk_directory_and_alarms_without_control_characters() {
     assert!(!text.contains('\x1b') && !text.contains("\nnetwork: healthy"), "{text}");
     assert!(!text.contains("relay-1") && report.format_text(true).contains("relay-1"));
 }
+
+#[test]
+fn other_peer_protocol_is_named_instead_of_the_peer_port() {
+    let report = diagnose_group(|index, relay| {
+        relay.software_version = "1.2.3".into();
+        relay.peer_protocol = format!("qmix-peer/{}", if index == 2 { 7 } else { 8 });
+        relay.members[0].status.unreachable_members.insert(MemberIndex(2));
+        true
+    });
+    assert_eq!(list_member_kinds(&report, 2), [ProtocolMismatch]);
+    assert!(report.format_text(false).contains("(relay-2): DOWN, qmix 1.2.3 (qmix-peer/7)"));
+}
