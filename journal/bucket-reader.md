@@ -39,6 +39,27 @@ batch. A hash chain in the certificates would let one verification cover a whole
   push a stalled one out of the demoted set. Now the f+1 members that served last always stay in use.
 - *Counting verification as latency.* A busy processor then causes more requests, and so more work.
 
+## One delay past two stalling members
+
+The reader asked one further member per hedge delay, so two stalling members cost two delays for the first page and two
+more for the others, each with a cold connection. Demotions with doubling periods, a rotation rule and three assumed
+latencies limited how often that happened.
+
+| Option | Result |
+|---|---|
+| Poll f+1 members for pages | Rejected on paper. At 10,000 tips/s and 8 newsrooms per bucket, an exit would send 72 MB/s instead of 24. |
+| The same, only for pages under 32 KB | Rejected on paper. The busiest bucket sets the worst latency, and cover alone would add 27 Mbit/s per exit. |
+| Chosen: poll one for pages and f for the certificate, then ask those f at once | One delay, on connections that the certificate polls have just left open. |
+
+Each member now has one number: its last latency, or the age of its oldest unanswered request. Counting unanswered
+requests replaced the assumed latencies, because a cold or slow link raises all members' numbers as time passes. A request
+that loses is no longer cancelled, which kept connections cold.
+
+A current reader also polls for as many pages of the next batch as the last one had. In
+`measure_delivery_past_stalling_members` (24 pages, requests delayed by 600 ms, no TCP effects, one run), the first batch,
+which nothing requests in advance, took 0.63 s, and the later ones 0.01 s. When two members began to stall, two batches
+took 1.91 s each, and the rest 0.01 s again. A real link adds half a round trip to all of these.
+
 ## Timing
 
 Committing tips takes an fsync, and discarding other mailboxes' entries does not. A request or an
