@@ -136,3 +136,33 @@ impl InputQueue {
         *self.state.lock() = State { is_closed: true, ..State::default() };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qmix_protocol::{GroupIndex, MemberIndex};
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    #[test]
+    fn message_does_not_wait_behind_the_flood_of_another_peer() {
+        let (queue, budget) = (InputQueue::default(), Arc::new(Semaphore::new(101)));
+        for member in std::iter::repeat_n(0, 100).chain([1]).map(MemberIndex) {
+            let permit = budget.clone().try_acquire_owned().unwrap();
+            queue.push_message(
+                Peer { group: GroupIndex(0), member },
+                Message::Resynchronize,
+                permit,
+            );
+        }
+        let mut senders = Vec::new();
+        queue.drain_messages(false, Duration::MAX, |input| {
+            let Input::Message { from, .. } = input else { panic!("unexpected input {input:?}") };
+            senders.push(from.member.0);
+            std::thread::sleep(Duration::from_micros(10));
+        });
+        assert_eq!((&senders[..2], senders.len()), (&[0, 1][..], 101));
+    }
+}

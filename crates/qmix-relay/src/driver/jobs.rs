@@ -1,4 +1,4 @@
-//! Runs a member's jobs, a few at a time.
+//! Runs a member's jobs, those of the oldest batch first.
 //!
 //! A job starts on its own thread and spreads its work over the global rayon pool, so a job that
 //! needs no parallelism never waits for that pool.
@@ -15,16 +15,15 @@ use super::InputQueue;
 use crate::runtime::scope::Scope;
 use crate::storage::BlobStore;
 
-/// The jobs of each class that run at once. The second one fills the cores during the first one's
-/// serial parts. More would take time from the oldest batch.
-const SLOT_COUNT: usize = 2;
+/// The background jobs that run at once. The other classes get one slot for each thread of the
+/// pool, because much of a small job is serial. See `journal/relay-runtime.md`.
+const BACKGROUND_SLOT_COUNT: usize = 2;
 /// The priorities of each class. Each has its own slots, so that none starves.
 const CLASSES: [RangeInclusive<u64>; 3] = [
     Job::URGENT..=Job::URGENT,
     Job::URGENT + 1..=Job::BACKGROUND - 1,
     Job::BACKGROUND..=Job::BACKGROUND,
 ];
-const BATCH_CLASS_INDEX: usize = 1;
 
 pub struct JobScheduler {
     pub scope: Scope,
@@ -54,9 +53,9 @@ impl JobScheduler {
 
     fn start_jobs(self: &Arc<Self>, state: &mut JobState) {
         for (class_index, priorities) in CLASSES.iter().enumerate() {
-            let slot_count = match class_index {
-                BATCH_CLASS_INDEX => SLOT_COUNT.min(rayon::current_num_threads()),
-                _ => SLOT_COUNT,
+            let slot_count = match *priorities.start() {
+                Job::BACKGROUND => BACKGROUND_SLOT_COUNT,
+                _ => rayon::current_num_threads(),
             };
             let keys = (*priorities.start(), 0)..=(*priorities.end(), u64::MAX);
             while !self.scope.is_cancelled()

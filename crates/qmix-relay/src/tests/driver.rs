@@ -110,16 +110,21 @@ async fn jobs_start_by_priority_and_background_jobs_do_not_starve() {
             barrier.1.wait_while(&mut barrier.0.lock(), |is_released| !*is_released);
         })
     };
-    probe.queue_poll([Job::BACKGROUND, 7, 6, 5, 4].map(build_blocked_job));
+    let slot_count = rayon::current_num_threads();
+    let batches = (1..=slot_count as u64 + 2).rev();
+    probe.queue_poll([Job::BACKGROUND].into_iter().chain(batches).map(build_blocked_job));
     probe.queue_poll([build_blocked_job(Job::URGENT)]);
-    wait_until("four jobs", || started.lock().len() == 4).await;
+    wait_until("the first jobs", || started.lock().len() == slot_count + 2).await;
     let mut first_jobs = started.lock().clone();
     *barrier.0.lock() = true;
     barrier.1.notify_all();
     first_jobs.sort_unstable();
-    assert_eq!(first_jobs, [Job::URGENT, 4, 5, Job::BACKGROUND]);
+    assert_eq!(
+        first_jobs,
+        Vec::from_iter((Job::URGENT..=slot_count as u64).chain([Job::BACKGROUND]))
+    );
     let count_outputs = || probe.count_inputs(|input| matches!(input, Input::JobFinished(_)));
-    wait_until("all jobs", || count_outputs() == 6).await;
+    wait_until("all jobs", || count_outputs() == slot_count + 4).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

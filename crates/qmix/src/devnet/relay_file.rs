@@ -52,3 +52,16 @@ pub fn emulate_links(environment: Environment, emulator: Emulator) -> Environmen
         ..environment
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn released_file_keeps_its_delays_and_gets_the_default_bandwidth() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/devnet-relay-v1.toml");
+        let RelayFile { config, link_delay } = RelayFile::load(Path::new(path)).unwrap();
+        assert_eq!(config.bandwidth_mbit.get(), 1000);
+        assert_eq!(link_delay.unwrap().delay_ms["relay-0-0-1"], 40);
+    }
+}

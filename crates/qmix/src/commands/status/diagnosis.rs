@@ -32,7 +32,9 @@ pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkRepo
         let peer_protocol = find_common_protocol(cascade, answers);
         let groups = (0..).zip(&cascade.groups).map(|(index, relays)| {
             let relays = relays.iter().map(|relay| Relay::new(cascade, relay, answers)).collect();
-            Group { directory, peer_protocol, index: GroupIndex(index), relays }.diagnose_group()
+            let admission_rate = cascade.parameters.admission_rate;
+            Group { directory, admission_rate, peer_protocol, index: GroupIndex(index), relays }
+                .diagnose_group()
         });
         let groups: Vec<_> = groups.collect();
         let health = groups.iter().map(|group| group.health).max().unwrap_or(Health::Down);
@@ -74,6 +76,7 @@ impl<'a> Relay<'a> {
 
 struct Group<'a> {
     directory: &'a Directory,
+    admission_rate: u32,
     /// The most frequent one in the cascade.
     peer_protocol: &'a str,
     index: GroupIndex,
@@ -228,8 +231,8 @@ impl Group<'_> {
         type GetSet = fn(&MemberStatus) -> MemberSet;
         let accusations: [(_, _, GetSet); 4] = [
             (Unreachable, "cannot reach it", |status| status.unreachable_members),
-            (Lying, "saw it attest a wrong digest", |status| status.lying_members),
-            (Slow, "saw it delay a batch", |status| status.slow_members),
+            (Lying, "got wrong data from it", |status| status.lying_members),
+            (Slow, "get no fragments from it", |status| status.slow_members),
             (MissingDealing, "lack its seed dealing", |status| status.missing_dealers),
         ];
         let evaluate = |(kind, text, get_set): (_, _, GetSet)| {
@@ -254,6 +257,13 @@ impl Group<'_> {
             problems.push(Problem::new(Recovering, "it is catching up after an old or empty disk"));
         } else if lag > MAX_LAG_BATCH_COUNT {
             problems.push(Problem::new(Behind, format!("it is {lag} batches behind its group")));
+        }
+        if let Some(capacity) = status.capacity.filter(|&capacity| capacity < self.admission_rate) {
+            let reason = format!(
+                "it can carry {capacity} packets/s, and the cascade's admission_rate is {}",
+                self.admission_rate
+            );
+            problems.push(Problem::new(LowCapacity, reason));
         }
         let alarms = details.iter_alarms().take(MAX_LISTED_ALARM_COUNT);
         problems.extend(alarms.map(|alarm| Problem::new(Alarm, format!("it reports {alarm:?}"))));

@@ -40,6 +40,7 @@ pub enum ProblemKind {
     Recovering,
     Behind,
     Slow,
+    LowCapacity,
     Lying,
     MissingDealing,
     OldDirectory,
@@ -65,6 +66,10 @@ impl ProblemKind {
                 "Wait: it catches up by itself while the rest of its group is reachable."
             }
             Self::Behind | Self::Slow => "Check the relay's CPU, link and disk.",
+            Self::LowCapacity => {
+                "Under load it counts as faulty. Raise its bandwidth_mbit or its cores, or have \
+                 the authority lower admission_rate."
+            }
             Self::Lying => "Treat the relay as compromised: the authority replaces it.",
             Self::MissingDealing => "Start or restart the relay.",
             Self::OldDirectory => "Check that the relay can load the directory from its mirror.",

@@ -166,3 +166,17 @@ fn other_peer_protocol_is_named_instead_of_the_peer_port() {
     assert_eq!(list_member_kinds(&report, 2), [ProtocolMismatch]);
     assert!(report.format_text(false).contains("(relay-2): DOWN, qmix 1.2.3 (qmix-peer/7)"));
 }
+
+#[test]
+fn member_below_the_admission_rate_is_named() {
+    let rate = qmix_protocol::directory::Parameters::default().admission_rate;
+    let report = diagnose_group(|index, relay| {
+        relay.members[0].status.capacity = Some(if index == 4 { 240 } else { rate });
+        true
+    });
+    assert_eq!(report.health, Health::Degraded);
+    assert_eq!(list_member_kinds(&report, 4), [LowCapacity]);
+    assert_eq!(list_member_kinds(&report, 3), []);
+    let text = report.format_text(false);
+    assert!(text.contains("relay-4") && text.contains("240 packets/s"), "{text}");
+}
