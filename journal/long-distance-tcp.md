@@ -1,5 +1,7 @@
 # Moving batches over long links
 
+This concerns the TCP pool, which QUIC has replaced: see `transport.md`.
+
 All runs: 21 eight-core relay machines in 7 sites, round trips of 100 to 600 ms at packet level, MTU
 60,000, one run each. The machines' traffic passes through a single-threaded user-space tunnel.
 

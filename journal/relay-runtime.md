@@ -93,3 +93,19 @@ In a 30-minute run with 4,000 newsrooms, the largest exit member grew from 540 t
 minutes. Each batch wakes all waiting readers, and each read took a thread of the blocking pool. With at most
 8 reads at once, a second run stayed at about 450 MiB, and its peak fell from 936 to 785 MiB. Other changes
 lay between the two runs.
+
+## Job slots
+
+Two slots for batch jobs suited jobs of a whole batch. A job is now one slice, and much of it is serial or waits for the
+pool. A throwaway benchmark ran `compute_run` (1,200 packets, 3 layers, about 40 ms of CPU) on two idle eight-core
+machines, 1.5 s for each row, beside a short parallel job such as a decode:
+
+| Slots | Jobs per second | Busy cores | The short job, ms |
+|---|---|---|---|
+| 1 | 92, 112 | 4.7, 4.8 | 1.0, 0.8 |
+| 2 | 134, 137 | 5.8, 5.8 | 1.1, 1.2 |
+| 4 | 159, 167 | 6.5, 6.3 | 1.9, 1.9 |
+| **8** | 200, 176 | 7.0, 6.6 | 2.0, 2.7 |
+| 8, with the job itself on the pool | 173, 168 | 6.6, 6.3 | 1.8, 2.0 |
+
+I had expected more slots to delay short jobs by tens of milliseconds. They do not, so there is one slot per thread.

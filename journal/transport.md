@@ -6,7 +6,9 @@ A batch crosses links of 100 to 600 ms round trip in bursts of up to 100 MB, and
 connection carries about 2.5 MB per round trip with the kernel's default buffer limits, and CUBIC restarts from ten
 segments after each idle period.
 
-## Pooled TCP
+## First choice: pooled TCP
+
+The last commit with this transport is `623a9f5`.
 
 Each member opens one control connection and a pool of bulk connections to each peer, and uses them in one direction
 only. The pool has one connection per 36 ms of measured round trip, from 2 to 32, and one toward the upstream group,
@@ -17,7 +19,7 @@ window across idle periods. `long-distance-tcp.md` has the pacing and the receiv
 Connections belong to one cascade, which the first bytes name, instead of tagging each frame. A relay serves two
 cascades only while a member is replaced, and separate connections keep one cascade's backpressure from the other.
 
-## QUIC
+## QUIC on loopback
 
 Commit `0df6bb8` has the QUIC side of the benchmark, in `crates/qmix-lab/examples/link_benchmark/quic.rs`: quinn 0.11,
 one connection, one stream per chunk, a 256 MiB window. It was never wired into the relay. The TCP side is the relay's
@@ -33,7 +35,79 @@ loaded 32-core machine:
 
 QUIC with CUBIC cost 8.1 s per GB in one run at loopback's default MTU.
 
-**The comparison at 100 to 600 ms round trip was not run.** This machine's kernel has no `netem`. So QUIC lost on CPU
+The comparison at 100 to 600 ms round trip was not run at that time. This machine's kernel has no `netem`. So QUIC lost on CPU
 alone: an entry member at the peak sends and receives about 260 MB/s, which is 0.6 cores with TCP and 2.3 with QUIC, of
 8. QUIC may still win on latency where an unprivileged relay cannot select BBR, since its congestion control is in the
 process. That case is unmeasured.
+
+## QUIC with a rate controller
+
+Coded push changed the traffic to bursts of about 1 MB, with up to 30 transfers in sequence. The pool's 420 Mbit/s was
+also fitted to one network. BBR paces at a multiple of the bytes that a connection sent in one round trip, so it spreads
+a small burst over a fifth to a half of a round trip, on a path of any speed. A process cannot change that in the kernel,
+but quinn takes a congestion controller as a parameter. The one in `dc3a029` keeps a rate, and changes it only on
+evidence: over 3% loss or 150 ms of queueing lowers it, and a round that used half of it raises it.
+
+All figures come from `link_benchmark` on eight-core virtual machines, whose traffic passes through a user-space tunnel.
+They are the seconds from a burst's start to its acknowledgement, **less the round trip**, as mean / worst. Bursts are
+1.5 s apart, and every machine sends to all others at once.
+
+Four machines, MTU 60,000, `bandwidth_mbit` 2,400, three alternating runs. Two of the twelve paths carried only about
+25 MB/s, and the others 50 to 130:
+
+| Path | 1 MB, TCP | 1 MB, QUIC | 10 MB, TCP | 10 MB, QUIC | 30 MB, TCP | 30 MB, QUIC |
+|---|---|---|---|---|---|---|
+| 100 ms | 0.03 / 0.06 | 0.02 / 0.04 | 0.21 / 0.54 | 0.18 / 0.38 | 0.64 / 2.12 | 0.52 / 1.51 |
+| 300 ms | 0.07 / 0.09 | 0.03 / 0.05 | 0.22 / 0.30 | 0.29 / 0.75 | 0.63 / 1.42 | 0.81 / 1.65 |
+| 600 ms | 0.13 / 0.16 | 0.02 / 0.06 | 0.28 / 0.30 | 0.27 / 0.86 | 0.64 / 1.18 | 0.86 / 1.38 |
+| 600 ms, 25 MB/s | 0.12 / 0.15 | 0.02 / 0.02 | 1.97 / 3.65 | 0.89 / 1.51 | 3.10 / 5.53 | 1.76 / 3.60 |
+
+Both took about 7 CPU seconds per GB sent and received, the idle relay included.
+
+Two machines, MTU 1,500, 600 ms, `bandwidth_mbit` 1,000, two alternating runs (one for the idle row):
+
+| Case | 1 MB, TCP | 1 MB, QUIC | 10 MB, TCP | 10 MB, QUIC |
+|---|---|---|---|---|
+| No loss | 0.38 / 0.66 | 0.08 / 0.09 | 0.51 / 1.01 | 0.51 / 0.78 |
+| After 5 idle minutes | 0.34 / 0.34 | 0.08 / 0.09 | | |
+| 1% loss each way | 1.30 / 3.17 | 0.85 / 2.11 | 1.61 / 3.04 | 1.39 / 1.88 |
+
+There QUIC took 18% more CPU time without loss, and 73% more with it.
+
+**Choice: QUIC.** It wins on the bursts that the protocol sends, on slow paths and under loss. What got worse:
+
+- On paths that fit the old constant, large bursts are up to 0.2 s slower on average. Finding a rate means exceeding it
+  now and then, and each such loss costs a round trip.
+- It needs more CPU time at MTU 1,500, a UDP port and large socket buffers.
+- A crashed peer is noticed after 8 s instead of at once. Nothing on a batch's path waits for that.
+- It does not yield to loss below 3%, so it takes more than an equal share from CUBIC on a shared link, up to `bandwidth_mbit`.
+
+Steps on the way, one run each unless stated:
+
+| Version | Result |
+|---|---|
+| Multiply by 0.8 in each congested round, and recover slowly | 60 MB bursts took 7.0 s on a path on which TCP took 1.6 s. |
+| Keep 90% of the delivered rate, and recover faster while saturated | The first table |
+| Start at 1/7 of the bandwidth, not 1/5; rise from half utilization, not a quarter | Means within 0.1 s of the first table; the second table |
+| Limit the window to 150 ms of queueing, and do not rise while a queue forms | In a model with an unlimited buffer, the longest queue fell from over 1.1 s to under 0.6 s. Not benchmarked between machines. |
+
+quinn had seemed to stall above an MTU of 8,000. It passes ten datagrams to one system call, which fails above 64 KB, and
+ignores that error. The socket now splits such batches. A shard is no longer copied when it is encoded or decoded; the
+gain of that alone was not measured.
+
+Not tried: a TCP pool with an adaptive pacer, and quinn's own BBR on long links.
+
+## Forward secrecy
+
+Seeds crossed connections whose TLS keys lasted for days, so a recording and a seized relay opened erased epochs.
+
+| Option | Outcome |
+|---|---|
+| TLS key updates | Rejected on paper. It depends on which earlier secrets the TLS library keeps, and heals nothing after a theft. |
+| A new connection for each secret, or each epoch | Rejected on paper. The handshake leaves keys on the stacks of shared threads, and messages lose their order. |
+| A hash ratchet from one exchange per connection | Rejected on paper. A thief of the state reads all later seeds of that connection. |
+| HPKE to a one-time key of the receiver | Chosen. The receiver issues the next key after each use, so only a second secret within a round trip waits. |
+
+The keys come from the kernel, because a generator in the process keeps the state that produced them. The TLS buffers now
+hold only ciphertext of seeds, so the padding that overwrote them is gone. In a run of `qmix-lab trace`, the memory of
+20 relays opened 0 of 220 sealed messages, and that of the control relay, which keeps its keys, all 25 of its own.
