@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qmix_protocol::CascadeId;
-use qmix_protocol::directory::{Cascade, Directory};
+use qmix_protocol::directory::Directory;
+use qmix_protocol::mailbox::BucketGroup;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -58,16 +59,15 @@ impl ExitNetwork {
         let (mut watchers, group_proxy) = (BTreeMap::new(), proxy.clone());
         let mut apply_directory = move |directory: &Directory| {
             let mut groups = sender.borrow().clone();
-            groups.retain(|&id, _| directory.get_cascade(id).is_some());
+            groups.retain(|&id, _| directory.get_bucket_group(id).is_some());
             watchers.retain(|id, _| groups.contains_key(id));
-            for cascade in &directory.cascades {
-                if let Some((group, relays)) = groups.get(&cascade.id).zip(cascade.groups.last()) {
-                    group.update_relays(relays);
-                } else if let Some(group) =
-                    build_exit_group(directory, cascade, group_proxy.clone())
+            for listed in directory.list_bucket_groups() {
+                if let Some(group) = groups.get(&listed.cascade) {
+                    group.update_relays(listed.relays);
+                } else if let Some(group) = build_exit_group(directory, listed, group_proxy.clone())
                 {
-                    groups.insert(cascade.id, group.clone());
-                    let watcher: &mut JoinSet<()> = watchers.entry(cascade.id).or_default();
+                    groups.insert(listed.cascade, group.clone());
+                    let watcher: &mut JoinSet<()> = watchers.entry(listed.cascade).or_default();
                     watcher.spawn(async move { group.watch_certificates().await });
                 }
             }
@@ -121,11 +121,11 @@ impl ExitNetwork {
 
 fn build_exit_group(
     directory: &Directory,
-    cascade: &Cascade,
+    listed: BucketGroup,
     proxy: Option<String>,
 ) -> Option<Arc<ExitGroup>> {
-    let committees = cascade.build_committees(directory.network);
-    let log_error = |error: &_| tracing::error!("cannot follow cascade {}: {error}", cascade.id);
-    let committee = committees.inspect_err(log_error).ok()?.pop()?;
-    Some(Arc::new(ExitGroup::new(committee, cascade.groups.last()?, proxy)))
+    let log_error =
+        |error: &_| tracing::error!("cannot follow cascade {}: {error}", listed.cascade);
+    let committee = listed.build_committee(directory.network).inspect_err(log_error).ok()?;
+    Some(Arc::new(ExitGroup::new(committee, listed.relays, proxy)))
 }

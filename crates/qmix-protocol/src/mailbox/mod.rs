@@ -3,6 +3,7 @@
 //! `docs/mailbox-protocol.md` specifies the encodings and the rules for clients.
 
 mod acknowledgement;
+mod groups;
 mod index;
 mod page;
 #[cfg(test)]
@@ -10,6 +11,7 @@ mod tests;
 mod wire;
 
 pub use acknowledgement::{Acknowledgement, AcknowledgementSecret};
+pub use groups::BucketGroup;
 pub use index::{BucketTable, PageLocation, compute_bucket_root};
 pub use page::{PAGE_ENTRY_COUNT, Page, PageError, PageHeader, VerifiedPage};
 pub use wire::{

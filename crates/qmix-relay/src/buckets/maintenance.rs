@@ -36,9 +36,8 @@ impl BucketStore {
 
     fn run_maintenance(&self, saved: SavedState) -> Result<SavedState> {
         let directory = self.directory.borrow().clone();
-        let cascade = directory.get_cascade(self.group.committee.cascade);
-        if let Some(relays) = cascade.and_then(|cascade| cascade.groups.last()) {
-            self.group.update_relays(relays);
+        if let Some(group) = directory.get_bucket_group(self.group.committee.cascade) {
+            self.group.update_relays(group.relays);
         }
         let floors = self.raise_floors(&directory);
         let saved = self.save_state(saved, &floors);

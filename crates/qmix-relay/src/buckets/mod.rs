@@ -13,6 +13,7 @@
 mod acknowledgements;
 mod archive;
 mod backlog;
+pub(crate) mod custody;
 mod maintenance;
 mod outputs;
 mod read;
@@ -144,9 +145,8 @@ impl BucketStore {
             .map(|archive| Archive::open(&archive, &committee, member, s3_builder))
             .transpose()?;
         let first_directory = directory.borrow().clone();
-        let cascade = first_directory.get_cascade(committee.cascade);
-        let relays = cascade.and_then(|cascade| cascade.groups.last());
-        let relays = relays.context("the directory does not list the member's cascade")?;
+        let group = first_directory.get_bucket_group(committee.cascade);
+        let relays = group.context("the directory does not list the store's cascade")?.relays;
         let outputs = OutputDirectory::open(&path.join("outputs"))?;
         let backlog = Backlog::open(&path.join("backlog.sqlite"))?;
         let mut snapshot = backlog.load_snapshot()?;

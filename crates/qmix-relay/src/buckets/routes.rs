@@ -33,7 +33,7 @@ async fn route_request(
     body: Bytes,
 ) -> Result<Vec<u8>, RouteError> {
     let store = relay.get_member(cascade).and_then(|member| member.buckets.clone());
-    let store = store.ok_or_else(|| {
+    let store = store.or_else(|| relay.services.custody.get_store(cascade)).ok_or_else(|| {
         (StatusCode::NOT_FOUND, format!("this relay is not an exit member of cascade {cascade}"))
     })?;
     store.handle_request(&operation, &body).await

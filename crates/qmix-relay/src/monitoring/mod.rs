@@ -84,7 +84,7 @@ impl RelayHandle {
             directory_version: self.get_directory().version,
             disk: self.services.disk.get_status(),
             members: members.collect(),
-            removed_cascades: BTreeMap::new(),
+            removed_cascades: self.services.custody.get_statuses(),
         }
     }
 }

@@ -54,6 +54,7 @@ impl Relay {
         let services = Arc::new(Services {
             disk: Disk::open(&config.data_directory, environment.volume.clone())?,
             environment,
+            custody: Default::default(),
             metrics: Arc::default(),
             tls: TlsIdentity::new(&identity)?,
             uplink: Uplink::new(config.bandwidth_mbit),
@@ -112,9 +113,12 @@ impl Relay {
                 tokio::time::sleep(DISK_CHECK_INTERVAL).await;
                 let stores =
                     handle.list_members().into_iter().filter_map(|member| member.buckets.clone());
-                services.disk.measure_free_space(
-                    stores.map(|store| store.get_status().retained_bytes).sum(),
-                );
+                let statuses = stores
+                    .map(|store| store.get_status())
+                    .chain(services.custody.get_statuses().into_values());
+                services
+                    .disk
+                    .measure_free_space(statuses.map(|status| status.retained_bytes).sum());
             }
         });
         Ok(relay)

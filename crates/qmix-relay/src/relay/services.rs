@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::Environment;
+use crate::buckets::custody::Custody;
 use crate::monitoring::metrics::Metrics;
 use crate::net::tls::TlsIdentity;
 use crate::storage::Disk;
@@ -11,6 +12,7 @@ use crate::transport::Uplink;
 pub struct Services {
     pub environment: Environment,
     pub disk: Disk,
+    pub custody: Custody,
     pub metrics: Arc<Metrics>,
     pub tls: TlsIdentity,
     pub uplink: Uplink,

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::MemberHandle;
+use crate::buckets::custody::find_store_index;
 use crate::buckets::{BucketStore, StoreConfig};
 use crate::config::RelayConfig;
 use crate::driver::{DriverParts, InputQueue, start_driver};
@@ -89,14 +90,20 @@ impl Supervisor {
     /// start does not keep the others from starting.
     pub async fn update_members(&mut self) -> Result<()> {
         let directory = self.directory.borrow().clone();
-        let running = self.members.borrow().clone();
+        let (running, identity) = (self.members.borrow().clone(), self.identity.get_public());
         for (id, member) in running.iter().filter(|(id, _)| directory.get_cascade(**id).is_none()) {
             self.remove_member(*id, member).await;
-            let path = self.services.disk.get_cascade_directory(*id);
-            tracing::info!("cascade {id} was removed, so {} can be deleted", path.display());
+            if find_store_index(&directory, *id, &identity).is_none() {
+                let path = self.services.disk.get_cascade_directory(*id);
+                tracing::info!("cascade {id} was removed, so {} can be deleted", path.display());
+            }
         }
-        let identity = self.identity.get_public();
-        let mut result = Ok(());
+        let build_config = |committee, member| self.build_store_config(committee, member);
+        let mut result = self
+            .services
+            .custody
+            .update_stores(&self.scope, &directory, &identity, build_config)
+            .await;
         for cascade in &directory.cascades {
             let own_entry = list_members(cascade).find(|(_, relay)| relay.identity == identity);
             let Some((position, _)) = own_entry else { continue };

@@ -1,31 +1,28 @@
-//! The checks that a cascade has closed and holds no tip, before it goes on standby or is removed.
+//! The checks that a cascade has closed, and that its removal loses no tip.
+//!
+//! The relays' answers are not signed, so no rule lets f of them force or block a result.
 
-use anyhow::{Result, ensure};
-use qmix_protocol::BatchNumber;
-use qmix_protocol::directory::{Cascade, RelayDescriptor};
+use anyhow::{Context, Result, ensure};
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor, RemovedCascade};
+use qmix_protocol::{BatchNumber, CascadeId};
 use qmix_relay::buckets::BucketStatus;
-use qmix_relay::monitoring::MemberDetails;
+use qmix_relay::monitoring::RelayStatus;
 
-use crate::commands::status::Answers;
+use super::cascades::remove_cascade;
+use crate::commands::status::{Answers, query_relays};
 
 const MAX_LISTED_MAILBOX_COUNT: usize = 5;
 
-fn collect_details<'a>(
-    cascade: &Cascade,
-    group: Option<&Vec<RelayDescriptor>>,
-    min_version: u64,
-    answers: &'a Answers,
-) -> Vec<&'a MemberDetails> {
-    let find_details = |relay: &RelayDescriptor| {
-        let status = answers.get(&relay.identity.signing_key)?.as_ref().ok();
-        let status = status.filter(|status| status.directory_version >= min_version)?;
-        status.members.iter().find(|member| member.status.cascade == cascade.id)
-    };
-    group.into_iter().flatten().filter_map(find_details).collect()
+fn get_status<'a>(answers: &'a Answers, relay: &RelayDescriptor) -> Option<&'a RelayStatus> {
+    answers.get(&relay.identity.signing_key)?.as_ref().ok()
 }
 
-fn get_quorum_size(cascade: &Cascade) -> usize {
-    cascade.groups.first().map_or(0, Vec::len) / 3 * 2 + 1
+fn get_fault_count(cascade: &Cascade) -> usize {
+    cascade.groups[0].len() / 3
+}
+
+fn get_exit_group(cascade: &Cascade) -> &[RelayDescriptor] {
+    cascade.groups.last().map_or(&[], Vec::as_slice)
 }
 
 /// Requires that 2f+1 entry members have drained, and returns their last batch. A member without
@@ -35,48 +32,153 @@ pub fn check_cascade_is_drained(
     published_version: u64,
     answers: &Answers,
 ) -> Result<BatchNumber> {
-    let quorum_size = get_quorum_size(cascade);
-    let mut entry_members =
-        collect_details(cascade, cascade.groups.first(), published_version, answers);
-    entry_members.retain(|member| member.status.is_drained);
-    let drained_count = entry_members.len();
-    ensure!(
-        drained_count >= quorum_size,
-        "{drained_count} entry members have drained and have version {published_version}; expected at least {quorum_size}"
-    );
-    let open_batch = entry_members.iter().map(|member| member.status.open_batch).max();
-    Ok(open_batch.and_then(BatchNumber::previous).unwrap_or_default())
+    let find_open_batch = |relay| {
+        let status = get_status(answers, relay)
+            .filter(|status| status.directory_version >= published_version)?;
+        let member =
+            &status.members.iter().find(|member| member.status.cascade == cascade.id)?.status;
+        member.is_drained.then_some(member.open_batch)
+    };
+    let mut open_batches: Vec<_> = cascade.groups[0].iter().filter_map(find_open_batch).collect();
+    open_batches.sort();
+    // Any 2f+1 drained members include an honest one that acknowledged a given tip and has decided its
+    // batch. So those with the lowest numbers suffice, and a higher claim has no effect.
+    let (drained_count, quorum_size) = (open_batches.len(), 2 * get_fault_count(cascade) + 1);
+    let open_batch = open_batches.get(quorum_size - 1).with_context(|| {
+        format!("{drained_count} entry members have drained and have version {published_version}; expected at least {quorum_size}")
+    })?;
+    Ok(open_batch.previous().unwrap_or_default())
 }
 
-/// Requires that 2f+1 entry members have drained, and that 2f+1 exit members have received every
-/// batch and deleted it, which they do once all of its mailboxes acknowledge it.
+/// Removes cascade `id` from `draft`, and assigns the buckets that its exit group serves to another
+/// cascade. If `published` lists `id` as removed, it ends the service of its buckets. Returns advice.
 ///
-/// Drained members acknowledge no further block, so the result holds until the draft is published.
-pub fn check_cascade_is_empty(
-    cascade: &Cascade,
-    published_version: u64,
-    answers: &Answers,
-) -> Result<()> {
-    let quorum_size = get_quorum_size(cascade);
-    let last_batch = check_cascade_is_drained(cascade, published_version, answers)?;
-    let exit_members = collect_details(cascade, cascade.groups.last(), published_version, answers);
-    let stores = exit_members.iter().filter_map(|member| member.buckets.as_ref());
-    let stores: Vec<&BucketStatus> =
-        stores.filter(|store| store.complete_batch >= last_batch).collect();
-    ensure!(
-        stores.len() >= quorum_size,
-        "{} exit members have every batch up to {last_batch}; expected at least {quorum_size}",
-        stores.len()
-    );
-    let empty_count =
-        stores.iter().filter(|store| store.stored_bytes == 0 && store.archived_bytes == 0).count();
-    let lagging = stores.iter().max_by_key(|store| store.lagging_mailbox_count).into_iter();
-    let names = lagging.flat_map(|store| &store.lagging_mailboxes).map(|mailbox| &mailbox.name);
-    let names: Vec<_> = names.take(MAX_LISTED_MAILBOX_COUNT).collect();
-    let examples = if names.is_empty() { String::new() } else { format!(", among them {names:?}") };
-    ensure!(
-        empty_count >= quorum_size,
-        "some newsrooms have not fetched batch {last_batch}{examples}"
-    );
-    Ok(())
+/// Drained members acknowledge no further block, so the checks hold until the draft is published.
+pub async fn remove_published_cascade(
+    draft: &mut Directory,
+    published: &Directory,
+    id: CascadeId,
+    proxy: Option<String>,
+    is_forced: bool,
+) -> Result<Vec<String>> {
+    let cascade = published.get_cascade(id);
+    if cascade.is_some() {
+        remove_cascade(draft, Some(published), id)?;
+    }
+    let exit_relays = published.get_bucket_group(id).into_iter().flat_map(|group| group.relays);
+    let relays = cascade.into_iter().flat_map(|cascade| &cascade.groups[0]).chain(exit_relays);
+    let removal = Removal { published, answers: &query_relays(relays, proxy).await, is_forced };
+    let result = match cascade {
+        Some(cascade) => removal.reassign_buckets(draft, cascade),
+        None => {
+            let mut ended = draft.removed_cascades.extract_if(.., |removed| removed.id == id);
+            ended.try_for_each(|removed| removal.check_fetched(&removed)).map(|()| Vec::new())
+        }
+    };
+    result.with_context(|| {
+        format!("cascade {id} may still hold tips; try again later, or pass --force to lose them")
+    })
+}
+
+struct Removal<'a> {
+    published: &'a Directory,
+    answers: &'a Answers,
+    is_forced: bool,
+}
+
+impl Removal<'_> {
+    fn reassign_buckets(&self, draft: &mut Directory, cascade: &Cascade) -> Result<Vec<String>> {
+        let id = cascade.id;
+        let mut unassigned: Vec<_> =
+            draft.removed_cascades.extract_if(.., |removed| removed.custodian == id).collect();
+        unassigned.push(RemovedCascade {
+            id,
+            exit_identities: get_exit_group(cascade)
+                .iter()
+                .map(|relay| relay.identity.clone())
+                .collect(),
+            last_batch: self.find_last_batch(cascade)?,
+            custodian: id,
+        });
+        let mut advice = Vec::new();
+        for removed in unassigned {
+            let Some(custodian) = self.find_custodian(draft, cascade, &removed) else {
+                self.check_fetched(&removed).with_context(|| {
+                    format!(
+                        "too few exit members of any other cascade have the batches of cascade {}",
+                        removed.id
+                    )
+                })?;
+                continue;
+            };
+            advice.push(format!(
+                "The exit group of cascade {custodian} keeps serving the tips of cascade {0}. End that \
+                 with `qmix authority cascade remove {0}`, a week after every newsroom has fetched them.",
+                removed.id
+            ));
+            draft.removed_cascades.push(RemovedCascade { custodian, ..removed });
+        }
+        Ok(advice)
+    }
+
+    /// Returns the stores of cascade `id` at those of `relays` that the published version assigns it to.
+    fn list_stores(&self, id: CascadeId, relays: &[RelayDescriptor]) -> Vec<&BucketStatus> {
+        let holders =
+            self.published.get_bucket_group(id).into_iter().flat_map(|group| group.relays);
+        // A store's index is part of its archive's paths, so it must stay the same.
+        let shared =
+            holders.zip(relays).filter(|(holder, relay)| holder.identity == relay.identity);
+        shared.filter_map(|(relay, _)| get_status(self.answers, relay)?.get_buckets(id)).collect()
+    }
+
+    fn find_last_batch(&self, cascade: &Cascade) -> Result<BatchNumber> {
+        let result = check_cascade_is_drained(cascade, self.published.version, self.answers);
+        if result.is_ok() || !self.is_forced {
+            return result;
+        }
+        let stores = self.list_stores(cascade.id, get_exit_group(cascade));
+        let mut batches: Vec<_> = stores.iter().map(|store| store.latest_batch).collect();
+        batches.sort();
+        Ok(batches.into_iter().nth_back(get_fault_count(cascade)).unwrap_or_default())
+    }
+
+    /// Returns a cascade with the shape of `holder` of whose exit members 2f have all of `removed`.
+    /// At least f of them are honest, and the others refill from those. After a replacement 3f
+    /// members are shared, so 2f answer whichever f fail.
+    fn find_custodian(
+        &self,
+        draft: &Directory,
+        holder: &Cascade,
+        removed: &RemovedCascade,
+    ) -> Option<CascadeId> {
+        let count_copies = |cascade: &Cascade| {
+            let stores = self.list_stores(removed.id, get_exit_group(cascade));
+            stores.iter().filter(|store| store.complete_batch >= removed.last_batch).count()
+        };
+        let candidates = draft.cascades.iter().filter(|cascade| {
+            cascade.groups.iter().map(Vec::len).eq(holder.groups.iter().map(Vec::len))
+                && count_copies(cascade) >= 2 * get_fault_count(cascade)
+        });
+        let best = candidates
+            .max_by_key(|cascade| (cascade.state != CascadeState::Draining, count_copies(cascade)));
+        best.map(|cascade| cascade.id)
+    }
+
+    /// Requires f+1 stores to report that every mailbox has acknowledged the last batch.
+    fn check_fetched(&self, &RemovedCascade { id, last_batch, .. }: &RemovedCascade) -> Result<()> {
+        let relays = self.published.get_bucket_group(id).map_or(&[][..], |group| group.relays);
+        let stores = self.list_stores(id, relays);
+        let fetched_count =
+            stores.iter().filter(|store| store.acknowledged_batch >= last_batch).count();
+        let lagging = stores.iter().max_by_key(|store| store.lagging_mailbox_count).into_iter();
+        let names = lagging.flat_map(|store| &store.lagging_mailboxes).map(|mailbox| &mailbox.name);
+        let names: Vec<_> = names.take(MAX_LISTED_MAILBOX_COUNT).collect();
+        let examples =
+            if names.is_empty() { String::new() } else { format!(", among them {names:?}") };
+        ensure!(
+            self.is_forced || fetched_count > relays.len() / 3,
+            "some newsrooms have not fetched batch {last_batch}{examples}"
+        );
+        Ok(())
+    }
 }

@@ -6,6 +6,7 @@ mod descriptor;
 mod drain;
 mod mailboxes;
 mod newsroom_list;
+mod retirement;
 mod succession;
 mod summary;
 mod workspace;
@@ -16,12 +17,13 @@ pub use cascades::{
     split_into_cascades, update_relay,
 };
 pub use descriptor::{read_descriptor, write_descriptor};
-pub use drain::{check_cascade_is_drained, check_cascade_is_empty};
+pub use drain::{check_cascade_is_drained, remove_published_cascade};
 pub use mailboxes::{
     add_mailbox, add_mailboxes, close_mailbox, import_mailboxes, replace_mailbox_key,
     retire_mailbox,
 };
 pub use newsroom_list::{Newsroom, normalize_name, parse_newsroom_list, read_newsroom_list};
+pub use retirement::check_mailbox_is_fetched;
 pub use succession::list_authority_sets;
 pub use summary::{describe_directory, list_changes};
 pub use workspace::{Draft, Workspace, read_signed_directory};

@@ -41,10 +41,8 @@ fn every_operation_under_load_refuses_and_loses_no_tip() {
         operators.assert_authority_fails("mailbox retire newsroom-2", "may still get tips");
         network.publish(&["mailbox close newsroom-2"]);
         assert_eq!(network.send_tip(2, "after closing".into()), 2);
-        network.publish(&[
-            &format!("mailbox add newsroom-3 {}", operators.create_newsroom(3)),
-            "mailbox retire newsroom-2",
-        ]);
+        network.retire_mailbox(2);
+        network.publish(&[&format!("mailbox add newsroom-3 {}", operators.create_newsroom(3))]);
         assert_eq!(network.send_tip(2, "after retirement".into()), 2);
         wait_until(|| match network.send_tip(3, "first tip".into()) {
             3 => false,
@@ -54,12 +52,14 @@ fn every_operation_under_load_refuses_and_loses_no_tip() {
         network.stop_relay(1, Signal::KILL);
         network.wait_for_more_tips();
         network.replace_member(0, 1, 12);
+        network.wait_for_more_tips();
         network.replace_member(1, 10, 13);
+        network.wait_for_more_tips();
         network.send_tip_through_pages(3, "from the source page");
+        network.remove_cascade(0);
+        network.remove_cascade(1);
         // Newsrooms 0 and 1 have not fetched yet.
         operators.assert_authority_fails("cascade remove 0", "cascade 0 may still hold tips");
-        network.remove_cascade(0, &[0, 1, 3]);
-        network.remove_cascade(1, &[0, 1, 3]);
         network.stop_relay(10, Signal::TERM);
 
         let indexes: Vec<usize> = network.relays.lock().unwrap().keys().copied().collect();

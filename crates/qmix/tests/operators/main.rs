@@ -9,5 +9,6 @@ mod network;
 mod newsroom;
 mod newsroom_list;
 mod relay_setup;
+mod removal;
 #[path = "../support/mod.rs"]
 mod support;

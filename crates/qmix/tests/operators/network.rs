@@ -182,12 +182,19 @@ impl Network {
             &format!("cascade activate {}", cascade + 1),
             &format!("cascade drain {cascade}"),
         ]);
-        self.wait_for_more_tips();
     }
 
-    pub fn remove_cascade(&self, cascade: u32, mailboxes: &[usize]) {
+    /// Fetches until the authority can retire the closed `mailbox` in its draft.
+    pub fn retire_mailbox(&self, mailbox: usize) {
+        let line = format!("authority --dir authority mailbox retire newsroom-{mailbox}");
         wait_until(|| {
-            mailboxes.iter().for_each(|&mailbox| drop(self.fetch_inbox(mailbox)));
+            self.fetch_inbox(mailbox);
+            self.operators.get_output(&line).status.success()
+        });
+    }
+
+    pub fn remove_cascade(&self, cascade: u32) {
+        wait_until(|| {
             self.operators
                 .get_output(&format!("authority --dir authority cascade remove {cascade}"))
                 .status

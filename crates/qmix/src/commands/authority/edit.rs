@@ -72,10 +72,10 @@ pub enum CascadeCommand {
     Drain { id: u32 },
     /// Change the number of packets per second that a cascade admits
     SetRate { id: u32, rate: u32 },
-    /// Remove a drained cascade, after asking its relays whether every tip was fetched
+    /// Remove a drained cascade, whose successor then serves its tips; repeat later to end that
     Remove {
         id: u32,
-        /// Do not ask the relays; tips that are still in the cascade are lost
+        /// Remove it even if that loses tips
         #[arg(long)]
         force: bool,
     },
@@ -109,14 +109,15 @@ impl Command {
                 cascades.add_cascades(&mut draft, CascadeState::Active)?;
                 advice.extend(
                     MailboxCommand::Import { file: newsrooms, buckets }
-                        .apply(workspace, &mut draft.directory)?,
+                        .apply(workspace, &mut draft.directory)
+                        .await?,
                 );
             }
             Self::Mailbox(command) => {
-                advice.extend(command.apply(workspace, &mut draft.directory)?)
+                advice.extend(command.apply(workspace, &mut draft.directory).await?)
             }
             Self::Keys(command) => command.apply(workspace, &mut draft.directory)?,
-            Self::Cascade(command) => command.apply(workspace, &mut draft).await?,
+            Self::Cascade(command) => advice.extend(command.apply(workspace, &mut draft).await?),
             Self::Member(command) => advice.extend(command.apply(&mut draft)?),
         }
         if draft.directory.cascades.iter().all(|cascade| cascade.state != CascadeState::Active) {
@@ -145,39 +146,37 @@ impl CascadeArguments {
 }
 
 impl CascadeCommand {
-    async fn apply(self, workspace: &Workspace, draft: &mut Draft) -> Result<()> {
-        let (id, state) = match self {
-            Self::Add(arguments) => return arguments.add_cascades(draft, CascadeState::Standby),
-            Self::Activate { id } => (id, CascadeState::Active),
+    async fn apply(self, workspace: &Workspace, draft: &mut Draft) -> Result<Vec<String>> {
+        let mut set_state =
+            |id, state| authority::set_cascade_state(&mut draft.directory, CascadeId(id), state);
+        match self {
+            Self::Add(arguments) => arguments.add_cascades(draft, CascadeState::Standby)?,
+            Self::Activate { id } => set_state(id, CascadeState::Active)?,
             Self::Standby { id, force } => {
                 if !force {
                     check_standby_transition(workspace, CascadeId(id)).await.with_context(|| {
                         format!("a source with an older version could be alone in cascade {id}; pass --force to accept that")
                     })?;
                 }
-                (id, CascadeState::Standby)
+                set_state(id, CascadeState::Standby)?
             }
-            Self::Drain { id } => (id, CascadeState::Draining),
+            Self::Drain { id } => set_state(id, CascadeState::Draining)?,
             Self::SetRate { id, rate } => {
-                return authority::set_admission_rate(&mut draft.directory, CascadeId(id), rate);
+                authority::set_admission_rate(&mut draft.directory, CascadeId(id), rate)?;
             }
             Self::Remove { id, force } => {
                 let (id, published) = (CascadeId(id), workspace.published.as_ref());
-                authority::remove_cascade(&mut draft.directory, published, id)?;
-                if let Some(published) = published
-                    && let Some(cascade) = published.get_cascade(id)
-                    && !force
+                if let Some(published) =
+                    published.filter(|item| item.get_bucket_group(id).is_some())
                 {
-                    let answers =
-                        query_relays(cascade.iter_members(), workspace.config.proxy.clone()).await;
-                    authority::check_cascade_is_empty(cascade, published.version, &answers).with_context(|| {
-                        format!("cascade {id} may still hold tips; try again later, or pass --force to lose them")
-                    })?;
+                    let (draft, proxy) = (&mut draft.directory, workspace.config.proxy.clone());
+                    return authority::remove_published_cascade(draft, published, id, proxy, force)
+                        .await;
                 }
-                return Ok(());
+                authority::remove_cascade(&mut draft.directory, published, id)?;
             }
-        };
-        authority::set_cascade_state(&mut draft.directory, CascadeId(id), state)
+        }
+        Ok(Vec::new())
     }
 }
 

@@ -41,13 +41,13 @@ pub enum MailboxCommand {
     },
     /// Make sources refuse a mailbox; relays still keep its tips
     Close { name: String },
-    /// Let relays delete the tips that a closed mailbox has not fetched
+    /// Stop keeping batches for a closed mailbox, once it has fetched all its tips
     Retire {
         name: String,
         /// Retire only the keys that `mailbox replace` has replaced
         #[arg(long)]
         replaced: bool,
-        /// Retire an open mailbox, and lose the tips of sources that have an older version
+        /// Retire it even if it is open or has unfetched tips, which are then lost
         #[arg(long)]
         force: bool,
     },
@@ -55,7 +55,11 @@ pub enum MailboxCommand {
 
 impl MailboxCommand {
     /// Changes `draft` and returns advice on the next steps.
-    pub fn apply(self, workspace: &Workspace, draft: &mut Directory) -> Result<Option<String>> {
+    pub async fn apply(
+        self,
+        workspace: &Workspace,
+        draft: &mut Directory,
+    ) -> Result<Option<String>> {
         match self {
             Self::Add { name, public_key, like } => {
                 let (name, key) = (authority::normalize_name(&name), parse_key(&public_key)?);
@@ -82,7 +86,7 @@ impl MailboxCommand {
             Self::Retire { name, replaced, force } => {
                 authority::retire_mailbox(draft, &name, replaced)?;
                 if !force {
-                    check_retirement(workspace, draft, &name)?;
+                    check_retirement(workspace, draft, &name).await?;
                 }
             }
         }
@@ -96,7 +100,7 @@ fn parse_key(text: &str) -> Result<NewsroomPublicKey> {
 }
 
 /// Checks each published key of mailbox `name` that `draft` retires.
-fn check_retirement(workspace: &Workspace, draft: &Directory, name: &str) -> Result<()> {
+async fn check_retirement(workspace: &Workspace, draft: &Directory, name: &str) -> Result<()> {
     let Some(published) = &workspace.published else { return Ok(()) };
     let is_retired_by_draft = |known: &&Mailbox| {
         let mut retired = draft.mailboxes.iter().filter(|item| item.state == MailboxState::Retired);
@@ -110,6 +114,16 @@ fn check_retirement(workspace: &Workspace, draft: &Directory, name: &str) -> Res
             "mailbox {name:?} may still get tips; publish `mailbox close` first, pass --replaced \
              for its old keys, or pass --force to lose the tips"
         );
+        let version = workspace.find_closed_version(mailbox)?.unwrap_or(published.version);
+        let check = authority::check_mailbox_is_fetched(
+            published,
+            mailbox,
+            version,
+            &workspace.config.proxy,
+        );
+        check.await.with_context(|| {
+            format!("mailbox {name:?} may have unfetched tips; try again later, or pass --force to lose them")
+        })?;
     }
     Ok(())
 }

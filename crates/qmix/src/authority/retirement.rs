@@ -1,0 +1,103 @@
+//! The check that a closed mailbox has fetched every tip that it can get.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use qmix_client::buckets::{BucketReader, ExitGroup};
+use qmix_protocol::certificate::{BatchPosition, BatchStatement};
+use qmix_protocol::directory::{CascadeState, Directory, Mailbox};
+use qmix_protocol::mailbox::{BucketGroup, MAX_REPLY_BYTES};
+use qmix_protocol::{BatchNumber, CascadeId};
+
+use super::drain::check_cascade_is_drained;
+use crate::commands::status::query_relays;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Requires that `mailbox`, which `closed_version` closed, has acknowledged in every cascade all
+/// batches that can hold a tip for it.
+pub async fn check_mailbox_is_fetched(
+    published: &Directory,
+    mailbox: &Mailbox,
+    closed_version: u64,
+    proxy: &Option<String>,
+) -> Result<()> {
+    let check_group = async |group: BucketGroup| {
+        let committee = group.build_committee(published.network)?;
+        let exit_group = Arc::new(ExitGroup::new(committee, group.relays, proxy.clone()));
+        let last_batch = find_last_batch(published, group.cascade, proxy).await;
+        let check = check_cascade(exit_group, mailbox, closed_version, last_batch);
+        let result =
+            tokio::time::timeout(TIMEOUT, check).await.context("too few exit members answer");
+        result.flatten().with_context(|| format!("cascade {}", group.cascade))
+    };
+    try_join_all(published.list_bucket_groups().into_iter().map(check_group)).await.map(drop)
+}
+
+/// Returns `None` if cascade `id` may save further tips.
+async fn find_last_batch(
+    published: &Directory,
+    id: CascadeId,
+    proxy: &Option<String>,
+) -> Option<BatchNumber> {
+    if let Some(removed) = published.removed_cascades.iter().find(|removed| removed.id == id) {
+        return Some(removed.last_batch);
+    }
+    let cascade = published.get_cascade(id).filter(|item| item.state == CascadeState::Draining)?;
+    let answers = query_relays(cascade.groups.first()?.iter(), proxy.clone()).await;
+    check_cascade_is_drained(cascade, published.version, &answers).ok()
+}
+
+/// Returns the epoch of the batch after `position`.
+fn get_next_epoch(position: BatchPosition) -> u64 {
+    position.epoch.0 + u64::from(position.is_last_of_epoch)
+}
+
+async fn check_cascade(
+    group: Arc<ExitGroup>,
+    mailbox: &Mailbox,
+    closed_version: u64,
+    last_batch: Option<BatchNumber>,
+) -> Result<()> {
+    let (acknowledged_batch, before_opening, before_closing, latest) = tokio::join!(
+        group.fetch_acknowledged_batch(mailbox.acknowledgement_key),
+        group.fetch_batch_before_version(mailbox.added_version),
+        group.fetch_batch_before_version(closed_version),
+        group.fetch_batch_before_version(u64::MAX),
+    );
+    let fetched_batch =
+        before_opening.map_or(acknowledged_batch, |last| last.number.max(acknowledged_batch));
+    if last_batch.is_some_and(|last_batch| fetched_batch >= last_batch) {
+        return Ok(());
+    }
+    // The first batch that names a version fixes it for the keys of the second epoch after its own.
+    // Sources with an older version cannot send in that epoch.
+    let first_closed_epoch = before_closing.map_or(0, |last| get_next_epoch(last) + 2);
+    let latest = latest.filter(|&latest| get_next_epoch(latest) >= first_closed_epoch).context(
+        "sources with an older directory can send to it for up to three epochs after it closes",
+    )?;
+    if fetched_batch < latest.number {
+        let next = fetch_statement(group, mailbox, fetched_batch.next()).await?;
+        ensure!(
+            next.position.epoch.0 >= first_closed_epoch && next.directory_version >= closed_version,
+            "the newsroom has not fetched batch {}",
+            next.position.number
+        );
+    }
+    Ok(())
+}
+
+async fn fetch_statement(
+    group: Arc<ExitGroup>,
+    mailbox: &Mailbox,
+    batch: BatchNumber,
+) -> Result<BatchStatement> {
+    let members = group.committee.members();
+    let mut reader =
+        BucketReader::start(group, members, mailbox.bucket, batch..=batch, MAX_REPLY_BYTES);
+    let page = reader.read_chunk().await.and_then(|mut chunk| chunk.pages.pop());
+    let page = page.with_context(|| format!("the exit members have deleted batch {batch}"))?;
+    Ok(page.page().certificate.statement.clone())
+}
