@@ -27,7 +27,8 @@ use super::forgery::build_packet_tree;
 const INTERVAL: Duration = Duration::from_millis(10);
 /// The number of blocks that wait for acknowledgements at once.
 const MAX_UNCERTIFIED_BLOCK_COUNT: usize = 24;
-const JUNK_SHARD_BYTES: usize = 512 << 10;
+/// A useless shard has this many bytes for each packet of `min_batch_size`, so that it scales too.
+const JUNK_BYTES_PER_PACKET: usize = 512;
 
 /// The member's lane in one epoch, which the attack has taken over from the real member.
 #[derive(Default)]
@@ -139,7 +140,8 @@ impl Flood {
         let batch = BatchNumber(retired_batch.0 + rng.random_range(1..=BATCH_WINDOW));
         let slice = rng.random_range(0..MAX_SLICE_COUNT);
         let (object, index) = (ObjectId::Batch(batch, Part::Step { step, slice }), rng.random());
-        let bytes = self.junk.get_or_insert_with(|| vec![0; JUNK_SHARD_BYTES].into()).clone();
+        let length = adversary.config.parameters.min_batch_size as usize * JUNK_BYTES_PER_PACKET;
+        let bytes = self.junk.get_or_insert_with(|| vec![0; length].into()).clone();
         let peer = Peer { group: committee.group, member };
         adversary.send_message(peer, transfer::Message::Shard { object, index, bytes });
     }

@@ -2,8 +2,9 @@
 //! seeded search for combinations.
 
 use std::fmt;
+use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use qmix_protocol::MemberSet;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -192,18 +193,18 @@ fn get_slowest_seconds(result: &Result<Report>) -> f64 {
     report.map_or(f64::INFINITY, |report| report.delivery_seconds.max)
 }
 
-/// Hill-climbs from `base`, with its seed. Returns the worst scenario and the seconds that its slowest
-/// tip takes from the receipt.
+/// Hill-climbs from `base`, with its seed. Writes each new worst scenario to `output_path`, and returns
+/// the seconds that the slowest tip takes from the receipt.
 pub fn search_attacks(
     base: &Scenario,
     specification: Specification,
     round_count: usize,
     thread_count: usize,
-) -> Result<(Scenario, f64)> {
-    anyhow::ensure!(is_tolerated(base), "scenario {} has more than f faults in a group", base.name);
+    output_path: &Path,
+) -> Result<f64> {
+    ensure!(is_tolerated(base), "scenario {} has more than f faults in a group", base.name);
     let mut rng = Random::seed_from_u64(base.seed);
-    let (mut worst_attacks, mut worst_scenario, mut worst_seconds) =
-        (Vec::new(), base.clone(), 0.0);
+    let (mut worst_attacks, mut worst_seconds) = (Vec::new(), 0.0);
     for round in 1..=round_count {
         let candidates =
             (0..CANDIDATE_COUNT).map(|_| draw_candidate(&mut rng, base, &worst_attacks));
@@ -215,9 +216,11 @@ pub fn search_attacks(
             // Of two equally slow schedules, the shorter one wins.
             if (seconds, worst_attacks.len()) > (worst_seconds, attacks.len()) {
                 println!("round {round}, {} faults: {}", attacks.len(), describe_result(&result));
-                (worst_attacks, worst_scenario, worst_seconds) = (attacks, scenario, seconds);
+                (worst_attacks, worst_seconds) = (attacks, seconds);
+                std::fs::write(output_path, scenario.text)
+                    .with_context(|| format!("cannot write {}", output_path.display()))?;
             }
         }
     }
-    Ok((worst_scenario, worst_seconds))
+    Ok(worst_seconds)
 }

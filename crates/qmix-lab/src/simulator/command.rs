@@ -1,14 +1,12 @@
 //! The `simulate` command.
 
-use std::fs::File;
-use std::io::Write;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
 use super::attacks::{ATTACK_KINDS, iter_faulty_sets, run_attacks, search_attacks};
 use super::{Specification, Summary, map_in_parallel, run_scenario, run_seed};
@@ -108,11 +106,8 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
         }
         Some(Command::Search { scenario, specification, rounds, output }) => {
             let scenario = Scenario::load(&scenario)?;
-            let mut file = File::create(&output)
-                .with_context(|| format!("cannot create {}", output.display()))?;
-            let (worst, seconds) =
-                search_attacks(&scenario, specification, rounds.get(), thread_count)?;
-            file.write_all(worst.text.as_bytes())?;
+            let seconds =
+                search_attacks(&scenario, specification, rounds.get(), thread_count, &output)?;
             Ok(seconds <= scenario.expectations.max_delivery_seconds)
         }
     }
