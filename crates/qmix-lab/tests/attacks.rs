@@ -1,15 +1,28 @@
 //! Scenarios in virtual time, where the machine's load has no effect.
 
 use qmix_lab::report::Report;
-use qmix_lab::scenario::Scenario;
+use qmix_lab::scenario::{FaultKind, Scenario};
+use qmix_lab::simulator::attacks::{ATTACK_KINDS, iter_faulty_sets, run_attacks, search_attacks};
 use qmix_lab::simulator::{Specification, run_scenario};
+use qmix_protocol::MemberSet;
 
-/// The report's checks include the 30 s deadline, and the simulator's every safety promise.
-fn verify_scenario(text: &str) -> Report {
-    let header = "name = 'test'\nseed = 1\nduration_seconds = 25\nnetwork.delay_ms = [50, 300]\n";
-    let scenario = Scenario::parse(&format!("{header}{text}")).unwrap();
-    let specification = Specification { scale: 175.try_into().unwrap(), ..Default::default() };
-    let report = run_scenario(&scenario, specification, None, false).unwrap();
+const QUIET: &str = include_str!("../../../scenarios/simulated/quiet.toml");
+const LOADED: &str = include_str!("../../../scenarios/simulated/loaded.toml");
+const SMALL_CASCADE: &str = "topology = { groups_per_cascade = 1, group_size = 4 }\n";
+
+fn build_specification() -> Specification {
+    Specification { scale: 175.try_into().unwrap(), ..Default::default() }
+}
+
+fn parse_scenario(text: &str) -> Scenario {
+    let header = "name = 'test'\nseed = 1\nduration_seconds = 27\nnetwork.delay_ms = [50, 300]\n\
+                  traffic.rate = [[0, 200]]\n";
+    Scenario::parse(&format!("{header}{text}")).unwrap()
+}
+
+/// The simulator checks every safety promise, and the report the 30 s deadline.
+fn verify_scenario(text: &str, specification: Specification) -> Report {
+    let report = run_scenario(&parse_scenario(text), specification, None, false).unwrap();
     assert!(report.passed, "{report}");
     report
 }
@@ -20,21 +33,26 @@ fn format_fault(kind: &str, members: &str, timing: &str) -> String {
     )
 }
 
-fn verify_attack(kind: &str) -> Report {
-    let fault = format_fault(kind, "[0, 3]", "at_seconds = 0");
-    verify_scenario(&format!("traffic.rate = [[0, 200]]\n{fault}"))
+/// `simulate attacks` runs every combination. This runs each pair and each kind at least once.
+#[test]
+fn no_pair_and_no_attack_keeps_a_quiet_batch_past_the_deadline() {
+    let scenario = Scenario::parse(QUIET).unwrap();
+    let cases = ATTACK_KINDS.into_iter().rev().cycle().zip(iter_faulty_sets(&scenario)).collect();
+    assert!(run_attacks(&scenario, build_specification(), cases, rayon::current_num_threads()));
 }
 
 #[test]
-fn cheaters_keep_no_tip_past_the_deadline() {
-    for kind in ["tamper", "withhold", "stall", "silent", "slow_leader", "equivocate", "censor"] {
-        verify_attack(kind);
-    }
+fn stalling_members_keep_no_sliced_batch_past_the_deadline() {
+    let (scenario, cases) =
+        (Scenario::parse(LOADED).unwrap(), vec![(FaultKind::Stall, MemberSet(0b1010))]);
+    assert!(run_attacks(&scenario, build_specification(), cases, 1));
 }
 
 #[test]
 fn false_timeouts_cause_no_view_change() {
-    assert_eq!(verify_attack("false_timeout").measurements.max_view_changes_per_group, 0);
+    let fault = format_fault("false_timeout", "[0, 3]", "at_seconds = 0");
+    let report = verify_scenario(&fault, build_specification());
+    assert_eq!(report.measurements.max_view_changes_per_group, 0);
 }
 
 #[test]
@@ -43,5 +61,38 @@ fn rolling_crashes_keep_no_tip_past_the_deadline() {
         let timing = format!("at_seconds = {:.1}\nduration_seconds = 3", 4.3 * round as f64);
         format_fault(["pause", "kill"][round % 2], "['random']", &timing)
     });
-    verify_scenario(&format!("traffic.rate = [[0, 200]]\n{}", String::from_iter(faults)));
+    verify_scenario(&String::from_iter(faults), build_specification());
+}
+
+#[test]
+fn each_slower_component_delays_tips_and_equal_hardware_replays_exactly() {
+    let (default, mbit) = (build_specification(), 20.try_into().unwrap());
+    let measure =
+        |specification| verify_scenario(SMALL_CASCADE, specification).delivery_seconds.max;
+    let default_seconds = measure(default);
+    assert_eq!(measure(default), default_seconds);
+    for slower in [
+        Specification { cores: 0.15, ..default },
+        Specification { bandwidth_mbit: mbit, ..default },
+        Specification { path_mbit: mbit, ..default },
+    ] {
+        let seconds = measure(slower);
+        assert!(
+            seconds > default_seconds + 0.5,
+            "{slower:?}: {seconds} s, not {default_seconds} s"
+        );
+    }
+}
+
+#[test]
+fn search_writes_a_slower_scenario_that_replays() {
+    let (base, specification) = (parse_scenario(SMALL_CASCADE), build_specification());
+    let output = tempfile::NamedTempFile::new().unwrap();
+    let seconds = search_attacks(&base, specification, 1, 4, output.path()).unwrap();
+    let worst = Scenario::load(output.path()).unwrap();
+    assert_eq!(
+        run_scenario(&worst, specification, None, false).unwrap().delivery_seconds.max,
+        seconds
+    );
+    assert!(seconds > verify_scenario(SMALL_CASCADE, specification).delivery_seconds.max);
 }

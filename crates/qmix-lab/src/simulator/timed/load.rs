@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
+use qmix_client::source::Timing;
 use qmix_protocol::Time;
 use qmix_protocol::api::{LaneReceipt, Response, SubmitResponse};
 use qmix_protocol::driver::RequestId;
@@ -18,10 +19,7 @@ use crate::simulator::sources::{Sources, build_tip_id};
 use crate::simulator::world::World;
 use crate::workload::Workload;
 
-/// A source turns to another gateway after this long without an answer to its health check.
-const HEALTH_HEDGE_DELAY: Duration = Duration::from_millis(1500);
-/// The same for its packet.
-const POST_HEDGE_DELAY: Duration = Duration::from_secs(4);
+const TIMING: Timing = Timing::DIRECT;
 /// The pause before each attempt after the first f+1.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The link delays of a health check: TCP and TLS.
@@ -34,7 +32,7 @@ struct Submission {
     gateway: NodeIndex,
     next_attempt: Time,
     attempt_count: usize,
-    is_posted: bool,
+    first_post_time: Option<Time>,
     last_failure: String,
     /// A packet that was confirmed by inclusion queries has no lane receipt.
     receipt: Option<(Time, Option<LaneReceipt>)>,
@@ -93,10 +91,11 @@ impl<'a> Load<'a> {
     /// Returns false if the source gives up.
     fn try_gateway(&mut self, world: &mut World, faults: &Faults, index: usize) -> bool {
         let (Scenario { topology, traffic, .. }, now) = (self.scenario, world.now);
-        let elapsed = now.since(self.get_start_time(index).expect("the source has started"));
+        let start_time = self.get_start_time(index).expect("the source has started");
         let submission = &mut self.submissions[index];
-        if elapsed.as_secs_f64() > traffic.timeout_seconds
-            || !submission.is_posted && submission.attempt_count > topology.fault_count()
+        if now.since(start_time).as_secs_f64() > traffic.timeout_seconds
+            || submission.first_post_time.is_none()
+                && submission.attempt_count > topology.fault_count()
         {
             return false;
         }
@@ -113,16 +112,23 @@ impl<'a> Load<'a> {
             None => submission.last_failure = "the gateway is down".into(),
             _ if is_unresponsive => {
                 submission.last_failure = "the gateway does not answer".into();
-                submission.next_attempt = now + HEALTH_HEDGE_DELAY;
+                submission.next_attempt = now + TIMING.health_hedge_delay;
             }
-            Some(Some(refusal)) if !submission.is_posted => {
+            Some(Some(refusal)) if submission.first_post_time.is_none() => {
                 submission.last_failure = refusal.reason.to_string()
             }
             Some(_) => {
                 self.sources.post_packet(world, index, gateway);
                 world.hardware.iter_mut().for_each(|hardware| hardware.count_submission(gateway));
                 submission.last_failure = "the packet got no receipt".into();
-                (submission.is_posted, submission.next_attempt) = (true, now + POST_HEDGE_DELAY);
+                // As the client does, it divides its budget among the first f+1 gateways.
+                let first_post_time = *submission.first_post_time.get_or_insert(now);
+                let budget_time = (start_time + TIMING.hedge_budget)
+                    .max(first_post_time + TIMING.post_hedge_delay / 2);
+                let hedge_count =
+                    (topology.fault_count() + 1).saturating_sub(submission.attempt_count);
+                let delay = budget_time.since(now).checked_div(hedge_count as u32);
+                submission.next_attempt = now + delay.unwrap_or(TIMING.post_hedge_delay);
             }
         }
         true
