@@ -37,7 +37,7 @@ fn format_fault(kind: &str, members: &str, timing: &str) -> String {
 #[test]
 fn no_pair_and_no_attack_keeps_a_quiet_batch_past_the_deadline() {
     let scenario = Scenario::parse(QUIET).unwrap();
-    let cases = ATTACK_KINDS.into_iter().rev().cycle().zip(iter_faulty_sets(&scenario)).collect();
+    let cases = ATTACK_KINDS.into_iter().cycle().zip(iter_faulty_sets(&scenario)).collect();
     assert!(run_attacks(&scenario, build_specification(), cases, rayon::current_num_threads()));
 }
 

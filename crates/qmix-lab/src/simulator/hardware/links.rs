@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qmix_protocol::Message;
-use qmix_protocol::transfer::ObjectId;
+use qmix_protocol::transfer::{self, ObjectId};
 
 use crate::simulator::node::NodeIndex;
 
@@ -22,28 +22,53 @@ pub struct Links {
     path_bytes_per_tick: f64,
     queues: BTreeMap<Path, Queue>,
     message_count: u64,
+    /// The bytes that a cancellation has left unsent, for each shard that was ever queued.
+    unsent_bytes: BTreeMap<(Path, ObjectId, u32), f64>,
+}
+
+fn get_shard_key(path: Path, message: &Message) -> Option<(Path, ObjectId, u32)> {
+    let &Message::Transfer(transfer::Message::Shard { object, index, .. }) = message else {
+        return None;
+    };
+    Some((path, object, index))
 }
 
 impl Links {
     pub fn new(node_count: usize, machine_bytes_per_tick: f64, path_bytes_per_tick: f64) -> Self {
-        let queues = BTreeMap::new();
-        Self { node_count, machine_bytes_per_tick, path_bytes_per_tick, queues, message_count: 0 }
+        let (queues, message_count, unsent_bytes) = Default::default();
+        Self {
+            node_count,
+            machine_bytes_per_tick,
+            path_bytes_per_tick,
+            queues,
+            message_count,
+            unsent_bytes,
+        }
     }
 
-    pub fn queue_message(&mut self, path: Path, byte_count: f64, message: Message) {
+    /// A shard stands for `scale` real ones, of which a repeated request skips those that have arrived.
+    /// So a shard that is queued again resumes.
+    pub fn queue_message(&mut self, path: Path, length: f64, scale: f64, message: Message) {
+        let unsent_bytes =
+            get_shard_key(path, &message).and_then(|key| self.unsent_bytes.insert(key, 0.0));
+        let byte_count = unsent_bytes.map_or(length * scale, |byte_count| byte_count.max(length));
         self.message_count += 1;
         let key = (message.get_shard_object(), self.message_count);
         self.queues.entry(path).or_default().insert(key, (byte_count, message));
     }
 
     pub fn cancel_shards(&mut self, path: Path, object: ObjectId) {
-        if let Some(queue) = self.queues.get_mut(&path) {
-            queue.retain(|key, _| key.0 != Some(object));
+        let Some(queue) = self.queues.get_mut(&path) else { return };
+        let keys = (Some(object), 0)..=(Some(object), u64::MAX);
+        for (_, (byte_count, message)) in queue.extract_if(keys, |_, _| true) {
+            self.unsent_bytes.extend(get_shard_key(path, &message).map(|key| (key, byte_count)));
         }
     }
 
-    pub fn clear_sender(&mut self, node: NodeIndex) {
+    /// Drops what `node` has queued, and forgets what it has received.
+    pub fn clear_node(&mut self, node: NodeIndex) {
         self.queues.retain(|&(from, _), _| from != node);
+        self.unsent_bytes.retain(|&((_, to), ..), _| to != node);
     }
 
     /// Returns the messages whose last byte has left. `count_bytes` sees all bytes that were sent.
@@ -93,7 +118,7 @@ impl Links {
 #[cfg(test)]
 mod tests {
     use qmix_protocol::BatchNumber;
-    use qmix_protocol::transfer::{self, Part};
+    use qmix_protocol::transfer::Part;
 
     use super::*;
 
@@ -110,7 +135,7 @@ mod tests {
                 index: 0,
                 bytes: "".into(),
             };
-            links.queue_message((0, to), 600.0, shard.into());
+            links.queue_message((0, to), 60.0, 10.0, shard.into());
         }
         links.cancel_shards((0, 1), build_object(2));
         let mut completions = Vec::new();

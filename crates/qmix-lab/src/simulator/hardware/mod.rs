@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use qmix_protocol::Message;
 use qmix_protocol::driver::{Job, Work};
+use qmix_relay::capacity::PacketCosts;
 
 use super::node::NodeIndex;
 use links::{Links, Path};
@@ -16,10 +17,10 @@ use processor::Processor;
 pub const TICK_INTERVAL: Duration = Duration::from_millis(2);
 
 // The costs are those of a Zen 5 core with AVX-512 IFMA.
-const PEEL_SECONDS_PER_PACKET: f64 = 12e-6;
+pub const PACKET_COSTS: PacketCosts = PacketCosts { peel_seconds: 12e-6, hash_seconds: 1e-6 };
 const WRAP_SECONDS_PER_PACKET: f64 = 600e-6;
 const JOB_SECONDS_PER_BYTE: f64 = 1.5e-9;
-/// TCP and TLS, at each end.
+/// The encrypted transport, at each end.
 const TRANSPORT_SECONDS_PER_BYTE: f64 = 0.8e-9;
 /// A source's TLS handshake and requests.
 const SUBMISSION_SECONDS: f64 = 300e-6;
@@ -46,16 +47,6 @@ pub struct Specification {
 impl Default for Specification {
     fn default() -> Self {
         clap::Parser::parse_from([""])
-    }
-}
-
-impl Specification {
-    /// Returns the simulated packets per second that an entry member of a full cascade carries.
-    pub(super) fn estimate_capacity(&self, bandwidth_mbit: NonZeroU32) -> u32 {
-        let (egress_bytes, cpu_seconds) = (25_700.0, 300e-6);
-        let link_capacity = f64::from(bandwidth_mbit.get()) * 1e6 / 8.0 / egress_bytes;
-        (link_capacity.min(self.cores.ceil() / cpu_seconds) / f64::from(self.scale.get())).round()
-            as u32
     }
 }
 
@@ -95,7 +86,7 @@ impl Hardware {
     }
 
     pub fn queue_bulk_message(&mut self, path: Path, message: Message) {
-        self.links.queue_message(path, get_encoded_length(&message) * self.scale, message);
+        self.links.queue_message(path, get_encoded_length(&message), self.scale, message);
     }
 
     /// A control message does not grow with the batch, and overtakes the bulk queue.
@@ -109,7 +100,7 @@ impl Hardware {
 
     pub fn queue_job(&mut self, node: NodeIndex, job: Job) {
         let Work { peeled_packet_count, wrapped_packet_count, byte_count } = job.work;
-        let seconds = peeled_packet_count as f64 * PEEL_SECONDS_PER_PACKET
+        let seconds = peeled_packet_count as f64 * PACKET_COSTS.peel_seconds
             + wrapped_packet_count as f64 * WRAP_SECONDS_PER_PACKET
             + byte_count as f64 * JOB_SECONDS_PER_BYTE;
         self.processors[node].queue_job(job, seconds * self.scale);
@@ -122,7 +113,7 @@ impl Hardware {
     /// Drops the jobs and the queued messages of a node that has lost power.
     pub fn clear_node(&mut self, node: NodeIndex) {
         self.processors[node].clear_jobs();
-        self.links.clear_sender(node);
+        self.links.clear_node(node);
     }
 
     pub fn advance_tick(&mut self) -> Completions {

@@ -121,14 +121,14 @@ impl<'a> Load<'a> {
                 self.sources.post_packet(world, index, gateway);
                 world.hardware.iter_mut().for_each(|hardware| hardware.count_submission(gateway));
                 submission.last_failure = "the packet got no receipt".into();
-                // As the client does, it divides its budget among the first f+1 gateways.
+                // The client has posted to f+1 gateways when its budget ends.
                 let first_post_time = *submission.first_post_time.get_or_insert(now);
                 let budget_time = (start_time + TIMING.hedge_budget)
                     .max(first_post_time + TIMING.post_hedge_delay / 2);
-                let hedge_count =
-                    (topology.fault_count() + 1).saturating_sub(submission.attempt_count);
-                let delay = budget_time.since(now).checked_div(hedge_count as u32);
-                submission.next_attempt = now + delay.unwrap_or(TIMING.post_hedge_delay);
+                submission.next_attempt = now + TIMING.post_hedge_delay;
+                if submission.attempt_count <= topology.fault_count() {
+                    submission.next_attempt = submission.next_attempt.min(budget_time);
+                }
             }
         }
         true

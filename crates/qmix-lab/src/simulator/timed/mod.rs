@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use qmix::devnet::RelayId;
+use qmix_crypto::LayerLayout;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::driver::Event;
 use qmix_protocol::{Action, Peer, Time};
+use qmix_relay::capacity::Workload;
 use rand::{Rng, SeedableRng};
 
 use super::Random;
-use super::hardware::Specification;
+use super::hardware::{PACKET_COSTS, Specification};
 use super::node::NodeIndex;
 use super::plan::{MAX_MEMBER_COUNT, Plan};
 use super::world::World;
@@ -81,7 +83,13 @@ fn build_world(
         specification.cores = (core_count.get() as f64 / member_count as f64).min(1.0);
     }
     let scale = specification.scale.get();
-    let capacity = specification.estimate_capacity(network.get_declared_bandwidth_mbit());
+    let layout = LayerLayout::new(topology.fault_count())?;
+    let (declared_mbit, thread_count) =
+        (network.get_declared_bandwidth_mbit(), specification.cores.ceil() as usize);
+    let compute_capacity = |group| {
+        let workload = Workload::new(layout, group, group_count);
+        (workload.compute_capacity(PACKET_COSTS, declared_mbit, thread_count) + scale / 2) / scale
+    };
     let [min_delay, max_delay] = network.delay_ms.map(|delay| Duration::from_millis(delay.into()));
     let plan = Plan {
         member_count,
@@ -90,7 +98,7 @@ fn build_world(
         poll_interval: Duration::from_millis(2),
         max_link_delay: max_delay,
         hardware: Some(specification),
-        declared_capacities: vec![capacity; group_count],
+        declared_capacities: (0..group_count).map(compute_capacity).collect(),
         ..Plan::default()
     };
     let mut world = World::new(plan, Random::seed_from_u64(scenario.seed), is_tracing);
