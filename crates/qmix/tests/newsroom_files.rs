@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use qmix_client::newsroom::{
-    Inbox, KeyFormatError, NewsroomError, NewsroomKey, NewsroomPublicKey, StoredTip,
+    Inbox, KeyFormatError, NewsroomError, NewsroomKey, NewsroomPublicKey, Passphrase, StoredTip,
+    TipFilter,
 };
 use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
@@ -319,4 +320,76 @@ fn added_key_keeps_the_earlier_one_in_the_file_and_in_backups() {
     workspace.run_successfully("backup --key key --store inbox --output backup");
     workspace.run_successfully("restore --input backup --key new-key --store new-inbox");
     assert_eq!(read_file("new-key"), read_file("key"));
+}
+
+#[test]
+fn passphrase_protects_the_key_the_inbox_and_backups() {
+    let workspace = Workspace::new(&[b"confidential".as_slice(); 200]);
+    let read_file = |name| fs::read(workspace.get_path(name)).unwrap();
+    let seed = hex::decode(&read_file("key")[24..88]).unwrap();
+    let passphrases = [
+        ("old", "café horse battery"),
+        ("saved", "\u{feff}cafe\u{301} horse battery\r\n"),
+        ("new", "another passphrase"),
+        ("short", "secret"),
+    ];
+    passphrases.iter().for_each(|(name, text)| fs::write(workspace.get_path(name), text).unwrap());
+    let set_passphrase = "set-passphrase --key key --store inbox --new-passphrase-file";
+    let inbox = Inbox::open(&workspace.get_path("inbox")).unwrap();
+    inbox.delete_tips(&[1]).unwrap();
+    assert_exit_code(&workspace.run_command(&format!("{set_passphrase} old")), 1, "stop it first");
+    drop(inbox);
+    let listing = workspace.run_successfully("list --store inbox");
+    workspace.run_successfully(&format!("{set_passphrase} old"));
+    workspace.run_successfully(&format!("{set_passphrase} new --passphrase-file saved"));
+
+    let run_unlocked = |line| workspace.run_successfully(&format!("{line} --passphrase-file new"));
+    let token = run_unlocked("add-key --key key");
+    run_unlocked("backup --key key --store inbox --output backup");
+    let restore = "restore --input backup --key new-key --store new-inbox";
+    run_unlocked(restore);
+    assert_eq!(run_unlocked("list --store new-inbox"), listing);
+    assert_eq!(run_unlocked("public-key --key new-key"), token);
+    assert!(!workspace.does_any_file_contain("confidential"));
+    assert!(!workspace.does_any_file_contain(&hex::encode(&seed)));
+    assert!(!workspace.does_any_file_contain(&"A".repeat(16)), "the identifier of tip 65");
+    assert!(!read_file("backup").windows(32).any(|window| window == seed));
+    for line in ["list --store new-inbox", "public-key --key new-key", restore] {
+        for (option, message) in [
+            ("", "needs a passphrase"),
+            (" --passphrase-file old", "is wrong"),
+            (" --passphrase-file short", "at least 12"),
+        ] {
+            assert_exit_code(&workspace.run_command(&format!("{line}{option}")), 2, message);
+        }
+    }
+
+    let passphrase = Passphrase::new("another passphrase");
+    let inbox = Inbox::unlock(&workspace.get_path("inbox"), Some(&passphrase)).unwrap();
+    let tips = build_tips(&[b"confidential", b"confidential", b"Later"]);
+    assert_eq!(inbox.store_tips(CascadeId(2), BatchNumber(8), &tips).unwrap(), 1);
+    assert_eq!(
+        inbox.find_tips(&TipFilter { text: "later".into(), is_unread_only: true }).unwrap(),
+        [201]
+    );
+    assert!(!workspace.does_any_file_contain("Later"));
+}
+
+/// Deletions and updates make SQLite move the remaining rows between pages.
+#[test]
+fn deleting_many_tips_leaves_no_copy_of_a_moved_row() {
+    let workspace = Workspace::new(&[]);
+    let inbox = Inbox::open(&workspace.get_path("inbox")).unwrap();
+    let build_tip = |sequence: usize| {
+        let word = if sequence.is_multiple_of(5) { "unremarkable" } else { "confidential" };
+        (TipId(rand::random()), word.repeat(1 + sequence * 37 % 90).into())
+    };
+    inbox
+        .store_tips(CascadeId(0), BatchNumber(1), &Vec::from_iter((1..=3000).map(build_tip)))
+        .unwrap();
+    for first_sequence in [2, 4, 1, 3] {
+        inbox.delete_tips(&Vec::from_iter((first_sequence..=3000).step_by(5))).unwrap();
+    }
+    assert_eq!(inbox.count_tips().unwrap().total, 600);
+    assert!(!workspace.does_any_file_contain("confidential"));
 }

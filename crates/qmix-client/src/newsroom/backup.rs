@@ -7,17 +7,18 @@ use rusqlite::{Connection, OpenFlags};
 use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
+use super::inbox::encryption::unlock_cipher;
 use super::inbox::schema::{APPLICATION_ID, FORMAT_VERSION, read_format};
-use super::{Inbox, KeyRing, NewsroomError, NewsroomKey, drain_spool};
+use super::{Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase, drain_spool};
 use crate::files::{FileError, create_secret_file, persist_new_file};
 
 /// "qmxb".
 const BACKUP_APPLICATION_ID: i32 = 0x716d_7862;
 const STEP_PAGE_COUNT: i32 = 4096;
 
-/// Writes `keys` and a consistent copy of `inbox` to the new file `path`, unencrypted and readable by
-/// its owner only. Other processes may keep using the inbox. `report_progress` gets the fraction
-/// that is done.
+/// Writes `keys` and a consistent copy of `inbox` to the new file `path`, readable by its owner only.
+/// It has the inbox's passphrase, if any. Other processes may keep using the inbox. `report_progress`
+/// gets the fraction that is done.
 pub fn write_backup(
     keys: impl Into<KeyRing>,
     inbox: &Inbox,
@@ -34,7 +35,10 @@ pub fn write_backup(
         copy.execute("CREATE TABLE secret_key (seed BLOB NOT NULL)", [])?;
         // SQLite has no checksums, and any 32 bytes are a key, so each seed is stored twice.
         let sql = "INSERT INTO secret_key VALUES (?1), (?1)";
-        keys.0.iter().try_for_each(|key| copy.execute(sql, [key.expose_seed()]).map(drop))
+        keys.keys.iter().map(NewsroomKey::expose_seed).try_for_each(|seed| {
+            let ciphertext = inbox.cipher.as_ref().map(|cipher| cipher.encrypt(seed));
+            copy.execute(sql, [ciphertext.as_deref().unwrap_or(seed)]).map(drop)
+        })
     };
     inbox.run(|source| Ok(write_copy(source)))?.map_err(NewsroomError::for_database(path))?;
     inbox.truncate_log()?;
@@ -49,6 +53,17 @@ pub fn restore_backup(
     inbox_path: &Path,
     report_progress: impl FnMut(f64),
 ) -> Result<Inbox, NewsroomError> {
+    restore_encrypted_backup(path, key_path, inbox_path, None, report_progress)
+}
+
+/// Like [`restore_backup`], for a backup that may have a passphrase. The new files then have it too.
+pub fn restore_encrypted_backup(
+    path: &Path,
+    key_path: &Path,
+    inbox_path: &Path,
+    passphrase: Option<&Passphrase>,
+    report_progress: impl FnMut(f64),
+) -> Result<Inbox, NewsroomError> {
     // SQLite would apply the log of an earlier inbox to the restored one.
     let log_path = PathBuf::from(format!("{}-wal", inbox_path.display()));
     if log_path.exists() && !inbox_path.exists() {
@@ -58,11 +73,11 @@ pub fn restore_backup(
     let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
     let mut backup = Connection::open_with_flags(absolute_path, OpenFlags::SQLITE_OPEN_READ_ONLY)
         .map_err(&to_error)?;
-    let keys = read_keys(&backup, path)?;
+    let keys = read_keys(&backup, path, passphrase)?;
     let has_key_file = key_path.exists();
     if has_key_file {
-        let existing_keys = KeyRing::load(key_path)?;
-        if !keys.0.iter().all(|key| existing_keys.contains_key(key)) {
+        let existing_keys = KeyRing::load(key_path, passphrase)?;
+        if !keys.keys.iter().all(|key| existing_keys.contains_key(key)) {
             return Err(FileError::Exists { path: key_path.into() }.into());
         }
     }
@@ -80,28 +95,40 @@ pub fn restore_backup(
         keys.save(key_path)?;
     }
     persist_new_file(file, inbox_path)?;
-    Inbox::open_existing(inbox_path)
+    Inbox::unlock(inbox_path, passphrase)
 }
 
-fn read_keys(backup: &Connection, path: &Path) -> Result<KeyRing, NewsroomError> {
+fn read_keys(
+    backup: &Connection,
+    path: &Path,
+    passphrase: Option<&Passphrase>,
+) -> Result<KeyRing, NewsroomError> {
     let to_error = NewsroomError::for_database(path);
-    match read_format(backup).map_err(&to_error)? {
-        (BACKUP_APPLICATION_ID, 1..=FORMAT_VERSION) => {}
+    let cipher = match read_format(backup).map_err(&to_error)? {
+        (BACKUP_APPLICATION_ID, 1 | 2) => None,
+        (BACKUP_APPLICATION_ID, FORMAT_VERSION) => unlock_cipher(backup, path, passphrase)?,
         (BACKUP_APPLICATION_ID, version) => {
             let (path, expected) = (path.into(), FORMAT_VERSION);
             return Err(NewsroomError::FormatVersion { path, version, expected });
         }
         _ => return Err(FileError::invalid(path, "the file is not a newsroom backup").into()),
-    }
-    let read_seeds = || -> rusqlite::Result<Vec<Zeroizing<[u8; 32]>>> {
+    };
+    let read_rows = || -> rusqlite::Result<Vec<Zeroizing<Vec<u8>>>> {
         let mut query = backup.prepare("SELECT seed FROM secret_key ORDER BY rowid")?;
         query.query_map([], |row| row.get(0).map(Zeroizing::new))?.collect()
     };
-    let seeds = read_seeds().map_err(to_error)?;
-    if seeds.is_empty() || seeds.chunks(2).any(|copies| copies.first() != copies.last()) {
-        return Err(FileError::invalid(path, "a key in the backup is damaged").into());
-    }
-    Ok(KeyRing(seeds.iter().step_by(2).map(|seed| NewsroomKey::from_seed(**seed)).collect()))
+    let decode_key = |copies: &[Zeroizing<Vec<u8>>]| {
+        let bytes = copies.last().filter(|&last| *last == copies[0])?;
+        let seed = match &cipher {
+            Some(cipher) => cipher.decrypt(bytes)?.into(),
+            None => bytes.clone(),
+        };
+        seed[..].try_into().ok().map(NewsroomKey::from_seed)
+    };
+    let keys: Option<Vec<_>> = read_rows().map_err(to_error)?.chunks(2).map(decode_key).collect();
+    let keys = (keys.filter(|keys| !keys.is_empty()))
+        .ok_or_else(|| FileError::invalid(path, "a key in the backup is damaged"))?;
+    Ok(KeyRing { keys, passphrase: cipher.and(passphrase.cloned()) })
 }
 
 /// Copies one snapshot of `source` into `file`, and returns a connection to the copy.

@@ -5,14 +5,19 @@ use std::path::Path;
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 use zeroize::Zeroizing;
 
-use super::{NewsroomError, NewsroomKey};
+use super::{NewsroomError, NewsroomKey, Passphrase};
 use crate::files::{read_bytes, replace_secret_file, write_secret_file};
 
+const ENCRYPTED_PREFIX: &str = "qmix-newsroom-encrypted-v1-";
 const MAX_KEY_FILE_BYTES: usize = 1 << 20;
 
 /// The content of a key file: at least one key, newest first, each on one line.
 #[derive(Clone, Debug)]
-pub struct KeyRing(pub(super) Vec<NewsroomKey>);
+pub struct KeyRing {
+    pub(super) keys: Vec<NewsroomKey>,
+    /// Encrypts the file.
+    pub passphrase: Option<Passphrase>,
+}
 
 /// A difference between a [`KeyRing`] and the directory that the newsroom must know about.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,20 +41,33 @@ pub enum KeyProblem {
 
 impl From<&NewsroomKey> for KeyRing {
     fn from(key: &NewsroomKey) -> Self {
-        Self(vec![key.clone()])
+        Self { keys: vec![key.clone()], passphrase: None }
     }
 }
 
 impl KeyRing {
-    pub fn load(path: &Path) -> Result<Self, NewsroomError> {
+    /// Ignores `passphrase` for a file that is not encrypted.
+    pub fn load(path: &Path, passphrase: Option<&Passphrase>) -> Result<Self, NewsroomError> {
         let bytes = Zeroizing::new(read_bytes(path, MAX_KEY_FILE_BYTES)?);
         let text = Zeroizing::new(encoding_rs::UTF_8.decode(&bytes).0.into_owned());
+        let Some(digits) = text.trim().strip_prefix(ENCRYPTED_PREFIX) else {
+            return Self::parse_tokens(&text, path);
+        };
+        let passphrase =
+            passphrase.ok_or_else(|| NewsroomError::PassphraseRequired { path: path.into() })?;
+        let plaintext = (hex::decode(digits).ok().and_then(|bytes| passphrase.decrypt(&bytes)))
+            .ok_or_else(|| NewsroomError::WrongPassphrase { path: path.into() })?;
+        let ring = Self::parse_tokens(&String::from_utf8_lossy(&plaintext), path)?;
+        Ok(Self { passphrase: Some(passphrase.clone()), ..ring })
+    }
+
+    fn parse_tokens(text: &str, path: &Path) -> Result<Self, NewsroomError> {
         let parse_key = |token| {
             NewsroomKey::parse_token(token)
                 .map_err(|cause| NewsroomError::InvalidKeyFile { path: path.into(), cause })
         };
         let mut tokens = text.split_whitespace().rev();
-        let mut ring = Self(vec![parse_key(tokens.next().unwrap_or_default())?]);
+        let mut ring = Self::from(&parse_key(tokens.next().unwrap_or_default())?);
         for token in tokens {
             ring.add_key(parse_key(token)?);
         }
@@ -68,22 +86,25 @@ impl KeyRing {
     }
 
     fn encode(&self) -> Zeroizing<String> {
-        let tokens: Vec<_> = self.0.iter().map(NewsroomKey::expose_token).collect();
-        Zeroizing::new(Vec::from_iter(tokens.iter().flat_map(|token| [token, "\n"])).concat())
+        let tokens: Vec<_> = self.keys.iter().map(NewsroomKey::expose_token).collect();
+        let lines = Vec::from_iter(tokens.iter().flat_map(|token| [token, "\n"]));
+        let text = Zeroizing::new(lines.concat());
+        let Some(passphrase) = &self.passphrase else { return text };
+        format!("{ENCRYPTED_PREFIX}{}\n", hex::encode(passphrase.encrypt(text.as_bytes()))).into()
     }
 
     /// Makes `key` the newest key.
     pub fn add_key(&mut self, key: NewsroomKey) {
-        self.0.retain(|other| other.get_public() != key.get_public());
-        self.0.insert(0, key);
+        self.keys.retain(|other| other.get_public() != key.get_public());
+        self.keys.insert(0, key);
     }
 
     pub fn get_newest_key(&self) -> &NewsroomKey {
-        &self.0[0]
+        &self.keys[0]
     }
 
     pub(super) fn contains_key(&self, key: &NewsroomKey) -> bool {
-        self.0.iter().any(|other| other.get_public() == key.get_public())
+        self.keys.iter().any(|other| other.get_public() == key.get_public())
     }
 
     /// Returns each entry of `directory` whose tips a key opens, with that key. Fails if there is none.
@@ -91,7 +112,7 @@ impl KeyRing {
         &self,
         directory: &'a Directory,
     ) -> Result<Vec<(&'a Mailbox, &NewsroomKey)>, NewsroomError> {
-        let pairs = self.0.iter().filter_map(|key| Some((find_entry(directory, key)?, key)));
+        let pairs = self.keys.iter().filter_map(|key| Some((find_entry(directory, key)?, key)));
         let pairs: Vec<_> = pairs.collect();
         if pairs.is_empty() {
             find_mailbox(directory, self.get_newest_key())?;
@@ -101,7 +122,7 @@ impl KeyRing {
 
     pub fn list_problems(&self, directory: &Directory) -> Vec<KeyProblem> {
         let mut problems: Vec<_> =
-            self.0.iter().filter_map(|key| find_mismatch(directory, key)).collect();
+            self.keys.iter().filter_map(|key| find_mismatch(directory, key)).collect();
         if find_entry(directory, self.get_newest_key()).is_none() {
             problems.push(KeyProblem::Unlisted);
         }

@@ -49,6 +49,7 @@ mod key;
 mod key_ring;
 mod network;
 mod outages;
+mod passphrase;
 mod position;
 mod query;
 mod ring_follower;
@@ -65,13 +66,14 @@ use std::path::{Path, PathBuf};
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::{BatchNumber, CascadeId};
 
-pub use backup::{restore_backup, write_backup};
+pub use backup::{restore_backup, restore_encrypted_backup, write_backup};
 pub use follower::{CascadeProgress, Follower, FollowerMonitor};
 pub use inbox::{Inbox, Notice, StoredTip, TipCounts, TipFilter};
 pub use key::{KeyFormatError, NewsroomKey, NewsroomPublicKey};
 pub use key_ring::{KeyProblem, KeyRing, find_mailbox};
 pub use network::ExitNetwork;
 pub use outages::Outages;
+pub use passphrase::Passphrase;
 pub use query::SearchQuery;
 pub use ring_follower::{RingFollower, RingMonitor, RingProgress};
 pub use spool::drain_spool;
@@ -89,6 +91,12 @@ pub enum NewsroomError {
     Access { path: PathBuf, cause: io::Error },
     #[error("{path} is not a newsroom's secret key: {cause}")]
     InvalidKeyFile { path: PathBuf, cause: KeyFormatError },
+    #[error("{path} needs a passphrase")]
+    PassphraseRequired { path: PathBuf },
+    #[error("the passphrase of {path} is wrong, or the file is damaged")]
+    WrongPassphrase { path: PathBuf },
+    #[error("another process has {path} open; stop it first")]
+    InUse { path: PathBuf },
     #[error("directory version {directory_version} lists no mailbox with this key")]
     UnknownMailbox { directory_version: u64 },
     #[error(transparent)]

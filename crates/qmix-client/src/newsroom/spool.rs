@@ -27,7 +27,7 @@ const TEMPORARY_PREFIX: &str = ".tmp";
 pub fn drain_spool(keys: impl Into<KeyRing>, inbox: &Inbox) -> Result<(), NewsroomError> {
     let bound_keys = inbox.list_keys()?;
     let (mut is_owner, mut result) = (bound_keys.is_empty(), Ok(()));
-    for key in keys.into().0.iter().rev() {
+    for key in keys.into().keys.iter().rev() {
         for bound in
             bound_keys.iter().filter(|item| item.sealing_key == key.get_public().sealing_key)
         {

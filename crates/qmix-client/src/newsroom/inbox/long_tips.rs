@@ -33,7 +33,8 @@ impl Inbox {
         {
             return Ok(false);
         }
-        let long_tip_id = hash_value("qmix/long-tip", &(tip_id, part.count, part.reply_key)).0;
+        let long_tip_id = hash_value("qmix/long-tip", &(tip_id, part.count, part.reply_key));
+        let long_tip_id = self.blind_digest(long_tip_id);
         let earlier_parts = self.take_parts(transaction, long_tip_id, part)?;
         let mut parts = earlier_parts.unwrap_or_else(|| vec![None; part.count.into()]);
         parts[usize::from(part.index)] = Some(body.into());

@@ -1,6 +1,7 @@
 //! A newsroom's tips and cursors, in one SQLite database.
 
 mod cursors;
+pub(super) mod encryption;
 mod keys;
 mod long_tips;
 mod notices;
@@ -17,7 +18,8 @@ use std::time::Duration;
 
 use rusqlite::{Connection, TransactionBehavior};
 
-use super::NewsroomError;
+use super::passphrase::Cipher;
+use super::{NewsroomError, Passphrase};
 pub(super) use cursors::Cursors;
 pub use notices::Notice;
 use schema::{APPLICATION_ID, FORMAT_VERSION, migrate_database, read_format};
@@ -40,6 +42,7 @@ pub struct Inbox {
     absolute_path: Option<Arc<Path>>,
     /// The key whose cursors this handle uses.
     key_id: i64,
+    pub(super) cipher: Option<Arc<Cipher>>,
     search_cache: Arc<SearchCache>,
     pub(super) max_available_bytes: u64,
 }
@@ -57,10 +60,21 @@ impl Inbox {
 
     /// Like [`Inbox::open`], but fails if `path` does not exist.
     pub fn open_existing(path: &Path) -> Result<Self, NewsroomError> {
+        Self::unlock(path, None)
+    }
+
+    /// Like [`Inbox::open_existing`], for an inbox that may have a passphrase.
+    pub fn unlock(path: &Path, passphrase: Option<&Passphrase>) -> Result<Self, NewsroomError> {
         // SQLite would read a relative path that starts with `file:` as a URI.
         let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
         let inbox = Self::initialize(Connection::open(&absolute_path), path.into())?;
-        Ok(Self { absolute_path: Some(absolute_path.into()), ..inbox })
+        let cipher = inbox
+            .run(|connection| Ok(encryption::unlock_cipher(connection, path, passphrase)))??;
+        Ok(Self {
+            cipher: cipher.map(Arc::new),
+            absolute_path: Some(absolute_path.into()),
+            ..inbox
+        })
     }
 
     /// Returns an inbox that is lost with the process, for tests and measurements.
@@ -78,6 +92,7 @@ impl Inbox {
             path: path.into(),
             absolute_path: None,
             key_id: FIRST_KEY_ID,
+            cipher: None,
             search_cache: Arc::default(),
             max_available_bytes: u64::MAX,
         };

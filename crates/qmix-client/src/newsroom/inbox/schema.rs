@@ -49,6 +49,8 @@ const VERSION_3_MIGRATION: &str = "
     ALTER TABLE tips ADD part_ranges BLOB;
     CREATE INDEX incomplete_tips ON tips (long_tip_id) WHERE long_tip_id IS NOT NULL;
 
+    CREATE TABLE data_key (ciphertext BLOB NOT NULL);
+
     CREATE TABLE notices (notice_id INTEGER PRIMARY KEY AUTOINCREMENT, content TEXT NOT NULL UNIQUE);
 
     CREATE TABLE print_cursor (sequence INTEGER NOT NULL);

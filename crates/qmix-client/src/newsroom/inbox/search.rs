@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use qmix_crypto::TipId;
 use rayon::prelude::*;
 use rusqlite::{OptionalExtension, Row};
 
@@ -56,11 +57,13 @@ struct Block {
 }
 
 impl Block {
-    fn build(rows: Vec<TipRow>, has_text: bool) -> Self {
+    fn build(inbox: &Inbox, rows: Vec<TipRow>, has_text: bool) -> Self {
         let mut text = Vec::with_capacity(rows.iter().map(|row| row.body.len()).sum());
         let build_entry = |TipRow { sequence, is_read, body }| {
             let start = text.len();
-            text.extend_from_slice(fold_text(&body).as_bytes());
+            if let Some((_, body)) = inbox.decode_columns(TipId([0; 16]), body) {
+                text.extend_from_slice(fold_text(&body).as_bytes());
+            }
             Entry { sequence, is_read, text_range: (start, text.len()) }
         };
         let entries = rows.into_iter().map(build_entry).collect();
@@ -117,7 +120,7 @@ impl Inbox {
         let search_block = |source| {
             let block = match source {
                 BlockSource::Cached(block) => block,
-                BlockSource::Rows(rows) => Arc::new(Block::build(rows, needs_text)),
+                BlockSource::Rows(rows) => Arc::new(Block::build(self, rows, needs_text)),
             };
             (block.find_matches(&query, filter.is_unread_only), block)
         };

@@ -98,6 +98,7 @@ impl Inbox {
         if is_new {
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
             let received_at = now - now % ARRIVAL_RESOLUTION_SECONDS;
+            let (tip_id, body) = self.encode_columns(tip_id, body);
             let sql = "INSERT INTO tips (tip_id, received_at, body) VALUES (?1, ?2, ?3)";
             transaction.prepare_cached(sql)?.execute(params![tip_id.0, received_at, body])?;
         }
@@ -112,7 +113,7 @@ impl Inbox {
     ) -> rusqlite::Result<bool> {
         let mut insert =
             transaction.prepare_cached("INSERT OR IGNORE INTO tip_digests VALUES (?1)")?;
-        Ok(insert.execute([digest.0])? == 1)
+        Ok(insert.execute([self.blind_digest(digest)])? == 1)
     }
 
     /// Returns the first `limit` complete tips whose sequence is above `after`, oldest first.
@@ -139,7 +140,7 @@ impl Inbox {
         // Format version 1 also allows a file without any hash, which cannot be verified.
         let sql = "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)";
         let digest = hash_tip(tip.tip_id, &tip.body);
-        tip.is_damaged |= !transaction.prepare_cached(sql)?.exists([digest.0])?;
+        tip.is_damaged |= !transaction.prepare_cached(sql)?.exists([self.blind_digest(digest)])?;
         Ok(tip)
     }
 
@@ -149,7 +150,7 @@ impl Inbox {
         sequence: u64,
     ) -> rusqlite::Result<Option<StoredTip>> {
         let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence = ?1");
-        let read_row = |row: &Row| self.verify_tip(transaction, read_tip(row, ..)?);
+        let read_row = |row: &Row| self.verify_tip(transaction, read_tip(self, row, ..)?);
         transaction.prepare_cached(&sql)?.query_row([sequence], read_row).optional()
     }
 
@@ -160,8 +161,9 @@ impl Inbox {
         );
         self.run(|connection| {
             let snapshot = connection.transaction()?;
-            let read_row =
-                |row: &Row| self.verify_tip(&snapshot, read_tip(row, after.saturating_add(1)..)?);
+            let read_row = |row: &Row| {
+                self.verify_tip(&snapshot, read_tip(self, row, after.saturating_add(1)..)?)
+            };
             snapshot.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect()
         })
     }
@@ -287,27 +289,34 @@ pub(super) fn read_sequence(
     Ok(sequence)
 }
 
-fn read_tip(row: &Row, queried_sequences: impl RangeBounds<u64>) -> rusqlite::Result<StoredTip> {
+fn read_tip(
+    inbox: &Inbox,
+    row: &Row,
+    queried_sequences: impl RangeBounds<u64>,
+) -> rusqlite::Result<StoredTip> {
     let sequence = read_sequence(row, queried_sequences)?;
     // Damage can change a column's type as well as its value.
     let (tip_id, is_read) = (row.get(1).ok(), row.get(3).ok());
     let received_at = row.get(2).ok().filter(|&seconds: &u64| seconds <= MAX_UNIX_SECONDS);
     let body = row.get_ref(4)?.as_bytes().ok();
+    let stored_id = TipId(tip_id.unwrap_or_default());
+    let (decoded_id, body) =
+        body.and_then(|body| inbox.decode_columns(stored_id, body.into())).unzip();
     let part_ranges = row.get_ref(5)?.as_blob_or_null().ok();
     let missing_part_count =
         part_ranges.and_then(|bytes| bytes.map_or(Some(0), count_missing_parts));
     Ok(StoredTip {
         sequence,
-        tip_id: TipId(tip_id.unwrap_or_default()),
+        tip_id: decoded_id.unwrap_or(stored_id),
         received_at: received_at.unwrap_or_default(),
         is_read: is_read.unwrap_or_default(),
-        body: body.unwrap_or_default().into(),
         missing_part_count: missing_part_count.unwrap_or_default(),
         is_damaged: tip_id
             .and(received_at)
             .and(is_read)
-            .and(body)
+            .and(body.as_ref())
             .and(missing_part_count)
             .is_none(),
+        body: body.unwrap_or_default(),
     })
 }

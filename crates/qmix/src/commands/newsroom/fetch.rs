@@ -13,6 +13,7 @@ use tokio::time::{Instant, interval_at, timeout};
 
 use super::format::{TipFormat, TipWriter, describe_tip_count};
 use super::mailbox::{MailboxArguments, OpenMailbox};
+use super::passphrase::Unlocker;
 use crate::arguments::parse_seconds;
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
@@ -57,9 +58,9 @@ impl Printer {
 }
 
 impl Arguments {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self, unlocker: &mut Unlocker) -> Result<()> {
         let start_time = Instant::now();
-        let mailbox = self.mailbox.open_mailbox().await?;
+        let mailbox = self.mailbox.open_mailbox(unlocker).await?;
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
         let (writer, inbox) = (TipWriter::new(format, io::stdout())?, mailbox.inbox.clone());
         let mut printer = Printer { writer, inbox, tip_count: 0, result: Ok(()) };
@@ -73,8 +74,9 @@ impl Arguments {
             errln!("Fetched {} for {}.", describe_tip_count(printer.tip_count), mailbox.name);
         }
         let notice_result = report_notices(&mailbox.inbox);
+        let progress = download_result?;
         drain_result?;
-        download_result?.complete_retired_keys()?;
+        progress.complete_retired_keys()?;
         key_result.and(printer.result).and(notice_result)
     }
 

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use qmix_client::files::{create_secret_file, persist_new_file};
-use qmix_client::newsroom::{Inbox, TipFilter, restore_backup, write_backup};
+use qmix_client::newsroom::{Inbox, TipFilter, restore_encrypted_backup, write_backup};
 
 use super::format::{TipFormat, describe_tip_count, write_tips};
 use super::keys::KeyArguments;
+use super::passphrase::Unlocker;
 use crate::console::check_output;
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
@@ -24,12 +25,12 @@ pub struct StoreArguments {
 }
 
 impl StoreArguments {
-    fn open_inbox(&self) -> Result<Inbox> {
-        Inbox::open_existing(&self.store).with_exit_status(ExitStatus::BadInput)
+    fn open_inbox(&self, unlocker: &mut Unlocker) -> Result<Inbox> {
+        unlocker.unlock_file(|passphrase| Inbox::unlock(&self.store, passphrase))
     }
 
-    pub fn dismiss_notices(self) -> Result<()> {
-        let inbox = self.open_inbox()?;
+    pub fn dismiss_notices(self, unlocker: &mut Unlocker) -> Result<()> {
+        let inbox = self.open_inbox(unlocker)?;
         for (notice_id, notice) in inbox.list_notices()? {
             inbox.dismiss_notices(notice_id)?;
             errln!("Dismissed: {notice}");
@@ -48,8 +49,8 @@ pub struct ListArguments {
 }
 
 impl ListArguments {
-    pub fn run(self) -> Result<()> {
-        let inbox = self.store.open_inbox()?;
+    pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
+        let inbox = self.store.open_inbox(unlocker)?;
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
         let sequences = inbox.find_tips(&TipFilter::default())?;
         match write_tips(&inbox, sequences, format, io::stdout().lock(), || ()) {
@@ -74,8 +75,8 @@ pub struct ExportArguments {
 }
 
 impl ExportArguments {
-    pub fn run(self) -> Result<()> {
-        let inbox = self.store.open_inbox()?;
+    pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
+        let inbox = self.store.open_inbox(unlocker)?;
         let file = create_secret_file(&self.output).with_exit_status(ExitStatus::BadInput)?;
         let filter = TipFilter { text: self.search.unwrap_or_default(), is_unread_only: false };
         let sequences = inbox.find_tips(&filter)?;
@@ -105,15 +106,16 @@ pub struct BackupArguments {
 }
 
 impl BackupArguments {
-    pub fn run(self) -> Result<()> {
-        let keys = self.key.load_keys()?;
-        let inbox = self.store.open_inbox()?;
+    pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
+        let keys = self.key.load_keys(unlocker)?;
+        let inbox = unlocker.open_inbox_of(&keys, &self.store.store)?;
         write_backup(keys, &inbox, &self.output, build_progress_reporter())
             .with_exit_status(ExitStatus::BadInput)?;
         errln!(
-            "Wrote the secret key and {} to {}. The file is not encrypted.",
+            "Wrote the secret key and {} to {}. The file is {}.",
             describe_tip_count(inbox.count_tips()?.total),
-            self.output.display()
+            self.output.display(),
+            if inbox.has_passphrase() { "encrypted" } else { "not encrypted" }
         );
         Ok(())
     }
@@ -133,9 +135,11 @@ pub struct RestoreArguments {
 }
 
 impl RestoreArguments {
-    pub fn run(self) -> Result<()> {
-        let inbox = restore_backup(&self.input, &self.key, &self.store, build_progress_reporter())
-            .with_exit_status(ExitStatus::BadInput)?;
+    pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
+        let inbox = unlocker.unlock_file(|passphrase| {
+            let Self { input, key, store } = &self;
+            restore_encrypted_backup(input, key, store, passphrase, build_progress_reporter())
+        })?;
         errln!(
             "Restored the secret key to {} and {} to {}.",
             self.key.display(),

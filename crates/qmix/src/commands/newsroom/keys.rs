@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use qmix_client::newsroom::{KeyRing, NewsroomKey};
 
+use super::passphrase::Unlocker;
 use crate::console::write_output;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::{errln, outln};
@@ -17,13 +18,15 @@ pub struct KeyArguments {
 }
 
 impl KeyArguments {
-    pub fn load_keys(&self) -> Result<KeyRing> {
-        KeyRing::load(&self.key).with_exit_status(ExitStatus::BadInput)
+    pub fn load_keys(&self, unlocker: &mut Unlocker) -> Result<KeyRing> {
+        unlocker.unlock_file(|passphrase| KeyRing::load(&self.key, passphrase))
     }
 
-    pub fn generate_key(&self) -> Result<()> {
+    pub fn generate_key(&self, unlocker: &mut Unlocker) -> Result<()> {
         let key = NewsroomKey::generate();
-        key.save(&self.key).with_exit_status(ExitStatus::BadInput)?;
+        let mut keys = KeyRing::from(&key);
+        keys.passphrase = unlocker.passphrase.clone();
+        keys.save(&self.key).with_exit_status(ExitStatus::BadInput)?;
         errln!(
             "Wrote the secret key to {}. Back it up: no tip can be read without it.\n\
              Send this public key to the directory authority:",
@@ -33,8 +36,8 @@ impl KeyArguments {
         Ok(())
     }
 
-    pub fn add_key(&self) -> Result<()> {
-        let mut keys = self.load_keys()?;
+    pub fn add_key(&self, unlocker: &mut Unlocker) -> Result<()> {
+        let mut keys = self.load_keys(unlocker)?;
         keys.add_key(NewsroomKey::generate());
         keys.replace_file(&self.key)?;
         errln!(
@@ -46,7 +49,7 @@ impl KeyArguments {
         Ok(())
     }
 
-    pub fn print_public_key(&self) -> Result<()> {
-        write_output(&format!("{}\n", self.load_keys()?.get_newest_key().get_public()))
+    pub fn print_public_key(&self, unlocker: &mut Unlocker) -> Result<()> {
+        write_output(&format!("{}\n", self.load_keys(unlocker)?.get_newest_key().get_public()))
     }
 }

@@ -7,6 +7,7 @@ use qmix_client::config::ClientConfig;
 use qmix_client::newsroom::{ExitNetwork, Inbox, KeyProblem, KeyRing};
 
 use super::keys::KeyArguments;
+use super::passphrase::Unlocker;
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 
@@ -30,17 +31,18 @@ pub struct OpenMailbox {
 }
 
 impl MailboxArguments {
-    pub async fn open_mailbox(&self) -> Result<OpenMailbox> {
+    pub async fn open_mailbox(&self, unlocker: &mut Unlocker) -> Result<OpenMailbox> {
         let config = ClientConfig::load(&self.config).with_exit_status(ExitStatus::BadInput)?;
-        let keys = self.key.load_keys()?;
+        let keys = self.key.load_keys(unlocker)?;
         let network = ExitNetwork::open(&config).await?;
         let directory = network.get_directory();
         let mailboxes = keys.list_mailboxes(&directory).with_exit_status(ExitStatus::BadInput)?;
-        let (name, is_new) = (mailboxes[0].0.name.clone(), !self.store.exists());
-        let inbox = Inbox::open(&self.store).with_exit_status(ExitStatus::BadInput)?;
-        if is_new {
+        let name = mailboxes[0].0.name.clone();
+        if !self.store.exists() {
+            Inbox::open(&self.store).with_exit_status(ExitStatus::BadInput)?;
             errln!("Created the inbox {}.", self.store.display());
         }
+        let inbox = unlocker.open_inbox_of(&keys, &self.store)?;
         Ok(OpenMailbox { name, network, keys, inbox })
     }
 }

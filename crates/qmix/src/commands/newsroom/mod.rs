@@ -5,8 +5,11 @@ mod files;
 mod format;
 mod keys;
 mod mailbox;
+mod passphrase;
 mod serve;
 mod tip_api;
+
+use std::path::PathBuf;
 
 use anyhow::Result;
 
@@ -16,6 +19,9 @@ use keys::KeyArguments;
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// Read the passphrase from this file instead of the terminal
+    #[arg(long, value_name = "FILE", global = true)]
+    passphrase_file: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -26,6 +32,8 @@ enum Command {
     AddKey(KeyArguments),
     /// Print the public key of the newest key in the key file
     PublicKey(KeyArguments),
+    /// Encrypt the key file, the inbox and later backups, or change their passphrase
+    SetPassphrase(passphrase::Arguments),
     /// Download, store and print new tips
     Fetch(fetch::Arguments),
     /// Print every stored tip
@@ -44,17 +52,19 @@ enum Command {
 
 impl Arguments {
     pub async fn run(self) -> Result<()> {
+        let unlocker = &mut passphrase::Unlocker::new(self.passphrase_file.as_deref())?;
         match self.command {
-            Command::Keygen(arguments) => arguments.generate_key(),
-            Command::AddKey(arguments) => arguments.add_key(),
-            Command::PublicKey(arguments) => arguments.print_public_key(),
-            Command::Fetch(arguments) => arguments.run().await,
-            Command::Serve(arguments) => arguments.run().await,
-            Command::Export(arguments) => arguments.run(),
-            Command::Backup(arguments) => arguments.run(),
-            Command::Restore(arguments) => arguments.run(),
-            Command::List(arguments) => arguments.run(),
-            Command::Dismiss(arguments) => arguments.dismiss_notices(),
+            Command::SetPassphrase(arguments) => arguments.run(unlocker),
+            Command::Keygen(arguments) => arguments.generate_key(unlocker),
+            Command::AddKey(arguments) => arguments.add_key(unlocker),
+            Command::PublicKey(arguments) => arguments.print_public_key(unlocker),
+            Command::Fetch(arguments) => arguments.run(unlocker).await,
+            Command::Serve(arguments) => arguments.run(unlocker).await,
+            Command::Export(arguments) => arguments.run(unlocker),
+            Command::Backup(arguments) => arguments.run(unlocker),
+            Command::Restore(arguments) => arguments.run(unlocker),
+            Command::List(arguments) => arguments.run(unlocker),
+            Command::Dismiss(arguments) => arguments.dismiss_notices(unlocker),
         }
     }
 }

@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use super::mailbox::{MailboxArguments, OpenMailbox};
+use super::passphrase::Unlocker;
 use super::tip_api;
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
@@ -64,8 +65,8 @@ pub struct PageState {
 }
 
 impl Arguments {
-    pub async fn run(self) -> Result<()> {
-        let mailbox = self.mailbox.open_mailbox().await?;
+    pub async fn run(self, unlocker: &mut Unlocker) -> Result<()> {
+        let mailbox = self.mailbox.open_mailbox(unlocker).await?;
         let address_path = self.mailbox.store.with_added_extension("page.toml");
         let server = PageServer::bind(&self.page, &address_path).await?;
         let download = Download::start(&mailbox).with_exit_status(ExitStatus::BadInput)?;

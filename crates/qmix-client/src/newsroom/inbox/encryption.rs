@@ -1,0 +1,112 @@
+//! An inbox with a passphrase encrypts the identifier and the body of each tip, and blinds its
+//! hashes, with a random data key. The passphrase encrypts that key.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use qmix_crypto::{Digest, TipId};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, params};
+use zeroize::Zeroizing;
+
+use super::{Inbox, TRUNCATION_TIMEOUT};
+use crate::newsroom::passphrase::Cipher;
+use crate::newsroom::{NewsroomError, Passphrase};
+
+/// Returns the cipher of the inbox or backup at `path`, or `None` if it has no passphrase.
+pub(in crate::newsroom) fn unlock_cipher(
+    connection: &Connection,
+    path: &Path,
+    passphrase: Option<&Passphrase>,
+) -> Result<Option<Cipher>, NewsroomError> {
+    let row = connection.query_row("SELECT * FROM data_key", [], |row| row.get::<_, Vec<u8>>(0));
+    let Some(encrypted_key) = row.optional().map_err(NewsroomError::for_database(path))? else {
+        return Ok(None);
+    };
+    let passphrase =
+        passphrase.ok_or_else(|| NewsroomError::PassphraseRequired { path: path.into() })?;
+    let key = passphrase.decrypt(&encrypted_key).and_then(|key| key[..].try_into().ok());
+    let key = key.ok_or_else(|| NewsroomError::WrongPassphrase { path: path.into() })?;
+    Ok(Some(Cipher::new(Zeroizing::new(key))))
+}
+
+impl Inbox {
+    pub fn has_passphrase(&self) -> bool {
+        self.cipher.is_some()
+    }
+
+    /// Sets or changes the passphrase in one transaction, and returns the reopened inbox. Fails while
+    /// another handle or process has the inbox open.
+    pub fn set_passphrase(mut self, passphrase: &Passphrase) -> Result<Self, NewsroomError> {
+        let (path, is_plaintext) = (self.path.clone(), self.cipher.is_none());
+        if Arc::strong_count(&self.connection) > 1 || !self.run(try_lock_exclusively)? {
+            return Err(NewsroomError::InUse { path: path.to_path_buf() });
+        }
+        let cipher =
+            self.cipher.get_or_insert_with(|| Cipher::new(Zeroizing::new(rand::random())).into());
+        let encrypted_key = passphrase.encrypt(cipher.expose_key());
+        self.run_transaction(|transaction| {
+            transaction.execute("DELETE FROM data_key", [])?;
+            transaction.execute("INSERT INTO data_key VALUES (?1)", [encrypted_key])?;
+            if is_plaintext { self.encrypt_rows(transaction) } else { Ok(()) }
+        })?;
+        // The unused space of a page can keep copies of earlier rows.
+        self.run(|connection| connection.execute_batch("VACUUM"))?;
+        drop(self);
+        Self::unlock(&path, Some(passphrase))
+    }
+
+    fn encrypt_rows(&self, transaction: &Connection) -> rusqlite::Result<()> {
+        let mut digests = (transaction.prepare("DELETE FROM tip_digests RETURNING digest")?)
+            .query_map([], |row| row.get(0).map(|digest| self.blind_digest(Digest(digest))))?
+            .collect::<Result<Vec<_>, _>>()?;
+        digests.sort();
+        let mut insert = transaction.prepare("INSERT INTO tip_digests VALUES (?1)")?;
+        digests.into_iter().try_for_each(|digest| insert.execute([digest]).map(drop))?;
+
+        let sequences = (transaction.prepare("SELECT sequence FROM tips ORDER BY sequence")?)
+            .query_map([], |row| row.get(0))?
+            .collect::<Result<Vec<u64>, _>>()?;
+        let mut select = transaction
+            .prepare("SELECT tip_id, body, long_tip_id FROM tips WHERE sequence = ?1")?;
+        let mut update = transaction.prepare(
+            "UPDATE tips SET (tip_id, body, long_tip_id) = (?2, ?3, ?4) WHERE sequence = ?1",
+        )?;
+        let encrypt_row = |row: &Row| {
+            let long_tip_id = row.get::<_, Option<_>>(2)?.map(|id| self.blind_digest(Digest(id)));
+            Ok((self.encode_columns(TipId(row.get(0)?), row.get_ref(1)?.as_bytes()?), long_tip_id))
+        };
+        sequences.into_iter().try_for_each(|sequence| {
+            let ((tip_id, body), long_tip_id) = select.query_row([sequence], encrypt_row)?;
+            update.execute(params![sequence, tip_id.0, body, long_tip_id]).map(drop)
+        })
+    }
+
+    /// Returns the value that the database stores for `digest`.
+    pub(super) fn blind_digest(&self, digest: Digest) -> [u8; 32] {
+        self.cipher.as_ref().map_or(digest, |cipher| cipher.blind_digest(digest)).0
+    }
+
+    /// Returns the values of the columns `tip_id` and `body`.
+    pub(super) fn encode_columns(&self, tip_id: TipId, body: &[u8]) -> (TipId, Vec<u8>) {
+        match &self.cipher {
+            Some(cipher) => (TipId([0; 16]), cipher.encrypt(&[&tip_id.0, body].concat())),
+            None => (tip_id, body.into()),
+        }
+    }
+
+    /// Inverts [`Inbox::encode_columns`]. Returns `None` for a damaged ciphertext.
+    pub(super) fn decode_columns(&self, tip_id: TipId, body: Vec<u8>) -> Option<(TipId, Vec<u8>)> {
+        let Some(cipher) = &self.cipher else { return Some((tip_id, body)) };
+        let plaintext = cipher.decrypt(&body)?;
+        plaintext.split_first_chunk().map(|(&tip_id, body)| (TipId(tip_id), body.into()))
+    }
+}
+
+/// Locks the database until `connection` closes. Returns false if another process has it open.
+fn try_lock_exclusively(connection: &mut Connection) -> rusqlite::Result<bool> {
+    connection.busy_timeout(TRUNCATION_TIMEOUT)?;
+    match connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT") {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => Ok(false),
+        result => result.map(|()| true),
+    }
+}
