@@ -48,7 +48,7 @@ def test_tip_typed_by_keyboard_reaches_the_inbox_page(
     page.keyboard.press("ArrowDown")
     page.keyboard.press("Enter")
     page.keyboard.type(text)
-    expect(page.locator("#byte-counter")).to_have_text(f"{len(text.encode())} of 2,048 bytes")
+    expect(page.locator("#byte-counter")).to_have_text(f"{len(text.encode())} of 16,384 bytes")
     page.keyboard.press("Tab")
     page.keyboard.press("Enter")
 
@@ -76,13 +76,13 @@ def test_invalid_form_keeps_the_text_on_a_narrow_screen(
     expect(alert).to_have_text("Write your tip first.")
 
     text_area = page.get_by_label("Your tip", exact=True)
-    text_area.fill("€" * 683)
-    expect(page.locator("#byte-counter")).to_have_text("2,049 of 2,048 bytes, 1 too many")
+    text_area.fill("€" * 5461 + "ab")
+    expect(page.locator("#byte-counter")).to_have_text("16,385 of 16,384 bytes, 1 too many")
     send_button.click()
-    expect(alert).to_contain_text("2,049 bytes and the limit is 2,048")
-    expect(text_area).to_have_value("€" * 683)
+    expect(alert).to_contain_text("16,385 bytes and the limit is 16,384")
+    expect(text_area).to_have_value("€" * 5461 + "ab")
 
-    text_area.fill("€" * 682 + "ab")
+    text_area.fill("€" * 5461 + "a")
     send_button.click()
     expect(page.locator("#tips .badge")).to_have_text("Waiting")
     assert page.evaluate("document.documentElement.scrollWidth") <= 320
@@ -136,6 +136,25 @@ def test_waiting_tips_are_sealed_and_survive_a_crash_with_the_tab_open(
     for secret in (field for tip in tips for field in tip):
         assert secret not in disk and secret.hex().encode() not in disk
     assert b"newsroom-" not in disk
+
+
+def test_long_tip_arrives_as_one_tip(
+    context: BrowserContext, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    # Several parts have equal text, and the limit of a part falls inside a character.
+    text = "a" + "€" * 5460 + "end"
+    inbox = context.new_page()
+    inbox.goto(start_server("newsroom", "serve", *devnet.get_newsroom_arguments("newsroom-3219")))
+    page = context.new_page()
+    page.goto(start_source(start_server, devnet.config, tmp_path, "--cover-interval", "0.2"))
+    fill_form(page, "newsroom-3219", text)
+    expect(page.locator("#long-tip-notice")).to_contain_text("9 parts")
+    page.get_by_role("button", name="Send tip").click()
+    expect(page.locator("#tips .badge")).to_have_text("Saved")
+    inbox.bring_to_front()
+    inbox.locator(".tip-row").click()
+    expect(inbox.locator("#reader-text")).to_have_text(text)
+    expect(inbox.locator(".tip-row")).to_have_count(1)
 
 
 def test_list_is_complete_and_a_reload_asks_before_it_discards_a_draft(

@@ -74,7 +74,7 @@ pub(super) fn read_entry_file(
         }
     };
     if submission.sealed.as_ref().is_some_and(|sealed| !sealed.is_well_formed()) {
-        return Err(FileError::invalid(path, "v2_entry has the wrong length"));
+        return Err(FileError::invalid(path, "v2_entries has the wrong length"));
     }
     Ok((file.network == network).then_some(submission))
 }

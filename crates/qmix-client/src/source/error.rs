@@ -37,6 +37,8 @@ pub enum SendError {
 pub enum InputError {
     #[error("the tip has {length} bytes; expected 1 to {MAX_TIP_BYTES}")]
     TipLength { length: usize },
+    #[error("the text has {length} bytes; expected 1 to {limit} for this mailbox")]
+    TextLength { length: usize, limit: usize },
     #[error("mailbox {name:?} is not among the {mailbox_count} mailboxes of the directory")]
     UnknownMailbox { name: String, mailbox_count: usize },
     #[error("mailbox {name:?} is retired")]
@@ -76,6 +78,8 @@ pub enum RefusalError {
     NoEntryForEpoch,
     #[error("the directory is older than the stored tip")]
     RecipientNotListed,
+    #[error("the parts of a long tip leave only with `qmix source serve`")]
+    LongTip,
 }
 
 impl RefusalError {

@@ -64,7 +64,7 @@ pub use outbox::{ClaimedEntry, Outbox};
 pub use scheduler::{DEFAULT_SLOT_INTERVAL, Scheduler, SchedulerStatus, TipState, TipStatus};
 pub use submission::{ContentKind, Packet, Saved};
 pub use timing::Timing;
-pub use tip::Tip;
+pub use tip::{MAX_TEXT_BYTES, Tip};
 
 use crate::config::ClientConfig;
 use crate::connection::{ConnectOptions, Connection, ConnectionError};
@@ -157,6 +157,9 @@ impl Source {
         ClaimedEntry { entry, mut submission }: ClaimedEntry,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
+        if submission.count_parts().1 > 1 {
+            return Err(RefusalError::LongTip.into());
+        }
         let result = self.submit(&mut submission, Some(&entry), stop).await;
         if let Err(SendError::Input(_) | SendError::Excluded) = result {
             entry.remove().await?;

@@ -13,8 +13,8 @@ use std::time::Duration;
 use futures_util::future::{join_all, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use qmix_crypto::TipId;
-use qmix_protocol::directory::MailboxState;
+use qmix_crypto::{MAX_TIP_BYTES, TipId};
+use qmix_protocol::directory::{Mailbox, MailboxState};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::Serialize;
@@ -23,7 +23,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::sealed::{Fingerprint, MAX_V1_CASCADE_COUNT, needs_v1_seal};
 use super::submission::Submission;
-use super::{ClaimedEntry, ContentKind, Outbox, SendError, Source, Tip};
+use super::{
+    ClaimedEntry, ContentKind, InputError, MAX_TEXT_BYTES, Outbox, SendError, Source, Tip,
+};
 use crate::files::FileError;
 
 /// The default mean time between two slots, and so the mean time for which a tip waits.
@@ -57,6 +59,8 @@ pub struct TipStatus {
     /// `None` for a tip of an earlier run.
     pub mailbox: Option<String>,
     pub kind: ContentKind,
+    /// The index of the part that is being sent, and the number of parts.
+    pub progress: (usize, usize),
     #[serde(flatten)]
     pub state: TipState,
 }
@@ -75,12 +79,14 @@ pub struct SchedulerStatus {
 
 struct Job {
     id: TipId,
+    mailbox: Option<String>,
     claim: ClaimedEntry,
 }
 
 impl Job {
     fn new(claim: ClaimedEntry) -> Self {
-        Self { id: claim.tip_id().unwrap_or(TipId(claim.entry.name)), claim }
+        let mailbox = claim.submission.tip.as_ref().map(|tip| tip.mailbox.clone());
+        Self { id: claim.tip_id().unwrap_or(TipId(claim.entry.name)), mailbox, claim }
     }
 }
 
@@ -100,12 +106,12 @@ struct State {
 impl State {
     /// Does nothing for cover, which is not listed.
     fn set_tip_state(&mut self, job: &Job, state: TipState) {
-        let Submission { kind, tip, .. } = &job.claim.submission;
+        let (kind, progress) = (job.claim.kind(), job.claim.submission.count_parts());
         if let Some(status) = self.status.tips.iter_mut().find(|status| status.id == job.id) {
-            status.state = state;
-        } else if *kind != ContentKind::Cover {
-            let mailbox = tip.as_ref().map(|tip| tip.mailbox.clone());
-            self.status.tips.push(TipStatus { id: job.id, mailbox, kind: *kind, state });
+            (status.state, status.progress) = (state, progress);
+        } else if kind != ContentKind::Cover {
+            let mailbox = job.mailbox.clone();
+            self.status.tips.push(TipStatus { id: job.id, mailbox, kind, progress, state });
         }
     }
 
@@ -201,8 +207,31 @@ impl Scheduler {
             claim.entry.remove().await?;
             return Err(error);
         }
-        self.add_job(Job::new(claim));
+        let mut job = Job::new(claim);
+        if job.claim.submission.count_parts().1 > 1 {
+            // The parts leave in their stored form.
+            job.claim.submission.tip = None;
+        }
+        self.add_job(job);
         Ok(id)
+    }
+
+    /// Like [`Self::enqueue_tip`], for up to [`Self::get_text_limit`] bytes. Each part takes one slot.
+    pub async fn enqueue_text(&self, mailbox: String, text: String) -> Result<TipId, SendError> {
+        let limit = self.get_text_limit(self.source.network.get_view().find_mailbox(&mailbox)?);
+        if !(1..=limit).contains(&text.len()) {
+            return Err(InputError::TextLength { length: text.len(), limit }.into());
+        }
+        self.enqueue_tip(Tip::new_unchecked(mailbox, text.into())).await
+    }
+
+    /// Parts need the version 2 seal, and an outbox that stores them.
+    pub fn get_text_limit(&self, mailbox: &Mailbox) -> usize {
+        if needs_v1_seal(mailbox) || !self.outbox.keeps_text() {
+            MAX_TIP_BYTES
+        } else {
+            MAX_TEXT_BYTES
+        }
     }
 
     /// Discards a tip that is queued or waits for the user. Returns `false` if `id` is no such tip.
@@ -331,7 +360,11 @@ impl Scheduler {
             None => {
                 state.status.saved_cover_count += u64::from(is_cover);
                 state.status.refusal = None;
-                return state.set_tip_state(&job, TipState::Saved);
+                // The packet of any earlier part has been removed.
+                if job.claim.submission.packet.is_some() {
+                    return state.set_tip_state(&job, TipState::Saved);
+                }
+                self.tip_added.notify_one();
             }
             Some(SendError::Refused(error)) if !error.depends_on_recipient() => {
                 state.status.refusal = Some(error.to_plain_text());

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use qmix_crypto::{
-    BUCKET_ENTRY_BYTES, Digest, MailboxPublicKey, SealContext, TipId, hash_value, seal_tip,
-    seal_tip_v2,
+    BUCKET_ENTRY_BYTES, Digest, MAX_TIP_BYTES, MailboxPublicKey, SealContext, TipId, TipPart,
+    hash_value, seal_part, seal_tip, seal_tip_v2,
 };
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 use qmix_protocol::{CascadeId, Epoch};
@@ -23,8 +23,10 @@ pub(super) const MAX_V1_CASCADE_COUNT: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct SealedTip {
+    /// The concatenated entries of the parts without a receipt.
     #[serde(with = "hex")]
-    v2_entry: Vec<u8>,
+    v2_entries: Vec<u8>,
+    saved_part_count: u8,
     /// The keys of the open mailboxes that shared the recipient's bucket and seal version.
     candidates: BTreeSet<MailboxPublicKey>,
     /// The first epoch of each run of `V1_EPOCH_COUNT` entries in the entry's version 1 table.
@@ -35,18 +37,49 @@ impl SealedTip {
     pub fn new(view: &DirectoryView, tip: &Tip) -> Result<Self, InputError> {
         let mailbox = view.find_mailbox(&tip.mailbox)?;
         let (network, key) = (view.directory.network, &mailbox.sealing_key);
-        let v2_entry =
-            seal_tip_v2(&mut rand::rng(), network, mailbox.bucket.0, key, tip.id, &tip.body)
-                .map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })?;
+        let (rng, bucket) = (&mut rand::rng(), mailbox.bucket.0);
+        let v2_entries = if tip.body.len() <= MAX_TIP_BYTES {
+            seal_tip_v2(rng, network, bucket, key, tip.id, &tip.body)
+        } else {
+            let bodies = tip.split_body();
+            let entries = (0..).zip(&bodies).map(|(index, body)| {
+                let part = TipPart { index, count: bodies.len() as u8, reply_key: [0; 32] };
+                seal_part(rng, network, bucket, key, tip.id, part, body)
+            });
+            entries.collect::<Result<Vec<_>, _>>().map(|entries| entries.concat())
+        };
+        let v2_entries =
+            v2_entries.map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })?;
         let candidates = (view.directory.mailboxes.iter())
             .filter(|item| item.state == MailboxState::Open && item.bucket == mailbox.bucket)
             .filter(|item| needs_v1_seal(item) == needs_v1_seal(mailbox))
             .map(|item| item.sealing_key);
-        Ok(Self { v2_entry, candidates: candidates.collect(), v1_ranges: Vec::new() })
+        Ok(Self {
+            v2_entries,
+            saved_part_count: 0,
+            candidates: candidates.collect(),
+            v1_ranges: Vec::new(),
+        })
     }
 
     pub fn is_well_formed(&self) -> bool {
-        self.v2_entry.len() == BUCKET_ENTRY_BYTES
+        !self.v2_entries.is_empty() && self.v2_entries.len().is_multiple_of(BUCKET_ENTRY_BYTES)
+    }
+
+    /// Returns the number of saved parts, and of all parts.
+    pub fn count_parts(&self) -> (usize, usize) {
+        let saved_count = self.saved_part_count.into();
+        (saved_count, saved_count + self.v2_entries.len() / BUCKET_ENTRY_BYTES)
+    }
+
+    /// Removes the first part, unless it is the last one. Returns whether it was removed.
+    pub fn advance_part(&mut self) -> bool {
+        let has_next_part = self.v2_entries.len() > BUCKET_ENTRY_BYTES;
+        if has_next_part {
+            self.v2_entries.drain(..BUCKET_ENTRY_BYTES);
+            self.saved_part_count = self.saved_part_count.saturating_add(1);
+        }
+        has_next_part
     }
 
     /// Returns the possible recipients. Fails if one has closed or has replaced its key.
@@ -88,7 +121,7 @@ impl SealedTip {
         let candidates = self.find_candidates(view)?;
         candidates.iter().try_for_each(|mailbox| epoch.check_mailbox(mailbox))?;
         if !candidates.into_iter().any(needs_v1_seal) {
-            return Ok(self.v2_entry.clone());
+            return Ok(self.v2_entries[..BUCKET_ENTRY_BYTES].to_vec());
         }
         let index =
             (0..).zip(&self.v1_ranges).find_map(|(range_index, &(cascade, first_epoch))| {

@@ -52,8 +52,8 @@ impl Progress {
 }
 
 impl Source {
-    /// Drives `submission` until it is settled or `stop` completes. Removes `entry` after a receipt,
-    /// and updates it while a packet is unsettled.
+    /// Drives `submission` until it is settled or `stop` completes. Removes `entry` after the
+    /// receipt of the last part, and updates it otherwise.
     pub(super) async fn submit(
         &self,
         submission: &mut Submission,
@@ -71,7 +71,13 @@ impl Source {
             None => Err(RefusalError::Stopped.into()),
         });
         let result = result.map_err(|error| self.prefer_input_error(submission, error));
+        let has_next_part =
+            result.is_ok() && submission.sealed.as_mut().is_some_and(SealedTip::advance_part);
         let cleanup = match (entry, &result) {
+            (Some(entry), _) if has_next_part => {
+                submission.packet = None;
+                entry.store(submission).await.map_err(Into::into)
+            }
             (Some(entry), _) if result.is_ok() || submission.is_finished_cover() => {
                 entry.remove().await.map_err(Into::into)
             }

@@ -79,6 +79,11 @@ impl Submission {
         Self { kind: ContentKind::Cover, ..Self::default() }
     }
 
+    /// Returns the number of saved parts, and of all parts.
+    pub fn count_parts(&self) -> (usize, usize) {
+        self.sealed.as_ref().map_or((0, 1), SealedTip::count_parts)
+    }
+
     /// Returns whether this is cover without a packet that must be settled.
     pub fn is_finished_cover(&self) -> bool {
         self.kind == ContentKind::Cover && (self.packet.is_none() || self.is_expired)

@@ -2,11 +2,14 @@
 
 use std::fmt;
 
-use qmix_crypto::{MAX_TIP_BYTES, TipId};
+use qmix_crypto::{MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
 use super::InputError;
+
+/// The longest text, which travels in several parts.
+pub const MAX_TEXT_BYTES: usize = 16 << 10;
 
 /// A message for one mailbox. Its body is erased when it is dropped.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,11 +30,29 @@ impl Tip {
     /// assert_eq!(Tip::new("newsroom-0", ""), Err(InputError::TipLength { length: 0 }));
     /// ```
     pub fn new(mailbox: impl Into<String>, body: impl Into<Vec<u8>>) -> Result<Self, InputError> {
-        let tip = Self { id: TipId(rand::random()), mailbox: mailbox.into(), body: body.into() };
+        let tip = Self::new_unchecked(mailbox.into(), body.into());
         match tip.body.len() {
             1..=MAX_TIP_BYTES => Ok(tip),
             length => Err(InputError::TipLength { length }),
         }
+    }
+
+    pub(super) fn new_unchecked(mailbox: String, body: Vec<u8>) -> Self {
+        Self { id: TipId(rand::random()), mailbox, body }
+    }
+
+    /// Splits the body between UTF-8 characters, so that each part is readable if another is missing.
+    pub(super) fn split_body(&self) -> Vec<&[u8]> {
+        let (mut parts, mut remainder) = (Vec::new(), &self.body[..]);
+        while remainder.len() > MAX_PART_BYTES {
+            let mut lengths = (MAX_PART_BYTES - 3..=MAX_PART_BYTES).rev();
+            let length = lengths.find(|&length| remainder[length] & 0xc0 != 0x80);
+            let part;
+            (part, remainder) = remainder.split_at(length.unwrap_or(MAX_PART_BYTES));
+            parts.push(part);
+        }
+        parts.push(remainder);
+        parts
     }
 
     /// Replaces the identifier, which only the newsroom sees.

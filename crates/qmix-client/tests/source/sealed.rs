@@ -5,7 +5,7 @@ use qmix_crypto::{MailboxSecret, TipId};
 use qmix_protocol::Epoch;
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 
-use crate::mock::{Behavior, MockNetwork, TEXT, create_tip, wait_until};
+use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, create_tip, wait_until};
 use crate::scheduler::{LONG_INTERVAL, create_scheduler, list_states};
 
 /// Publishes a directory in which the recipient shares its bucket with the mailbox `neighbor`.
@@ -105,4 +105,22 @@ async fn sealed_tip_is_not_posted_for_a_mailbox_that_closed_after_the_start() {
         .run(wait_until(|| matches!(list_states(&scheduler)[..], [TipState::Failed(_)])))
         .await;
     assert_eq!((network.count_distinct_packets(), network.deliver_tips()), (1, vec![]));
+}
+
+#[tokio::test]
+async fn long_tip_continues_after_a_restart_with_one_packet_per_part() {
+    let network = MockNetwork::start(&[]).await;
+    publish_mailboxes(&network, 2, |mailboxes| mailboxes[1].seal_version = 1);
+    let (scheduler, text) = (create_scheduler(&network, None).await, "😀".repeat(4096));
+    scheduler.enqueue_text("neighbor".into(), text.clone()).await.unwrap_err();
+    scheduler.enqueue_text(MAILBOX.into(), text.clone() + "x").await.unwrap_err();
+    let id = scheduler.enqueue_text(MAILBOX.into(), text.clone()).await.unwrap();
+    scheduler.run(network.wait_until(|state| state.included.len() >= 3)).await;
+    assert_ne!(list_states(&scheduler), [TipState::Saved]);
+    drop(scheduler);
+
+    run_until_saved(&create_scheduler(&network, None).await).await;
+    let (ids, bodies): (Vec<_>, Vec<_>) = network.deliver_tips().into_iter().unzip();
+    assert_eq!((ids, network.count_distinct_packets()), (vec![id; 9], 9));
+    assert_eq!(String::from_iter(bodies.into_iter().flat_map(String::from_utf8)), text);
 }

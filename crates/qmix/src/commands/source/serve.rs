@@ -7,7 +7,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{delete, get};
 use axum::{Json, Router};
-use qmix_client::source::{DEFAULT_SLOT_INTERVAL, Scheduler, SendError, Source, Tip, TipState};
+use qmix_client::source::{DEFAULT_SLOT_INTERVAL, Scheduler, SendError, Source, TipState};
 use qmix_crypto::TipId;
 use qmix_protocol::directory::MailboxState;
 use qmix_relay::process::wait_for_shutdown;
@@ -87,12 +87,13 @@ impl ServeArguments {
     }
 }
 
-/// The page filters the whole list itself, so typing a name causes no request.
-async fn list_mailboxes(State(state): State<Arc<PageState>>) -> Json<Vec<String>> {
+/// Returns each open mailbox with its limit in bytes. The page filters the whole list itself, so
+/// typing a name causes no request.
+async fn list_mailboxes(State(state): State<Arc<PageState>>) -> Json<Vec<(String, usize)>> {
     let directory = state.source.get_directory();
     let mailboxes =
         directory.mailboxes.iter().filter(|mailbox| mailbox.state == MailboxState::Open);
-    Json(mailboxes.map(|mailbox| mailbox.name.clone()).collect())
+    Json(mailboxes.map(|item| (item.name.clone(), state.scheduler.get_text_limit(item))).collect())
 }
 
 async fn get_status(State(state): State<Arc<PageState>>) -> Json<Value> {
@@ -114,7 +115,7 @@ async fn enqueue_tip(
     Json(NewTip { mailbox, text }): Json<NewTip>,
 ) -> ApiResult<Json<Value>> {
     // A separate task finishes the write even if the tab is closed meanwhile.
-    let enqueue = async move { state.scheduler.enqueue_tip(Tip::new(mailbox, text)?).await };
+    let enqueue = async move { state.scheduler.enqueue_text(mailbox, text).await };
     match tokio::spawn(enqueue).await.expect("the task does not panic") {
         Ok(id) => Ok(Json(json!({ "tip_id": id }))),
         Err(SendError::Input(error)) => Err((StatusCode::BAD_REQUEST, error.to_string())),

@@ -1,4 +1,5 @@
-const MAX_TIP_BYTES = 2048;
+const MAX_PACKET_BYTES = 2048;
+const MAX_PART_BYTES = 2014;
 const POLL_INTERVAL_MS = 700;
 /** A suspended program accepts connections and never answers. */
 const STATUS_TIMEOUT_MS = 3000;
@@ -59,6 +60,7 @@ const createSearchKey = (name) => name.normalize("NFKD").replace(/\p{M}/gu, "").
 
 /** Pairs of a name and its search key, in alphabetical order. */
 let mailboxes = [];
+let byteLimits = new Map();
 let directoryVersion = null;
 let latestStatus = null;
 let activeOptionIndex = -1;
@@ -100,6 +102,7 @@ function renderMailboxHint() {
   if (findChosenMailbox()) hint = `Only ${findChosenMailbox()} can read this tip.`;
   else if (matchCount === mailboxes.length) hint = `Choose among ${total} newsrooms. The search stays on this computer.`;
   setText(getElement("mailbox-hint"), hint);
+  renderByteCounter();
 }
 
 function showOptions(names) {
@@ -149,14 +152,27 @@ function handleMailboxKey(event) {
   }
 }
 
+function getByteLimit() {
+  return byteLimits.get(findChosenMailbox()) ?? Math.max(MAX_PACKET_BYTES, ...new Set(byteLimits.values()));
+}
+
+function describeLongTip(byteCount) {
+  const partCount = Math.ceil(byteCount / MAX_PART_BYTES);
+  const minutes = Math.ceil(partCount * latestStatus?.slot_interval_seconds / 60);
+  return `This tip leaves in about ${partCount} parts${minutes > 1 ? `, over about ${formatNumber(minutes)} minutes` : ""}. ` +
+    "Each further part makes it easier for a newsroom that works with someone who watches the internet to identify you. " +
+    `Use Tor, or stay within ${formatNumber(MAX_PACKET_BYTES)} bytes.`;
+}
+
 function renderByteCounter() {
   const byteCount = countTipBytes();
-  const excess = byteCount - MAX_TIP_BYTES;
+  const excess = byteCount - getByteLimit();
   const counter = getElement("byte-counter");
-  const count = `${formatNumber(byteCount)} of ${formatNumber(MAX_TIP_BYTES)} bytes`;
+  const count = `${formatNumber(byteCount)} of ${formatNumber(getByteLimit())} bytes`;
   setText(counter, excess > 0 ? `${count}, ${formatNumber(excess)} too many` : count);
   counter.classList.toggle("exceeded", excess > 0);
   textInput.ariaInvalid = String(excess > 0);
+  showNotice("long-tip-notice", byteCount > MAX_PACKET_BYTES && excess <= 0 ? describeLongTip(byteCount) : "");
 }
 
 /** Returns the first invalid field with its error message, or null. */
@@ -164,8 +180,8 @@ function findFormError() {
   const byteCount = countTipBytes();
   if (!findChosenMailbox()) return [mailboxInput, "Choose a newsroom from the list."];
   if (byteCount === 0) return [textInput, "Write your tip first."];
-  if (byteCount <= MAX_TIP_BYTES) return null;
-  return [textInput, `The tip has ${formatNumber(byteCount)} bytes and the limit is ${formatNumber(MAX_TIP_BYTES)}. Shorten it.`];
+  if (byteCount <= getByteLimit()) return null;
+  return [textInput, `The tip has ${formatNumber(byteCount)} bytes and the limit is ${formatNumber(getByteLimit())}. Shorten it.`];
 }
 
 let isSubmitting = false;
@@ -218,6 +234,11 @@ function describeWait(tip) {
   return minutes <= 1 ? "in about a minute" : `in about ${formatNumber(minutes)} minutes`;
 }
 
+function describeProgress({ state, progress: [partIndex, partCount] }) {
+  if (partCount === 1 || state === "saved") return "";
+  return `${partIndex > 0 ? "The earlier parts are saved and cannot be taken back. " : ""}Part ${partIndex + 1} of ${partCount}: `;
+}
+
 function renderButton(button, label, handleClick) {
   setText(button, label ?? "");
   button.hidden = !label;
@@ -237,7 +258,7 @@ function renderTip(tip) {
   const badge = element.querySelector(".badge");
   setText(badge, label);
   badge.className = `badge ${style}`;
-  setText(element.querySelector("p"), explain(tip));
+  setText(element.querySelector("p"), describeProgress(tip) + explain(tip));
   renderButton(element.querySelector(".confirm"), confirm, (event) => changeTip(event, "POST", tip.id, tip.reason ?? []));
   renderButton(element.querySelector(".discard"), discard, (event) => changeTip(event, "DELETE", tip.id));
 }
@@ -287,7 +308,8 @@ async function refreshStatus() {
   try {
     const status = await callApi("GET", "api/tips", undefined, AbortSignal.timeout(STATUS_TIMEOUT_MS));
     if (status.directory_version !== directoryVersion) {
-      const names = await callApi("GET", "api/mailboxes");
+      byteLimits = new Map(await callApi("GET", "api/mailboxes"));
+      const names = [...byteLimits.keys()];
       names.sort(new Intl.Collator("en", { numeric: true }).compare);
       mailboxes = names.map((name) => [name, createSearchKey(name)]);
       directoryVersion = status.directory_version;
