@@ -5,7 +5,6 @@
 //! waits for the next slot, as the next cover packet would. Packets that have no receipt at the end
 //! of their attempt share every second slot, so they neither add traffic nor block new tips.
 
-use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -17,10 +16,10 @@ use qmix_crypto::{MAX_TIP_BYTES, TipId};
 use qmix_protocol::directory::{Mailbox, MailboxState};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use serde::Serialize;
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::jobs::{Job, JobQueues, SchedulerStatus, TipState, take_job};
 use super::sealed::{Fingerprint, MAX_V1_CASCADE_COUNT, needs_v1_seal};
 use super::submission::Submission;
 use super::{
@@ -33,124 +32,12 @@ pub const DEFAULT_SLOT_INTERVAL: Duration = Duration::from_secs(120);
 /// Without cover, the mean time after which refused and unsettled tips are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "state", content = "reason", rename_all = "snake_case")]
-pub enum TipState {
-    /// Nothing is posted, and the tip waits for a slot.
-    Queued,
-    /// Like `Queued`, after the network refused the tip's last slot.
-    Refused(String),
-    /// The tip has had its slot and has no receipt yet.
-    Pending,
-    Saved,
-    /// The tip will not be delivered.
-    Failed(String),
-    /// The tip waits for [`Scheduler::confirm_tip`], because it may be for one of these mailboxes,
-    /// which have closed or replaced their keys.
-    UncertainRecipient(Vec<String>),
-    /// The tip waits for [`Scheduler::confirm_tip`], because it may have been delivered.
-    Expired,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct TipStatus {
-    /// The tip's identifier, or the name of an earlier run's outbox entry.
-    pub id: TipId,
-    /// `None` for a tip of an earlier run.
-    pub mailbox: Option<String>,
-    pub kind: ContentKind,
-    /// The index of the part that is being sent, and the number of parts.
-    pub progress: (usize, usize),
-    #[serde(flatten)]
-    pub state: TipState,
-}
-
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct SchedulerStatus {
-    /// Oldest first.
-    pub tips: Vec<TipStatus>,
-    /// `None` without cover.
-    pub next_slot_seconds: Option<f64>,
-    pub slot_interval_seconds: Option<f64>,
-    pub saved_cover_count: u64,
-    /// The reason for which the latest slot was refused, if it was.
-    pub refusal: Option<String>,
-}
-
-struct Job {
-    id: TipId,
-    mailbox: Option<String>,
-    claim: ClaimedEntry,
-}
-
-impl Job {
-    fn new(claim: ClaimedEntry) -> Self {
-        let mailbox = claim.submission.tip.as_ref().map(|tip| tip.mailbox.clone());
-        Self { id: claim.tip_id().unwrap_or(TipId(claim.entry.name)), mailbox, claim }
-    }
-}
-
-#[derive(Default)]
-struct State {
-    /// Tips without a packet.
-    queued: VecDeque<Job>,
-    /// Tips and cover with a packet.
-    unsettled: VecDeque<Job>,
-    /// Tips that wait for the user.
-    held: VecDeque<Job>,
-    was_last_slot_retry: bool,
-    next_slot_time: Option<Instant>,
-    status: SchedulerStatus,
-}
-
-impl State {
-    /// Does nothing for cover, which is not listed.
-    fn set_tip_state(&mut self, job: &Job, state: TipState) {
-        let (kind, progress) = (job.claim.kind(), job.claim.submission.count_parts());
-        if let Some(status) = self.status.tips.iter_mut().find(|status| status.id == job.id) {
-            (status.state, status.progress) = (state, progress);
-        } else if kind != ContentKind::Cover {
-            let mailbox = job.mailbox.clone();
-            self.status.tips.push(TipStatus { id: job.id, mailbox, kind, progress, state });
-        }
-    }
-
-    /// Adds `job` to the list in which it waits after `error`.
-    fn add_job(&mut self, job: Job, error: Option<SendError>) {
-        let has_packet = job.claim.submission.packet.is_some();
-        let state = match &error {
-            Some(SendError::Expired) => TipState::Expired,
-            _ if has_packet => TipState::Pending,
-            None => TipState::Queued,
-            Some(SendError::Refused(error)) => TipState::Refused(error.to_plain_text()),
-            Some(error @ SendError::Outbox(_)) => TipState::Refused(error.to_string()),
-            Some(SendError::UncertainRecipient { names }) => {
-                TipState::UncertainRecipient(names.clone())
-            }
-            Some(error) => TipState::Failed(error.to_string()),
-        };
-        self.set_tip_state(&job, state.clone());
-        match (state, error) {
-            (TipState::Pending, _) => self.unsettled.push_back(job),
-            (_, Some(SendError::Refused(error))) if !error.depends_on_recipient() => {
-                self.queued.push_front(job)
-            }
-            (TipState::Queued | TipState::Refused(_), _) => self.queued.push_back(job),
-            _ => self.held.push_back(job),
-        }
-    }
-}
-
-fn take_job(jobs: &mut VecDeque<Job>, id: TipId) -> Option<Job> {
-    jobs.remove(jobs.iter().position(|job| job.id == id)?)
-}
-
 /// Sends tips and cover for as long as [`Scheduler::run`] runs.
 pub struct Scheduler {
     source: Source,
     outbox: Outbox,
     slot_interval: Option<Duration>,
-    state: Mutex<State>,
+    state: Mutex<JobQueues>,
     /// One for each tip of this run. Locked while a tip is added.
     fingerprints: tokio::sync::Mutex<Vec<Fingerprint>>,
     epoch_probe: OnceCell<()>,
@@ -377,7 +264,7 @@ impl Scheduler {
         }
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State> {
+    fn lock_state(&self) -> MutexGuard<'_, JobQueues> {
         self.state.lock().expect("no code panics under the lock")
     }
 }
