@@ -42,10 +42,10 @@ impl BatchInterval {
         self.cover_count as f64 / self.max.as_secs_f64()
     }
 
-    /// Returns what the cover leaves of `total_rate` packets per second.
+    /// Returns what the cover of full batches leaves of `total_rate` packets per second.
     pub(super) fn subtract_cover_rate(&self, total_rate: f64) -> f64 {
         let max_cover_rate = self.cover_count as f64 / self.min.as_secs_f64();
         let cover_rate = total_rate / (1 + FULL_BATCH_COVER_MULTIPLE) as f64;
-        (total_rate - cover_rate.clamp(self.get_min_cover_rate(), max_cover_rate)).max(0.0)
+        total_rate - cover_rate.min(max_cover_rate)
     }
 }

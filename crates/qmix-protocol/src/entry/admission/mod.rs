@@ -22,7 +22,10 @@ use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex, Time};
 
 /// The part of the declared capacity that is admitted. Queues grow too long above it.
-const MAX_UTILIZATION: f64 = 0.8;
+const MAX_UTILIZATION: f64 = 0.9;
+/// If the cover of a quiet cascade takes more of the capacity, even its smallest batches are late
+/// under faults.
+const MAX_COVER_UTILIZATION: f64 = 0.4;
 /// A lane's recent rate is an exponential average with this time constant.
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 /// The longest time from a report to its decision, with f faulty leaders.
@@ -174,10 +177,27 @@ impl Admission {
         let cascade = config.directory.get_cascade(committee.cascade);
         let parameters = cascade.map_or(&config.parameters, |cascade| &cascade.parameters);
         let rate = f64::from(parameters.admission_rate) / committee.quorum_size() as f64;
-        let Some(capacity) = capacity else { return rate };
+        let declared_rate = capacity.map(|capacity| self.get_usable_rate(capacity.into()));
+        let paced_rate =
+            self.window.get_pacing_rate().map(|rate| self.interval.subtract_cover_rate(rate));
+        let Some(total) = declared_rate.into_iter().chain(paced_rate).reduce(f64::min) else {
+            return rate;
+        };
         let recent_rates = self.lanes.iter().map(|usage| usage.recent_rate);
-        let total = self.interval.subtract_cover_rate(f64::from(capacity) * MAX_UTILIZATION);
         rate.min(compute_fair_share(total, committee.fault_count(), recent_rates))
+    }
+
+    fn get_min_capacity(&self) -> f64 {
+        self.interval.get_min_cover_rate() / MAX_COVER_UTILIZATION
+    }
+
+    /// Returns the packets per second that all lanes may take of the declared `capacity`.
+    fn get_usable_rate(&self, capacity: f64) -> f64 {
+        if capacity < self.get_min_capacity() {
+            return 0.0;
+        }
+        let total = capacity * MAX_UTILIZATION;
+        self.interval.subtract_cover_rate(total).min(total - self.interval.get_min_cover_rate())
     }
 
     fn update_count_limits(&mut self, context: &Context) {
@@ -195,9 +215,10 @@ impl Admission {
         let share = compute_fair_share(total, fault_count, backlogs.map(|count| count as f64));
         self.limits.backlog =
             share.min(honest_backlog as f64 * MAX_BACKLOG_RATIO + self.limits.reserve);
-        if self.window.get_limit().is_some()
-            && !self.limits.is_below(honest_backlog, share, Check::HEALTH)
-        {
+        let max_burst_count = self.limits.count_packets_in(Check::HEALTH.burst_seconds);
+        let is_full = !self.limits.is_below(honest_backlog, share, Check::HEALTH)
+            || self.lanes[self.own_lane.index()].burst_count >= max_burst_count;
+        if is_full {
             self.window.renew();
         }
     }
@@ -245,14 +266,14 @@ impl Admission {
 
     /// Tells the operator why the cascade admits less than it is configured to.
     pub fn describe_shortage(&self, capacity: Option<u32>) -> Option<String> {
-        let required = (self.interval.get_min_cover_rate() / MAX_UTILIZATION) as u32;
-        if let Some(capacity) = capacity.filter(|&capacity| capacity <= required) {
+        let required = self.get_min_capacity().ceil() as u32;
+        if let Some(capacity) = capacity.filter(|&capacity| capacity < required) {
             return Some(format!(
                 "the cascade refuses all tips: the links or processors of one group carry \
-                 {capacity} packets/s, and the cover alone needs {required}; see bandwidth_mbit"
+                 {capacity} packets/s, and timely delivery needs {required}; see bandwidth_mbit"
             ));
         }
-        self.window.get_limit().map(|_| {
+        self.window.is_in_force().then(|| {
             "the cascade limits new tips because batches were late: if this lasts, admission_rate \
              or the bandwidth_mbit of some relays is too high"
                 .into()

@@ -5,13 +5,19 @@
 //! only after a batch was late, and only for as long as the load fills it.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
 
 use crate::ids::BatchNumber;
 
-/// A batch is late if it takes longer from decision to delivery. The window holds what the cascade
-/// delivers in this time, so under overload a packet takes this long from admission to delivery.
-const TARGET_LATENCY: Duration = Duration::from_secs(24);
+/// A batch is late if it takes longer from decision to delivery.
+const MAX_LATENCY: Duration = Duration::from_secs(24);
+/// The window holds what the cascade delivers in this time, so under overload a packet takes this
+/// long from admission to delivery.
+const TARGET_LATENCY: Duration = Duration::from_secs(22);
+/// Below this latency the window is rounded up to whole batches of cover. A window of one such batch
+/// could otherwise never grow to two.
+const ROUND_UP_LATENCY: Duration = Duration::from_secs(19);
 
 #[derive(Debug)]
 struct UndeliveredBatch {
@@ -23,7 +29,7 @@ struct UndeliveredBatch {
     queued_packet_count: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Window {
     batch_cover_count: u64,
     /// The time for which the cascade was able to deliver.
@@ -31,17 +37,19 @@ pub(super) struct Window {
     batches: VecDeque<UndeliveredBatch>,
     /// The packets of each lane in `batches`.
     lane_packet_counts: Vec<u64>,
-    /// The packets that the cascade delivers in [`TARGET_LATENCY`], cover included.
-    size: u64,
+    /// An exponential average, in packets per second with cover. Single samples make the window
+    /// oscillate, because small batches catch up with large ones.
+    delivery_rate: f64,
+    /// The value of `clock` at the latest sample, and that sample's latency.
+    sampled_at: Duration,
+    latency: Duration,
     /// The window applies while `clock` is below this value.
     expires_at: Duration,
 }
 
 impl Window {
     pub fn new(lane_count: usize, batch_cover_count: u64) -> Self {
-        let (clock, batches, size, expires_at) = Default::default();
-        let lane_packet_counts = vec![0; lane_count];
-        Self { batch_cover_count, clock, batches, lane_packet_counts, size, expires_at }
+        Self { batch_cover_count, lane_packet_counts: vec![0; lane_count], ..Self::default() }
     }
 
     pub fn count_batches(&self) -> u64 {
@@ -52,16 +60,11 @@ impl Window {
         self.lane_packet_counts[lane]
     }
 
-    /// Returns the cover of the undelivered batches and of the next one.
-    fn count_cover_packets(&self) -> u64 {
-        (self.count_batches() + 1) * self.batch_cover_count
-    }
-
     pub fn handle_decision(&mut self, number: BatchNumber, lane_packet_counts: Vec<u64>) {
         (self.lane_packet_counts.iter_mut().zip(&lane_packet_counts))
             .for_each(|(total, count)| *total += count);
-        let queued_packet_count =
-            self.lane_packet_counts.iter().sum::<u64>() + self.count_cover_packets();
+        let queued_packet_count = self.lane_packet_counts.iter().sum::<u64>()
+            + (self.count_batches() + 1) * self.batch_cover_count;
         let decided_at = self.clock;
         self.batches.push_back(UndeliveredBatch {
             number,
@@ -71,33 +74,59 @@ impl Window {
         });
     }
 
-    /// Measures the delivery rate. Everything that was queued at a batch's decision is delivered
-    /// within that batch's latency, of which the age of a late batch is a lower bound.
     pub fn advance_clock(&mut self, elapsed: Duration, delivered_batch: BatchNumber) {
         self.clock += elapsed;
-        while let Some(batch) = self.batches.front() {
-            let (age, is_delivered) =
-                (self.clock - batch.decided_at, batch.number <= delivered_batch);
-            if age > TARGET_LATENCY {
-                self.expires_at = self.clock + TARGET_LATENCY;
-            }
-            if age > TARGET_LATENCY || is_delivered {
-                let growth_factor = TARGET_LATENCY.div_duration_f64(age);
-                self.size = (batch.queued_packet_count as f64 * growth_factor) as u64;
-            }
-            let Some(batch) = self.batches.pop_front_if(|_| is_delivered) else { break };
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.number <= delivered_batch) {
             (self.lane_packet_counts.iter_mut().zip(&batch.lane_packet_counts))
                 .for_each(|(total, count)| *total -= count);
+            self.add_sample(batch.queued_packet_count, self.clock - batch.decided_at);
+        }
+        if let Some(batch) = self.batches.front()
+            && self.clock - batch.decided_at > MAX_LATENCY
+        {
+            self.add_sample(batch.queued_packet_count, self.clock - batch.decided_at);
         }
     }
 
-    /// Keeps the window in force, because the load fills it.
-    pub fn renew(&mut self) {
-        self.expires_at = self.clock + TARGET_LATENCY;
+    /// Records that the cascade took at least `latency` to deliver `packet_count` packets.
+    fn add_sample(&mut self, packet_count: u64, latency: Duration) {
+        if latency.is_zero() {
+            return;
+        }
+        let elapsed = self.clock - mem::replace(&mut self.sampled_at, self.clock);
+        // A member that catches up sees tiny latencies, which must not outweigh the real ones.
+        let weight = 1.0 - (-elapsed.min(latency).div_duration_f64(MAX_LATENCY / 2)).exp();
+        self.delivery_rate +=
+            weight * (packet_count as f64 / latency.as_secs_f64() - self.delivery_rate);
+        self.latency = latency;
+        if latency > MAX_LATENCY {
+            self.expires_at = self.clock + MAX_LATENCY;
+        }
     }
 
-    /// Returns the limit on the undelivered packets of all lanes, while the window applies.
+    pub fn is_in_force(&self) -> bool {
+        self.clock < self.expires_at
+    }
+
+    /// Records that the load fills the window, which then stays in force.
+    pub fn renew(&mut self) {
+        if self.is_in_force() {
+            self.expires_at = self.clock + MAX_LATENCY;
+        }
+    }
+
+    /// Returns the limit on the undelivered packets of all lanes.
     pub fn get_limit(&self) -> Option<u64> {
-        (self.clock < self.expires_at).then(|| self.size.saturating_sub(self.count_cover_packets()))
+        let size = (self.delivery_rate * TARGET_LATENCY.as_secs_f64()) as u64;
+        let batch_count = self.count_batches() + u64::from(self.latency >= ROUND_UP_LATENCY);
+        self.is_in_force().then(|| size.saturating_sub(batch_count * self.batch_cover_count))
+    }
+
+    /// Returns the packets per second, cover included, that fill the window evenly. A burst after each
+    /// delivery would make a large batch, which is slow in every group. Latency grows with the rate,
+    /// so only the square root of the spare factor is used.
+    pub fn get_pacing_rate(&self) -> Option<f64> {
+        let growth_factor = MAX_LATENCY.div_duration_f64(self.latency).sqrt().max(1.0);
+        self.is_in_force().then_some(self.delivery_rate * growth_factor)
     }
 }

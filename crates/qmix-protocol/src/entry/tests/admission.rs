@@ -84,7 +84,8 @@ fn busy_gateways_share_the_declared_capacity() {
         group.capacity = Some(400);
         group.run_step();
         let rate = measure_saved_rate(&mut group, gateways, 20);
-        assert!((320..400).contains(&rate), "{rate} packets/s");
+        // 90% of the capacity less the cover, plus the bursts.
+        assert!((350..420).contains(&rate), "{rate} packets/s");
     }
 }
 
