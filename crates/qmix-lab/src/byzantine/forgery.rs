@@ -70,7 +70,7 @@ pub(super) fn build_packet_tree(packets: &[u8], packet_length: usize) -> MerkleT
 }
 
 /// Returns a well-formed block with the same parent and one altered packet.
-pub(super) fn fork_block(block: &Block, packet_length: usize) -> Block {
+pub(crate) fn fork_block(block: &Block, packet_length: usize) -> Block {
     let mut fork = Block { header: block.header, packets: alter_chunk(&block.packets) };
     fork.header.root = build_packet_tree(fork.packets.bytes(), packet_length).root();
     fork

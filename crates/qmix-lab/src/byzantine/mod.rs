@@ -68,6 +68,10 @@ impl Controller {
         lock(&self.plans).remove(&kind);
     }
 
+    pub fn is_attacking(&self) -> bool {
+        !lock(&self.plans).is_empty()
+    }
+
     /// Returns the number of messages and replies that `kind` has delayed, dropped or forged.
     pub fn get_action_count(&self, kind: FaultKind) -> u64 {
         self.get_counter(kind).load(Ordering::Relaxed)

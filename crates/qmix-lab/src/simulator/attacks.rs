@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use super::plan::draw_item;
+use super::timed::has_excess_liars;
 use super::{Random, Specification, map_in_parallel, run_isolated, run_scenario};
 use crate::report::Report;
 use crate::scenario::{FaultKind, Scenario};
@@ -125,11 +126,9 @@ pub fn run_attacks(
 
 /// Returns whether no batch that meets its deadline can see more than f faulty members of a group.
 fn is_tolerated(scenario: &Scenario) -> bool {
-    let lifetime = scenario.expectations.max_delivery_seconds;
-    let has_excess = |time: f64| {
-        (0..scenario.topology.groups_per_cascade).any(|group| {
-            scenario.find_excess_time(0, group, time - lifetime..time.next_up()).is_some()
-        })
+    let has_excess = |time| {
+        (0..scenario.topology.groups_per_cascade)
+            .any(|group| has_excess_liars(scenario, group, time))
     };
     scenario.list_outages(0).is_empty()
         && !scenario.faults.iter().any(|fault| has_excess(fault.at_seconds))

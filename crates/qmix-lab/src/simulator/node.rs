@@ -71,6 +71,11 @@ impl Node {
         !matches!(self.role, Some(Role::Byzantine(_) | Role::Attacker | Role::Twin))
     }
 
+    /// Returns whether the node is honest at present. Its state may stem from an earlier attack.
+    pub fn is_following_protocol(&self) -> bool {
+        self.is_honest() || self.role == Some(Role::Attacker) && !self.controller.is_attacking()
+    }
+
     pub fn can_reach(&self, peer: Peer) -> bool {
         self.reachable_peers.as_ref().is_none_or(|peers| peers.contains(&peer))
     }

@@ -1,15 +1,15 @@
-//! Attacks on mixing and handoff.
+//! Attacks on lanes, mixing and handoff.
 
 use qmix_crypto::{Chunk, Digest};
 use qmix_protocol::committee::{Certificate, MultiSignature, Statement};
 use qmix_protocol::driver::StateMachine;
-use qmix_protocol::entry::ArchiveResponse;
+use qmix_protocol::entry::{self, ArchiveResponse};
 use qmix_protocol::transfer::{self, Header, ObjectId, Part};
 use qmix_protocol::{Action, Epoch, MemberSet, Peer, Time, handoff};
 use rand::Rng;
 
 use super::{Behavior, ByzantineMember};
-use crate::byzantine::forgery::alter_digest;
+use crate::byzantine::forgery::{alter_digest, fork_block};
 use crate::simulator::plan::{draw_duration, draw_item};
 
 /// Colluding members derive the same wrong digest.
@@ -43,6 +43,23 @@ impl ByzantineMember {
             let header = transfer::Message::Header { object, header: Header([].into()) };
             self.extra_actions
                 .extend([request, header].map(|item| Action::Send { to, message: item.into() }));
+        }
+    }
+
+    pub(super) fn fork_lane(&mut self, to: Peer, message: entry::Message) -> Vec<entry::Message> {
+        match message {
+            entry::Message::Block(block) => {
+                let layout = self.config.signer.committee.layout;
+                let fork =
+                    fork_block(&block, layout.get_packet_length(self.config.committees.len()));
+                self.late_forks.insert(to, fork.clone());
+                Vec::from_iter(self.rng.random::<bool>().then_some(entry::Message::Block(fork)))
+            }
+            entry::Message::RequestReceipts { .. } => {
+                let fork = self.late_forks.remove(&to).map(entry::Message::Block);
+                [message].into_iter().chain(fork).collect()
+            }
+            _ => vec![message],
         }
     }
 

@@ -32,6 +32,8 @@ pub enum Behavior {
     Omit,
     /// Proposes another value to some members, and ignores locks.
     Equivocate,
+    /// Sends some members a fork of each block of its lane, before or after the certificate.
+    ForkLane,
     /// Votes for everything at once, times out at once, and hides its lock.
     VoteForEverything,
     /// Leaves lanes out of its report, and proposes values that leave them out.
@@ -57,9 +59,10 @@ pub enum Behavior {
 }
 
 impl Behavior {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Omit,
         Self::Equivocate,
+        Self::ForkLane,
         Self::VoteForEverything,
         Self::Censor,
         Self::TamperWithData,
@@ -90,6 +93,8 @@ pub struct ByzantineMember {
     next_flood_time: Time,
     flood_count: usize,
     next_probe_time: Time,
+    /// The fork that each peer gets after the next certificate.
+    late_forks: BTreeMap<Peer, entry::Block>,
 }
 
 impl ByzantineMember {
@@ -119,6 +124,7 @@ impl ByzantineMember {
             extra_actions: Vec::new(),
             first_watermarks: BTreeMap::new(),
             next_flood_time: Time(draw_duration(&mut rng, 0..6000)),
+            late_forks: BTreeMap::new(),
             flood_count: 0,
             next_probe_time: Time::default(),
             rng,
@@ -175,6 +181,15 @@ impl ByzantineMember {
             }
             Message::Entry(entry::Message::FetchedArchive { epoch, response }) => {
                 self.rewrite_archive(*epoch, response)
+            }
+            Message::Entry(message)
+                if self.has_behavior(Behavior::ForkLane) && self.targets.contains(to.member) =>
+            {
+                return self
+                    .fork_lane(to, message.clone())
+                    .into_iter()
+                    .map(Message::from)
+                    .collect();
             }
             Message::Handoff(message) => self.rewrite_handoff(message),
             _ if !self.has_behavior(Behavior::MisreportState) => {}

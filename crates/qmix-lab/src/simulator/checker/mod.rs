@@ -121,7 +121,7 @@ impl Checker {
     fn observe_event(&mut self, node: &Node, event: &Event) -> Result<()> {
         let Peer { group, member } = node.peer;
         match *event {
-            Event::Reported { batch } if group == GroupIndex(0) && node.is_honest() => {
+            Event::Reported { batch } if group == GroupIndex(0) && node.is_following_protocol() => {
                 let reported = self.reported_batches.entry(member).or_default();
                 *reported = batch.max(*reported);
             }

@@ -25,6 +25,13 @@ pub struct Faults<'a> {
     active: BTreeMap<(NodeIndex, usize), u64>,
 }
 
+/// Returns whether a batch that is open at `time` may have met more than f faulty members of `group`,
+/// although they were not faulty at once.
+pub fn has_excess_liars(scenario: &Scenario, group: u8, time: f64) -> bool {
+    let lifetime = time - scenario.expectations.max_delivery_seconds..time.next_up();
+    scenario.find_excess_time(0, group, lifetime).is_some()
+}
+
 impl<'a> Faults<'a> {
     pub fn new(scenario: &'a Scenario) -> Result<Self> {
         ensure!(
@@ -126,6 +133,11 @@ impl<'a> Faults<'a> {
                 let target_address = Ipv4Addr::LOCALHOST.into();
                 node.controller.start(kind, byzantine::Plan { colluders, target_address });
             }
+        }
+        if has_excess_liars(self.scenario, peer.group.0, fault.at_seconds) {
+            // Any member may now trust a false step, so only the group's results are checked.
+            let members = world.nodes.iter_mut().filter(|node| node.peer.group == peer.group);
+            members.for_each(|node| node.role = Some(Role::Attacker));
         }
         Ok(())
     }

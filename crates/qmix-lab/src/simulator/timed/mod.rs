@@ -26,6 +26,7 @@ use crate::runner::merge::{build_stage, collect_batches, collect_measurements};
 use crate::runner::record::Record;
 use crate::scenario::Scenario;
 use faults::Faults;
+pub use faults::has_excess_liars;
 use load::Load;
 
 /// Faults and sources act at multiples of this interval.
