@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail};
 use axum::Router;
 use qmix_client::directory::{DirectoryLoader, LoadError};
 use qmix_protocol::directory::Directory;
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
 
@@ -37,6 +38,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
 /// More threads for network I/O only add wake-ups.
 const MAX_IO_THREAD_COUNT: usize = 8;
+const MAX_LINK_THREAD_COUNT: usize = 4;
 
 /// A running relay. Dropping it stops the relay without waiting.
 pub struct Relay {
@@ -50,6 +52,14 @@ pub struct Relay {
 impl Relay {
     /// Locks the data directory, loads the directory, starts the members and opens both ports.
     pub async fn start(environment: Environment, config: RelayConfig) -> Result<Self> {
+        Self::start_with_runtime(environment, config, Handle::current()).await
+    }
+
+    async fn start_with_runtime(
+        environment: Environment,
+        config: RelayConfig,
+        link_runtime: Handle,
+    ) -> Result<Self> {
         let identity = read_identity_file(&config.identity_key_file)?;
         let services = Arc::new(Services {
             disk: Disk::open(&config.data_directory, environment.volume.clone())?,
@@ -57,6 +67,7 @@ impl Relay {
             custody: Default::default(),
             metrics: Arc::default(),
             tls: TlsIdentity::new(&identity)?,
+            link_runtime,
             uplink: Uplink::new(config.bandwidth_mbit),
         });
         let scope = Scope::create_root();
@@ -178,23 +189,25 @@ async fn wait_for_directory(
     }
 }
 
-/// Builds the process's thread pools for `config`. Call it once, before any use of rayon.
-fn build_runtime(config: &RelayConfig) -> Result<tokio::runtime::Runtime> {
-    let thread_count = config.get_thread_count();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
-    pool.thread_name(|_| "compute".into()).build_global()?;
+fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(thread_count.min(MAX_IO_THREAD_COUNT)).thread_name("io");
-    Ok(builder.enable_all().build()?)
+    builder.worker_threads(thread_count).thread_name(thread_name).enable_all().build()
 }
 
 /// Runs a relay as the whole process, until SIGINT or SIGTERM.
 pub fn run_relay(environment: Environment, config: RelayConfig) -> Result<()> {
-    let runtime = build_runtime(&config)?;
+    let thread_count = config.get_thread_count();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+    pool.thread_name(|_| "compute".into()).build_global()?;
+    let runtime = build_runtime("io", thread_count.min(MAX_IO_THREAD_COUNT))?;
+    // Votes and acknowledgements must not wait behind the handshakes of sources.
+    let link_runtime = build_runtime("link", thread_count.min(MAX_LINK_THREAD_COUNT))?;
     let result = runtime.block_on(async {
-        let relay = Relay::start(environment, config).await?;
+        let relay =
+            Relay::start_with_runtime(environment, config, link_runtime.handle().clone()).await?;
         relay.run_until(wait_for_shutdown()).await
     });
     runtime.shutdown_background();
+    link_runtime.shutdown_background();
     result
 }

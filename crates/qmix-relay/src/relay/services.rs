@@ -16,4 +16,6 @@ pub struct Services {
     pub metrics: Arc<Metrics>,
     pub tls: TlsIdentity,
     pub uplink: Uplink,
+    /// Runs the links between relays.
+    pub link_runtime: tokio::runtime::Handle,
 }

@@ -44,6 +44,11 @@ impl Scope {
         Self { tracker: TaskTracker::new(), cancellation, ..self.clone() }
     }
 
+    /// Returns the same scope, whose further tasks run on `runtime`.
+    pub fn with_runtime(&self, runtime: &Handle) -> Self {
+        Self { runtime: runtime.clone(), ..self.clone() }
+    }
+
     /// Runs `task` until it finishes or the scope is cancelled.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
         let (cancellation, failure) = (self.cancellation.clone(), self.failure.clone());

@@ -2,7 +2,7 @@
 //!
 //! CUBIC and BBR size their window by what a connection sent in a round trip, so they spread a burst
 //! over a whole round trip, however fast the path is. This controller keeps a rate instead, also
-//! across idle time. The rate falls when the path drops or queues much of a round's data, and rises
+//! across idle time. The rate falls when the path drops much of a round's data, and rises
 //! while it is what delays that data.
 
 use std::any::Any;
@@ -17,15 +17,14 @@ use super::backlog::Backlog;
 /// The first rate and the lowest, as fractions of the relay's bandwidth. A member sends a handoff
 /// to seven peers at once.
 const INITIAL_RATE_FRACTION: f64 = 1.0 / 7.0;
-const MIN_RATE_FRACTION: f64 = 1.0 / 256.0;
+const MIN_RATE_FRACTION: f64 = 1.0 / 64.0;
 /// A path may lose this fraction of the bytes for other reasons than congestion.
 const MAX_RANDOM_LOSS: f64 = 0.03;
 /// So few lost datagrams show nothing, however small the round is.
 const MAX_RANDOM_LOSS_COUNT: u64 = 2;
-/// Votes wait in the path's queue too, so a longer mean delay there counts as congestion.
+/// Votes wait in the path's queue too, so with a longer delay there neither the rate nor the window
+/// grows. Delay never lowers them: other traffic or a busy peer may cause it, whatever the rate is.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
-/// A longer delay shows that a queue is forming, so the rate does not rise.
-const MAX_JITTER: Duration = Duration::from_millis(50);
 /// After congestion, the rate is this fraction of the rate that the path carried.
 const DECREASE_FACTOR: f64 = 0.8;
 /// A queue takes several rounds to drain. Meanwhile the rate keeps this fraction of what arrives.
@@ -95,9 +94,6 @@ impl RateController {
     }
 
     fn record_delivery(&mut self, now: Instant, send_time: Instant, byte_count: u64) {
-        if now >= self.period_start + BASE_RTT_PERIOD {
-            (self.min_rtts, self.period_start) = ([self.min_rtts[1], Duration::MAX], now);
-        }
         self.min_rtts[1] = self.min_rtts[1].min(now - send_time);
         if send_time >= self.decrease_time {
             self.round.start.get_or_insert(now);
@@ -119,9 +115,7 @@ impl RateController {
         let mean_rtt = round.byte_seconds / round.acknowledged_bytes as f64;
         let queue_delay = mean_rtt - self.get_base_rtt().as_secs_f64();
         let utilization = sent_bytes / (self.rate * min_duration.as_secs_f64());
-        // A few datagrams did not cause a queue, and a lower rate would not shorten it.
-        let is_burst = sent_bytes > self.rate * MIN_WINDOW_DURATION.as_secs_f64();
-        if loss > MAX_RANDOM_LOSS || is_burst && queue_delay > MAX_QUEUE_DELAY.as_secs_f64() {
+        if loss > MAX_RANDOM_LOSS {
             let delivery_rate = round.acknowledged_bytes as f64 / duration.as_secs_f64();
             let carried_fraction =
                 if utilization > SATURATION { delivery_rate / self.rate } else { 1.0 - loss };
@@ -129,11 +123,15 @@ impl RateController {
             let reduced_rate = self.rate * DECREASE_FACTOR * carried_fraction.clamp(0.5, 1.0);
             self.rate = reduced_rate.max(DRAIN_FACTOR * delivery_rate).min(self.rate);
             (self.increase, self.decrease_time) = (0.0, now);
-        } else if utilization > MIN_UTILIZATION && queue_delay < MAX_JITTER.as_secs_f64() {
+        } else if utilization > MIN_UTILIZATION && queue_delay < MAX_QUEUE_DELAY.as_secs_f64() {
             let step =
                 if utilization > SATURATION { SATURATED_INCREASE_STEP } else { INCREASE_STEP };
             self.increase = (self.increase + step).min(MAX_INCREASE);
             self.rate *= 1.0 + self.increase;
+        }
+        // The round trips of a busy link include its own queue.
+        if utilization < MIN_UTILIZATION && now >= self.period_start + BASE_RTT_PERIOD {
+            (self.min_rtts, self.period_start) = ([self.min_rtts[1], Duration::MAX], now);
         }
         self.rate = self.rate.clamp(MIN_RATE_FRACTION * self.max_rate, self.max_rate);
     }
@@ -285,6 +283,18 @@ mod tests {
             path.run_rounds(1);
             assert!(path.queued_bytes < 0.6 * path.capacity, "{}", path.queued_bytes);
         }
+    }
+
+    #[test]
+    fn delay_without_loss_does_not_lower_the_rate() {
+        let Path { mut controller, mut now, .. } = Path::new(MAX_RATE);
+        let rate = controller.rate;
+        for delay in [RTT, 4 * RTT, 4 * RTT].repeat(100) {
+            now += delay;
+            controller.record_delivery(now, now - delay, 1 << 20);
+            controller.update_rate(now);
+        }
+        assert_eq!(controller.rate, rate);
     }
 
     #[test]

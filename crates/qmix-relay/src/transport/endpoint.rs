@@ -73,8 +73,9 @@ pub fn open_server_endpoint(
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key.0)));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::default()));
     config.max_udp_payload_size(MAX_PAYLOAD_BYTES)?;
+    let _guard = services.link_runtime.enter();
     let socket = (services.environment.bind_socket)(address, None)?;
-    let runtime = Arc::new(scope.clone());
+    let runtime = Arc::new(scope.with_runtime(&services.link_runtime));
     Ok(Endpoint::new_with_abstract_socket(config, Some(server_config), socket, runtime)?)
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use qmix_client::tls::extract_signing_key;
 use qmix_protocol::{CascadeId, Message};
 use quinn::{Connection, Endpoint, Incoming, RecvStream, SendStream};
@@ -17,7 +18,10 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::endpoint::WINDOW_BYTES;
-use super::wire::{Class, FrameHeader, build_invalid_data_error, decode_body, read_array};
+use super::sequencer::Sequencer;
+use super::wire::{
+    Class, FrameHeader, FrameKind, build_invalid_data_error, decode_body, read_array,
+};
 use super::{Link, Transport};
 use crate::runtime::scope::Scope;
 
@@ -28,8 +32,11 @@ const MAX_HANDSHAKE_COUNT: usize = 1024;
 const MAX_UNVALIDATED_HANDSHAKE_COUNT: usize = 64;
 /// The bulk messages that one peer may have in flight.
 const MAX_BULK_STREAM_COUNT: u32 = 2048;
-/// The memory that a queued message takes beyond its encoding.
-const MESSAGE_OVERHEAD_BYTES: usize = size_of::<Message>();
+
+/// Returns the memory that a queued message takes.
+fn count_budget_bytes(body_length: usize) -> u32 {
+    (body_length + size_of::<Message>()) as u32
+}
 
 /// Accepts connections from the peers of every cascade that `find_transport` knows.
 pub async fn serve_peers(
@@ -72,7 +79,7 @@ async fn accept_peer(
 }
 
 struct Frame {
-    is_sealed: bool,
+    kind: FrameKind,
     body: Vec<u8>,
     permit: OwnedSemaphorePermit,
 }
@@ -95,9 +102,10 @@ impl Link {
             // The peer has restarted or dropped messages, which may include replies.
             link.peer_seen.notify_waiters();
             link.loss.notify_one();
+            let sequencer = Mutex::default();
             let Err(error) = tokio::select! {
-                result = link.read_control_stream(keys, frames) => result,
-                result = link.read_bulk_streams(&connection) => result,
+                result = link.read_control_stream(keys, frames, &sequencer) => result,
+                result = link.read_bulk_streams(&connection, &sequencer) => result,
             };
             if error.kind() == io::ErrorKind::InvalidData {
                 link.services.metrics.invalid_frames.inc();
@@ -110,32 +118,67 @@ impl Link {
         &self,
         mut keys: SendStream,
         mut frames: RecvStream,
+        sequencer: &Mutex<Sequencer>,
     ) -> io::Result<Infallible> {
         loop {
             let key = (self.services.environment.generate_key)(None);
             keys.write_all(&key.get_public().0).await?;
             let mut frame = self.read_frame(&mut frames, Class::Control).await?;
-            while !frame.is_sealed {
-                self.deliver_frame(frame, Class::Control)?;
+            while frame.kind != FrameKind::Sealed {
+                self.deliver_original(frame, &mut sequencer.lock())?;
                 frame = self.read_frame(&mut frames, Class::Control).await?;
             }
             frame.body = key.open_message(frame.body).map_err(build_invalid_data_error)?;
-            self.deliver_frame(frame, Class::Control)?;
+            self.deliver_original(frame, &mut sequencer.lock())?;
         }
     }
 
-    async fn read_bulk_streams(&self, connection: &Connection) -> io::Result<Infallible> {
+    fn deliver_original(&self, frame: Frame, sequencer: &mut Sequencer) -> io::Result<()> {
+        if sequencer.admit_original() {
+            self.deliver_frame(frame, Class::Control)?;
+        }
+        self.deliver_copies(sequencer)
+    }
+
+    fn deliver_copies(&self, sequencer: &mut Sequencer) -> io::Result<()> {
+        let budget = &self.budgets[Class::Control as usize];
+        let reserve =
+            |length| budget.clone().try_acquire_many_owned(count_budget_bytes(length)).ok();
+        while let Some((body, permit)) = sequencer.pop_copy(reserve) {
+            self.deliver_frame(Frame { kind: FrameKind::Plain, body, permit }, Class::Control)?;
+        }
+        Ok(())
+    }
+
+    async fn read_bulk_streams(
+        &self,
+        connection: &Connection,
+        sequencer: &Mutex<Sequencer>,
+    ) -> io::Result<Infallible> {
         let mut readers = FuturesUnordered::new();
         loop {
             tokio::select! {
-                stream = connection.accept_uni() => readers.push(self.read_bulk_stream(stream?)),
+                stream = connection.accept_uni() => {
+                    readers.push(self.read_bulk_stream(stream?, sequencer));
+                }
                 Some(result) = readers.next() => result?,
             }
         }
     }
 
-    async fn read_bulk_stream(&self, mut stream: RecvStream) -> io::Result<()> {
-        self.deliver_frame(self.read_frame(&mut stream, Class::Bulk).await?, Class::Bulk)?;
+    async fn read_bulk_stream(
+        &self,
+        mut stream: RecvStream,
+        sequencer: &Mutex<Sequencer>,
+    ) -> io::Result<()> {
+        let frame = self.read_frame(&mut stream, Class::Bulk).await?;
+        if frame.kind == FrameKind::Copies {
+            let mut sequencer = sequencer.lock();
+            sequencer.insert_copies(borsh::from_slice(&frame.body)?);
+            self.deliver_copies(&mut sequencer)?;
+        } else {
+            self.deliver_frame(frame, Class::Bulk)?;
+        }
         // Dropping a stream before its end would make the peer reset it.
         stream.read_chunk(1, true).await?;
         Ok(())
@@ -144,14 +187,14 @@ impl Link {
     /// Waits while too much from this peer is queued for the member.
     async fn read_frame(&self, stream: &mut RecvStream, class: Class) -> io::Result<Frame> {
         let header = read_array::<{ FrameHeader::BYTE_COUNT }>(stream).await?;
-        let FrameHeader { is_sealed, body_length } = borsh::from_slice(&header)?;
+        let FrameHeader { kind, body_length } = borsh::from_slice(&header)?;
         let (length, max_bytes) = (body_length as usize, class.get_max_message_bytes());
         if length > max_bytes {
             let message = format!("a frame has {length} bytes; the limit is {max_bytes}");
             return Err(build_invalid_data_error(message));
         }
         let budget = self.budgets[class as usize].clone();
-        let permit = budget.acquire_many_owned((length + MESSAGE_OVERHEAD_BYTES) as u32).await;
+        let permit = budget.acquire_many_owned(count_budget_bytes(length)).await;
         let mut body = Vec::with_capacity(length);
         let mut reader = stream.take(body_length.into());
         while body.len() < length {
@@ -160,12 +203,13 @@ impl Link {
             }
         }
         self.services.metrics.received_bytes.inc_by((FrameHeader::BYTE_COUNT + length) as u64);
-        Ok(Frame { is_sealed, body, permit: permit.expect("the semaphore is never closed") })
+        Ok(Frame { kind, body, permit: permit.expect("the semaphore is never closed") })
     }
 
     fn deliver_frame(&self, frame: Frame, class: Class) -> io::Result<()> {
         let message = decode_body(frame.body.into())?;
-        if Class::classify(&message) != class || message.has_secrets() != frame.is_sealed {
+        let kind = if message.has_secrets() { FrameKind::Sealed } else { FrameKind::Plain };
+        if Class::classify(&message) != class || frame.kind != kind {
             return Err(build_invalid_data_error("a message is in the wrong kind of frame"));
         }
         self.inputs.push_message(self.peer, message, frame.permit);

@@ -6,6 +6,7 @@ mod endpoint;
 mod inbound;
 mod outbound;
 mod send_queue;
+mod sequencer;
 mod uplink;
 mod wire;
 
@@ -95,6 +96,7 @@ impl Transport {
         cascade: &Cascade,
         own_position: Peer,
     ) -> Self {
+        let scope = scope.with_runtime(&services.link_runtime);
         let peers = list_members(cascade).filter(|&(peer, _)| {
             peer != own_position && peer.group.0.abs_diff(own_position.group.0) <= 1
         });

@@ -11,17 +11,22 @@ use qmix_protocol::context::encode;
 use qmix_protocol::transfer::ObjectId;
 use qmix_protocol::{Input, Message};
 use quinn::{Connection, RecvStream, SendStream};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Link;
 use super::send_queue::{Priority, QueuedMessage};
-use super::wire::{Class, FrameHeader, encode_frame, read_array};
+use super::sequencer::{FrameCopy, MAX_COPY_BYTES};
+use super::wire::{Class, FrameHeader, FrameKind, encode_frame, read_array};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// A peer that reconnects repeatedly makes the member resend its state at most this often.
 const MIN_SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
+/// Losses come in bursts, so the copies of control frames follow later, and together.
+const COPY_DELAY: Duration = Duration::from_millis(50);
+const MAX_QUEUED_COPY_COUNT: usize = 128;
 /// Within a connection, streams with a higher value go first.
 const CONTROL_PRIORITY: i32 = 2;
 const BLOCK_PRIORITY: i32 = 1;
@@ -136,11 +141,13 @@ impl Link {
         self.services.metrics.sessions.inc();
         *self.last_error.lock() = None;
         tracing::debug!("linked to relay {:?}, round trip {:?}", self.name, connection.rtt());
+        let (copy_sender, copy_receiver) = mpsc::channel(MAX_QUEUED_COPY_COUNT);
         let result = tokio::select! {
             biased;
             error = connection.closed() => Err(error.into()),
             () = overflow => Err(anyhow!("the peer does not read its messages")),
-            result = self.write_control_messages(control) => result,
+            result = self.write_control_messages(control, copy_sender) => result,
+            result = self.write_copies(&connection, copy_receiver) => result,
             result = self.write_bulk_messages(&connection) => result,
         };
         connection.close(0u32.into(), &[]);
@@ -180,18 +187,50 @@ impl Link {
         futures_util::future::select_ok(handshakes).await.map(|(connection, _)| connection)
     }
 
-    async fn write_control_messages(&self, mut stream: ControlStream) -> Result<Infallible> {
+    async fn write_control_messages(
+        &self,
+        mut stream: ControlStream,
+        copies: mpsc::Sender<FrameCopy>,
+    ) -> Result<Infallible> {
+        let mut frame_index = 0;
         loop {
             let queued = self.queues[Class::Control as usize].wait_for_message().await;
-            let frame_length = FrameHeader::BYTE_COUNT + queued.encoded_length;
-            self.services.uplink.charge_bytes(frame_length);
+            self.record_control_bytes(FrameHeader::BYTE_COUNT + queued.encoded_length);
             if queued.message.has_secrets() {
                 self.write_sealed_frame(&mut stream, queued.message).await?;
             } else {
-                stream.frames.write_all_chunks(&mut encode_frame(queued.message)).await?;
+                let body = encode(&queued.message);
+                stream.frames.write_all(&encode(&(FrameKind::Plain, &body))).await?;
+                if body.len() <= MAX_COPY_BYTES {
+                    // The original arrives even if the queue of copies is full.
+                    let _ = copies.try_send((frame_index, body));
+                }
             }
-            self.services.metrics.sent_bytes.inc_by(frame_length as u64);
+            frame_index += 1;
         }
+    }
+
+    async fn write_copies(
+        &self,
+        connection: &Connection,
+        mut queue: mpsc::Receiver<FrameCopy>,
+    ) -> Result<Infallible> {
+        loop {
+            let mut copies = vec![queue.recv().await.context("the control stream has ended")?];
+            sleep(COPY_DELAY).await;
+            copies.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            let frame = encode(&(FrameKind::Copies, encode(&copies)));
+            self.record_control_bytes(frame.len());
+            let mut stream = connection.open_uni().await?;
+            stream.set_priority(CONTROL_PRIORITY)?;
+            stream.write_all(&frame).await?;
+            stream.finish()?;
+        }
+    }
+
+    fn record_control_bytes(&self, byte_count: usize) {
+        self.services.uplink.charge_bytes(byte_count);
+        self.services.metrics.sent_bytes.inc_by(byte_count as u64);
     }
 
     /// TLS keys last as long as their connection, so secrets get a key that both ends erase at once.
@@ -204,8 +243,7 @@ impl Link {
         };
         let key = (self.services.environment.generate_key)(Some(recipient));
         let body = key.seal_message(recipient, &encode(&{ message }))?;
-        let header = encode(&FrameHeader { is_sealed: true, body_length: body.len() as u32 });
-        Ok(stream.frames.write_all(&[header, body].concat()).await?)
+        Ok(stream.frames.write_all(&encode(&(FrameKind::Sealed, body))).await?)
     }
 
     async fn write_bulk_messages(&self, connection: &Connection) -> Result<Infallible> {

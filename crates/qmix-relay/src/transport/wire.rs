@@ -35,9 +35,17 @@ impl Class {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FrameKind {
+    Plain,
+    Sealed,
+    /// A list of [`super::sequencer::FrameCopy`], on a unidirectional stream.
+    Copies,
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct FrameHeader {
-    pub is_sealed: bool,
+    pub kind: FrameKind,
     pub body_length: u32,
 }
 
@@ -61,7 +69,11 @@ pub fn encode_frame(mut message: Message) -> [Bytes; 3] {
     let shard_bytes = get_shard_bytes(&mut message).map(std::mem::take).unwrap_or_default();
     let encoding = encode(&message);
     let body_length = (encoding.len() + shard_bytes.len()) as u32;
-    [encode(&FrameHeader { is_sealed: false, body_length }).into(), encoding.into(), shard_bytes]
+    [
+        encode(&FrameHeader { kind: FrameKind::Plain, body_length }).into(),
+        encoding.into(),
+        shard_bytes,
+    ]
 }
 
 pub fn decode_body(mut body: Bytes) -> io::Result<Message> {
