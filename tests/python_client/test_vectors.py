@@ -4,6 +4,9 @@ import json
 import struct
 from typing import Any
 
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from qmix_source.directory import Authorities, decode_directory
 from qmix_source.encoding import Reader, hash_bytes, hash_packet, read_merkle_root
 from qmix_source.packet import wrap_envelope
 from qmix_source.signatures import aggregate_bls, verify_bls, verify_ed25519
@@ -43,6 +46,20 @@ def test_signatures() -> None:
     keys = [identity[32:128] for identity in identities]
     assert verify_bls(keys, digest, aggregate)
     assert not verify_bls(keys[1:], digest, aggregate)
+
+
+@pytest.mark.parametrize("seeds", [[1, 2, 3], [1, 4, 5], [1, 2, 6]])
+def test_directory(seeds: list[int]) -> None:
+    secrets = [hash_bytes("qmix v1 identity ed25519", bytes([seed] * 32)) for seed in seeds]
+    keys = [Ed25519PrivateKey.from_private_bytes(secret).public_key() for secret in secrets]
+    pinned = Authorities(bytes([1] * 32), frozenset(key.public_bytes_raw() for key in keys), 2)
+    data = bytearray((REPOSITORY / "vectors/directory-v3.bin").read_bytes())
+    mailbox = decode_directory(bytes(data), pinned).mailboxes["Tägliche Post 0"]
+    assert (mailbox.sealing_key, mailbox.seal_version) == (bytes([50] * 32), 2)
+    # The last byte before the list of two directory signatures belongs to an endorsement.
+    data[-(4 + 2 * 96) - 1] ^= 1
+    with pytest.raises(ValueError, match="change of authority keys has 1 valid"):
+        decode_directory(bytes(data), pinned)
 
 
 def test_envelopes() -> None:

@@ -134,8 +134,11 @@ def choose_offer(directory: Directory, accepts_proof: bool) -> Offer:
 
 def build_packet(offer: Offer, mailbox: Mailbox, tip_id: bytes, tip: bytes) -> bytes:
     cascade = offer.cascade
-    context = cascade.network + struct.pack("<IQ", cascade.id, offer.epoch)
-    packet = seal_tip(context, mailbox.bucket, mailbox.sealing_key, tip_id, tip)
+    if mailbox.seal_version >= 2:
+        info = b"qmix v2 tip" + cascade.network
+    else:
+        info = b"qmix v1 tip" + cascade.network + struct.pack("<IQ", cascade.id, offer.epoch)
+    packet = seal_tip(info, mailbox.bucket, mailbox.sealing_key, tip_id, tip)
     for group, keys in zip(cascade.groups[::-1], offer.layer_keys[::-1], strict=True):
         context = group.context + struct.pack("<Q", offer.epoch)
         packet = wrap_envelope(context, keys, os.urandom(32), packet)

@@ -1,20 +1,18 @@
-"""The client configuration and the signed directory."""
+"""The signed directory."""
 
 import math
 import struct
-import tomllib
-import urllib.request
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .encoding import Reader, hash_bytes
 from .signatures import verify_bls, verify_ed25519
 
-FILE_HEADERS = (b"QMIXDIR\x01", b"QMIXDIR\x02")
+FILE_HEADERS = (b"QMIXDIR\x01", b"QMIXDIR\x02", b"QMIXDIR\x03")
 FILE_HEADER_BYTES = 8
 MAX_DIRECTORY_BYTES = 16 << 20
+MAX_AUTHORITY_SET_COUNT = 101
 PARAMETER_BYTES = 40
-DOWNLOAD_TIMEOUT_SECONDS = 30
 
 
 @dataclass(frozen=True)
@@ -68,6 +66,7 @@ class Mailbox:
     sealing_key: bytes
     added_version: int
     is_open: bool
+    seal_version: int = 1
 
 
 @dataclass(frozen=True)
@@ -75,6 +74,20 @@ class Authorities:
     network: bytes
     keys: frozenset[bytes]
     threshold: int
+
+    def read_signatures(self, reader: Reader, digest: bytes, subject: str) -> None:
+        """Reads a list of signatures, and requires threshold valid ones on digest."""
+        signatures = dict(reader.read_list(lambda: (reader.read_bytes(32), reader.read_bytes(64))))
+        signers = self.keys & signatures.keys()
+        count = sum(verify_ed25519(key, digest, signatures[key]) for key in signers)
+        if not 1 <= self.threshold <= count:
+            raise ValueError(
+                f"{subject} has {count} valid signatures; threshold is {self.threshold}"
+            )
+
+    def encode_set(self) -> bytes:
+        keys = b"".join(sorted(self.keys))
+        return struct.pack("<I", len(self.keys)) + keys + struct.pack("<Q", self.threshold)
 
 
 @dataclass(frozen=True)
@@ -84,52 +97,75 @@ class Directory:
     cascades: list[Cascade]
     bucket_count: int
     mailboxes: dict[str, Mailbox]
+    """The newest entry of each name."""
+    mailbox_entries: list[Mailbox]
+    authority_sets: list[Authorities]
+    cache_path: Path | None = None
+
+    def check_successor(self, successor: "Directory") -> None:
+        if successor.version < self.version:
+            raise ValueError(f"version {successor.version} is a rollback from {self.version}")
+        if successor.authority_sets[: len(self.authority_sets)] != self.authority_sets:
+            raise ValueError("the directory relies on authority keys that were replaced")
 
     def count_buckets_at(self, version: int) -> int:
         """Returns the bucket_count of an earlier version."""
-        mailboxes = self.mailboxes.values()
+        mailboxes = self.mailbox_entries
         old_buckets = [item.bucket for item in mailboxes if item.added_version <= version]
         last_old_bucket = max(old_buckets, default=-1)
         new_buckets = [item.bucket for item in mailboxes if item.bucket > last_old_bucket]
         return max(1, min(new_buckets, default=self.bucket_count))
 
 
-def load_directory(config_path: Path) -> Directory:
-    """Fetches and verifies the directory that the client.toml at config_path names."""
-    config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
-    if "proxy" in config:
-        raise ValueError(f"{config_path} sets a proxy, which this client does not support")
-    try:
-        location, authorities = config["directory"], config["authorities"]
-        network, threshold = bytes.fromhex(authorities["network"]), authorities["threshold"]
-        keys = frozenset(bytes.fromhex(key) for key in authorities["keys"])
-    except KeyError as error:
-        raise ValueError(f"{config_path} lacks the key {error}") from error
-    if not location.startswith(("http://", "https://")):
-        location = (config_path.parent / location).resolve().as_uri()
-    with urllib.request.urlopen(location, timeout=DOWNLOAD_TIMEOUT_SECONDS) as response:
-        data = response.read(MAX_DIRECTORY_BYTES)
-    return decode_directory(data, Authorities(network, keys, threshold))
-
-
-def decode_directory(data: bytes, authorities: Authorities) -> Directory:
-    """Requires signatures by the threshold of authorities."""
-    network, keys, threshold = authorities.network, authorities.keys, authorities.threshold
-    reader = Reader(data)
-    if reader.read_bytes(FILE_HEADER_BYTES) not in FILE_HEADERS or reader.read_bytes(32) != network:
-        raise ValueError(f"the file is not a format 1 or 2 directory of network {network.hex()}")
+def decode_directory(data: bytes, pinned: Authorities) -> Directory:
+    """Requires signatures by the threshold of the pinned keys or of their successors."""
+    network, reader = pinned.network, Reader(data)
+    header = reader.read_bytes(FILE_HEADER_BYTES)
+    if header not in FILE_HEADERS or reader.read_bytes(32) != network:
+        raise ValueError(f"the file is not a format 1 to 3 directory of network {network.hex()}")
     version = reader.read_integer(8)
     cascades = reader.read_list(lambda: read_cascade(reader, network))
     bucket_count = reader.read_integer(4)
-    mailboxes = reader.read_list(lambda: read_mailbox(reader))
+    entries = reader.read_list(lambda: read_mailbox(reader))
+    sets = []
+    if header == FILE_HEADERS[2]:
+        reader.read_list(lambda: skip_named_parameters(reader))
+        seal_versions = zip(entries, reader.read_bytes(reader.read_integer(4)), strict=True)
+        entries = [replace(entry, seal_version=value) for entry, value in seal_versions]
+        reader.read_list(lambda: skip_removed_cascade(reader))
+        sets = reader.read_list(lambda: read_authority_set(reader, network))
     digest = hash_bytes("qmix/directory", data[FILE_HEADER_BYTES : reader.offset])
-    signatures = dict(reader.read_list(lambda: (reader.read_bytes(32), reader.read_bytes(64))))
+    read_endorsements(reader, sets or [pinned], pinned).read_signatures(
+        reader, digest, "the directory"
+    )
     reader.check_end()
-    count = sum(verify_ed25519(key, digest, signatures[key]) for key in keys & signatures.keys())
-    if not 1 <= threshold <= count:
-        raise ValueError(f"the directory has {count} valid signatures; threshold is {threshold}")
-    mailboxes_by_name = {item.name: item for item in mailboxes}
-    return Directory(authorities, version, cascades, bucket_count, mailboxes_by_name)
+    mailboxes = {entry.name: entry for entry in entries}
+    return Directory(pinned, version, cascades, bucket_count, mailboxes, entries, sets)
+
+
+def read_endorsements(reader: Reader, sets: list[Authorities], pinned: Authorities) -> Authorities:
+    """Verifies that each of sets has signed the next, and returns the last."""
+    if pinned not in sets or len(set(sets)) < len(sets) or len(sets) > MAX_AUTHORITY_SET_COUNT:
+        raise ValueError("the directory's authorities are not successors of the configured keys")
+    for count, signers in enumerate(sets[:-1], start=2):
+        prefix = struct.pack("<I", count) + b"".join(item.encode_set() for item in sets[:count])
+        digest = hash_bytes("qmix/authority-succession", pinned.network + prefix)
+        signers.read_signatures(reader, digest, "a change of authority keys")
+    return sets[-1]
+
+
+def read_authority_set(reader: Reader, network: bytes) -> Authorities:
+    keys = frozenset(reader.read_list(lambda: reader.read_bytes(32)))
+    return Authorities(network, keys, reader.read_integer(8))
+
+
+def skip_named_parameters(reader: Reader) -> None:
+    reader.read_list(lambda: (reader.read_string(), reader.read_integer(4)))
+
+
+def skip_removed_cascade(reader: Reader) -> None:
+    _id, _identities = reader.read_integer(4), reader.read_list(lambda: reader.read_bytes(176))
+    _last_batch, _custodian = reader.read_integer(8), reader.read_integer(4)
 
 
 def read_cascade(reader: Reader, network: bytes) -> Cascade:

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from .config import import_directory
 from .directory import MAX_DIRECTORY_BYTES, Cascade, Directory, Group, Relay, decode_directory
 from .encoding import Reader, read_merkle_root
 from .signatures import verify_ed25519
@@ -79,8 +80,10 @@ def request_directory(member: Relay, known: Directory) -> Directory:
     """Returns the member's directory, which must be newer than known."""
     if Reader(request_body(member, "/v1/directory/version")).read_integer(8) > known.version:
         data = request_body(member, "/v1/directory", max_bytes=MAX_DIRECTORY_BYTES)
-        if (directory := decode_directory(data, known.authorities)).version > known.version:
-            return directory
+        directory = decode_directory(data, known.authorities)
+        known.check_successor(directory)
+        if directory.version > known.version:
+            return import_directory(data, known.authorities, known.cache_path)
     raise ValueError(f"{member.public_address} has no version after {known.version}")
 
 

@@ -19,10 +19,10 @@ def multiply_point(scalar: bytes, point: bytes) -> bytes:
     return key.exchange(X25519PublicKey.from_public_bytes(point))
 
 
-def seal_tip(context: bytes, bucket: int, sealing_key: bytes, tip_id: bytes, tip: bytes) -> bytes:
-    """Returns a bucket entry. context is network || u32(cascade) || u64(epoch)."""
+def seal_tip(info: bytes, bucket: int, sealing_key: bytes, tip_id: bytes, tip: bytes) -> bytes:
+    """Returns a bucket entry. info is the HPKE info of the seal version."""
     recipient = HPKE_SUITE.kem.deserialize_public_key(sealing_key)
-    encapsulation, sender = HPKE_SUITE.create_sender_context(recipient, b"qmix v1 tip" + context)
+    encapsulation, sender = HPKE_SUITE.create_sender_context(recipient, info)
     plaintext = tip_id + struct.pack(">H", len(tip)) + tip.ljust(MAX_TIP_BYTES, b"\0")
     return struct.pack(">I", bucket) + encapsulation + sender.seal(plaintext)
 

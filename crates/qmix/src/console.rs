@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 
+use crate::exit::{ExitStatus, WithExitStatus};
+
 /// Number of messages that wait for the reader of standard error. Later ones are dropped.
 const QUEUE_CAPACITY: usize = 4096;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -48,7 +50,9 @@ pub fn write_output(text: &str) -> anyhow::Result<()> {
 pub fn check_output(result: io::Result<()>) -> anyhow::Result<()> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => result.context("cannot write to standard output"),
+        result => {
+            result.context("cannot write to standard output").with_exit_status(ExitStatus::Failure)
+        }
     }
 }
 

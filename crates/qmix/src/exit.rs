@@ -27,13 +27,16 @@ struct StatusError {
     cause: anyhow::Error,
 }
 
-/// Attaches an exit code to an error.
+/// Attaches an exit code to an error that has none.
 pub trait WithExitStatus<T> {
     fn with_exit_status(self, status: ExitStatus) -> anyhow::Result<T>;
 }
 
 impl<T, E: Into<anyhow::Error>> WithExitStatus<T> for Result<T, E> {
     fn with_exit_status(self, status: ExitStatus) -> anyhow::Result<T> {
-        self.map_err(|cause| StatusError { status, cause: cause.into() }.into())
+        self.map_err(|cause| {
+            let cause: anyhow::Error = cause.into();
+            if cause.is::<StatusError>() { cause } else { StatusError { status, cause }.into() }
+        })
     }
 }

@@ -5,10 +5,13 @@ mod authority;
 mod buckets;
 mod fixture;
 mod live_network;
+mod mailboxes;
 mod network;
 mod newsroom;
 mod newsroom_list;
+mod output_streams;
 mod relay_setup;
 mod removal;
+mod succession;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,5 +1,7 @@
 //! Signing and validation of the directory.
 
+mod format_3;
+
 use qmix_crypto::{Digest, IdentitySecret, LayerLayout, MAX_CHUNK_BYTES, MailboxPublicKey};
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{

@@ -1,0 +1,62 @@
+"""The Python client with directories that the authority's commands publish."""
+
+import shutil
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+import pytest
+from qmix_source import load_directory
+
+from ..conftest import BINARY, REPOSITORY
+
+SAMPLE = REPOSITORY / "crates/qmix/tests/samples/authority"
+
+
+def run_authority(path: Path, line: str) -> str:
+    return subprocess.check_output([BINARY, "authority", *line.split()], cwd=path, text=True)
+
+
+def publish_change(path: Path, line: str, signers: list[str]) -> None:
+    run_authority(path, line)
+    for signer in signers:
+        run_authority(path, f"sign --key {signer}.key")
+    run_authority(path, "publish --output directory.bin")
+
+
+def test_client_follows_successions_and_refuses_replaced_keys(tmp_path: Path) -> None:
+    authority, fork = (shutil.copytree(SAMPLE, tmp_path / name) for name in ["authority", "fork"])
+    config = Path(shutil.copy(SAMPLE / "client.toml", authority / "old.toml"))
+    for old, new in [("signer", "second"), ("second", "third")]:
+        key = run_authority(authority, f"keygen --key {new}.key")
+        publish_change(authority, f"keys replace --authority {key}", [old, new])
+    assert load_directory(config).version == 3
+    assert load_directory(authority / "client.toml").version == 3
+
+    for rate in [1, 2, 3]:
+        publish_change(fork, f"cascade set-rate 0 {rate}", ["signer"])
+    assert load_directory(fork / "client.toml").version == 4
+    shutil.copy(fork / "directory.bin", authority)
+    with pytest.warns(match="keys that were replaced"):
+        assert load_directory(config).version == 3
+
+
+def test_redirect_is_not_followed(tmp_path: Path) -> None:
+    paths = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            paths.append(self.path)
+            self.send_response(302)
+            self.send_header("Location", "/client-17")
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url, config = f"http://127.0.0.1:{server.server_port}/file", tmp_path / "client.toml"
+        config.write_text((SAMPLE / "client.toml").read_text().replace("directory.bin", url))
+        with pytest.raises(ValueError, match="302"):
+            load_directory(config)
+        server.shutdown()
+    assert paths == ["/file"]
