@@ -1,5 +1,8 @@
 //! Source and newsroom clients of qmix.
 
+// These macros panic on a full or closed stream.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 pub mod buckets;
 pub mod config;
 pub mod connection;

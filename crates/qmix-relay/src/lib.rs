@@ -1,5 +1,8 @@
 //! Sockets, disks, threads and clocks around the qmix protocol.
 
+// These macros panic on a full or closed stream.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 pub mod buckets;
 pub mod config;
 mod driver;

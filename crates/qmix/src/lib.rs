@@ -2,6 +2,9 @@
 //!
 //! This crate holds the command line and the local web pages.
 
+// These macros panic on a full or closed stream.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 pub mod arguments;
 pub mod authority;
 pub mod cli;

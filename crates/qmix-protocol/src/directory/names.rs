@@ -21,14 +21,14 @@ fn fold_name(name: &str) -> String {
     name.nfd().default_case_fold().nfkd().default_case_fold().nfkd().filter(is_visible).collect()
 }
 
-/// Returns two caseless variants of the UTS #39 skeleton. Names that share one are confusable.
+/// Returns caseless variants of the UTS #39 skeleton. Names that share one are confusable.
 ///
 /// Case folding and the skeleton do not commute: Cyrillic `Т` resembles `T`, but `т` does not
-/// resemble `t`. So one variant folds first, and the other maps to the skeleton first.
-pub fn compute_skeletons(name: &str) -> [String; 2] {
+/// resemble `t`. So there is a variant for `name` in lowercase, in uppercase and as it is.
+pub fn compute_skeletons(name: &str) -> [String; 3] {
     let map_to_skeleton = |text: &str| unicode_security::skeleton(text).collect::<String>();
     // The skeleton of `I` is `l`, so without case `i` equals `l`.
-    [name, &map_to_skeleton(name)]
+    [name, &map_to_skeleton(&fold_name(name).to_uppercase()), &map_to_skeleton(name)]
         .map(|text| fold_name(&map_to_skeleton(&fold_name(text))).replace('i', "l"))
 }
 

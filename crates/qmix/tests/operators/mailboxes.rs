@@ -37,7 +37,9 @@ fn confusable_names_are_refused() {
         "STRASSE CAFE\u{301}",
     ];
     for name in names {
-        assert_exit_code(&add_mailbox(name, &key), 2, "is confusable with");
+        let output = add_mailbox(name, &key);
+        assert!(!output.status.success(), "{name:?} was accepted");
+        assert_exit_code(&output, 2, "is confusable with");
     }
     assert_exit_code(&add_mailbox("\u{3164}", &key), 2, "invisible");
     let list = format!("name,public_key\n{},{key}", names[1]);
@@ -75,6 +77,7 @@ fn choice_of_bucket_needs_popularities() {
     let add = format!("mailbox add newsroom-5 {}", keys[5]);
     operators.assert_authority_fails(&add, "pass --like");
     operators.run_authority(&format!("{add} --like newsroom-1"));
+    operators.sign_and_publish();
     let mailboxes = operators.read_published().mailboxes;
     assert_eq!(Vec::from_iter(mailboxes.iter().map(|item| item.bucket.0)), [1, 0, 1, 0, 1, 0]);
 }

@@ -108,7 +108,7 @@ async fn check_retirement(workspace: &Workspace, draft: &Directory, name: &str) 
             && known.state != MailboxState::Retired
             && retired.any(|item| item.sealing_key == known.sealing_key)
     };
-    for mailbox in published.mailboxes.iter().filter(is_retired_by_draft) {
+    for mailbox in published.mailboxes.iter().rev().filter(is_retired_by_draft) {
         ensure!(
             mailbox.state != MailboxState::Open,
             "mailbox {name:?} may still get tips; publish `mailbox close` first, pass --replaced \
