@@ -11,6 +11,7 @@ use qmix_client::newsroom::{
 };
 use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
+use rand::prelude::*;
 use tempfile::TempDir;
 
 use support::{assert_exit_code, create_command, parse_json_lines};
@@ -380,16 +381,16 @@ fn passphrase_protects_the_key_the_inbox_and_backups() {
 fn deleting_many_tips_leaves_no_copy_of_a_moved_row() {
     let workspace = Workspace::new(&[]);
     let inbox = Inbox::open(&workspace.get_path("inbox")).unwrap();
-    let build_tip = |sequence: usize| {
+    let mut rng = StdRng::seed_from_u64(0);
+    let build_tip = |sequence: u64| {
         let word = if sequence.is_multiple_of(5) { "unremarkable" } else { "confidential" };
-        (TipId(rand::random()), word.repeat(1 + sequence * 37 % 90).into())
+        (TipId(rng.random()), word.repeat(rng.random_range(1..40)).into())
     };
-    inbox
-        .store_tips(CascadeId(0), BatchNumber(1), &Vec::from_iter((1..=3000).map(build_tip)))
-        .unwrap();
-    for first_sequence in [2, 4, 1, 3] {
-        inbox.delete_tips(&Vec::from_iter((first_sequence..=3000).step_by(5))).unwrap();
-    }
-    assert_eq!(inbox.count_tips().unwrap().total, 600);
+    let tips = Vec::from_iter((1..=10_000).map(build_tip));
+    inbox.store_tips(CascadeId(0), BatchNumber(1), &tips).unwrap();
+    let mut sequences = Vec::from_iter((1..=10_000).filter(|sequence| sequence % 5 != 0));
+    sequences.shuffle(&mut rng);
+    sequences.chunks(500).for_each(|chunk| inbox.delete_tips(chunk).unwrap());
+    assert_eq!(inbox.count_tips().unwrap().total, 2000);
     assert!(!workspace.does_any_file_contain("confidential"));
 }

@@ -8,7 +8,7 @@ use qmix_client::newsroom::{Inbox, NewsroomKey, NewsroomPublicKey, Notice};
 use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
 
-use crate::network::{CONFIG, Network};
+use crate::network::{CONFIG, Network, request_page};
 use crate::support::{Process, assert_exit_code, wait_until};
 
 const KEY: &str = "newsroom-0/secret.key";
@@ -167,7 +167,20 @@ fn gap_after_the_opening_and_a_wrong_acknowledgement_key_are_errors() {
         &format!("mailbox add newsroom-4 {wrong_key}"),
     ]);
     [0, 4, 3].into_iter().for_each(|mailbox| save_tip(&network, mailbox, "later"));
-    Newsroom::new(&network, "newsroom-3/secret.key", "new").expect_tips(&["later"]);
+    // This newsroom runs unattended with a passphrase, which its new inbox gets from the key file.
+    let key = "newsroom-3/secret.key";
+    fs::write(network.operators.get_path("passphrase"), "correct horse battery").unwrap();
+    network
+        .operators
+        .run(&format!("newsroom set-passphrase --key {key} --new-passphrase-file passphrase"));
+    let config = &format!("{CONFIG} --passphrase-file passphrase");
+    Newsroom { config, ..Newsroom::new(&network, key, "new") }.expect_tips(&["later"]);
+    assert_exit_code(
+        &network.operators.get_output("newsroom list --store new"),
+        2,
+        "needs a passphrase",
+    );
+
     late.expect_tips(&["later"]);
     let mismatched = Newsroom::new(&network, "newsroom-4/secret.key", "mismatched");
     mismatched.expect_report(2, "another acknowledgement key", &["later"]);
@@ -257,4 +270,52 @@ fn fetch_prints_each_tip_once_and_the_log_keeps_none() {
         read_file("inbox").windows(6).any(|bytes| bytes == b"fourth")
             && read_file("inbox-wal").is_empty()
     });
+}
+
+#[test]
+fn key_replacement_loses_no_tip_and_the_page_shows_the_retirement() {
+    let network = start_network("");
+    let operators = &network.operators;
+    let leaked = Newsroom::new(&network, KEY, "leaked");
+    let lost = Newsroom::new(&network, "newsroom-1/secret.key", "lost");
+    [0, 1].into_iter().for_each(|mailbox| save_tip(&network, mailbox, "stored"));
+    [&leaked, &lost].into_iter().for_each(|newsroom| newsroom.expect_tips(&["stored"]));
+    fs::copy(operators.get_path(KEY), operators.get_path("old.key")).unwrap();
+    let added_key = operators.run(&format!("newsroom add-key --key {KEY}"));
+    leaked.expect_report(0, "not in the directory yet", &[]);
+    leaked.run_offline(&format!("backup --key {KEY} --output backup"));
+    let served = Newsroom::new(&network, KEY, "served");
+
+    save_tip(&network, 0, "old key");
+    network.publish(&[
+        &format!("mailbox replace newsroom-0 {added_key}"),
+        &format!("mailbox replace newsroom-1 {}", operators.run("newsroom keygen --key new.key")),
+    ]);
+    [0, 1].into_iter().for_each(|mailbox| save_tip(&network, mailbox, "new key"));
+    let recovered = Newsroom { key: "new.key", ..lost };
+    wait_until(|| {
+        assert_exit_code(&recovered.run_fetch(), 0, "lacks an earlier key");
+        recovered.list_bodies() == ["stored", "new key"]
+    });
+    Newsroom { key: "new.key", ..leaked }.expect_report(2, "belongs to another key", &[]);
+    // A download with the old key alone passes the tip for the new one.
+    Newsroom { key: "old.key", ..leaked }.expect_report(0, "was replaced", &["old key"]);
+    leaked.expect_tips(&["new key"]);
+
+    let (_server, ready_line) = Process::start_until_ready(&mut served.create_command("serve"));
+    let retire_mailbox = |option| {
+        let line = format!("authority --dir authority mailbox retire {option} newsroom-0");
+        wait_until(|| operators.get_output(&line).status.success());
+        operators.sign_and_publish();
+    };
+    retire_mailbox("--replaced");
+    save_tip(&network, 0, "last");
+    wait_until(|| served.list_bodies().len() == 4);
+    let restored = Newsroom::new(&network, "restored.key", "restored");
+    restored.run_offline("restore --input backup --key restored.key");
+    restored.expect_report(0, "", &["old key", "new key", "last"]);
+
+    network.publish(&["mailbox close newsroom-0"]);
+    retire_mailbox("");
+    wait_until(|| request_page(&ready_line, "GET /api/status", "").contains("\"Retired\""));
 }
