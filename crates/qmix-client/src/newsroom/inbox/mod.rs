@@ -30,6 +30,8 @@ pub use tips::{StoredTip, TipCounts};
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Exceeds a query of another process. A backup takes longer, and truncates the log itself.
 const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(250);
+/// Each tip changes a random page of `tip_digests`. A small cache writes those pages several times.
+const PAGE_CACHE_KIB: i64 = 64 << 10;
 const FIRST_KEY_ID: i64 = 1;
 
 /// A handle to an inbox. Clones share one connection, and every method blocks. Several processes
@@ -100,6 +102,7 @@ impl Inbox {
             connection.busy_timeout(BUSY_TIMEOUT)?;
             // Without this, an fsync on macOS leaves the data in the drive's cache.
             connection.pragma_update(None, "fullfsync", true)?;
+            connection.pragma_update(None, "cache_size", -PAGE_CACHE_KIB)?;
             connection.pragma_update(None, "secure_delete", true)?;
             let transaction =
                 connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
