@@ -223,7 +223,7 @@ impl Drop for Network {
 }
 
 /// Sends the request that the script of the page at the URL in `ready_line` sends.
-fn request_page(ready_line: &str, request: &str, body: &str) -> String {
+pub fn request_page(ready_line: &str, request: &str, body: &str) -> String {
     let (host, token) = ready_line.trim().split_once("http://").unwrap().1.split_once('/').unwrap();
     let request = request.replacen('/', &format!("/{token}"), 1);
     let mut stream = TcpStream::connect(host).unwrap();
