@@ -72,6 +72,13 @@ The hedge followed. The old second and third posts were 0.65 s apart, so they we
 packet reaches an honest gateway after at most 5.2 s instead of 7.7 s. A gateway that offers a closed epoch or claims a newer
 directory still costs more than that.
 
+A gateway's CPU time per connection, in three alternating runs of a variant of `gateway_benchmark` (development profile, busy machine):
+617 to 762 µs with `GET /health`, 589 to 660 µs with the answer in the handshake, and 180 to 204 µs for a refusal by alert.
+
+An earlier hedge was rejected on one run at 5,000 tips/s between machines. With two silent members, 39% of the receipts took over 3.2 s, 22% over
+3.6 s and 11% over 4.2 s, while the tips that needed the hedge were about 6% (those over 5.4 s). Posting at 3.2 s would
+triple a third of the honest packets, for a gain of under a second.
+
 ## Text in the outbox
 
 A version 1 entry is bound to its epoch, so a new packet needed the text. The first outbox wrote the text when a run ended
