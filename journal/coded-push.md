@@ -1,0 +1,53 @@
+# Coded push in place of the mixing plan
+
+## Problem
+
+At 6d2362f three workers computed each layer and all three had to attest it, so any of 21 relays could hold a batch until
+it was detected. Detection took timeouts, which cheaters gamed and load set off. At 100 tips/s or less,
+`tamper-then-stall` took 113 s, `stall-and-pause` 50 s, and `moving-cheaters` left 4,021 of 4,494 tips undelivered
+without an alarm. `mixing-plan.md`, `cheating-workers.md` and `stalling-workers.md` describe that design.
+
+## Design
+
+All five holders compute each layer and push one fragment each (`docs/mixing.md`). These choices differ from the first
+draft of the design:
+
+| Draft | Built | Reason |
+|---|---|---|
+| A header with the hashes of all five fragments | A header with the hash of each chunk of the step | A sender hashes one copy instead of 5/3, and computes only its own shard. The fetcher's header is then the certified manifest, which exists already. Each chunk can come from another three senders. The price is up to 10 decodings of a chunk until a liar is found. |
+| 3 of 5 for pushes, 3 of 7 for fetches | 3 of 7 for both, indexed by member | One code, one assembly and one request message serve pushes, fetches and retries. |
+| One request for a lane's range | One object per block, all requested at once | Each block has three honest holders, but not the same three, so possibly no three members have the whole range. |
+| One header reaches f+1 | Two may | Two cheaters and an honest member that holds a fork agree on a wrong block. The assembly decodes both, and the lane picks by hash. |
+| The leader sends the certificate, the others after a delay | Everyone sends it at once | It is small, and this deletes a timer. |
+| Retrying lets a batch finish after more than f liars | A delivered step can be refuted | Three liars in turn can make an honest joiner trust a wrong step, and it then lacks nothing that it could ask for. |
+
+My first repair for the last case downloaded every step of a stuck batch again. On 50 Mbit/s links, where batches are slow
+and not wrong, those downloads had the higher priority and competed with the batch. Now only headers are repeated (ca58682).
+
+## Each part by itself
+
+The simulator at 1ffa9ed, with one part switched off in a throwaway build: 5,000 tips/s, 50 to 300 ms, 250 Mbit/s per path.
+Seconds from receipt to inbox, median / slowest, from one deterministic run each.
+
+| Variant | No faults | Members 0 and 1 of every group silent |
+|---|---|---|
+| As built | 9.2 / 12.4 | 13.5 / 19.0 |
+| One slice | 13.4 / 15.1 | 20.7 / 34.5 |
+| Mixing only after the acceptance certificate | 9.9 / 12.9 | 14.0 / 20.0 |
+| Every sender starts at chunk 0 | 9.4 / 12.4 | 13.5 / 19.0 |
+
+Different starting chunks gain almost nothing at this load. I kept them because they are two lines. The busiest member
+sends 30.8 KB per tip without faults and 31.1 KB with them, so "done" arrives too late to save bytes until links queue.
+
+One job takes a slice through a member's whole run of layers, so that they share one comb table. A layer with its fragment
+then takes 5.5 µs per packet, against 7.8 µs for a single layer without coding. Decoding took 3.4 µs. I expected the late
+release of a run's first fragments to cost time. A trace between machines showed 0.3 to 0.5 s of computing on a slice's
+path through a group, against 2.2 s of propagation and up to 6 s in link queues.
+
+## Not tried
+
+- A lower priority for peers that send nothing. It would free 2/7 of the bytes under `silent`, but a cheater that sends
+  late or in every other batch keeps its priority.
+- An order of layers with at most three joins per member. Member 5 has four, which makes its links the busiest. Stored
+  seeds are bound to the present order.
+- A smaller envelope with a proof of knowledge in place of 21 tags.
