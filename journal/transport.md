@@ -45,7 +45,7 @@ process. That case is unmeasured.
 Coded push changed the traffic to bursts of about 1 MB, with up to 30 transfers in sequence. The pool's 420 Mbit/s was
 also fitted to one network. BBR paces at a multiple of the bytes that a connection sent in one round trip, so it spreads
 a small burst over a fifth to a half of a round trip, on a path of any speed. A process cannot change that in the kernel,
-but quinn takes a congestion controller as a parameter. The one in `dc3a029` keeps a rate, and changes it only on
+but quinn takes a congestion controller as a parameter. The first one, in `dc3a029`, keeps a rate, and changes it only on
 evidence: over 3% loss or 150 ms of queueing lowers it, and a round that used half of it raises it.
 
 All figures come from `link_benchmark` on eight-core virtual machines, whose traffic passes through a user-space tunnel.
@@ -90,6 +90,12 @@ Steps on the way, one run each unless stated:
 | Keep 90% of the delivered rate, and recover faster while saturated | The first table |
 | Start at 1/7 of the bandwidth, not 1/5; rise from half utilization, not a quarter | Means within 0.1 s of the first table; the second table |
 | Limit the window to 150 ms of queueing, and do not rise while a queue forms | In a model with an unlimited buffer, the longest queue fell from over 1.1 s to under 0.6 s. Not benchmarked between machines. |
+| Never lower the rate for delay; give links their own threads; send small control frames twice (`a90da6a`) | See below |
+
+Lowering the rate for delay was a mistake that no link benchmark showed. In a whole cascade at 5,000 tips/s, the entry's
+machines delayed all their links at once. Each busy link fell to 25 to 28 MB/s, just its mean demand, and shards waited
+3.5 to 4.8 s. On one overloaded machine, a batch spent 100 s in the entry's layers. In the same run between machines, a
+header came a round trip late on 3 of 12 hops, behind a lost datagram of the control stream.
 
 quinn had seemed to stall above an MTU of 8,000. It passes ten datagrams to one system call, which fails above 64 KB, and
 ignores that error. The socket now splits such batches. A shard is no longer copied when it is encoded or decoded; the

@@ -106,7 +106,7 @@ pub struct ResourceRow {
 pub enum DelayModel {
     /// The machines' network delays each IP packet.
     Packet,
-    /// The processes delay their byte streams, above TCP.
+    /// The relays delay their own datagrams. Connections of clients have no delay.
     #[default]
     Stream,
 }
