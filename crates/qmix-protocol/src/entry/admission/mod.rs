@@ -26,6 +26,9 @@ const MAX_UTILIZATION: f64 = 0.9;
 /// If the cover of a quiet cascade takes more of the capacity, even its smallest batches are late
 /// under faults.
 const MAX_COVER_UTILIZATION: f64 = 0.4;
+/// At least this multiple of a quiet cascade's cover is reserved. On slow links each batch takes
+/// seconds to send, which leaves no time for a queue.
+const MIN_COVER_MARGIN: f64 = 1.5;
 /// A lane's recent rate is an exponential average with this time constant.
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 /// The longest time from a report to its decision, with f faulty leaders.
@@ -55,10 +58,10 @@ pub(super) struct Check {
 }
 
 impl Check {
-    pub const HEALTH: Self = Self { burst_seconds: 1.0, limit_factor: 0.95, reserve_factor: 0.0 };
-    pub const PACKET: Self = Self { burst_seconds: 2.0, limit_factor: 1.0, reserve_factor: 0.0 };
+    pub const HEALTH: Self = Self { burst_seconds: 2.0, limit_factor: 0.95, reserve_factor: 0.0 };
+    pub const PACKET: Self = Self { burst_seconds: 3.0, limit_factor: 1.0, reserve_factor: 0.0 };
     /// No limit is 0 here, so members whose window is closed cannot stop the other members' lanes.
-    const BLOCK: Self = Self { burst_seconds: 4.0, limit_factor: 1.05, reserve_factor: 0.1 };
+    const BLOCK: Self = Self { burst_seconds: 5.0, limit_factor: 1.05, reserve_factor: 0.1 };
 }
 
 #[derive(Clone, Debug, Default)]
@@ -197,7 +200,8 @@ impl Admission {
             return 0.0;
         }
         let total = capacity * MAX_UTILIZATION;
-        self.interval.subtract_cover_rate(total).min(total - self.interval.get_min_cover_rate())
+        let reserved_rate = MIN_COVER_MARGIN * self.interval.get_min_cover_rate();
+        self.interval.subtract_cover_rate(total).min(total - reserved_rate)
     }
 
     fn update_count_limits(&mut self, context: &Context) {

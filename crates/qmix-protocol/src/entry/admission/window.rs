@@ -15,18 +15,21 @@ const MAX_LATENCY: Duration = Duration::from_secs(24);
 /// The window holds what the cascade delivers in this time, so under overload a packet takes this
 /// long from admission to delivery.
 const TARGET_LATENCY: Duration = Duration::from_secs(22);
-/// Below this latency the window is rounded up to whole batches of cover. A window of one such batch
-/// could otherwise never grow to two.
-const ROUND_UP_LATENCY: Duration = Duration::from_secs(19);
+
+/// A batch and those ahead of it, at the time of its decision.
+#[derive(Clone, Copy, Debug)]
+struct Queue {
+    /// A value of [`Window::clock`].
+    time: Duration,
+    lane_packet_count: u64,
+    cover_count: u64,
+}
 
 #[derive(Debug)]
 struct UndeliveredBatch {
     number: BatchNumber,
-    /// The value of [`Window::clock`] at the decision.
-    decided_at: Duration,
     lane_packet_counts: Vec<u64>,
-    /// The packets of this batch and of those ahead of it at the decision, cover included.
-    queued_packet_count: u64,
+    queue: Queue,
 }
 
 #[derive(Debug, Default)]
@@ -43,6 +46,8 @@ pub(super) struct Window {
     /// The value of `clock` at the latest sample, and that sample's latency.
     sampled_at: Duration,
     latency: Duration,
+    /// The latest sample was mostly cover, so fewer tips would not have lowered its latency.
+    is_quiet: bool,
     /// The window applies while `clock` is below this value.
     expires_at: Duration,
 }
@@ -63,15 +68,12 @@ impl Window {
     pub fn handle_decision(&mut self, number: BatchNumber, lane_packet_counts: Vec<u64>) {
         (self.lane_packet_counts.iter_mut().zip(&lane_packet_counts))
             .for_each(|(total, count)| *total += count);
-        let queued_packet_count = self.lane_packet_counts.iter().sum::<u64>()
-            + (self.count_batches() + 1) * self.batch_cover_count;
-        let decided_at = self.clock;
-        self.batches.push_back(UndeliveredBatch {
-            number,
-            decided_at,
-            lane_packet_counts,
-            queued_packet_count,
-        });
+        let queue = Queue {
+            time: self.clock,
+            lane_packet_count: self.lane_packet_counts.iter().sum(),
+            cover_count: (self.count_batches() + 1) * self.batch_cover_count,
+        };
+        self.batches.push_back(UndeliveredBatch { number, lane_packet_counts, queue });
     }
 
     pub fn advance_clock(&mut self, elapsed: Duration, delivered_batch: BatchNumber) {
@@ -79,17 +81,19 @@ impl Window {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.number <= delivered_batch) {
             (self.lane_packet_counts.iter_mut().zip(&batch.lane_packet_counts))
                 .for_each(|(total, count)| *total -= count);
-            self.add_sample(batch.queued_packet_count, self.clock - batch.decided_at);
+            self.add_sample(batch.queue);
         }
         if let Some(batch) = self.batches.front()
-            && self.clock - batch.decided_at > MAX_LATENCY
+            && self.clock - batch.queue.time > MAX_LATENCY
         {
-            self.add_sample(batch.queued_packet_count, self.clock - batch.decided_at);
+            self.add_sample(batch.queue);
         }
     }
 
-    /// Records that the cascade took at least `latency` to deliver `packet_count` packets.
-    fn add_sample(&mut self, packet_count: u64, latency: Duration) {
+    /// Records that the cascade has needed at least until now to deliver `queue`.
+    fn add_sample(&mut self, queue: Queue) {
+        let (latency, packet_count) =
+            (self.clock - queue.time, queue.lane_packet_count + queue.cover_count);
         if latency.is_zero() {
             return;
         }
@@ -99,6 +103,7 @@ impl Window {
         self.delivery_rate +=
             weight * (packet_count as f64 / latency.as_secs_f64() - self.delivery_rate);
         self.latency = latency;
+        self.is_quiet = queue.cover_count > 2 * queue.lane_packet_count;
         if latency > MAX_LATENCY {
             self.expires_at = self.clock + MAX_LATENCY;
         }
@@ -118,8 +123,13 @@ impl Window {
     /// Returns the limit on the undelivered packets of all lanes.
     pub fn get_limit(&self) -> Option<u64> {
         let size = (self.delivery_rate * TARGET_LATENCY.as_secs_f64()) as u64;
-        let batch_count = self.count_batches() + u64::from(self.latency >= ROUND_UP_LATENCY);
-        self.is_in_force().then(|| size.saturating_sub(batch_count * self.batch_cover_count))
+        let limit = match self.is_quiet {
+            true if self.latency > TARGET_LATENCY => 0,
+            // With the next batch's cover counted, a window of one batch could never grow to two.
+            true => size.saturating_sub(self.count_batches() * self.batch_cover_count),
+            false => size.saturating_sub((self.count_batches() + 1) * self.batch_cover_count),
+        };
+        self.is_in_force().then_some(limit)
     }
 
     /// Returns the packets per second, cover included, that fill the window evenly. A burst after each

@@ -39,11 +39,11 @@ fn build_group(admission_rate: u32) -> Group {
 fn any_quorum_of_gateways_admits_the_rate_of_the_current_directory() {
     let mut group = build_group(300);
     group.crash_member(0);
-    // The burst adds 2 s to the 20.
-    assert!((325..=330).contains(&measure_saved_rate(&mut group, 1..4, 20)));
+    // The burst adds 3 s to the 20.
+    assert!((340..=345).contains(&measure_saved_rate(&mut group, 1..4, 20)));
     group.set_admission_rate(0..MEMBER_COUNT, 150);
     group.run_for_ms(5000);
-    assert!((160..=165).contains(&measure_saved_rate(&mut group, 1..4, 20)));
+    assert!((168..=173).contains(&measure_saved_rate(&mut group, 1..4, 20)));
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn busy_gateways_share_the_declared_capacity() {
         group.run_step();
         let rate = measure_saved_rate(&mut group, gateways, 20);
         // 90% of the capacity less the cover, plus the bursts.
-        assert!((350..420).contains(&rate), "{rate} packets/s");
+        assert!((370..440).contains(&rate), "{rate} packets/s");
     }
 }
 
