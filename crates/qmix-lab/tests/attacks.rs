@@ -66,6 +66,13 @@ fn false_timeouts_cause_no_view_change() {
 }
 
 #[test]
+fn members_that_were_silent_replace_killed_ones() {
+    let silence = format_fault("silent", "[4, 5]", "at_seconds = 0\nduration_seconds = 15");
+    let crash = format_fault("kill", "[0, 1]", "at_seconds = 15");
+    verify_scenario(&(silence + &crash), build_specification());
+}
+
+#[test]
 fn rolling_crashes_keep_no_tip_past_the_deadline() {
     let faults = (1..7).map(|round| {
         let timing = format!("at_seconds = {:.1}\nduration_seconds = 3", 4.3 * round as f64);

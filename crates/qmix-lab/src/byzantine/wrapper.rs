@@ -67,7 +67,13 @@ impl ByzantineMember {
 
     fn update_attacks(&mut self) {
         let plans = lock(&self.controller.plans).clone();
-        self.attacks.retain(|active| plans.contains_key(&active.kind));
+        if self.attacks.extract_if(.., |active| !plans.contains_key(&active.kind)).count() > 0 {
+            // An honest driver reports every loss. Without that, the dropped messages would stay
+            // withheld, and the member would still be faulty after the attack's end.
+            for peer in self.adversary.list_linked_peers() {
+                self.member.handle_input(self.adversary.now, Input::Connected(peer));
+            }
+        }
         self.adversary.colluders = plans.values().flat_map(|plan| plan.colluders.iter()).collect();
         for &kind in plans.keys() {
             if self.attacks.iter().all(|active| active.kind != kind)
