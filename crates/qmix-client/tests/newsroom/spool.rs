@@ -158,3 +158,14 @@ async fn write_sample() {
     group.run_follower(Follower::start_download, &workspace.inbox).await;
     copy_files(&workspace.get_spool_directory(), SAMPLE_DIRECTORY.as_ref());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn measure_drain_of_own_tips() {
+    let (batches, workspace) = ([(); 25].map(|()| build_entries(8000, 8000)), Workspace::new());
+    let group = MockExitGroup::start(&batches).await;
+    group.run_follower(Follower::start_download, &workspace.inbox).await;
+    let start_time = std::time::Instant::now();
+    drain_spool(&get_key(), &workspace.inbox).unwrap();
+    println!("{:?} for {} tips", start_time.elapsed(), workspace.count_tips());
+}
