@@ -3,10 +3,12 @@
 use std::fs::{self, File};
 use std::io::Read;
 use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
 
 use qmix_client::newsroom::{Inbox, NewsroomKey, NewsroomPublicKey, Notice};
 use qmix_crypto::TipId;
 use qmix_protocol::{BatchNumber, CascadeId};
+use rustix::process::Signal;
 
 use crate::network::{CONFIG, Network, request_page};
 use crate::support::{Process, assert_exit_code, wait_until};
@@ -318,4 +320,20 @@ fn key_replacement_loses_no_tip_and_the_page_shows_the_retirement() {
     network.publish(&["mailbox close newsroom-0"]);
     retire_mailbox("");
     wait_until(|| request_page(&ready_line, "GET /api/status", "").contains("\"Retired\""));
+}
+
+#[test]
+fn page_reports_reachable_relays_once_tips_arrive_again() {
+    let network = start_network("");
+    let newsroom = Newsroom::new(&network, KEY, "inbox");
+    let (_server, ready_line) = Process::start_until_ready(&mut newsroom.create_command("serve"));
+    let has_status = |text| request_page(&ready_line, "GET /api/status", "").contains(text);
+    (0..4).for_each(|index| network.stop_relay(index, Signal::KILL));
+    wait_until(|| has_status("\"is_reachable\":false"));
+    (0..4).for_each(|index| network.start_relay(index));
+    save_tip(&network, 0, "after the outage");
+    wait_until(|| has_status("\"total_count\":1"));
+    let arrival_time = Instant::now();
+    wait_until(|| has_status("\"is_reachable\":true") && has_status("\"outages\":[]"));
+    assert!(arrival_time.elapsed() < Duration::from_secs(45));
 }
