@@ -60,6 +60,25 @@ A current reader also polls for as many pages of the next batch as the last one 
 which nothing requests in advance, took 0.63 s, and the later ones 0.01 s. When two members began to stall, two batches
 took 1.91 s each, and the rest 0.01 s again. A real link adds half a round trip to all of these.
 
+## Slow start
+
+Between machines at 5,000 tips/s, ordinary buckets took 0.6 s from the exit's certificate, and the busiest 2.5 to 5 s.
+The same times appeared on one machine with no faults and no inbox: real TCP through a TUN device that delays packets
+for round trips of 100 to 600 ms, and 24 batches with that run's sizes and gaps. With HTTP/1.1, each page needed a
+connection of its own. 500 readers had about 1,500, and most had only ever carried small replies, so a full page took about
+six round trips.
+
+Seconds until the last reader has a batch, as the mean of the 24 batches, one run each unless two are given:
+
+| Version | Only the busiest bucket | 500 buckets in one process |
+|---|---|---|
+| A pool of HTTP/1.1 connections | 1.80 | 2.84 |
+| One HTTP/2 connection per member | 0.84 | 1.02; 1.10 |
+| And twice as many pages requested in advance | 0.98; 0.87 | 0.92; 0.92 |
+
+The first six batches, in which the load grows 19-fold, still take up to 3.6 s, and vary most between runs. After them, the
+busiest bucket's slowest batch took 3.1 s, 1.3 s and 0.7 s in the first run of the three versions.
+
 ## Timing
 
 Committing tips takes an fsync, and discarding other mailboxes' entries does not. A request or an

@@ -22,6 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_socks::tcp::Socks5Stream;
 
 use crate::tls;
@@ -87,14 +88,6 @@ impl Connection {
         Self::open_with(relay, proxy, ConnectOptions::default()).await
     }
 
-    /// Like [`Self::open`], with a large receive window from the start.
-    pub async fn open_for_downloads(
-        relay: &RelayDescriptor,
-        proxy: Option<&str>,
-    ) -> Result<Self, ConnectionError> {
-        Self::open_with(relay, proxy, ConnectOptions { is_bulk: true, ..Default::default() }).await
-    }
-
     /// Like [`Self::open`], and asks for the answers of [`Self::take_health`].
     pub async fn open_for_health_check(
         relay: &RelayDescriptor,
@@ -113,16 +106,8 @@ impl Connection {
         proxy: Option<&str>,
         options: ConnectOptions,
     ) -> Result<Self, ConnectionError> {
-        let address = &relay.public_address;
-        let stream = connect_socket(address, proxy, options).await?;
-        let mut config = tls::build_client_config(relay.identity.signing_key);
-        if options.is_health_check {
-            config.alpn_protocols = vec![tls::HTTP_PROTOCOL.into()];
-        }
-        let handshake =
-            TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
-        let classify_error = |cause| classify_handshake_error(address, cause);
-        let mut stream = handshake.await.map_err(classify_error)?;
+        let mut stream = connect_tls(relay, proxy, options).await?;
+        let classify_error = |cause| classify_handshake_error(&relay.public_address, cause);
         let health_list = match stream.get_ref().1.alpn_protocol() {
             Some(_) => decode_body(&read_health_list(&mut stream).await.map_err(classify_error)?)?,
             None => HealthList::new(),
@@ -181,12 +166,7 @@ impl Connection {
         let request =
             request.body(Full::new(body)).map_err(|error| ConnectionError::Http(error.into()))?;
         self.sender.ready().await?;
-        let response = self.sender.send_request(request).await?;
-        let status = response.status();
-        if status.is_success() {
-            return read_body(response.into_body(), max_bytes).await;
-        }
-        Err(build_status_error(status, &read_body(response.into_body(), MAX_ERROR_BYTES).await?))
+        read_response(self.sender.send_request(request).await?, max_bytes).await
     }
 }
 
@@ -224,6 +204,21 @@ pub(crate) struct ConnectOptions {
     pub is_bulk: bool,
     /// The handshake brings a [`HealthList`], or fails with [`ConnectionError::Overloaded`].
     pub is_health_check: bool,
+}
+
+pub(crate) async fn connect_tls(
+    relay: &RelayDescriptor,
+    proxy: Option<&str>,
+    options: ConnectOptions,
+) -> Result<TlsStream<TcpStream>, ConnectionError> {
+    let address = &relay.public_address;
+    let stream = connect_socket(address, proxy, options).await?;
+    let mut config = tls::build_client_config(relay.identity.signing_key);
+    if options.is_health_check {
+        config.alpn_protocols = vec![tls::HTTP_PROTOCOL.into()];
+    }
+    let handshake = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
+    handshake.await.map_err(|cause| classify_handshake_error(address, cause))
 }
 
 async fn connect_socket(
@@ -298,6 +293,18 @@ fn classify_handshake_error(address: &str, cause: io::Error) -> ConnectionError 
 fn build_status_error(status: StatusCode, body: &[u8]) -> ConnectionError {
     let message = String::from_utf8_lossy(body).into_owned();
     ConnectionError::Status { status: status.as_u16(), message }
+}
+
+/// Returns the body of a successful `response`, which has at most `max_bytes`.
+pub(crate) async fn read_response(
+    response: hyper::Response<hyper::body::Incoming>,
+    max_bytes: usize,
+) -> Result<Bytes, ConnectionError> {
+    let status = response.status();
+    if status.is_success() {
+        return read_body(response.into_body(), max_bytes).await;
+    }
+    Err(build_status_error(status, &read_body(response.into_body(), MAX_ERROR_BYTES).await?))
 }
 
 async fn read_body(

@@ -1,27 +1,26 @@
-//! Pooled connections to one exit group, and its latest certified batch.
+//! The connections to one exit group, and its latest certified batch.
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::TryFutureExt;
 use qmix_protocol::committee::Committee;
+use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
-use qmix_protocol::mailbox::MAX_REPLY_BYTES;
 use qmix_protocol::{BatchNumber, MemberIndex};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
-use crate::connection::{Connection, ConnectionError};
+use super::connection::MultiplexedConnection;
+use crate::connection::{ConnectionError, decode_body};
 
-/// An unused connection is closed after this time, which is shorter than the relays' limit.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// One attempt to connect, whose result all concurrent requests share.
+type SharedConnection = Arc<OnceCell<Result<MultiplexedConnection, Arc<ConnectionError>>>>;
 
 #[derive(Debug)]
 struct Endpoint {
     relay: RelayDescriptor,
-    /// The most recently used connection is at the back.
-    idle_connections: VecDeque<(Connection, Instant)>,
+    connection: SharedConnection,
     /// The last certificate request got no answer.
     has_failed: bool,
 }
@@ -46,7 +45,7 @@ impl ExitGroup {
         let build_endpoint = |relay: &RelayDescriptor| {
             Mutex::new(Endpoint {
                 relay: relay.clone(),
-                idle_connections: VecDeque::new(),
+                connection: Arc::default(),
                 has_failed: false,
             })
         };
@@ -99,34 +98,44 @@ impl ExitGroup {
         request: &impl BorshSerialize,
     ) -> Result<T, ConnectionError> {
         let path = format!("/v1/cascades/{}/buckets/{route}", self.committee.cascade);
-        let mut idle_connection = self.lock_endpoint(member).idle_connections.pop_back();
-        loop {
-            let is_reused = idle_connection.is_some();
-            let mut connection = match idle_connection.take() {
-                Some((connection, _)) => connection,
-                None => {
-                    let relay = self.lock_endpoint(member).relay.clone();
-                    Connection::open_for_downloads(&relay, self.proxy.as_deref()).await?
-                }
-            };
-            match connection.post_borsh(&path, request, MAX_REPLY_BYTES).await {
-                Ok(reply) => {
-                    let entry = (connection, Instant::now());
-                    self.lock_endpoint(member).idle_connections.push_back(entry);
-                    return Ok(reply);
-                }
-                // The member closed the connection while it was idle.
-                Err(ConnectionError::Http(_)) if is_reused => {}
-                Err(error) => return Err(error),
+        let send_request = async |shared: SharedConnection| {
+            let relay = self.lock_endpoint(member).relay.clone();
+            let open =
+                || MultiplexedConnection::open(&relay, self.proxy.as_deref()).map_err(Arc::new);
+            let connection = shared.get_or_init(open).await.as_ref();
+            let connection =
+                connection.map_err(|error| ConnectionError::Http(error.clone().into()))?;
+            let body = connection.post(&path, encode(request).into()).await?;
+            decode_body(&body)
+        };
+        let shared = self.get_connection(member);
+        let is_reused = shared.initialized();
+        match send_request(shared.clone()).await {
+            // A member that is closing an idle connection refuses new requests on it.
+            Err(ConnectionError::Http(_)) if is_reused => {
+                self.discard_connection(member, &shared);
+                send_request(self.get_connection(member)).await
             }
+            result => result,
         }
     }
 
-    /// Also closes the connections that have been idle for too long.
+    fn get_connection(&self, member: MemberIndex) -> SharedConnection {
+        let connection = &mut self.lock_endpoint(member).connection;
+        if connection.get().is_some_and(Result::is_err) {
+            *connection = Arc::default();
+        }
+        connection.clone()
+    }
+
+    fn discard_connection(&self, member: MemberIndex, failed: &SharedConnection) {
+        let connection = &mut self.lock_endpoint(member).connection;
+        if Arc::ptr_eq(connection, failed) {
+            *connection = Arc::default();
+        }
+    }
+
     fn lock_endpoint(&self, member: MemberIndex) -> MutexGuard<'_, Endpoint> {
-        let mut endpoint = self.endpoints[member.index()].lock().expect("no holder panics");
-        let connections = &mut endpoint.idle_connections;
-        while connections.pop_front_if(|(_, since)| since.elapsed() > IDLE_TIMEOUT).is_some() {}
-        endpoint
+        self.endpoints[member.index()].lock().expect("no holder panics")
     }
 }

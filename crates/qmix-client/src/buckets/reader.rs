@@ -2,7 +2,7 @@
 //!
 //! The first page of a batch tells how many more there are. Those are fetched in parallel from all
 //! members, while the request for the next first page is under way. A reader that is current also
-//! requests as many pages of the next batch in advance, which saves a round trip.
+//! requests twice as many pages of the next batch in advance, which saves a round trip.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -224,7 +224,7 @@ impl Scheduler {
                 self.concurrency.get_limit().min(self.buffer.available_permits() / PAGE_BYTES);
             let prefetch =
                 |index| ((next_batch, index), self.fetcher.prefetch_page(next_batch, index));
-            self.prefetched = (1..page_count).take(limit).map(prefetch).collect();
+            self.prefetched = (1..2 * page_count - 1).take(limit).map(prefetch).collect();
         }
     }
 

@@ -24,6 +24,11 @@ struct State {
 
 struct ChargedBody {
     bytes: Bytes,
+    _charge: Charge,
+}
+
+/// Counts toward the budget until it is dropped.
+pub struct Charge {
     budget: Arc<ResponseBudget>,
     index: u64,
 }
@@ -35,8 +40,19 @@ impl ResponseBudget {
 
     /// Returns `bytes`, which count until the result is dropped or `connection` is cancelled.
     pub fn charge_body(self: &Arc<Self>, bytes: Bytes, connection: &CancellationToken) -> Bytes {
+        Bytes::from_owner(ChargedBody {
+            _charge: self.charge_bytes(bytes.len(), connection),
+            bytes,
+        })
+    }
+
+    pub fn charge_bytes(
+        self: &Arc<Self>,
+        byte_count: usize,
+        connection: &CancellationToken,
+    ) -> Charge {
         let mut state = self.state.lock();
-        state.byte_count += bytes.len();
+        state.byte_count += byte_count;
         while state.byte_count > self.max_bytes
             && let Some((_, (length, oldest_connection))) = state.responses.pop_first()
         {
@@ -45,8 +61,8 @@ impl ResponseBudget {
         }
         let index = state.next_index;
         state.next_index += 1;
-        state.responses.insert(index, (bytes.len(), connection.clone()));
-        Bytes::from_owner(ChargedBody { bytes, budget: self.clone(), index })
+        state.responses.insert(index, (byte_count, connection.clone()));
+        Charge { budget: self.clone(), index }
     }
 }
 
@@ -56,7 +72,7 @@ impl AsRef<[u8]> for ChargedBody {
     }
 }
 
-impl Drop for ChargedBody {
+impl Drop for Charge {
     fn drop(&mut self) {
         let mut state = self.budget.state.lock();
         if let Some((length, _)) = state.responses.remove(&self.index) {

@@ -6,18 +6,20 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::ConnectInfo;
-use axum::http::{Request, StatusCode};
+use axum::http::{Request, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Router};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
 use qmix_client::directory::RELAY_FILE_PATH;
 use qmix_protocol::directory::MAX_DIRECTORY_BYTES;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
@@ -61,8 +63,10 @@ impl ServerLimits {
 
 /// The smallest limit on a request's header that hyper allows.
 const MAX_HEADER_BYTES: usize = 8192;
-/// The cap on connections bounds the memory of shorter responses.
+/// The cap on connections bounds the memory of shorter bodies. An HTTP/2 request counts as this much.
 const MIN_CHARGED_BYTES: u64 = 16 << 10;
+/// Enough for the long polls of all newsrooms in one process.
+const MAX_STREAM_COUNT: u32 = 16_384;
 
 pub struct Server {
     pub acceptor: PublicAcceptor,
@@ -104,25 +108,65 @@ impl Server {
             return;
         };
         let eviction = CancellationToken::new();
-        let service = service_fn(|mut request: Request<Incoming>| async {
-            let charge_body = |bytes| budget.charge_body(bytes, &eviction);
+        // Has a receiver for each running handler, and a new value for each request.
+        let (handlers, requests) = (watch::Sender::new(()), watch::Sender::new(()));
+        let service = service_fn(|mut request: Request<Incoming>| {
+            requests.send_replace(());
             request.extensions_mut().insert(ConnectInfo(address));
-            let response = self.handle_request(request, charge_body).await.into_response();
-            if hyper::body::Body::size_hint(response.body()).lower() < MIN_CHARGED_BYTES {
-                return Ok::<_, axum::Error>(response);
-            }
-            let (parts, body) = response.into_parts();
-            let bytes = charge_body(body.collect().await?.to_bytes());
-            Ok(Response::from_parts(parts, bytes.into()))
+            let handler = handlers.subscribe();
+            let response = self.clone().serve_request(request, budget.clone(), eviction.clone());
+            response.inspect(move |_| drop(handler))
         });
-        let connection = http1::Builder::new()
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder
+            .http1()
             .timer(TokioTimer::new())
             .header_read_timeout(self.limits.read_timeout)
             .max_buf_size(MAX_HEADER_BYTES)
             .auto_date_header(false)
-            .serve_connection(TokioIo::new(stream), service);
-        // An error concerns one client, so it is not logged.
-        let _ = eviction.run_until_cancelled(connection).await;
+            .http2()
+            .max_concurrent_streams(MAX_STREAM_COUNT)
+            .max_header_list_size(MAX_HEADER_BYTES as u32)
+            .auto_date_header(false);
+        let serve = async {
+            let mut connection =
+                std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+            let wait_until_idle = async {
+                let mut new_requests = requests.subscribe();
+                while timeout(self.limits.read_timeout, new_requests.changed()).await.is_ok() {
+                    handlers.closed().await;
+                }
+            };
+            // An error concerns one client, so it is not logged.
+            tokio::select! {
+                biased;
+                () = wait_until_idle => connection.as_mut().graceful_shutdown(),
+                _ = connection.as_mut() => return,
+            }
+            drop(timeout(self.limits.handler_timeout, connection).await);
+        };
+        eviction.run_until_cancelled(serve).await;
+    }
+
+    async fn serve_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        budget: Arc<ResponseBudget>,
+        eviction: CancellationToken,
+    ) -> Result<Response, axum::Error> {
+        let is_multiplexed = request.version() == Version::HTTP_2;
+        let _charge =
+            is_multiplexed.then(|| budget.charge_bytes(MIN_CHARGED_BYTES as usize, &eviction));
+        let charge_body = |bytes| budget.charge_body(bytes, &eviction);
+        let response = self.handle_request(request, charge_body).await.into_response();
+        if !is_multiplexed
+            && hyper::body::Body::size_hint(response.body()).lower() < MIN_CHARGED_BYTES
+        {
+            return Ok(response);
+        }
+        let (parts, body) = response.into_parts();
+        let bytes = charge_body(body.collect().await?.to_bytes());
+        Ok(Response::from_parts(parts, bytes.into()))
     }
 
     async fn handle_request(
@@ -136,7 +180,7 @@ impl Server {
         let max_body_bytes = if is_upload { MAX_DIRECTORY_BYTES } else { max_body_bytes };
         let body = Limited::new(body, max_body_bytes);
         let read_body = async {
-            if is_upload {
+            if is_upload || parts.version == Version::HTTP_2 {
                 read_upload(body, charge_body).await
             } else {
                 Ok(body.collect().await?.to_bytes())

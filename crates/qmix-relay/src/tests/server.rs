@@ -149,6 +149,43 @@ async fn unread_responses_over_the_budget_close_the_oldest_connection() {
     assert_eq!(completions, [false, true, true]);
 }
 
+/// Opens an HTTP/2 connection, and sends `request_count` requests without waiting for an answer.
+async fn send_http2_requests(relay: &RelayDescriptor, request_count: u8) -> TlsStream<TcpStream> {
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    // An empty SETTINGS frame, and HEADERS frames for `POST /` from HPACK's static table.
+    bytes.extend([0, 0, 0, 4, 0, 0, 0, 0, 0]);
+    for index in 0..request_count {
+        bytes.extend([0, 0, 3, 1, 5, 0, 0, 0, 2 * index + 1, 0x83, 0x84, 0x87]);
+    }
+    let mut stream = connect_tls(relay).await;
+    stream.write_all(&bytes).await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn idle_http2_client_is_disconnected_after_its_long_poll() {
+    let timeout = Duration::from_secs(1);
+    let answer_late = async move || {
+        tokio::time::sleep(2 * timeout).await;
+        "late answer"
+    };
+    let limits = ServerLimits {
+        read_timeout: timeout,
+        handler_timeout: 5 * timeout,
+        ..ServerLimits::new(1024)
+    };
+    let relay = serve_router(Router::new().route("/", post(answer_late)), limits);
+    assert!(read_until_closed(send_http2_requests(&relay, 1).await).await.contains("late answer"));
+}
+
+#[tokio::test]
+async fn pending_http2_requests_over_the_budget_close_their_connection() {
+    let router = Router::new().route("/", post(std::future::pending::<()>));
+    let relay =
+        serve_router(router, ServerLimits { max_unsent_bytes: 1 << 20, ..ServerLimits::new(1024) });
+    read_until_closed(send_http2_requests(&relay, 100).await).await;
+}
+
 /// Serves one SOCKS5 connection to `target`, and returns its username and requested host.
 async fn serve_socks_connection(listener: &TcpListener, target: &str) -> (Vec<u8>, Vec<u8>) {
     async fn read_field(stream: &mut TcpStream, skipped_bytes: usize) -> Vec<u8> {

@@ -1,7 +1,8 @@
 //! An HTTPS server with a relay's identity.
 
 use axum::Router;
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use qmix_client::tls::get_provider;
 use qmix_crypto::IdentitySecret;
@@ -32,7 +33,7 @@ impl HttpsServer {
             (self.acceptor.accept(stream), TowerToHyperService::new(self.router.clone()));
         tokio::spawn(async move {
             let stream = TokioIo::new(handshake.await.ok()?);
-            hyper::server::conn::http1::Builder::new().serve_connection(stream, service).await.ok()
+            Builder::new(TokioExecutor::new()).serve_connection(stream, service).await.ok()
         });
     }
 }

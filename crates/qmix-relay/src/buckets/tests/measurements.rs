@@ -1,5 +1,6 @@
 //! Prints the download times in `docs/newsrooms.md`, which has the command.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use qmix_client::newsroom::{Follower, Inbox};
@@ -36,8 +37,10 @@ async fn measure_catch_up(batch_count: usize, entries_per_batch: usize) {
         assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
         let elapsed = start_time.elapsed();
         assert_eq!(inbox.count_tips().unwrap().total, tip_count);
+        let read_count: usize =
+            group.members.iter().map(|member| member.read_count.swap(0, Relaxed)).sum();
         println!(
-            "{batch_count} batches of {entries_per_batch}, {round_trip:?} delay: {elapsed:.1?}"
+            "{batch_count} batches of {entries_per_batch}, {round_trip:?} delay: {elapsed:.1?}, {read_count} reads"
         );
     }
 }

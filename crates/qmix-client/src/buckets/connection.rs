@@ -1,0 +1,74 @@
+//! One HTTP/2 connection to an exit member.
+//!
+//! All requests share its congestion window. On a connection of its own, a full page would take six
+//! round trips of slow start.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::Request;
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper::rt::Executor;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use qmix_protocol::directory::RelayDescriptor;
+use qmix_protocol::mailbox::MAX_REPLY_BYTES;
+use tokio::sync::watch;
+
+use crate::connection::{ConnectOptions, ConnectionError, connect_tls, read_response};
+
+/// Exceeds TCP's window, so that HTTP/2 adds no limit of its own.
+const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+/// After this much silence a ping checks that the connection is alive.
+const PING_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Dropping it closes it.
+#[derive(Debug)]
+pub(super) struct MultiplexedConnection {
+    sender: SendRequest<Full<Bytes>>,
+    _task_guard: watch::Receiver<()>,
+}
+
+/// Cancels its tasks when the channel's receiver is dropped.
+#[derive(Clone)]
+struct GuardedExecutor(watch::Sender<()>);
+
+impl<F: Future<Output: Send> + Send + 'static> Executor<F> for GuardedExecutor {
+    fn execute(&self, task: F) {
+        let guard = self.0.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = task => {}
+                () = guard.closed() => {}
+            }
+        });
+    }
+}
+
+impl MultiplexedConnection {
+    pub async fn open(
+        relay: &RelayDescriptor,
+        proxy: Option<&str>,
+    ) -> Result<Self, ConnectionError> {
+        let options = ConnectOptions { is_bulk: true, ..Default::default() };
+        let stream = connect_tls(relay, proxy, options).await?;
+        let (guard, _task_guard) = watch::channel(());
+        let executor = GuardedExecutor(guard);
+        let (sender, connection) = Builder::new(executor.clone())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(PING_INTERVAL)
+            .initial_max_send_streams(usize::MAX)
+            .initial_stream_window_size(MAX_REPLY_BYTES as u32)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .handshake(TokioIo::new(stream))
+            .await?;
+        executor.execute(connection);
+        Ok(Self { sender, _task_guard })
+    }
+
+    pub async fn post(&self, path: &str, body: Bytes) -> Result<Bytes, ConnectionError> {
+        let request = Request::post(format!("https://qmix{path}")).body(Full::new(body));
+        let request = request.map_err(|error| ConnectionError::Http(error.into()))?;
+        read_response(self.sender.clone().send_request(request).await?, MAX_REPLY_BYTES).await
+    }
+}
