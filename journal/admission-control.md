@@ -54,3 +54,57 @@ it with 25,690 refusals.
 This was not run between machines again.
 
 `overload.md` continues this with real relays, and removes the need for a fitted cap.
+
+# Admission by rate
+
+Coded push made the cost of a packet constant, so the estimates above and those of `overload.md` were deleted. The
+figures below are single runs of the timed simulator with real members: 3 groups of 7, delays of 50 to 300 ms, and
+faults at two members of every group. Latency is the slowest tip's, from its receipt.
+
+## What flooding lanes may take
+
+Seven saturated lanes look the same whether two of them flood or not, so any rule gives the five honest ones 5/7 of
+the total.
+
+| Option | Outcome |
+|---|---|
+| The rate is the total, shared fairly | Rejected on paper. Flooders leave 71% of it. |
+| The same, with a penalty for a lane that sends past its share | Rejected on paper. A flooder stays just inside, and an honest lane looks guilty after a pause. |
+| Each lane gets a fifth of the rate | Chosen. All seven admit 1.4 times the rate, so the declared capacity bounds their sum. |
+
+With a rate of 2,500 and a 50x step to 2,400 tips/s, `kill`, `censor` and `flood` saved 100%. `silent` saved 98.8% with
+a burst of 2 s and 99.93% with 3 s. At 1 Gbit/s the capacity binds under `flood`: 100% of 2,250 tips/s, 99.2% of 2,400.
+
+## Declared capacity
+
+| Links, fault | 80% admitted | 90% admitted (chosen) |
+|---|---|---|
+| 2,400 Mbit/s, `silent` | 8,100 tips/s, 16.5 s | 9,200, 18.0 s |
+| 400 Mbit/s, `stall` | 1,080, 25.0 s | 1,210, 24.9 s |
+| 200 Mbit/s, `stall` | 430, 28.9 s | 570, 33.1 s. So slow links reserve 1.5 times the cover: 400, 29.0 s. |
+
+At 50 tips/s under `silent`, links of 100, 130, 160 and 200 Mbit/s gave 37.5, 31.8, 26.2 and 23.4 s. My first threshold,
+that the cover merely fits, was 90 Mbit/s. It is now 180.
+
+A minimum interval of 2 s instead of 1.5 s admitted 5% more at 1,500 Mbit/s, and added 0.8 to 1.1 s. It stays at 1.5 s.
+
+## The window
+
+Links of 400 Mbit/s are declared as 10,000, and get 2,600 to 3,000 tips/s. Each cell is the second half of a run.
+
+| Window | No faults | `silent` | `stall` |
+|---|---|---|---|
+| 24 s at the latest batch's rate | 1,553 tips/s, 31.0 s | 1,299, 30.9 s | 925, 50.0 s |
+| And paced at the window per latency | 1,374, 30.4 s | 1,227, 29.0 s | 1,035, 37.8 s |
+| The rate averaged over 12 s, and the square root of the growth (timed together) | 1,544, 27.6 s | 1,332, 27.4 s | 1,298, 28.5 s |
+| 22 s, with an epoch change (chosen) | 1,582, 26.5 s | 1,304, 25.9 s | 1,100, 27.4 s |
+
+Single samples oscillated with a period of 42 s: small batches catch up with large ones, which overstates the rate by 40%.
+
+A window that counts the next batch's cover can never grow from one quiet batch to two. Rounding it up instead let a
+cascade with 50 Mbit/s accept late tips for 200 s. Closing it while quiet batches are slow cut that to about 30 s.
+
+## What no rule achieved
+
+If the rate and the declared bandwidth are both too high, the tips of the first 35 s take 42 to 52 s. The only earlier
+evidence is a rising latency, which a ramp or the start of a fault shows too.

@@ -1,5 +1,7 @@
 //! Scenarios in virtual time, where the machine's load has no effect.
 
+mod admission;
+
 use qmix_lab::report::Report;
 use qmix_lab::scenario::{FaultKind, Scenario};
 use qmix_lab::simulator::attacks::{ATTACK_KINDS, iter_faulty_sets, run_attacks, search_attacks};
