@@ -52,9 +52,8 @@ fn stalling_members_keep_no_sliced_batch_past_the_deadline() {
 
 #[test]
 fn batch_with_more_than_f_liars_raises_an_alarm_and_arrives_once_they_stop() {
-    let scenario =
-        Scenario::parse(include_str!("../../../scenarios/byzantine/moving-cheaters.toml")).unwrap();
-    let report = run_scenario(&scenario, build_specification(), None, false).unwrap();
+    let fault = format_fault("tamper", "[0, 1, 3]", "at_seconds = 0\nduration_seconds = 30");
+    let report = run_scenario(&parse_scenario(&fault), build_specification(), None, false).unwrap();
     // The cascade refuses new tips while the batch is stuck.
     assert!(report.tips.saved > 0 && report.tips.lost == 0, "{report}");
     assert!(report.measurements.alarms.contains_key("a batch is stuck"));

@@ -103,6 +103,7 @@ impl<'a> Faults<'a> {
         self.active.insert((node_index, index), node.controller.get_action_count(kind));
         let end = (fault.duration_seconds)
             .map_or(get_end_time(self.scenario), |_| to_time(fault.get_end_seconds()));
+        let colluders = self.plan.list_colluders(to_relay(peer), fault.at_seconds);
         match kind {
             FaultKind::Kill | FaultKind::TornLog => world.apply_fault(Fault::Stop(peer))?,
             FaultKind::Wipe | FaultKind::Rollback => {
@@ -129,12 +130,13 @@ impl<'a> Faults<'a> {
             }
             _ => {
                 node.role = Some(Role::Attacker);
-                let colluders = self.plan.list_colluders(to_relay(peer), fault.at_seconds);
                 let target_address = Ipv4Addr::LOCALHOST.into();
                 node.controller.start(kind, byzantine::Plan { colluders, target_address });
             }
         }
-        if has_excess_liars(self.scenario, peer.group.0, fault.at_seconds) {
+        if colluders.len() > self.scenario.topology.fault_count()
+            || has_excess_liars(self.scenario, peer.group.0, fault.at_seconds)
+        {
             // Any member may now trust a false step, so only the group's results are checked.
             let members = world.nodes.iter_mut().filter(|node| node.peer.group == peer.group);
             members.for_each(|node| node.role = Some(Role::Attacker));
