@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -38,6 +39,17 @@ def test_entry_members_supply_a_version_that_the_mirror_withholds(devnet: Devnet
     outdated = dataclasses.replace(load_directory(devnet.config), version=0, mailboxes={})
     saved = send_tip(outdated, "newsroom-101", b"tip")
     assert devnet.wait_for_tips("newsroom-101", 1) == [(saved.tip_id, b"tip")]
+
+
+def test_relay_replaces_a_failing_mirror(devnet: Devnet, tmp_path: Path) -> None:
+    directory, config = load_directory(devnet.config), tmp_path / "client.toml"
+    address = directory.cascades[0].groups[0].members[0].public_address
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{closed_socket.getsockname()[1]}/"
+        text = devnet.config.read_text().replace("directory.bin", url)
+        config.write_text(f'mirrors = ["relay://{address}"]\n{text}')
+        assert load_directory(config).mailboxes == directory.mailboxes
 
 
 def test_old_timestamps_do_not_prove_an_epoch(

@@ -1,9 +1,11 @@
-"""The client configuration, the mirror and the directory cache."""
+"""The client configuration, the mirrors and the directory cache."""
 
 import contextlib
 import dataclasses
 import http.client
 import os
+import random
+import ssl
 import tempfile
 import tomllib
 import urllib.parse
@@ -13,41 +15,59 @@ from pathlib import Path
 from .directory import MAX_DIRECTORY_BYTES, Authorities, Directory, decode_directory
 
 DOWNLOAD_TIMEOUT_SECONDS = 30
-CONNECTION_TYPES = {"http": http.client.HTTPConnection, "https": http.client.HTTPSConnection}
 
 
 def load_directory(config_path: Path) -> Directory:
-    """Returns the newer of the cached directory and the one that config_path names."""
+    """Returns the newer of the cached directory and the first valid one from a mirror."""
     config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
     if "proxy" in config:
         raise ValueError(f"{config_path} sets a proxy, which this client does not support")
     try:
-        location, table = config["directory"], config["authorities"]
+        locations, table = [config["directory"], *config.get("mirrors", [])], config["authorities"]
         keys = frozenset(bytes.fromhex(key) for key in table["keys"])
         pinned = Authorities(bytes.fromhex(table["network"]), keys, table["threshold"])
     except KeyError as error:
         raise ValueError(f"{config_path} lacks the key {error}") from error
     cache_path = config_path.parent / config.get("cache", config_path.with_suffix(".cache").name)
     cached = read_cache(cache_path, pinned)
-    try:
-        return import_directory(fetch_file(location, config_path.parent), pinned, cache_path)
-    except (OSError, ValueError, http.client.HTTPException) as error:
-        if cached is None:
-            raise ValueError(f"{location}: {error}") from error
-        warnings.warn(f"using directory version {cached.version}: {error}", stacklevel=2)
-        return cached
+    errors = []
+    rng = random.SystemRandom()
+    for location in sorted(locations, key=lambda item: item.startswith("relay://") * rng.random()):
+        try:
+            return import_directory(fetch_file(location, config_path.parent), pinned, cache_path)
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            errors.append(f"{location}: {error}")
+    if cached is None:
+        raise ValueError(errors[0])
+    warnings.warn(f"using directory version {cached.version}: {errors[0]}", stacklevel=2)
+    return cached
+
+
+def create_relay_connection(address: str, timeout_seconds: float) -> http.client.HTTPSConnection:
+    """Accepts any certificate, since a relay's is self-signed."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    return http.client.HTTPSConnection(address, timeout=timeout_seconds, context=context)
 
 
 def fetch_file(location: str, base_path: Path) -> bytes:
     """Does not follow redirects, with which a mirror could identify a client."""
     url = urllib.parse.urlsplit(location)
-    if url.scheme not in CONNECTION_TYPES:
+    if url.scheme == "http":
+        connection = http.client.HTTPConnection(url.netloc, timeout=DOWNLOAD_TIMEOUT_SECONDS)
+    elif url.scheme == "https":
+        connection = http.client.HTTPSConnection(url.netloc, timeout=DOWNLOAD_TIMEOUT_SECONDS)
+    elif url.scheme == "relay":
+        connection = create_relay_connection(url.netloc, DOWNLOAD_TIMEOUT_SECONDS)
+        url = url._replace(path="/v1/directory")
+    else:
         with (base_path / location).open("rb") as file:
             return file.read(MAX_DIRECTORY_BYTES)
-    connection = CONNECTION_TYPES[url.scheme](url.netloc, timeout=DOWNLOAD_TIMEOUT_SECONDS)
     with contextlib.closing(connection):
         connection.request("GET", urllib.parse.urlunsplit(("", "", url.path, url.query, "")))
-        response: http.client.HTTPResponse = connection.getresponse()
+        response = connection.getresponse()
         if response.status != 200:
             raise ValueError(f"the mirror answered with HTTP status {response.status}")
         return response.read(MAX_DIRECTORY_BYTES)

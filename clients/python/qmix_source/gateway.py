@@ -5,7 +5,6 @@ A failed request raises one of MEMBER_ERRORS.
 
 import http.client
 import random
-import ssl
 import struct
 import time
 from contextlib import closing
@@ -14,7 +13,7 @@ from dataclasses import dataclass
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from .config import import_directory
+from .config import create_relay_connection, import_directory
 from .directory import MAX_DIRECTORY_BYTES, Cascade, Directory, Group, Relay, decode_directory
 from .encoding import Reader, read_merkle_root
 from .signatures import verify_ed25519
@@ -53,16 +52,8 @@ def request_body(
     member: Relay, path: str, body: bytes | None = None, max_bytes: int = MAX_RESPONSE_BYTES
 ) -> bytes:
     """Sends a POST if there is a body, or else a GET, on a new connection."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    # The pinned key below replaces certificate authorities and names.
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_NONE
     address = member.public_address
-    connection = http.client.HTTPSConnection(
-        address, timeout=SOCKET_TIMEOUT_SECONDS, context=context
-    )
-    with closing(connection):
+    with closing(create_relay_connection(address, SOCKET_TIMEOUT_SECONDS)) as connection:
         connection.connect()
         certificate_bytes = connection.sock.getpeercert(binary_form=True) or b""
         certificate = x509.load_der_x509_certificate(certificate_bytes)

@@ -6,10 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use qmix_protocol::directory::{Authorities, validate_address};
+use rand::seq::SliceRandom;
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FileError, get_parent_directory, read_toml};
+
+/// The scheme of a URL that names a relay's public address, as in `relay://relay.example.org:443`.
+pub const RELAY_SCHEME: &str = "relay";
 
 /// Where the signed directory is published.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +30,13 @@ impl std::str::FromStr for DirectoryLocation {
         if !text.is_empty() && !text.contains("://") {
             return Ok(Self::Path(text.into()));
         }
-        let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-        url.map(Self::Url).ok_or_else(|| format!("{text:?} is neither a path nor an HTTP(S) URL"))
+        let url = Url::parse(text).ok().filter(|url| match url.scheme() {
+            RELAY_SCHEME => validate_address(url.authority()).is_ok(),
+            scheme => matches!(scheme, "http" | "https"),
+        });
+        url.map(Self::Url).ok_or_else(|| {
+            format!("{text:?} is not a path, an HTTP(S) URL or {RELAY_SCHEME}://HOST:PORT")
+        })
     }
 }
 
@@ -59,6 +68,9 @@ impl fmt::Display for DirectoryLocation {
 #[serde(deny_unknown_fields)]
 pub struct ClientConfig {
     pub directory: DirectoryLocation,
+    /// Further URLs of the directory, for when `directory` fails or is slow.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mirrors: Vec<DirectoryLocation>,
     /// `host:port` of a SOCKS5 proxy that carries every connection and resolves every name.
     pub proxy: Option<String>,
     /// The file that holds the newest directory seen. [`Self::load`] defaults it to the path of
@@ -72,7 +84,40 @@ pub struct ClientConfig {
 impl ClientConfig {
     /// Returns a configuration without a proxy or a cache path.
     pub fn new(directory: DirectoryLocation, authorities: Authorities) -> Self {
-        Self { directory, proxy: None, cache: None, poll_seconds: None, authorities }
+        Self {
+            directory,
+            mirrors: Vec::new(),
+            proxy: None,
+            cache: None,
+            poll_seconds: None,
+            authorities,
+        }
+    }
+
+    /// Checks `authorities`, and that a path is the only location.
+    pub fn validate(&self) -> Result<(), String> {
+        let is_path =
+            |location: &&DirectoryLocation| matches!(location, DirectoryLocation::Path(_));
+        if !self.mirrors.is_empty()
+            && let Some(path) = self.iter_locations().find(is_path)
+        {
+            return Err(format!("{path}: with several mirrors, each must be a URL"));
+        }
+        self.authorities.validate().map_err(|error| error.to_string())
+    }
+
+    /// Iterates over `directory` and `mirrors`.
+    pub fn iter_locations(&self) -> impl Iterator<Item = &DirectoryLocation> {
+        std::iter::once(&self.directory).chain(&self.mirrors)
+    }
+
+    /// Returns the web servers in their listed order, then the relays in random order.
+    pub(crate) fn order_locations(&self) -> Vec<&DirectoryLocation> {
+        let (mut relays, servers): (Vec<_>, _) = self.iter_locations().partition(
+            |location| matches!(location, DirectoryLocation::Url(url) if url.scheme() == RELAY_SCHEME),
+        );
+        relays.shuffle(&mut rand::rng());
+        [servers, relays].concat()
     }
 
     /// Returns `poll_seconds`, which defaults to 2 for a path and 30 for a URL.
@@ -91,7 +136,7 @@ impl ClientConfig {
 
     /// Like [`Self::load`], for a value that is part of the file at `path`.
     pub fn resolve(mut self, path: &Path) -> Result<Self, FileError> {
-        self.authorities.validate().map_err(|error| FileError::invalid(path, error))?;
+        self.validate().map_err(|error| FileError::invalid(path, error))?;
         if let Some(proxy) = &mut self.proxy {
             let schemes = ["socks5h://", "socks5://"];
             let address = schemes.iter().find_map(|scheme| proxy.strip_prefix(scheme));

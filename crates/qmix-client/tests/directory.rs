@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::http::StatusCode;
+use axum::response::Redirect;
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::directory::{DirectoryLoader, load_directory};
 use qmix_crypto::{Digest, IdentitySecret};
@@ -14,6 +16,7 @@ use qmix_protocol::directory::{
 };
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::time::timeout;
 
 const AUTHORITY_SEED: u8 = 100;
 
@@ -111,6 +114,34 @@ async fn cached_directory_outlasts_a_rollback_a_forgery_and_an_outage() {
 }
 
 #[tokio::test]
+async fn later_mirror_replaces_one_that_stalls_fails_or_forges() {
+    let [failing, forging, honest] =
+        [Mirror::start().await, Mirror::start().await, Mirror::start().await];
+    forging.set_file(Some(encode_directory(9, 101)));
+    honest.set_file(Some(encode_directory(2, AUTHORITY_SEED)));
+    let stalling = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = ClientConfig {
+        mirrors: [&failing, &forging, &honest].map(|item| item.config.directory.clone()).into(),
+        ..build_config(&format!("http://{}/", stalling.local_addr().unwrap()))
+    };
+    // A stalled download fails only after 10 s.
+    let loaded = timeout(Duration::from_secs(9), load_directory(&config)).await.unwrap().unwrap();
+    assert_eq!((loaded.directory.version, loaded.warning.is_none()), (2, true));
+}
+
+#[tokio::test]
+async fn redirect_is_not_followed() {
+    let target = Mirror::start().await;
+    target.set_file(Some(encode_directory(1, AUTHORITY_SEED)));
+    let redirect = Redirect::temporary(&target.config.directory.to_string());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = build_config(&format!("http://{}/", listener.local_addr().unwrap()));
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(redirect)).into_future());
+    let error = load_directory(&config).await.unwrap_err().to_string();
+    assert!(error.contains("redirects are not followed"), "{error}");
+}
+
+#[tokio::test]
 async fn damaged_cache_is_replaced_and_an_unwritable_one_is_a_warning() {
     let mirror = Mirror::start().await;
     let (cache, file) = (mirror.config.cache.clone().unwrap(), encode_directory(2, AUTHORITY_SEED));
@@ -165,6 +196,8 @@ fn configuration_reads_the_same_in_every_encoding_and_errors_name_the_cause() {
         (format!("{text}proxy = \"127.0.0.1:9050\"\n"), "unknown field `proxy`"),
         (format!("proxy = \"localhost\"\n{text}"), "HOST:PORT"),
         (text.replace("mirror/", "ftp://host.invalid/"), "HTTP(S) URL"),
+        (text.replace("mirror/directory.bin", "relay://host.invalid"), "relay://HOST:PORT"),
+        (format!("mirrors = [\"https://host.invalid/\"]\n{text}"), "each must be a URL"),
         (text.replace("threshold = 1", "threshold = 2"), "threshold is 2"),
     ];
     for (text, expected) in cases {

@@ -6,11 +6,12 @@
 //! | `draft.bin` | The next version, with the signatures collected so far |
 //! | `versions/<version>.bin` | Every published version |
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use qmix_client::config::ClientConfig;
+use qmix_client::config::{ClientConfig, DirectoryLocation, RELAY_SCHEME};
 use qmix_client::files::{FileError, read_bytes, write_public_file};
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::CascadeId;
@@ -64,7 +65,7 @@ pub fn read_signed_directory(path: &Path) -> Result<SignedDirectory, FileError> 
 impl Workspace {
     /// Writes `client.toml` in `path` and returns its path. It never replaces an existing one.
     pub fn create(path: &Path, config: &ClientConfig) -> Result<PathBuf> {
-        config.authorities.validate()?;
+        config.validate().map_err(anyhow::Error::msg)?;
         let path = path.join(CONFIG_FILE);
         ensure!(!path.exists(), FileError::Exists { path });
         write_public_file(&path, config.to_toml()?.as_bytes())?;
@@ -123,6 +124,34 @@ impl Workspace {
             }
         }
         Ok(None)
+    }
+
+    /// Returns a configuration that lists the entry members of the active cascades as mirrors, after
+    /// the web servers if `includes_servers`.
+    pub fn build_client_config(&self, includes_servers: bool) -> Result<ClientConfig> {
+        let published = self.published.as_ref().context("no directory is published yet")?;
+        let servers = self
+            .config
+            .iter_locations()
+            .filter(|location| includes_servers && matches!(location, DirectoryLocation::Url(_)));
+        let mut mirrors: Vec<_> = servers.cloned().collect();
+        let cascades = published.cascades.iter().filter(|item| item.state == CascadeState::Active);
+        let addresses: BTreeSet<_> = cascades
+            .flat_map(|cascade| &cascade.groups[0])
+            .map(|relay| &relay.public_address)
+            .collect();
+        ensure!(!addresses.is_empty(), "the published directory has no active cascade");
+        for address in addresses {
+            mirrors
+                .push(format!("{RELAY_SCHEME}://{address}").parse().map_err(anyhow::Error::msg)?);
+        }
+        let config = ClientConfig::new(mirrors.remove(0), self.config.authorities.clone());
+        Ok(ClientConfig {
+            mirrors,
+            proxy: self.config.proxy.clone(),
+            poll_seconds: self.config.poll_seconds,
+            ..config
+        })
     }
 
     pub fn read_draft(&self) -> Result<Option<SignedDirectory>> {

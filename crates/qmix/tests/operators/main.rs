@@ -6,6 +6,7 @@ mod buckets;
 mod fixture;
 mod live_network;
 mod mailboxes;
+mod mirrors;
 mod network;
 mod newsroom;
 mod newsroom_list;

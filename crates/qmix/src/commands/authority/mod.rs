@@ -42,9 +42,10 @@ enum Command {
     },
     /// Start a new network and write its client.toml
     Init {
-        /// The URL at which the directory will be published, or a path relative to client.toml
-        #[arg(long, value_name = "URL")]
-        url: DirectoryLocation,
+        /// The URL at which the directory will be published, or a path relative to client.toml;
+        /// repeat it for each mirror
+        #[arg(long = "url", value_name = "URL", required = true)]
+        urls: Vec<DirectoryLocation>,
         #[command(flatten)]
         keys: keys::KeyArguments,
     },
@@ -65,6 +66,12 @@ enum Command {
     Publish {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+    },
+    /// Print a client.toml that also lists the entry relays as mirrors
+    ClientConfig {
+        /// List no web server
+        #[arg(long)]
+        relays_only: bool,
     },
     /// Delete the draft
     Discard,
@@ -91,9 +98,16 @@ impl Command {
             Self::PublicKey { key } => {
                 write_output(&format!("{}\n", AuthorityKey::from(&read_identity_file(&key)?)))?
             }
-            Self::Init { url, keys } => {
+            Self::ClientConfig { relays_only } => {
+                write_output(
+                    &Workspace::open(path)?.build_client_config(!relays_only)?.to_toml()?,
+                )?;
+            }
+            Self::Init { mut urls, keys } => {
                 let authorities = keys.into_authorities(Digest(rand::random()));
-                let config_path = Workspace::create(path, &ClientConfig::new(url, authorities))?;
+                let config = ClientConfig::new(urls.remove(0), authorities);
+                let config_path =
+                    Workspace::create(path, &ClientConfig { mirrors: urls, ..config })?;
                 outln!(
                     "Wrote {}. Give it to relay operators, newsrooms and sources.",
                     config_path.display()

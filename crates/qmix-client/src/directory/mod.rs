@@ -1,13 +1,15 @@
 //! Fetching, verifying and caching the directory.
 
+mod download;
+
 use std::fmt::Display;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use qmix_protocol::directory::{Directory, DirectoryError, MAX_DIRECTORY_BYTES, SignedDirectory};
-use reqwest::redirect::Policy;
-use reqwest::{Proxy, Url};
 use tokio::sync::watch;
 
 use crate::config::{ClientConfig, DirectoryLocation};
@@ -18,11 +20,11 @@ pub const RELAY_FILE_PATH: &str = "/v1/directory";
 /// The path at which every relay serves the version of that file.
 pub const RELAY_VERSION_PATH: &str = "/v1/directory/version";
 
-/// Limit on the time without progress of a direct download.
-const DIRECT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Tor may have to build a circuit first.
-const PROXY_STALL_TIMEOUT: Duration = Duration::from_secs(45);
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// Time after which another mirror is asked. Several fit in the time for which a source waits.
+const DIRECT_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const PROXY_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// More downloads would slow each other on a narrow link.
+const MAX_CONCURRENT_DOWNLOADS: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
@@ -68,29 +70,55 @@ impl DirectoryLoader {
         Self { config, newest: watch::Sender::new(None), cache_lock: Mutex::default() }
     }
 
-    /// Fetches and verifies the directory. If the mirror is down, or serves a rollback or an
+    /// Fetches and verifies the directory. If every mirror is down, or serves a rollback or an
     /// invalid file, returns the newest known copy with a warning; fails only if there is none.
     /// The `Arc` stays the same while the version does.
     pub async fn load(&self) -> Result<LoadedDirectory, LoadError> {
         let cached_bytes = self.read_cache();
-        let fetched = match &self.config.directory {
-            DirectoryLocation::Path(path) => {
-                read_bytes(path, MAX_DIRECTORY_BYTES).map(Some).map_err(LoadError::from)
-            }
-            DirectoryLocation::Url(url) => {
-                let known = self.get_directory();
-                let download = download(url, self.config.proxy.as_deref(), known.as_deref());
-                download.await.map_err(|cause| LoadError::Download { url: url.to_string(), cause })
-            }
-        };
-        let outcome = fetched.and_then(|bytes| {
-            let bytes = bytes.filter(|bytes| cached_bytes.as_ref() != Some(bytes));
-            bytes.map_or(Ok(()), |bytes| self.import_file(&bytes, &self.config.directory))
-        });
+        let outcome = self.fetch_from_mirrors(cached_bytes.as_deref()).await;
         match (self.get_directory(), outcome.err()) {
             (Some(directory), warning) => Ok(LoadedDirectory { directory, warning }),
             (None, error) => Err(error.expect("a successful load stores its directory")),
         }
+    }
+
+    /// Returns after the first valid file, or with the first error once every mirror has failed.
+    async fn fetch_from_mirrors(&self, cached_bytes: Option<&[u8]>) -> Result<(), LoadError> {
+        let delay =
+            if self.config.proxy.is_some() { PROXY_HEDGE_DELAY } else { DIRECT_HEDGE_DELAY };
+        let mut locations = self.config.order_locations().into_iter();
+        let (mut downloads, mut first_error) = (FuturesUnordered::new(), None);
+        loop {
+            if downloads.len() < MAX_CONCURRENT_DOWNLOADS
+                && let Some(location) = locations.next()
+            {
+                downloads.push(self.fetch_file(location, cached_bytes));
+            }
+            match tokio::time::timeout(delay, downloads.next()).await {
+                Ok(Some(Ok(()))) => return Ok(()),
+                Ok(Some(Err(error @ LoadError::File(_)))) => return Err(error),
+                Ok(Some(Err(error))) => first_error = first_error.or(Some(error)),
+                Ok(None) => return Err(first_error.expect("there is at least one location")),
+                Err(_elapsed) => {}
+            }
+        }
+    }
+
+    async fn fetch_file(
+        &self,
+        location: &DirectoryLocation,
+        cached_bytes: Option<&[u8]>,
+    ) -> Result<(), LoadError> {
+        let bytes = match location {
+            DirectoryLocation::Path(path) => Some(read_bytes(path, MAX_DIRECTORY_BYTES)?),
+            DirectoryLocation::Url(url) => {
+                let (proxy, known) = (self.config.proxy.as_deref(), self.get_directory());
+                let result = download::download_file(url, proxy, known.as_deref()).await;
+                result.map_err(|cause| LoadError::Download { url: url.to_string(), cause })?
+            }
+        };
+        let bytes = bytes.filter(|bytes| cached_bytes != Some(bytes));
+        bytes.map_or(Ok(()), |bytes| self.import_file(&bytes, location))
     }
 
     /// Like [`Self::load`], but logs the warning instead of returning it.
@@ -158,61 +186,4 @@ impl DirectoryLoader {
         });
         result
     }
-}
-
-/// Downloads `url` on a new connection, without cookies or validators that could identify the
-/// client. Proxy settings in the environment are ignored. Stops and returns `None` as soon as
-/// the file shows the version of `known`, which spares the mirror most of each poll.
-async fn download(
-    url: &Url,
-    proxy: Option<&str>,
-    known: Option<&Directory>,
-) -> Result<Option<Vec<u8>>, String> {
-    let stall_timeout = if proxy.is_some() { PROXY_STALL_TIMEOUT } else { DIRECT_STALL_TIMEOUT };
-    let mut builder = reqwest::Client::builder()
-        .no_proxy()
-        .redirect(Policy::none())
-        .connect_timeout(stall_timeout)
-        .read_timeout(stall_timeout)
-        .timeout(DOWNLOAD_TIMEOUT);
-    if let Some(proxy) = proxy {
-        // Tor builds a separate circuit for new credentials.
-        let username: u128 = rand::random();
-        let address = proxy.trim_start_matches("socks5h://");
-        let proxy = Proxy::all(format!("socks5h://{username:x}:qmix@{address}"));
-        builder = builder.proxy(proxy.map_err(describe_error)?);
-    }
-    if url.scheme() == "http" {
-        // An onion service or a local mirror must work on a system without root certificates.
-        builder = builder.tls_certs_only([]);
-    }
-    let request = builder.build().map_err(describe_error)?.get(url.clone());
-    let response = request.send().await.and_then(reqwest::Response::error_for_status);
-    let mut response = response.map_err(describe_error)?;
-    if response.status().is_redirection() {
-        // The mirror could send each client to a host of its choice, with an identifying URL.
-        let status = response.status();
-        return Err(format!(
-            "status {status}: redirects are not followed; configure the final URL"
-        ));
-    }
-    let mut bytes = Vec::new();
-    while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
-        if bytes.len() + chunk.len() > MAX_DIRECTORY_BYTES {
-            return Err(DirectoryError::TooLarge.to_string());
-        }
-        bytes.extend_from_slice(&chunk);
-        let version = SignedDirectory::peek_version(&bytes);
-        if known.is_some_and(|known| version == Some((known.network, known.version))) {
-            return Ok(None);
-        }
-    }
-    Ok(Some(bytes))
-}
-
-/// Returns the messages of `error` and of all its sources.
-fn describe_error(error: reqwest::Error) -> String {
-    let error: &dyn std::error::Error = &error.without_url();
-    let chain = std::iter::successors(Some(error), |error| error.source());
-    chain.map(ToString::to_string).collect::<Vec<_>>().join(": ")
 }
