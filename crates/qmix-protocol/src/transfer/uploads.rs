@@ -132,9 +132,10 @@ impl Uploads {
         from: Peer,
         object: ObjectId,
     ) {
-        if matches!(object, ObjectId::Batch(batch, _) if is_in_window(retired_batch, batch))
-            && may_send(context, object, from)
-        {
+        if !may_send(context, object, from) {
+            return;
+        }
+        if matches!(object, ObjectId::Batch(batch, _) if is_in_window(retired_batch, batch)) {
             self.uploads.entry(object).or_default();
         }
         if let Some(upload) = self.uploads.get_mut(&object) {

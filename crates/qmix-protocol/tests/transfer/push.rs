@@ -2,7 +2,7 @@
 
 use qmix_protocol::transfer::{Fragment, Message, Missing};
 use qmix_protocol::window::RETRY_INTERVAL;
-use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
+use qmix_protocol::{Action, BatchNumber, MemberIndex, MemberSet};
 
 use crate::group::{Group, HOLDERS, JOINER, OUTSIDER, STEP, build_blob, encode_fragment};
 
@@ -56,6 +56,20 @@ fn member_that_holds_neither_layer_can_neither_attest_nor_request_the_step() {
     group.run_until_idle();
     assert_eq!(group.get_node(JOINER).decoded, []);
     assert_eq!(group.get_node(OUTSIDER).received_shard_bytes, 0);
+}
+
+#[test]
+fn outsider_that_claims_to_be_done_gets_no_repeated_header() {
+    let mut group = Group::new();
+    group.push_blob(&[0], STEP, &build_blob(1, 1000, 1000));
+    group.deliver_message(OUTSIDER, 0, Message::Done { object: STEP });
+    let holder = group.get_node(0);
+    holder.transfers.resend_headers(&mut holder.context);
+    let receivers = holder.context.take_actions().0.into_iter().filter_map(|action| match action {
+        Action::Send { to, .. } => Some(to.member.0),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(receivers), [JOINER]);
 }
 
 #[test]
