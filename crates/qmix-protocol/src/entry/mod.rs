@@ -365,7 +365,7 @@ impl Entry {
                 || activity.is_activating(),
             is_required: open.is_last_of_epoch
                 || is_flagged
-                || view.is_batch_requested
+                || (view.is_batch_requested && !admission.is_congested())
                 || (activity.is_active() && admission.needs_probe_batch()),
         };
         let is_due = other_report_count > context.committee().fault_count()

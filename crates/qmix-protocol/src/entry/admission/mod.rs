@@ -263,6 +263,12 @@ impl Admission {
         self.window.count_batches() >= MAX_UNDELIVERED_BATCH_COUNT
     }
 
+    /// Returns whether another batch of cover would queue behind late ones. A single member can request
+    /// such batches, and must not keep the window closed with them.
+    pub fn is_congested(&self) -> bool {
+        self.window.is_in_force() && self.window.count_batches() > 0
+    }
+
     /// Returns whether only the timely delivery of a batch of cover can open the window again.
     pub fn needs_probe_batch(&self) -> bool {
         self.window.get_limit() == Some(0) && self.window.count_batches() == 0

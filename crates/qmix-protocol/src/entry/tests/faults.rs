@@ -143,3 +143,15 @@ fn saved_packets_survive_random_restarts_across_epochs() {
         assert!(final_submissions.iter().all(|&index| group.is_saved(index)), "seed {seed}");
     }
 }
+
+#[test]
+fn member_that_requests_batches_adds_none_behind_a_late_one() {
+    let mut group = Group::new(1, build_parameters());
+    (group.is_retiring, group.is_batch_requested) = (false, true);
+    group.run_for_ms(50_000);
+    let batch_count = group.decisions.len();
+    group.run_for_ms(15_000);
+    assert_eq!(group.decisions.len(), batch_count);
+    group.is_retiring = true;
+    group.run_until(|group| group.decisions.len() > batch_count + 2);
+}
