@@ -15,7 +15,8 @@ use crate::window::{RETRY_INTERVAL, is_in_window};
 
 /// Time for which data in flight can arrive before the member fetches the object from its group.
 const FETCH_DELAY: Duration = Duration::from_millis(300);
-/// The bytes that one peer may store beyond the fragments whose size the member knows.
+/// The bytes that one peer may store beyond the fragments whose size the member knows. Pushed and
+/// fetched objects each get this much, because the oldest batch may wait for a fetch.
 const UNRESERVED_BYTES_PER_PEER: usize = 64 << 20;
 
 #[derive(Debug)]
@@ -60,7 +61,8 @@ impl Download {
             self.missing_since = None;
             self.request_times.clear();
         }
-        let first_delay = if missing.is_pushed { RETRY_INTERVAL } else { FETCH_DELAY };
+        // A push may have been lost already. Its sender ignores a request that crosses it.
+        let first_delay = if missing.is_pushed { Duration::ZERO } else { FETCH_DELAY };
         let first_time = *self.missing_since.get_or_insert(context.now) + first_delay;
         for sender in self.senders.iter() {
             if context.is_due(*self.request_times.get(&sender.member).unwrap_or(&first_time)) {
@@ -111,7 +113,10 @@ impl Downloads {
         if is_push_expected(context, retired_batch, object) {
             self.downloads.entry(object).or_insert_with(|| Download::new(context, senders));
         }
-        let unreserved = self.downloads.values().map(|item| item.count_unreserved_bytes(from, 0));
+        let is_pushed = |object| is_pushed(context, object, context.own_position());
+        let unreserved = (self.downloads.iter())
+            .filter(|(other, _)| is_pushed(**other) == is_pushed(object))
+            .map(|(_, download)| download.count_unreserved_bytes(from, 0));
         if self.downloads.get(&object)?.count_unreserved_bytes(from, byte_count) > 0
             && unreserved.sum::<usize>() + byte_count > UNRESERVED_BYTES_PER_PEER
         {
@@ -148,7 +153,7 @@ impl Downloads {
     /// Makes every request to `peer` due.
     pub fn handle_connected(&mut self, now: Time, peer: Peer) {
         for download in self.downloads.values_mut() {
-            if download.missing_since.is_some() && download.senders.contains(peer) {
+            if download.assembly.is_some() && download.senders.contains(peer) {
                 download.request_times.insert(peer.member, now);
             }
         }
@@ -169,7 +174,10 @@ impl Downloads {
             liars = liars.union(assembly.get_dissenters());
             download.delivered = Some((header, MemberSet::EMPTY));
         }
-        if download.senders.group == context.own_group() {
+        // An honest member's shard of a fork may arrive after its header of the certified block.
+        if download.senders.group == context.own_group()
+            && !matches!(object, ObjectId::Block { .. })
+        {
             liars.iter().for_each(|member| context.report_liar(member, "it sent a wrong fragment"));
         }
         blob

@@ -19,8 +19,8 @@ const REPEAT_BURST: Duration = Duration::from_secs(16);
 #[derive(Debug, Default)]
 struct Upload {
     fragment: Option<Fragment>,
-    /// The peers whose requests wait for the job that encodes the fragment.
-    waiting_peers: BTreeSet<Peer>,
+    /// The peers whose requests wait for the job that encodes the fragment, while that job runs.
+    waiting_peers: Option<BTreeSet<Peer>>,
     /// The peers that were sent the fragment or are done, with the time before which a request may
     /// have crossed the fragment in flight.
     served_peers: BTreeMap<Peer, Time>,
@@ -105,7 +105,7 @@ impl Uploads {
             served_peers.insert(from, now + RETRY_INTERVAL / 2);
         } else if let Some(blob) = blob {
             let waiting_peers = &mut self.uploads.entry(object).or_default().waiting_peers;
-            if waiting_peers.is_empty() {
+            if waiting_peers.is_none() {
                 let (layout, own_index) = (context.committee().layout, context.own_index());
                 let work = Work { byte_count: blob.byte_count(), ..Work::default() };
                 context.run_job(Job::URGENT, work, move |_| {
@@ -113,14 +113,17 @@ impl Uploads {
                     JobOutput::Encoded { object, fragment }.into()
                 });
             }
-            waiting_peers.insert(from);
+            waiting_peers.get_or_insert_default().insert(from);
+        } else if let Some(upload) = self.uploads.get_mut(&object) {
+            // The peer was done and has restarted, so it needs the coming push after all.
+            upload.served_peers.remove(&from);
         }
     }
 
     pub fn handle_encoded(&mut self, context: &mut Context, object: ObjectId, fragment: Fragment) {
         let Some(upload) = self.uploads.get_mut(&object) else { return };
         upload.fragment = Some(fragment);
-        for peer in std::mem::take(&mut upload.waiting_peers) {
+        for peer in upload.waiting_peers.take().unwrap_or_default() {
             self.handle_request(context, peer, object, &[], |_| None);
         }
     }
@@ -139,7 +142,9 @@ impl Uploads {
             self.uploads.entry(object).or_default();
         }
         if let Some(upload) = self.uploads.get_mut(&object) {
-            upload.waiting_peers.remove(&from);
+            if let Some(waiting_peers) = &mut upload.waiting_peers {
+                waiting_peers.remove(&from);
+            }
             upload.served_peers.entry(from).or_insert(context.now);
             if upload.fragment.is_some() {
                 context.actions.push(Action::CancelShards { to: from, object });

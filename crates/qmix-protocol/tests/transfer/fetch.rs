@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use qmix_protocol::blob::Blob;
-use qmix_protocol::transfer::{Missing, ObjectId, Part};
+use qmix_protocol::transfer::{Message, Missing, ObjectId, Part};
 use qmix_protocol::window::RETRY_INTERVAL;
 use qmix_protocol::{BatchNumber, Epoch, MemberIndex};
 
-use crate::group::{Group, build_blob};
+use crate::group::{Group, build_blob, encode_fragment};
 
 const BLOCK: ObjectId = ObjectId::Block { epoch: Epoch(0), lane: MemberIndex(1), height: 1 };
 const ONE_FETCH: Duration = Duration::from_millis(300);
@@ -61,4 +61,19 @@ fn earlier_retries_for_a_push_do_not_delay_the_fetch() {
     group.expect_object(0, Missing::certified(output), &blob);
     group.run_for(ONE_FETCH);
     assert_eq!(group.get_node(0).decoded, [blob]);
+}
+
+#[test]
+fn late_shard_of_a_replaced_fork_does_not_make_its_sender_a_liar() {
+    let (mut group, block, fork) = (Group::new(), build_blob(1, 900, 900), build_blob(2, 900, 900));
+    group.expect_object(0, Missing::certified(BLOCK), &block);
+    // A header overtakes the shards that were sent before it.
+    let header = encode_fragment(&block, 2).header;
+    group.deliver_message(2, 0, Message::Header { object: BLOCK, header });
+    let bytes = encode_fragment(&fork, 2).shards.remove(0);
+    group.deliver_message(2, 0, Message::Shard { object: BLOCK, index: 0, bytes });
+    store_object(&mut group, &[4, 5, 6], BLOCK, &block);
+    group.run_for(ONE_FETCH);
+    assert_eq!(group.get_node(0).decoded, [block]);
+    assert!(group.get_node(0).context.get_liars().is_empty());
 }

@@ -108,6 +108,14 @@ impl Group {
         self.run_until_idle();
     }
 
+    /// The member loses its memory, and its peers see a new connection.
+    pub fn restart_member(&mut self, member: u8) {
+        let node = self.get_node(member);
+        (node.transfers, node.decoded) = Default::default();
+        let peer = Peer { group: GroupIndex(0), member: MemberIndex(member) };
+        self.0.iter_mut().for_each(|node| node.transfers.handle_connected(&node.context, peer));
+    }
+
     pub fn push_fragment(&mut self, sender: u8, object: ObjectId, fragment: Fragment) {
         let node = self.get_node(sender);
         node.transfers.push_fragment(&mut node.context, object, fragment);

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use qmix_protocol::transfer::{Message, Missing};
+use qmix_protocol::transfer::{Message, Missing, ObjectId, Part};
 use qmix_protocol::window::RETRY_INTERVAL;
+use qmix_protocol::{Action, BatchNumber};
 
 use crate::group::{Group, JOINER, STEP, build_blob, build_step};
+
+const INPUT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Input);
 
 #[test]
 fn overflow_is_dropped_and_requested_later_while_a_known_batch_keeps_its_slot() {
@@ -38,4 +41,32 @@ fn flood_of_requests_gets_two_megabytes_per_second() {
     };
     flood_for_a_minute();
     assert!((110_000_000..=130_000_000).contains(&flood_for_a_minute()));
+}
+
+#[test]
+fn cancelled_requests_start_no_further_encoding() {
+    let mut group = Group::new();
+    group.get_node(0).objects.insert(INPUT, build_blob(1, 900, 900));
+    for _ in 0..100 {
+        group.deliver_message(1, 0, Message::Request { object: INPUT, received: vec![] });
+        group.deliver_message(1, 0, Message::Done { object: INPUT });
+    }
+    let actions = group.get_node(0).context.actions.iter();
+    assert_eq!(actions.filter(|action| matches!(action, Action::RunJob(_))).count(), 1);
+}
+
+#[test]
+fn overflow_of_later_batches_does_not_block_a_fetch() {
+    let (mut group, input) = (Group::new(), build_blob(1, 900, 900));
+    // Shards of falling size fill what member 0 may store.
+    for (index, length) in (0..).zip((0..26).rev().flat_map(|exponent| [1 << exponent; 2])) {
+        let shard = Message::Shard { object: build_step(2), index, bytes: vec![0; length].into() };
+        group.deliver_message(0, JOINER, shard);
+    }
+    for member in [0, 1, 3] {
+        group.get_node(member).objects.insert(INPUT, input.clone());
+    }
+    group.expect_object(JOINER, Missing::certified(INPUT), &input);
+    group.run_for(RETRY_INTERVAL / 2);
+    assert_eq!(group.get_node(JOINER).decoded, [input]);
 }

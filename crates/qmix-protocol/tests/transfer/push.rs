@@ -45,6 +45,32 @@ fn two_cheaters_that_send_first_neither_change_nor_delay_the_step() {
 }
 
 #[test]
+fn wrong_shard_ahead_of_the_headers_is_blamed_on_its_sender() {
+    let (mut group, blob, forged) =
+        (Group::new(), build_blob(1, 900, 900), build_blob(2, 900, 900));
+    for (holder, blob) in [(0, &blob), (1, &forged), (3, &blob), (4, &blob)] {
+        let bytes = encode_fragment(blob, holder).shards.remove(0);
+        group.deliver_message(holder, JOINER, Message::Shard { object: STEP, index: 0, bytes });
+    }
+    for holder in HOLDERS {
+        let header = encode_fragment(&blob, holder).header;
+        group.deliver_message(holder, JOINER, Message::Header { object: STEP, header });
+        group.run_until_idle();
+    }
+    assert_eq!(group.get_node(JOINER).decoded, [blob]);
+    assert_eq!(group.get_node(JOINER).context.get_liars(), MemberSet::of(MemberIndex(1)));
+}
+
+#[test]
+fn request_that_crosses_the_push_causes_no_repeat() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 1920, 1920));
+    group.push_blob(&[0], STEP, &blob);
+    group.deliver_message(JOINER, 0, Message::Request { object: STEP, received: vec![] });
+    group.run_until_idle();
+    assert_eq!(group.get_node(JOINER).received_shard_bytes, blob.byte_count() / 3);
+}
+
+#[test]
 fn member_that_holds_neither_layer_can_neither_attest_nor_request_the_step() {
     let (mut group, blob) = (Group::new(), build_blob(1, 1000, 1000));
     group.push_blob(&[0, 1], STEP, &blob);
@@ -123,4 +149,16 @@ fn three_holders_refute_a_delivered_step_and_two_do_not() {
     group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
     group.run_for(RETRY_INTERVAL);
     assert_eq!(group.get_node(JOINER).decoded, [forged, blob]);
+}
+
+#[test]
+fn restarted_joiner_gets_its_step_without_a_timer() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 900, 900));
+    group.push_blob(&[0, 1, 3], STEP, &blob);
+    group.restart_member(JOINER);
+    [0, 1].into_iter().for_each(|holder| group.get_node(holder).is_disconnected = true);
+    group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
+    // Before its restart, the joiner told these holders that it was done.
+    group.push_blob(&[4, 6], STEP, &blob);
+    assert_eq!(group.get_node(JOINER).decoded, [blob]);
 }
