@@ -43,6 +43,19 @@ fn no_pair_and_no_attack_keeps_a_quiet_batch_past_the_deadline() {
     assert!(run_attacks(&scenario, build_specification(), cases, rayon::current_num_threads()));
 }
 
+/// No later batch can hide a wait of this one.
+#[test]
+fn only_batch_of_an_idle_cascade_keeps_the_deadline() {
+    let header = "name = 'idle'\nseed = 1\nduration_seconds = 40\nnetwork.delay_ms = [300, 300]\n\
+                  traffic.rate = [[0, 1000], [1, 1000], [1.1, 0]]\n";
+    for kind in ["tamper", "withhold", "stall"] {
+        let text = format!("{header}{}", format_fault(kind, "[0, 3]", "at_seconds = 0"));
+        let scenario = Scenario::parse(&text).unwrap();
+        let report = run_scenario(&scenario, build_specification(), None, false).unwrap();
+        assert!(report.passed && report.tips.saved > 0, "{kind}: {report}");
+    }
+}
+
 #[test]
 fn stalling_members_keep_no_sliced_batch_past_the_deadline() {
     let (scenario, cases) =

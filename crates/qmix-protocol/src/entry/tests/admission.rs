@@ -101,6 +101,15 @@ fn capacity_below_the_cover_rate_refuses_every_packet_and_raises_an_alarm() {
 }
 
 #[test]
+fn stall_below_the_latency_limit_causes_no_refusal() {
+    let mut group = build_group(1000);
+    group.is_retiring = false;
+    assert_eq!(measure_saved_rate(&mut group, 0..4, 20), 800);
+    group.is_retiring = true;
+    assert_eq!(measure_saved_rate(&mut group, 0..4, 5), 800);
+}
+
+#[test]
 fn late_batch_closes_the_window_until_a_batch_of_cover_is_in_time() {
     let mut group = build_group(1000);
     group.is_retiring = false;
