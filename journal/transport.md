@@ -97,6 +97,16 @@ machines delayed all their links at once. Each busy link fell to 25 to 28 MB/s, 
 3.5 to 4.8 s. On one overloaded machine, a batch spent 100 s in the entry's layers. In the same run between machines, a
 header came a round trip late on 3 of 12 hops, behind a lost datagram of the control stream.
 
+With those changes, 3,000 tips/s with two crashes per group gave a slowest tip of 24.6 s, against 36.0 s with the TCP pool.
+Other changes lay between those two runs. At 5,000 tips/s with two silent members per group, the entry's tunnels drop 5 to
+50% of single rounds. The 600 ms links into its busiest member then stay at 13 to 25 MB/s with up to 7 s of backlog. I
+guessed that the controller gave up too much there. Both more aggressive variants were worse, in one run each:
+
+| Variant | Slowest tip | Its baseline |
+|---|---|---|
+| Start at a quarter of the bandwidth, and never go below a fifth | 48.2 s | 38.7 s |
+| A busy link slows only after two lossy rounds in a row | 66 s | 42.4 s |
+
 quinn had seemed to stall above an MTU of 8,000. It passes ten datagrams to one system call, which fails above 64 KB, and
 ignores that error. The socket now splits such batches. A shard is no longer copied when it is encoded or decoded; the
 gain of that alone was not measured.
