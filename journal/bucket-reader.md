@@ -79,6 +79,10 @@ Seconds until the last reader has a batch, as the mean of the 24 batches, one ru
 The first six batches, in which the load grows 19-fold, still take up to 3.6 s, and vary most between runs. After them, the
 busiest bucket's slowest batch took 3.1 s, 1.3 s and 0.7 s in the first run of the three versions.
 
+In one run between machines, with opening and storing, the slowest inbox of batches 2 to 15 then took 1.2 to 2.6 s, against
+2.1 to 5.2 s before. A backlog of 89,000 tips that left the exit within 3 s took over 10 s. Each client machine received about
+twice the necessary bytes, presumably hedged pages. Cancelling the requests that lose might save some, and was not tried.
+
 ## Timing
 
 Committing tips takes an fsync, and discarding other mailboxes' entries does not. A request or an

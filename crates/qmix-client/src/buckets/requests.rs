@@ -17,8 +17,7 @@ use super::latencies::Latencies;
 /// Minimum time between two requests to one member for the same data.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Dropping it does not cancel the request, which would close a connection whose congestion window
-/// is open.
+/// Dropping it does not cancel the request, whose reply still measures the member's latency.
 pub(super) struct Request {
     pub member: MemberIndex,
     pub start_time: Instant,
