@@ -71,6 +71,7 @@ fn relays_and_clients_with_the_first_keys_follow_two_successions() {
     wait_until(|| network.send_tip(0, "under the first keys".into()) == 0);
     network.stop_relay(3, Signal::TERM);
 
+    operators.run_authority("cascade set-rate 0 1000");
     let steps = [
         (build_replace_command(operators, [0, 1, 3]), &[1, 2, 3][..]),
         (build_replace_command(operators, [3, 4, 5]), &[0, 3, 4]),
