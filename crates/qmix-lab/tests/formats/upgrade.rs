@@ -7,11 +7,12 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use qmix::devnet::RelayFile;
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_lab::runner::machines::Placement;
 use qmix_lab::scenario::Scenario;
 use qmix_lab::workload::Workload;
-use qmix_relay::{Environment, Relay, RelayConfig};
+use qmix_relay::{Environment, Relay};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
@@ -36,7 +37,7 @@ async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade() {
     let client_config = spec.write_files(root, &relay_addresses, &relay_ids).unwrap();
     let mut relays = Vec::new();
     for relay in relay_ids {
-        let config = RelayConfig::load(&relay.get_config_path(root)).unwrap();
+        let config = RelayFile::load(&relay.get_config_path(root)).unwrap().config;
         relays.push(Relay::start(Environment::new(&config), config).await.unwrap());
     }
 
