@@ -73,6 +73,14 @@ fn batch_with_more_than_f_liars_raises_an_alarm_and_arrives_once_they_stop() {
 }
 
 #[test]
+fn every_tip_arrives_after_more_than_f_members_lied_in_turn() {
+    let scenario =
+        Scenario::parse(include_str!("../../../scenarios/byzantine/moving-cheaters.toml")).unwrap();
+    let report = run_scenario(&scenario, build_specification(), None, false).unwrap();
+    assert!(report.passed && report.tips.saved > 0, "{report}");
+}
+
+#[test]
 fn false_timeouts_cause_no_view_change() {
     let fault = format_fault("false_timeout", "[0, 3]", "at_seconds = 0");
     let report = verify_scenario(&fault, build_specification());
