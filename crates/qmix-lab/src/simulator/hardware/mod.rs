@@ -39,8 +39,9 @@ pub struct Specification {
     /// The bandwidth of a member, each way, unless the scenario sets bandwidth_mbit.
     #[arg(long, default_value = "2400")]
     pub bandwidth_mbit: NonZeroU32,
-    /// The bandwidth from one member to one other.
-    #[arg(long, default_value = "500")]
+    /// The bandwidth from one member to one other. The default fits the median latency of runs
+    /// between machines with round trips of 100 to 600 ms.
+    #[arg(long, default_value = "170")]
     pub path_mbit: NonZeroU32,
 }
 
