@@ -5,7 +5,7 @@ mod support;
 use std::net::TcpStream;
 use std::path::Path;
 
-use qmix_relay::RelayConfig;
+use qmix::devnet::RelayFile;
 use support::{
     Process, assert_exit_code, create_command, parse_json_lines, run_with_input, wait_until,
 };
@@ -29,7 +29,7 @@ fn demo_delivers_every_tip_and_cleans_up() {
 }
 
 fn is_relay_listening(root: &Path) -> bool {
-    let config = RelayConfig::load(&root.join("relays/relay-0-0-0/relay.toml")).unwrap();
+    let config = RelayFile::load(&root.join("relays/relay-0-0-0/relay.toml")).unwrap().config;
     TcpStream::connect(config.public_listen_address).is_ok()
 }
 

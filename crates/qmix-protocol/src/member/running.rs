@@ -249,13 +249,14 @@ impl RunningMember {
     }
 
     /// A stuck batch may rest on what more than f members said while they cheated, so the members
-    /// attest and sign everything again.
+    /// send, attest and sign everything again.
     fn poll_watchdog(&mut self, context: &mut Context) {
         let oldest_batch = self.certifier.retired_batch().next();
-        if self
-            .watchdog
-            .poll(context, self.mixer.is_announced(oldest_batch).then_some(oldest_batch))
-        {
+        let has_started = self.mixer.is_announced(oldest_batch)
+            || oldest_batch == self.ledger.next_batch
+                && self.agreement.report_count() > context.committee().fault_count();
+        if self.watchdog.poll(context, has_started.then_some(oldest_batch)) {
+            context.broadcast(Message::Resynchronize);
             self.transfers.resend_headers(context);
             self.certifier.forget_signatures();
             self.acceptor.forget_signatures();
