@@ -113,10 +113,11 @@ impl Receipt {
             Self::Lane(LaneReceipt { certificate, path }) => {
                 certificate.statement.epoch == query.epoch
                     && path.compute_root(query.packet_hash) == Some(certificate.statement.root)
-                    && entry_committee.verify_certificate(certificate)
+                    && entry_committee.verify_certificate(certificate).is_some()
             }
             Self::Decided(certificate) => {
-                certificate.statement.0 == query && entry_committee.verify_certificate(certificate)
+                certificate.statement.0 == query
+                    && entry_committee.verify_certificate(certificate).is_some()
             }
         }
     }

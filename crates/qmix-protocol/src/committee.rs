@@ -1,5 +1,6 @@
 //! Signing and verification for one group.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex};
 
@@ -36,6 +37,16 @@ pub struct MultiSignature {
 pub struct Certificate<S> {
     pub statement: S,
     pub signature: MultiSignature,
+}
+
+/// A certificate with valid signatures of 2f+1 members. Only a [`Committee`] creates one.
+#[derive(Clone, Debug, derive_more::Deref)]
+pub struct Verified<C>(C);
+
+impl<C> Verified<C> {
+    pub fn into_inner(self) -> C {
+        self.0
+    }
 }
 
 /// The public keys of one group, with a cache of successful verifications.
@@ -135,9 +146,13 @@ impl Committee {
     }
 
     /// Requires a valid aggregate of at least 2f+1 members.
-    pub fn verify_certificate<S: Statement>(&self, certificate: &Certificate<S>) -> bool {
-        certificate.signature.signers.len() >= self.quorum_size()
-            && self.verify_aggregate(&certificate.statement, &certificate.signature)
+    pub fn verify_certificate<S: Statement, C: Borrow<Certificate<S>>>(
+        &self,
+        certificate: C,
+    ) -> Option<Verified<C>> {
+        let Certificate { statement, signature } = certificate.borrow();
+        let has_quorum = signature.signers.len() >= self.quorum_size();
+        (has_quorum && self.verify_aggregate(statement, signature)).then_some(Verified(certificate))
     }
 
     /// Verifies an aggregate of any nonzero number of members.

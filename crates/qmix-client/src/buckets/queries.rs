@@ -105,7 +105,8 @@ impl ExitGroup {
 
     async fn verify_certificate(&self, certificate: BatchCertificate) -> bool {
         let (committee, batch) = (self.committee.clone(), certificate.statement.position.number);
-        let is_valid = run_computation(move || committee.verify_certificate(&certificate)).await;
+        let is_valid =
+            run_computation(move || committee.verify_certificate(&certificate).is_some()).await;
         if is_valid {
             self.record_certified_batch(batch);
         }

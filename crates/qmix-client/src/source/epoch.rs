@@ -90,7 +90,8 @@ impl CascadeView {
         let cache_key = hash_value(CACHE_DOMAIN, certificate);
         let verification = async {
             let (committee, certificate) = (self.entry_committee().clone(), certificate.clone());
-            let is_valid = run_blocking(move || committee.verify_certificate(&certificate)).await;
+            let is_valid =
+                run_blocking(move || committee.verify_certificate(&certificate).is_some()).await;
             is_valid.then_some(()).ok_or(())
         };
         self.cache.receipts.get_or_insert_async(&cache_key, verification).await.is_ok()
@@ -111,7 +112,7 @@ fn verify_certificates(
         let layers = certificate.statement.layer_keys.clone();
         if certificate.statement.epoch != epoch
             || layers.len() != committee.layout.layer_count()
-            || !committee.verify_certificate(certificate)
+            || committee.verify_certificate(certificate).is_none()
         {
             return None;
         }

@@ -57,7 +57,9 @@ fn generated_requests_and_replies_never_verify() {
     });
     fuzz_type(|health: Health| {
         if let Health::Accepting { keys, .. } = health {
-            assert!(!keys.certificates.iter().any(|item| committee.verify_certificate(item)));
+            assert!(
+                !keys.certificates.iter().any(|item| committee.verify_certificate(item).is_some())
+            );
         }
     });
     fuzz_type(drop::<Message>);

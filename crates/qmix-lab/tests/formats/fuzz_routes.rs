@@ -103,10 +103,10 @@ async fn relays_survive_mutated_requests_and_clients_accept_no_mutated_proof() {
                 .map(|m| m.verify(&committees[0], query)),
             mutator
                 .mutate_value(&keys.certificates[0])
-                .map(|m| committees[0].verify_certificate(&m)),
+                .map(|m| committees[0].verify_certificate(&m).is_some()),
             mutator
                 .mutate_value(certificate.as_ref().unwrap())
-                .map(|m| committees[1].verify_certificate(&m)),
+                .map(|m| committees[1].verify_certificate(&m).is_some()),
             mutator
                 .mutate_value(&pages[0])
                 .map(|m| m.verify(&committees[1], bucket, batch, 0).is_ok()),

@@ -9,7 +9,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{AuthoritySet, Directory, MailboxState, Parameters, RemovedCascade};
-use crate::context::encode;
+use crate::encoding::encode;
 
 pub(super) const MAX_FORMAT_VERSION: u8 = 3;
 

@@ -8,7 +8,7 @@ use qmix_crypto::{Digest, IdentitySecret, hash_bytes, hash_value};
 use super::authorities::Signatures;
 use super::encoding::MAX_FORMAT_VERSION;
 use super::{Authorities, AuthorityKey, AuthoritySet, Directory, DirectoryError};
-use crate::context::encode;
+use crate::encoding::encode;
 
 /// Upper bound on the length of a directory file.
 pub const MAX_DIRECTORY_BYTES: usize = 16 << 20;

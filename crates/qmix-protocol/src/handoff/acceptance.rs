@@ -10,7 +10,7 @@ use crate::blob::{Blob, BlobId};
 use crate::certificate::{
     AcceptanceCertificate, AcceptanceStatement, BatchCertificate, BatchPosition,
 };
-use crate::committee::CertificateCollector;
+use crate::committee::{CertificateCollector, Verified};
 use crate::context::Context;
 use crate::driver::{Action, DiskState, RecordError, Table};
 use crate::ids::{BatchNumber, MemberIndex, Peer};
@@ -117,7 +117,10 @@ impl Acceptor {
         let Some(incoming) = self.get_incoming(batch) else { return true };
         if incoming.offer.is_none() {
             if statement.packet_count < context.config.parameters.min_batch_size
-                || !context.upstream().is_some_and(|group| group.verify_certificate(&certificate))
+                || context
+                    .upstream()
+                    .and_then(|group| group.verify_certificate(&certificate))
+                    .is_none()
             {
                 return false;
             }
@@ -170,17 +173,24 @@ impl Acceptor {
         if batch <= self.retired_batch || self.get_certificate(batch).is_some() {
             return true;
         }
-        let is_valid = context.committee().verify_certificate(&certificate);
-        if is_valid {
-            Record::AcceptanceCertificate(certificate.clone()).store(context);
-            let message = Message::AcceptanceCertificate(certificate.clone());
-            if let Some(upstream) = context.own_group().previous() {
-                context.send_to_group(upstream, message.clone());
-            }
-            context.broadcast(message);
-            self.batches.entry(batch).or_default().certificate = Some(certificate);
+        let certificate = context.committee().verify_certificate(certificate);
+        certificate.map(|certificate| self.insert_certificate(context, certificate)).is_some()
+    }
+
+    fn insert_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: Verified<AcceptanceCertificate>,
+    ) {
+        let (batch, certificate) =
+            (certificate.statement.position.number, certificate.into_inner());
+        Record::AcceptanceCertificate(certificate.clone()).store(context);
+        let message = Message::AcceptanceCertificate(certificate.clone());
+        if let Some(upstream) = context.own_group().previous() {
+            context.send_to_group(upstream, message.clone());
         }
-        is_valid
+        context.broadcast(message);
+        self.batches.entry(batch).or_default().certificate = Some(certificate);
     }
 
     /// Sends `member` the acceptance certificate of each open batch, or else this member's signature.

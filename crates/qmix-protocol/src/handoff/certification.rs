@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use qmix_crypto::BlsSignature;
 
-use super::{Checkpoint, Message, Record, RecordKey};
+use super::{Checkpoint, Message, Record, RecordKey, VerifiedCheckpoint};
 use crate::certificate::{AcceptanceCertificate, BatchCertificate, BatchPosition, BatchStatement};
-use crate::committee::CertificateCollector;
+use crate::committee::{CertificateCollector, Verified};
 use crate::context::Context;
 use crate::driver::{Action, DiskState, Event, RecordError, Table};
 use crate::ids::{BatchNumber, MemberIndex, Peer};
@@ -26,7 +26,7 @@ struct OpenBatch {
     collector: CertificateCollector<BatchStatement>,
     signed_result: Option<MixResult>,
     own_signature: Option<Message>,
-    acceptance: Option<AcceptanceCertificate>,
+    acceptance: Option<Verified<AcceptanceCertificate>>,
 }
 
 #[derive(Default)]
@@ -114,6 +114,7 @@ impl Certifier {
             && let Some(open) = self.get_open_batch(batch)
             && let Some(certificate) =
                 open.collector.insert(context.committee(), from, statement, signature)
+            && let Some(certificate) = context.committee().verify_certificate(certificate)
         {
             self.insert_certificate(context, certificate);
         }
@@ -132,14 +133,16 @@ impl Certifier {
         {
             return true;
         }
-        let is_valid = context.committee().verify_certificate(&certificate);
-        if is_valid {
-            self.insert_certificate(context, certificate);
-        }
-        is_valid
+        let certificate = context.committee().verify_certificate(certificate);
+        certificate.map(|certificate| self.insert_certificate(context, certificate)).is_some()
     }
 
-    fn insert_certificate(&mut self, context: &mut Context, certificate: BatchCertificate) {
+    fn insert_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: Verified<BatchCertificate>,
+    ) {
+        let certificate = certificate.into_inner();
         let statement = &certificate.statement;
         let BatchPosition { number: batch, epoch, .. } = statement.position;
         Record::BatchCertificate(certificate.clone()).store(context);
@@ -168,16 +171,15 @@ impl Certifier {
     ) -> bool {
         let open = self.get_open_batch(certificate.statement.position.number);
         let Some(open) = open.filter(|open| open.acceptance.is_none()) else { return true };
-        let is_valid =
-            context.downstream().is_some_and(|next| next.verify_certificate(&certificate));
-        open.acceptance = is_valid.then_some(certificate);
-        is_valid
+        open.acceptance =
+            context.downstream().and_then(|next| next.verify_certificate(certificate));
+        open.acceptance.is_some()
     }
 
-    /// Retires every batch up to that of the verified `checkpoint`.
-    pub fn set_checkpoint(&mut self, context: &mut Context, checkpoint: Checkpoint) {
+    /// Retires every batch up to that of `checkpoint`.
+    pub fn set_checkpoint(&mut self, context: &mut Context, checkpoint: VerifiedCheckpoint) {
         let batch = checkpoint.batch();
-        let certificate = checkpoint.certificate.clone();
+        let (checkpoint, certificate) = checkpoint.into_parts();
         Record::Checkpoint(Box::new(checkpoint.clone())).store(context);
         self.checkpoint = Some(checkpoint);
         for peer in context.list_linked_peers() {
@@ -204,14 +206,15 @@ impl Certifier {
     ///
     /// A member signs a batch or an acceptance only after the previous one is certified, so a
     /// proof for one batch covers all earlier ones.
-    pub fn find_next_checkpoint(&self, context: &Context) -> Option<Checkpoint> {
+    pub fn find_next_checkpoint(&self, context: &Context) -> Option<VerifiedCheckpoint> {
         self.open.iter().rev().find_map(|(batch, open)| {
             let (certificate, decision) = (self.certificates.get(batch)?, open.decision.as_ref()?);
-            (open.acceptance.is_some() || context.downstream().is_none()).then(|| Checkpoint {
-                certificate: certificate.clone(),
-                acceptance: open.acceptance.clone(),
-                ledger: decision.ledger.clone(),
-            })
+            if open.acceptance.is_none() && context.downstream().is_some() {
+                return None;
+            }
+            let (certificate, ledger) = (certificate.clone(), decision.ledger.clone());
+            let acceptance = open.acceptance.as_deref().cloned();
+            Checkpoint { certificate, acceptance, ledger }.verify(context)
         })
     }
 

@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use acceptance::{ACCEPTANCE_WINDOW, Acceptor};
 pub use catch_up::CatchUp;
 pub use certification::Certifier;
+pub use checkpoint::VerifiedCheckpoint;
 
 pub use crate::message::handoff::{Checkpoint, Message};
 

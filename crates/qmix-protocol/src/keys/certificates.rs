@@ -29,10 +29,13 @@ impl KeysCertificate {
 
     fn verify(&self, context: &Context) -> bool {
         match self {
-            Self::Coin(certificate) => context.committee().verify_certificate(certificate),
+            Self::Coin(certificate) => {
+                context.committee().verify_certificate(certificate).is_some()
+            }
             Self::Epoch(group, certificate) => (context.config.committees.get(group.index()))
                 .is_some_and(|committee| {
-                    *group >= context.own_group() && committee.verify_certificate(certificate)
+                    *group >= context.own_group()
+                        && committee.verify_certificate(certificate).is_some()
                 }),
         }
     }

@@ -97,7 +97,7 @@ impl Keys {
         let seeding = find_seeding(&self.seedings, epoch)
             .filter(|_| epoch < self.ledger.get_first_unfixed_epoch());
         let Some(generation) = seeding.map(|seeding| seeding.generation) else { return true };
-        if !committee.verify_certificate(certificate) {
+        if committee.verify_certificate(certificate).is_none() {
             return false;
         }
         for (layer, seed) in seeds {

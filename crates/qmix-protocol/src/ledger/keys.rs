@@ -84,7 +84,7 @@ impl KeyLedger {
             self.is_seeding_due(parameters)
                 && certificate.statement.generation == self.get_generation_count()
                 && certificate.statement.dealer == report.member
-                && committee.verify_certificate(certificate)
+                && committee.verify_certificate(&**certificate).is_some()
         })
     }
 

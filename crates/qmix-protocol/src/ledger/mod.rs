@@ -74,7 +74,7 @@ impl Ledger {
                 !is_ceremony
                     && !is_entry
                     && (position.number, position.epoch) == (self.next_batch, self.epoch)
-                    && committee.verify_certificate(certificate)
+                    && committee.verify_certificate(certificate).is_some()
             }
         };
         is_body_valid && self.keys.is_report_valid(committee, &config.parameters, report)

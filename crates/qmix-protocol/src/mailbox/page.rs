@@ -110,7 +110,7 @@ impl Page {
         page_index: u32,
     ) -> Result<VerifiedPage, PageError> {
         self.check_content(bucket, batch, page_index)?;
-        if !exit_committee.verify_certificate(&self.certificate) {
+        if exit_committee.verify_certificate(&self.certificate).is_none() {
             return Err(PageError::InvalidCertificate(batch));
         }
         Ok(VerifiedPage { page_count: self.get_page_count(bucket), page_index, page: self })

@@ -170,10 +170,8 @@ impl RunningMember {
             (Equal, Checkpoint(checkpoint))
                 if checkpoint.batch() > self.certifier.retired_batch() =>
             {
-                if !checkpoint.verify(context) {
-                    return false;
-                }
-                self.advance_checkpoint(context, *checkpoint);
+                let Some(checkpoint) = checkpoint.verify(context) else { return false };
+                self.advance_checkpoint(context, checkpoint);
             }
             (Equal, BatchSignature { statement, signature }) => {
                 self.certifier.handle_signature(context, from.member, statement, signature);

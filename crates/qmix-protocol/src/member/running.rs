@@ -11,7 +11,7 @@ use crate::driver::{DiskState, RecordError, Table};
 use crate::entry::opening::EpochOpening;
 use crate::entry::{self, Entry};
 use crate::forgers::Forgers;
-use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, CatchUp, Certifier, Checkpoint};
+use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, CatchUp, Certifier, VerifiedCheckpoint};
 use crate::health::{Health, OwnState, Resources};
 use crate::ids::{BatchNumber, MemberSet, Peer, Time};
 use crate::keys::Keys;
@@ -82,7 +82,10 @@ impl RunningMember {
     ) -> Result<Self, RecordError> {
         let certifier = Certifier::new(context, disk)?;
         // The modules iterate over the ledger's ranges of batches and epochs without a bound.
-        if certifier.checkpoint().is_some_and(|checkpoint| !checkpoint.verify(context)) {
+        if certifier
+            .checkpoint()
+            .is_some_and(|checkpoint| checkpoint.clone().verify(context).is_none())
+        {
             let source = io::Error::other("the checkpoint does not match its certificates");
             return Err(RecordError { table: Table::Handoff, source });
         }
@@ -171,8 +174,8 @@ impl RunningMember {
         }
     }
 
-    /// Retires every batch up to the verified `checkpoint`, skipping those not yet decided here.
-    pub fn advance_checkpoint(&mut self, context: &mut Context, checkpoint: Checkpoint) {
+    /// Retires every batch up to `checkpoint`, skipping those not yet decided here.
+    pub fn advance_checkpoint(&mut self, context: &mut Context, checkpoint: VerifiedCheckpoint) {
         if checkpoint.ledger.next_batch > self.ledger.next_batch {
             self.ledger = checkpoint.ledger.clone();
             let ledger = &self.ledger;

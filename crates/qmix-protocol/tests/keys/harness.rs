@@ -247,7 +247,11 @@ impl Harness {
     pub fn get_certified_keys(&self, group: usize, epoch: Epoch) -> Vec<LayerPublicKey> {
         let certificate = &self.nodes[0].keys.epoch_keys()[&epoch].certificates[group];
         assert!(
-            self.nodes[group * MEMBER_COUNT].context.committee().verify_certificate(certificate)
+            self.nodes[group * MEMBER_COUNT]
+                .context
+                .committee()
+                .verify_certificate(certificate)
+                .is_some()
         );
         certificate.statement.layer_keys.clone()
     }

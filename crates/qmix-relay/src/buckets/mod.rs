@@ -176,7 +176,7 @@ impl BucketStore {
             store.insert_output(output);
         }
         for certificate in snapshot.certificates {
-            if committee.verify_certificate(&certificate) {
+            if committee.verify_certificate(&certificate).is_some() {
                 store.insert_certificate(certificate);
             }
         }

@@ -60,7 +60,7 @@ impl BucketStore {
         for certificate in reply.certificates.into_iter().take(requested_batches.len() + 1) {
             let batch = certificate.statement.position.number;
             if batch > self.group.get_latest_batch() || requested_batches.contains(&batch) {
-                if !self.group.committee.verify_certificate(&certificate) {
+                if self.group.committee.verify_certificate(&certificate).is_none() {
                     return;
                 }
                 self.insert_certificate(certificate);

@@ -116,7 +116,7 @@ impl Deliveries {
     /// other.
     pub fn read_store(&mut self, now: Time, disk: &Disk) -> Result<()> {
         for (&batch, certificate) in disk.certificates.range(self.opened_batch.next()..) {
-            let is_valid = self.exit_committee.verify_certificate(certificate);
+            let is_valid = self.exit_committee.verify_certificate(certificate).is_some();
             ensure!(is_valid, "the published certificate of batch {batch} is invalid");
             self.statements.insert(batch, certificate.statement.clone());
         }
