@@ -14,6 +14,7 @@ from pathlib import Path
 
 from . import checks
 from .buckets import download_buckets
+from .cheaters import run_attacks
 from .clients import MAILBOX_WEIGHTS, Clients
 from .faults import FaultSchedule
 from .history import History
@@ -28,14 +29,17 @@ def is_drained(history: History) -> bool:
     return saved <= {delivery.tip_id for delivery in list(history.fetched)}
 
 
-def record_history(network: Network, seed: int, rate: float) -> History:
+def record_history(network: Network, seed: int, rate: float, lab_binary: Path | None) -> History:
     history = History()
     clients = Clients(network, history)
     schedule = FaultSchedule(network, history, random.Random(seed))
     with clients.run_newsrooms():
         with clients.run_sources(random.Random(seed), rate):
             try:
-                schedule.run_faults()
+                if lab_binary is None:
+                    schedule.run_faults()
+                else:
+                    run_attacks(schedule, lab_binary)
             except TimeoutError as error:
                 history.errors.append(str(error))
         schedule.print_step(f"resume {len(clients.outboxes)} pending tips")
@@ -74,12 +78,13 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="chooses the tips and the faults")
     parser.add_argument("--rate", type=float, default=10, help="tips per second")
     parser.add_argument("--delay-ms", default="50-300", help="the range of one-way link delays")
+    parser.add_argument("--cheaters", type=Path, help="the qmix-lab executable; selects attacks")
     arguments = parser.parse_args()
     path = Path(tempfile.mkdtemp(prefix="qmix-promise-check-"))
     # A build may replace the executable between two restarts of a relay.
     binary = Path(shutil.copy(arguments.binary, path / "qmix"))
     with start_network(binary, path / "network", arguments.delay_ms) as network:
-        history = record_history(network, arguments.seed, arguments.rate)
+        history = record_history(network, arguments.seed, arguments.rate, arguments.cheaters)
     print_summary(history)
     wrong_results = checks.find_wrong_results(history)
     missed_bounds = checks.find_missed_bounds(history)

@@ -6,6 +6,7 @@ import struct
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass
+from itertools import product
 
 from pyhpke import OpenError
 from qmix_source.directory import Group
@@ -92,8 +93,8 @@ def download_mailbox(network: Network, mailbox: str, last_batch: int, history: H
         for certificate, entries in download_entries(network, bucket, number):
             history.batches.append(certificate.batch)
             context = cascade.network + struct.pack("<IQ", cascade.id, certificate.epoch)
-            info = b"qmix v1 tip" + context
-            for entry in entries:
+            seal_infos = b"qmix v1 tip" + context, b"qmix v2 tip" + cascade.network
+            for entry, info in product(entries, seal_infos):
                 try:
                     text = HPKE_SUITE.create_recipient_context(entry[4:36], key, info).open(
                         entry[36:]

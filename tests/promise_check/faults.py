@@ -16,14 +16,19 @@ class FaultSchedule:
     def __init__(self, network: Network, history: History, rng: random.Random) -> None:
         self.network, self.history, self.rng = network, history, rng
         self.start_time = time.monotonic()
+        self.honest_relays = network.list_relays()
 
     def print_step(self, text: str) -> None:
         print(f"{time.monotonic() - self.start_time:6.1f} s  {text}", flush=True)
 
+    def is_recovered(self) -> bool:
+        """Returns whether every honest member is able to sign and up to date."""
+        return self.network.list_problem_kinds(self.honest_relays) <= {"slow", "disk"}
+
     def wait_for_recovery(self) -> None:
-        if not wait_until(self.network.is_recovered, RECOVERY_TIMEOUT_SECONDS):
+        if not wait_until(self.is_recovered, RECOVERY_TIMEOUT_SECONDS):
             raise TimeoutError(f"a member is unhealthy after {RECOVERY_TIMEOUT_SECONDS} s")
-        self.print_step("every member is healthy")
+        self.print_step("every honest member is healthy")
 
     def run_tolerated_faults(self) -> None:
         pairs = [self.rng.sample(group, 2) for group in self.network.groups]

@@ -62,8 +62,11 @@ class Relay:
         with self.log.open("ab") as log:
             arguments: list[str | Path] = [self.binary, "relay", "run", "--config", self.config]
             process = subprocess.Popen(arguments, stdout=log, stderr=log)
+        self.attach_process(process.pid)
+
+    def attach_process(self, pid: int) -> None:
         os.close(self.pidfd)
-        self.pidfd = os.pidfd_open(process.pid)
+        self.pidfd = os.pidfd_open(pid)
 
     def save_snapshot(self) -> None:
         """Copies the data directory of the stopped process."""
@@ -102,14 +105,18 @@ class Network:
     def get_key_path(self, mailbox: str) -> Path:
         return self.path / f"mailboxes/{mailbox}.key"
 
-    def is_recovered(self) -> bool:
-        """Returns whether `qmix status` finds every member able to sign and up to date."""
+    def list_problem_kinds(self, relays: list[Relay]) -> set[str]:
+        """Returns the kinds of problem that `qmix status` reports for any of relays."""
         arguments: list[str | Path] = [self.binary, "status", "--config", self.config, "--json"]
         report = json.loads(subprocess.run(arguments, capture_output=True).stdout)
         groups = report["cascades"][0]["groups"]
         members = (member for group in groups for member in group["members"])
-        kinds = {problem["kind"] for member in members for problem in member["problems"]}
-        return kinds <= {"slow", "disk"}
+        return {
+            problem["kind"]
+            for relay, member in zip(self.list_relays(), members, strict=True)
+            if relay in relays
+            for problem in member["problems"]
+        }
 
 
 @contextmanager
