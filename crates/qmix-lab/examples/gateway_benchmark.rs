@@ -124,7 +124,7 @@ async fn run_clients(Arguments { rate, hold_ms, seconds, .. }: Arguments) -> Res
     qmix::devnet::process::raise_open_file_limit();
     let (spec, root) = (NetworkSpec::generate_default(), tempfile::tempdir()?);
     let (addresses, relay) =
-        (spec.assign_loopback_addresses(spec.find_free_ports()?), spec.list_relays()[0]);
+        (spec.assign_loopback_addresses(spec.reserve_ports()?), spec.list_relays()[0]);
     spec.write_files(root.path(), &addresses, &[relay])?;
     let child = tokio::process::Command::new(std::env::current_exe()?)
         .args(["--hold-ms", &hold_ms.to_string(), "--relay-config"])

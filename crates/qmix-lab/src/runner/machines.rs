@@ -78,7 +78,7 @@ impl Placement {
             Self::new(scenario, DelayModel::Stream, 1 + process_count, client_machines);
         placement.is_local = true;
         let spec = &placement.spec;
-        let first_port = first_port.map_or_else(|| spec.find_free_ports(), Ok)?;
+        let first_port = first_port.map_or_else(|| spec.reserve_ports(), Ok)?;
         placement.relay_addresses = spec.assign_loopback_addresses(first_port);
         placement.relay_machines = spec.list_relays().into_iter().map(|relay| (relay, 0)).collect();
         Ok(placement)

@@ -130,7 +130,7 @@ pub(super) async fn run_experiment(spec: &NetworkSpec, root: &Path, tip_count: u
 async fn start_network(spec: &NetworkSpec, root: &Path, recording: &Recording) -> Result<Devnet> {
     process::raise_open_file_limit();
     fs::create_dir(&recording.0)?;
-    let addresses = spec.assign_loopback_addresses(spec.find_free_ports()?);
+    let addresses = spec.assign_loopback_addresses(spec.reserve_ports()?);
     let client_config = spec.write_files(root, &addresses, &spec.list_relays())?;
     let spawn = |relay| {
         RelayProcess::spawn(&["recorded-relay"], root, relay, |command| {

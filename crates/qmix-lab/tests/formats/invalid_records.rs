@@ -51,7 +51,7 @@ impl Group {
     async fn start() -> (Self, Vec<RunningRelay>) {
         let (spec, root) =
             (NetworkSpec { group_count: 1, ..build_spec() }, TempDir::new().unwrap());
-        let addresses = spec.assign_loopback_addresses(spec.find_free_ports().unwrap());
+        let addresses = spec.assign_loopback_addresses(spec.reserve_ports().unwrap());
         let client_config = spec.write_files(root.path(), &addresses, &spec.list_relays()).unwrap();
         let (group, mut relays) = (Self { spec, root, client_config }, Vec::new());
         for member in 0..MEMBER_COUNT {

@@ -75,7 +75,7 @@ pub struct Network {
 impl Network {
     fn create_empty() -> Self {
         let (spec, root) = (build_spec(), TempDir::new().unwrap());
-        let addresses = spec.assign_loopback_addresses(spec.find_free_ports().unwrap());
+        let addresses = spec.assign_loopback_addresses(spec.reserve_ports().unwrap());
         let client_config = spec.write_files(root.path(), &addresses, &list_running()).unwrap();
         Self { root, client_config }
     }

@@ -84,7 +84,7 @@ impl Network {
             ..NetworkSpec::generate_default()
         };
         let root = TempDir::new().unwrap();
-        let addresses = spec.assign_loopback_addresses(spec.find_free_ports().unwrap());
+        let addresses = spec.assign_loopback_addresses(spec.reserve_ports().unwrap());
         let mut network = Self {
             tasks: JoinSet::new(),
             relays: Vec::new(),

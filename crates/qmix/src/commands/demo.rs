@@ -66,7 +66,7 @@ struct Demo {
 
 async fn run_demo(root: &Path) -> Result<()> {
     let spec = NetworkSpec::generate_default();
-    let mut devnet = Devnet::start(&spec, root, spec.find_free_ports()?).await?;
+    let mut devnet = Devnet::start(&spec, root, spec.reserve_ports()?).await?;
     outln!(
         "Started {} relay processes in {} groups of {}. They are generating their keys.",
         devnet.processes.len(),

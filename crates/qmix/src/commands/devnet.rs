@@ -118,7 +118,7 @@ impl UpArguments {
         };
         if !path.exists() {
             let spec = apply_options(&NetworkSpec::generate_default());
-            let first_port = spec.find_free_ports()?;
+            let first_port = spec.reserve_ports()?;
             spec.build_directory(&spec.assign_loopback_addresses(first_port)).validate()?;
             let network = StoredNetwork { format_version: FORMAT_VERSION, first_port, spec };
             write_secret_file(path, toml::to_string(&network)?.as_bytes())?;

@@ -5,9 +5,8 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::files::write_public_file;
 use qmix_client::newsroom::NewsroomKey;
@@ -32,7 +31,6 @@ pub const MAILBOXES_PER_BUCKET: u32 = 8;
 /// relay that is down. Some systems start at 16,384.
 const LOOPBACK_PORTS: std::ops::Range<u16> = 8192..16_384;
 const PORT_SLOT_SIZE: usize = 64;
-const SLOT_STRIDE: usize = 37;
 /// Relays that share a machine get this many threads per core between them.
 const THREADS_PER_CORE: usize = 8;
 
@@ -247,29 +245,31 @@ impl NetworkSpec {
         }
     }
 
-    /// Returns the first of two consecutive free loopback ports per relay.
-    pub fn find_free_ports(&self) -> Result<u16> {
+    /// Returns the first of two consecutive free loopback ports per relay. No other call returns
+    /// that port until this process exits, even while the relays are down.
+    pub fn reserve_ports(&self) -> Result<u16> {
         let port_count = 2
             * self.cascade_count as usize
             * usize::from(self.group_count)
             * usize::from(self.group_size);
+        let bind_udp = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port));
         let is_free = |port| {
-            let address = (Ipv4Addr::LOCALHOST, port);
-            TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+            bind_udp(port).is_ok() && TcpListener::bind((Ipv4Addr::LOCALHOST, port + 1)).is_ok()
         };
         let slot_size = port_count.next_multiple_of(PORT_SLOT_SIZE);
         let slot_count = LOOPBACK_PORTS.len() / slot_size;
-        // Processes that start together have different ids, so they do not race for one slot.
-        // Concurrent calls in one process start far apart for the same reason.
-        static NEXT_OFFSET: AtomicUsize = AtomicUsize::new(0);
-        let offset = NEXT_OFFSET.fetch_add(SLOT_STRIDE, Ordering::Relaxed);
-        (std::process::id() as usize + offset..)
-            .take(slot_count)
-            .map(|slot| LOOPBACK_PORTS.start + (slot % slot_count * slot_size) as u16)
-            .find(|&first_port| (first_port..).take(port_count).all(is_free))
-            .with_context(|| {
-                format!("{LOOPBACK_PORTS:?} has no {port_count} consecutive free ports")
-            })
+        // The first slot varies, so that the ports of a stopped devnet usually stay free.
+        for slot in (std::process::id() as usize..).take(slot_count) {
+            let first_port = LOOPBACK_PORTS.start + (slot % slot_count * slot_size) as u16;
+            // A public port uses only TCP, so the UDP port of the same number can lock the slot.
+            if let Ok(lock) = bind_udp(first_port + 1)
+                && (first_port..).take(port_count).step_by(2).all(is_free)
+            {
+                std::mem::forget(lock);
+                return Ok(first_port);
+            }
+        }
+        bail!("{LOOPBACK_PORTS:?} has no {port_count} consecutive free ports")
     }
 
     pub fn assign_loopback_addresses(&self, first_port: u16) -> BTreeMap<RelayId, SocketAddr> {
