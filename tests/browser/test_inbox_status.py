@@ -3,9 +3,10 @@
 import json
 import os
 import signal
+import sqlite3
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -41,14 +42,16 @@ def test_stale_tab_deletes_no_tip_of_another_inbox(
     (tmp_path / "inbox").unlink()
 
     # Another path has another token, and a new inbox at the same path has the same one.
-    for name, message in [("other", "The last action failed"), ("inbox", "nothing was changed")]:
+    for name, message in [("other", "another program uses"), ("inbox", "nothing was changed")]:
         store, port = tmp_path / name, str(urlsplit(url).port)
         with run_until_ready("newsroom", "serve", *second, store, "--port", port):
             insert_tips(store, ["second mailbox"])
             get_row(page, 1).click()
+            expect(page.locator("#error-notice")).to_contain_text(message)
             page.locator("#delete").click()
-            with page.expect_response(lambda response: response.request.method == "DELETE"):
-                page.locator("#confirm-delete").click()
+            # Opening the dialog clears the error, so the next one is that of the deletion.
+            expect(page.locator("#error-notice")).to_be_hidden()
+            page.locator("#confirm-delete").click()
             expect(page.locator("#error-notice")).to_contain_text(message)
             listing = subprocess.check_output([BINARY, "newsroom", "list", "--store", store])
             assert b"second mailbox" in listing
@@ -77,7 +80,7 @@ def test_badge_follows_the_program_and_the_groups(page: Page, tmp_path: Path) ->
         page.screenshot(path=SCREENSHOTS / "inbox-outage.png")
 
 
-def test_other_inbox_is_shown_until_it_is_dismissed(
+def test_other_inbox_and_gap_are_shown_until_they_are_dismissed(
     devnet: Devnet, page: Page, tmp_path: Path
 ) -> None:
     devnet.send_tip("newsroom-33", b"for both inboxes")
@@ -87,5 +90,14 @@ def test_other_inbox_is_shown_until_it_is_dismissed(
         page.goto(url)
         expect(page.locator(".preview")).to_have_text("for both inboxes")
         expect(page.locator("#inbox-notice")).to_contain_text("Another inbox has acknowledged")
+        page.get_by_role("button", name="Dismiss").click()
+        expect(page.locator("#inbox-notice")).to_be_hidden()
+
+        gap = json.dumps({"gap": {"cascade": 0, "first_batch": 3, "last_batch": 9}})
+        with closing(sqlite3.connect(tmp_path / "inbox", timeout=60)) as connection, connection:
+            connection.execute("INSERT INTO notices (content) VALUES (?)", [gap])
+        expect(page.locator("#inbox-notice.danger")).to_contain_text(
+            "Tips may be missing: cascade 0 deleted batches 3 to 9"
+        )
         page.get_by_role("button", name="Dismiss").click()
         expect(page.locator("#inbox-notice")).to_be_hidden()

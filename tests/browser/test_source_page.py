@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import pytest
 from playwright.sync_api import BrowserContext, Page, expect
 
-from ..conftest import BINARY, Devnet, StartServer, run_until_ready
+from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet, StartServer, run_until_ready
 
 # No slot occurs during a test.
 LONG_INTERVAL = "30000000"
@@ -170,6 +170,25 @@ def test_list_is_complete_and_a_reload_asks_before_it_discards_a_draft(
     expect(page.get_by_label("Your tip", exact=True)).to_have_value("A draft.")
 
 
+@pytest.mark.parametrize(("offset", "direction"), [("+5h", "ahead"), ("-5h", "behind")])
+def test_wrong_clock_is_reported(
+    offset: str,
+    direction: str,
+    page: Page,
+    devnet: Devnet,
+    start_server: StartServer,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    # The faketime command would not pass SIGTERM on to qmix.
+    library = subprocess.check_output(["faketime", "-m", "now", "printenv", "LD_PRELOAD"])
+    monkeypatch.setenv("LD_PRELOAD", library.decode().strip())
+    monkeypatch.setenv("FAKETIME", offset)
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    page.goto(start_source(start_server, devnet.config, tmp_path, "--cover-interval", "0.5"))
+    expect(page.locator("#network-notice")).to_contain_text(f"clock is about 5 h {direction}")
+
+
 def test_refusal_is_explained(
     page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:
@@ -222,6 +241,16 @@ def test_other_hosts_and_origins_are_refused(
     assert "default-src 'none'" in response.headers["Content-Security-Policy"]
 
 
+def answer_request(listener: socket.socket) -> bytes:
+    """Answers the next request with status 200 and 32 zero bytes, and returns the request."""
+    while True:
+        with listener.accept()[0] as connection:
+            connection.settimeout(TIMEOUT_SECONDS)
+            if request := connection.recv(65536):
+                connection.sendall(b"HTTP/1.0 200 OK\r\n\r\n" + bytes(32))
+                return request
+
+
 @pytest.mark.parametrize("role", ["source", "newsroom"])
 def test_url_has_a_secret_token_and_survives_a_restart(
     role: str, page: Page, devnet: Devnet, tmp_path: Path
@@ -238,9 +267,18 @@ def test_url_has_a_secret_token_and_survives_a_restart(
             assert page.request.get(url + path).status == 200
             for prefix in ["/", f"/{'0' * 32}/", f"{parts.path[:-2]}/"]:
                 assert page.request.get(f"http://{parts.netloc}{prefix}{path}").status == 403
+        page.goto(url)
+        # No request is in flight when the program stops.
+        page.context.set_offline(True)
+    with socket.create_server(("127.0.0.1", parts.port)) as listener:
+        listener.settimeout(TIMEOUT_SECONDS)
+        page.context.set_offline(False)
+        for _ in range(3):
+            assert parts.path.strip("/").encode() not in answer_request(listener)
     assert [path.stat().st_mode & 0o777 for path in tmp_path.glob("*page.toml")] == [0o600]
     with run_until_ready(*arguments) as second_url:
         assert second_url == url
-    # The process that holds the port may have received the token from an open tab.
+        expect(page.locator("#network-notice")).to_be_hidden()
+    # The process that holds the port may have received the token from a reloaded tab.
     with socket.create_server(("127.0.0.1", parts.port)), run_until_ready(*arguments) as third_url:
         assert urlsplit(third_url).path != parts.path

@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::Context;
+use aws_lc_rs::hmac;
 use qmix_client::files::{read_toml, replace_secret_file};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -39,6 +40,12 @@ impl PageAddress {
     /// Returns `/TOKEN/`, with which every path starts.
     pub fn get_path_prefix(&self) -> String {
         format!("/{}/", hex::encode(self.token))
+    }
+
+    /// Returns the proof that this process has the token, which `request.js` verifies.
+    pub fn sign_challenge(&self, challenge: &[u8]) -> Vec<u8> {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.get_path_prefix().as_bytes());
+        hmac::sign(&key, challenge).as_ref().to_vec()
     }
 
     pub fn get_url(&self) -> String {

@@ -22,16 +22,23 @@ const RESPONSE_HEADERS: [(&str, &str); 6] = [
     ("x-content-type-options", "nosniff"),
 ];
 
-/// Answers 403 to a request without the token, for another host name or from another origin.
+/// Answers 403 to a request without the token, for another host name or from another origin. Only
+/// a challenge needs no token.
 pub async fn guard_request(
     State(address): State<PageAddress>,
     request: Request,
     next: Next,
 ) -> Response {
-    let result = check_origin(address.port, request.method(), request.headers())
-        .and_then(|()| check_token(&address, request.uri().path()));
+    let result =
+        check_origin(address.port, request.method(), request.headers()).and_then(
+            |()| match request.headers().get("qmix-challenge") {
+                Some(challenge) => Ok(Some(address.sign_challenge(challenge.as_bytes()))),
+                None => check_token(&address, request.uri().path()).map(|()| None),
+            },
+        );
     let mut response = match result {
-        Ok(()) => next.run(request).await,
+        Ok(Some(proof)) => proof.into_response(),
+        Ok(None) => next.run(request).await,
         Err(reason) => (StatusCode::FORBIDDEN, reason).into_response(),
     };
     for (name, value) in RESPONSE_HEADERS {

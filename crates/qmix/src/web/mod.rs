@@ -53,6 +53,7 @@ impl PageServer {
         let assets = [
             ("/", "text/html; charset=utf-8", page.html),
             ("/page.js", "text/javascript; charset=utf-8", page.script),
+            ("/request.js", "text/javascript; charset=utf-8", include_str!("request.js")),
             ("/page.css", "text/css; charset=utf-8", page.stylesheet),
             ("/style.css", "text/css; charset=utf-8", include_str!("style.css")),
             ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),

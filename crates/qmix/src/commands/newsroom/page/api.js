@@ -1,5 +1,7 @@
 // Requests to `qmix newsroom serve`.
 
+import { fetchVerified } from "./request.js";
+
 /** Identifies the process whose tips the page shows. Any other process refuses its requests. */
 let session = "";
 
@@ -17,7 +19,7 @@ export function buildUrl(path, query = {}) {
 /** Throws unless the response is successful. The error's `cause` is then the HTTP status. */
 export async function requestApi(path, { query, body, ...options } = {}) {
   const headers = { "content-type": "application/json" };
-  const response = await fetch(buildUrl(path, query), { ...options, headers, body: JSON.stringify(body) });
+  const response = await fetchVerified(buildUrl(path, query), { ...options, headers, body: JSON.stringify(body) });
   if (!response.ok) throw new Error(await response.text(), { cause: response.status });
   return response;
 }

@@ -3,6 +3,7 @@
 import { requestApi, switchSession } from "./api.js";
 import * as list from "./list.js";
 import { openTip, refreshReader, showTip } from "./reader.js";
+import { verifyServer } from "./request.js";
 import { findRow, rows, updateTabStop } from "./rows.js";
 import { dismissNotices, refreshStatus } from "./status.js";
 import { formatCount, getElement, setOptionalText } from "./text.js";
@@ -88,6 +89,11 @@ async function runPendingDeletion() {
   await pendingDeletion();
 }
 
+async function downloadExport(href) {
+  await verifyServer();
+  Object.assign(document.createElement("a"), { href, download: "" }).click();
+}
+
 async function applyFilter() {
   await list.showNewestTips({ text: search.value, is_unread_only: unreadOnly.checked });
   await refreshReader(list.view.filter.text);
@@ -146,6 +152,12 @@ const clickActions = {
 };
 for (const [id, action] of Object.entries(clickActions)) {
   getElement(id).addEventListener("click", () => runAction(action));
+}
+for (const link of document.querySelectorAll("a[download]")) {
+  link.addEventListener("click", (event) => {
+    event.preventDefault();
+    runAction(() => downloadExport(link.href));
+  });
 }
 getElement("tips").addEventListener("click", ({ target }) => {
   if (target.closest("button")) runAction(() => readTip(findRow(target).tip));

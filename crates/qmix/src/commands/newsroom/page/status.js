@@ -20,7 +20,7 @@ function describeFailure(error) {
     return ["Not responding", "danger", "the program is suspended or overloaded, so new tips wait at the relays"];
   }
   if (error.cause === 403 || error.cause === 404) {
-    return ["Disconnected", "danger", "another inbox uses this port now; open the address that qmix newsroom serve prints"];
+    return ["Disconnected", "danger", "another program uses this port now; open the address that qmix newsroom serve prints"];
   }
   if (error.cause) return ["Error", "danger", `the inbox cannot be read: ${error.message}`];
   return ["Stopped", "danger", "the program is not running, so new tips wait at the relays"];

@@ -1,3 +1,5 @@
+import { fetchVerified } from "./request.js";
+
 const MAX_PACKET_BYTES = 2048;
 const MAX_PART_BYTES = 2014;
 const POLL_INTERVAL_MS = 700;
@@ -78,7 +80,7 @@ function showNotice(id, text) {
 
 async function callApi(method, path, body, signal) {
   const headers = { "content-type": "application/json" };
-  const response = await fetch(path, { method, headers, body: JSON.stringify(body), signal });
+  const response = await fetchVerified(path, { method, headers, body: JSON.stringify(body), signal });
   if (!response.ok) throw new Error(await response.text());
   return response.status === 204 ? null : response.json();
 }
