@@ -97,7 +97,18 @@ The cascade is still chosen without regard to the tip. If no stored entry fits, 
 
 Using the cache and never asking the mirror would leave an old cache to the mercy of relays that have since been replaced. A
 timeout would still let the mirror choose any time below it. So the source waits a fixed time, and the download continues behind it.
-The mirror keeps one choice, once per version: whether a source with an older cache has to fetch the version from a gateway.
+That left the mirror one choice per version: a source from which it withheld the version waited 3 s for the mirror again, and then
+fetched it from a gateway. Now that second wait is skipped, and every source with a new version waits 3 s, however it got it.
+
+## A page's token while the program is stopped
+
+An open tab polls its port, so a local user who listened there got the token, which is valid again after the restart.
+
+| Option | Result |
+|---|---|
+| A new token at each start | Rejected: the open tab could not continue. |
+| Check the user id of the connecting socket | Rejected: it is specific to Linux, and excludes a browser that runs as another user than a service. |
+| The server answers a challenge with an HMAC of the token before each request | Chosen. It costs one more loopback request. A reload still sends the token, since it is in the URL. |
 
 ## Building packets
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use support::{
-    Devnet, assert_exit_code, create_command, parse_json_lines, run_with_input, wait_until,
+    Devnet, Process, assert_exit_code, create_command, parse_json_lines, run_with_input, wait_until,
 };
 
 const MAILBOX: &str = "newsroom-9";
@@ -143,28 +143,48 @@ fn interrupted_tip_is_resumed_and_arrives_once() {
     let path = devnet.path().join("tip.txt");
     let interrupt_command = |name, arguments: &[&str], signal| {
         let mut command = devnet.create_client_command(["source", name]);
+        let earlier_count = list_entries(&devnet).len();
         let child =
-            command.args(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-        wait_until(|| !list_entries(&devnet).is_empty());
+            command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        wait_until(|| list_entries(&devnet).len() > earlier_count);
         support::send_signal(child.id(), signal);
         child.wait_with_output().unwrap()
     };
+    let interrupt_send = |text: &str, signal| {
+        std::fs::write(&path, text).unwrap();
+        interrupt_command("send", &["--to", MAILBOX, "--json", path.to_str().unwrap()], signal)
+    };
+    let repeat_send = |text: &str| {
+        (parse_saved_tip(&devnet.send_tip(MAILBOX, text.as_bytes(), &[])), text.into())
+    };
+    // It claims the outbox's entries, and has no slot in which to send them.
+    let start_idle_server = || {
+        let mut command = devnet.create_client_command(["source", "serve"]);
+        Process::start_until_ready(command.args(["--cover-interval", "30000000"]))
+    };
     let resume =
         || devnet.create_client_command(["source", "resume"]).arg("--json").output().unwrap();
-    let arguments = ["--to", MAILBOX, path.to_str().unwrap()];
 
-    std::fs::write(&path, "interrupted").unwrap();
-    assert_exit_code(&interrupt_command("send", &arguments, Signal::INT), 4, "qmix source resume");
+    let output = interrupt_send("interrupted", Signal::INT);
+    assert_exit_code(&output, 4, "qmix source resume");
+    let object: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let id = object["tip_id"].as_str().unwrap().to_owned();
     assert_eq!(count_outbox_files(&devnet), 1);
     let entry = std::fs::read_to_string(&list_entries(&devnet)[0]).unwrap();
+    assert!(!entry.contains(&id) && !entry.contains(&hex::encode("interrupted")));
     let [object] = &parse_json_lines(&resume())[..] else { panic!("expected one JSON object") };
     assert!(object["receipt"]["signer_count"].as_u64().unwrap() >= 5);
     assert_eq!(count_outbox_files(&devnet), 0);
+    let mut expected = vec![(id, b"interrupted".to_vec())];
 
-    std::fs::write(&path, "sent twice").unwrap();
-    interrupt_command("send", &arguments, Signal::KILL);
-    let id = parse_saved_tip(&devnet.send_tip(MAILBOX, b"sent twice", &[]));
-    assert_eq!(count_outbox_files(&devnet), 0);
+    interrupt_send("first", Signal::KILL);
+    let server = start_idle_server();
+    expected.push(repeat_send("first"));
+    interrupt_send("second", Signal::KILL);
+    drop(server);
+    assert_eq!(repeat_send("first"), expected[1]);
+    expected.push(repeat_send("second"));
+    assert!(list_entries(&devnet).is_empty());
 
     interrupt_command("serve", &["--cover-interval", "0.2"], Signal::KILL);
     assert!(!list_entries(&devnet).is_empty());
@@ -172,13 +192,8 @@ fn interrupted_tip_is_resumed_and_arrives_once() {
     assert_exit_code(&output, 0, "outbox: 0");
     assert!(output.stdout.is_empty() && list_entries(&devnet).is_empty());
 
-    let mut tips = devnet.wait_for_tips(MAILBOX, 2);
-    tips.sort_by_key(|(_, body)| body.clone());
-    assert_eq!(
-        (&tips[0].1[..], &tips[1..]),
-        (&b"interrupted"[..], &[(id, b"sent twice".into())][..])
-    );
-    assert!(!entry.contains(&tips[0].0) && !entry.contains(&hex::encode("interrupted")));
+    expected.sort();
+    assert_eq!(devnet.wait_for_tips(MAILBOX, expected.len()), expected);
 }
 
 #[test]

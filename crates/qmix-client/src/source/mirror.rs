@@ -2,6 +2,7 @@
 //!
 //! A download runs in the background, and the source waits a fixed time however long it takes.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -22,13 +23,19 @@ pub(super) struct Mirror {
     /// The time for which a source waits for a URL.
     window: Duration,
     download: Mutex<Option<JoinHandle<()>>>,
+    /// The end of the first wait for a URL, until [`Self::take_recent_load`] is called.
+    load_time: Mutex<Option<Instant>>,
+    /// The newest version that needs no [`Self::pad_update`].
+    padded_version: AtomicU64,
 }
 
 impl Mirror {
     pub fn new(config: &ClientConfig) -> Self {
         let window = if config.proxy.is_some() { PROXIED_WINDOW } else { DIRECT_WINDOW };
         let loader = Arc::new(DirectoryLoader::new(config.clone()));
-        Self { loader, location: config.directory.clone(), window, download: Mutex::default() }
+        let (download, load_time, padded_version) = Default::default();
+        let location = config.directory.clone();
+        Self { loader, location, window, download, load_time, padded_version }
     }
 
     /// Returns the first directory. Without a cache, the window is twice as long. A later arrival
@@ -39,6 +46,7 @@ impl Mirror {
         };
         if let Some(cached) = self.loader.load_cache() {
             self.poll().await;
+            self.record_load(cached.version);
             return Ok(self.loader.get_directory().unwrap_or(cached));
         }
         let (window, start_time) = (2 * self.window, Instant::now());
@@ -54,7 +62,30 @@ impl Mirror {
             )));
         }
         sleep_until(start_time + window).await;
+        self.record_load(directory.version);
         Ok(directory)
+    }
+
+    fn record_load(&self, first_version: u64) {
+        self.padded_version.store(first_version, Relaxed);
+        *self.load_time.lock().expect("no code panics under the lock") = Some(Instant::now());
+    }
+
+    /// Returns `true`, at most once, if [`Self::load`] has just waited for the mirror.
+    pub fn take_recent_load(&self) -> bool {
+        let load_time = self.load_time.lock().expect("no code panics under the lock").take();
+        load_time.is_some_and(|time| time.elapsed() < 2 * self.window)
+    }
+
+    /// If `version` is new, waits until a fixed time after `start_time`. A source from which the
+    /// mirror withholds the version uses that time to fetch it from a gateway.
+    pub async fn pad_update(&self, version: u64, start_time: Instant) {
+        if matches!(self.location, DirectoryLocation::Url(_))
+            && version > self.padded_version.load(Relaxed)
+        {
+            sleep_until(start_time + self.window * 3 / 2).await;
+            self.padded_version.fetch_max(version, Relaxed);
+        }
     }
 
     /// Fetches the directory into `loader`, which must have a copy. A failure is logged.

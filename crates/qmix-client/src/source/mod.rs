@@ -62,7 +62,7 @@ pub use clock::get_unix_minute;
 pub use epoch::VerifiedEpoch;
 pub use error::{InputError, RefusalError, SendError};
 pub use jobs::{SchedulerStatus, TipState, TipStatus};
-pub use outbox::{ClaimedEntry, Outbox};
+pub use outbox::{ClaimedEntry, Outbox, TipClaim};
 pub use scheduler::{DEFAULT_SLOT_INTERVAL, Scheduler};
 pub use submission::{ContentKind, Packet, Saved};
 pub use timing::Timing;
@@ -150,7 +150,28 @@ impl Source {
         outbox: &Outbox,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        self.resume(outbox.claim_tip(tip, self.get_directory().network)?, stop).await
+        self.send_claim(outbox.claim_tip(tip, self.get_directory().network)?, stop).await
+    }
+
+    /// Like [`Self::send_with_outbox`], for the result of [`Outbox::claim_tip`].
+    pub async fn send_claim(
+        &self,
+        claim: TipClaim,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Saved, SendError> {
+        let packet = match claim {
+            TipClaim::New(claim) | TipClaim::Pending(claim) => {
+                return self.resume(claim, stop).await;
+            }
+            TipClaim::Locked { packet, .. } => packet,
+        };
+        let mut submission = Submission { packet: Some(packet.clone()), ..Submission::default() };
+        self.submit(&mut submission, None, stop).await.map_err(|error| match error {
+            SendError::Excluded => {
+                SendError::Pending { packet, reason: "another qmix process is sending it".into() }
+            }
+            error => error,
+        })
     }
 
     /// Sends an entry of an outbox, and removes it once it is saved or can never be delivered.

@@ -2,8 +2,9 @@
 //!
 //! An entry is `<name>.json`, with a table of version 1 entries in `<name>.sealed` if its newsroom
 //! needs them. While a process sends it, it holds a lock on `<name>.lock`, so two processes never
-//! replace one packet with two. The name is random: a file system may keep the name of a deleted
-//! file, and the newsroom knows the tip's identifier.
+//! replace one packet with two. That file is empty only for the process that created the entry. The
+//! name is random: a file system may keep the name of a deleted file, and the newsroom knows the
+//! tip's identifier.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
@@ -17,7 +18,7 @@ use tokio::sync::Mutex;
 use super::entry_file::{encode_entry_file, read_entry_file};
 use super::sealed::Fingerprint;
 use super::submission::Submission;
-use super::{ContentKind, Tip};
+use super::{ContentKind, Packet, Tip};
 use crate::files::{
     FileError, create_directory, get_parent_directory, replace_secret_file, sync_directory,
 };
@@ -65,29 +66,34 @@ impl Outbox {
         claims.filter_map(Result::transpose).collect()
     }
 
-    /// Returns the unclaimed entry of an earlier tip with the recipient and text of `tip`, or else a
-    /// new entry, which is not on disk yet.
-    pub fn claim_tip(&self, tip: Tip, network: Digest) -> Result<ClaimedEntry, FileError> {
-        let recover_id =
-            |submission: &Submission| submission.fingerprint.as_ref()?.recover_id(&tip);
+    /// Looks for a pending tip with the recipient and text of `tip`. A tip whose first attempt
+    /// still runs is not pending, so concurrent equal tips stay separate.
+    pub fn claim_tip(&self, tip: Tip, network: Digest) -> Result<TipClaim, FileError> {
         for name in self.list_entry_names()? {
-            if let Ok(Some(stored)) = read_entry_file(&self.get_entry_path(name), network)
-                && let Some(id) = recover_id(&stored)
-                && let Some(mut claim) = self.claim_entry(name, network)?
-            {
+            let path = self.get_entry_path(name);
+            let Ok(Some(stored)) = read_entry_file(&path, network) else { continue };
+            let Some(id) = stored.fingerprint.and_then(|item| item.recover_id(&tip)) else {
+                continue;
+            };
+            if let Some(mut claim) = self.claim_entry(name, network)? {
                 claim.submission.tip = Some(tip.with_id(id));
                 claim.submission.abandon_expired_packet();
-                return Ok(claim);
+                return Ok(TipClaim::Pending(claim));
+            }
+            if fs::metadata(path.with_extension("lock")).is_ok_and(|lock| lock.len() > 0) {
+                let packet = stored.packet.filter(|_| !stored.is_expired);
+                let build_error = || FileError::invalid(&path, "another qmix process has this tip");
+                return Ok(TipClaim::Locked { id, packet: packet.ok_or_else(build_error)? });
             }
         }
         let fingerprint = self.keeps_text.then(|| Fingerprint::new(&tip));
         let submission = Submission { fingerprint, ..Submission::from_tip(tip) };
-        Ok(ClaimedEntry { entry: self.create_entry(network)?, submission })
+        Ok(TipClaim::New(ClaimedEntry { entry: self.create_entry(network)?, submission }))
     }
 
     pub(super) fn create_entry(&self, network: Digest) -> Result<OutboxEntry, FileError> {
         let name = rand::random();
-        self.lock_entry(name, network)?
+        self.lock_entry(name, network, false)?
             .ok_or_else(|| FileError::Exists { path: self.get_entry_path(name) })
     }
 
@@ -96,7 +102,7 @@ impl Outbox {
         name: EntryName,
         network: Digest,
     ) -> Result<Option<ClaimedEntry>, FileError> {
-        let Some(entry) = self.lock_entry(name, network)? else { return Ok(None) };
+        let Some(entry) = self.lock_entry(name, network, true)? else { return Ok(None) };
         let submission = read_entry_file(&entry.path, network)
             .inspect_err(|error| tracing::warn!("outbox: skipping an entry: {error}"));
         // A text that an earlier run stored is sealed, not dropped.
@@ -120,10 +126,11 @@ impl Outbox {
         &self,
         name: EntryName,
         network: Digest,
+        is_resumed: bool,
     ) -> Result<Option<OutboxEntry>, FileError> {
         let (path, keeps_text) = (self.get_entry_path(name), self.keeps_text);
         let lock_path = path.with_extension("lock");
-        let lock = EntryLock::acquire(&lock_path);
+        let lock = EntryLock::acquire(&lock_path, is_resumed);
         let lock = lock.map_err(|cause| FileError::Write { path: lock_path, cause })?;
         let build_entry = |lock| OutboxEntry { name, network, path, keeps_text, lock };
         Ok(lock.map(|lock| build_entry(Arc::new(Mutex::new(lock)))))
@@ -143,13 +150,16 @@ struct EntryLock {
 }
 
 impl EntryLock {
-    fn acquire(path: &Path) -> io::Result<Option<Self>> {
+    fn acquire(path: &Path, is_resumed: bool) -> io::Result<Option<Self>> {
         use std::os::unix::fs::MetadataExt;
-        let file = File::create(path)?;
+        let file = File::options().create(true).write(true).truncate(false).open(path)?;
         match file.try_lock() {
             // The previous holder may have deleted the file between `create` and `try_lock`.
             Ok(()) if file.metadata()?.nlink() == 0 => Ok(None),
-            Ok(()) => Ok(Some(Self { path: path.into(), _file: file })),
+            Ok(()) => {
+                file.set_len(is_resumed.into())?;
+                Ok(Some(Self { path: path.into(), _file: file }))
+            }
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }
@@ -158,8 +168,30 @@ impl EntryLock {
 
 impl Drop for EntryLock {
     fn drop(&mut self) {
-        // A lock file that remains is empty and is reused.
+        // A lock file that remains is reused.
         drop(fs::remove_file(&self.path));
+    }
+}
+
+/// The result of [`Outbox::claim_tip`].
+#[derive(Debug)]
+pub enum TipClaim {
+    /// The entry is not on disk yet.
+    New(ClaimedEntry),
+    Pending(ClaimedEntry),
+    /// Another process has resumed the tip, and only that one may replace `packet`.
+    Locked {
+        id: TipId,
+        packet: Packet,
+    },
+}
+
+impl TipClaim {
+    pub fn tip_id(&self) -> TipId {
+        match self {
+            Self::New(claim) | Self::Pending(claim) => claim.tip_id().expect("it has the tip"),
+            Self::Locked { id, .. } => *id,
+        }
     }
 }
 

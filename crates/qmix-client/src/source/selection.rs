@@ -14,7 +14,7 @@ use qmix_protocol::api::RefusalReason;
 use qmix_protocol::directory::MAX_DIRECTORY_BYTES;
 use qmix_protocol::{CascadeId, MemberIndex};
 use rand::seq::SliceRandom;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::health::{Admission, EpochEvidence, OverloadEvidence};
 use super::network::{CascadeView, DirectoryView};
@@ -42,9 +42,10 @@ impl Source {
         &self,
         evidence: EpochEvidence,
     ) -> Result<(Arc<DirectoryView>, Admission), RefusalError> {
-        let mut retry_count = 0;
+        let (mut retry_count, start_time) = (0, Instant::now());
         self.network.update_view();
         loop {
+            self.network.mirror.pad_update(self.network.get_version(), start_time).await;
             let view = self.network.get_view();
             let (mut active_ids, mut other_ids) = view.partition_cascades();
             for ids in [&mut active_ids, &mut other_ids] {
@@ -199,7 +200,7 @@ impl Source {
     /// Returns whether the source now has `min_version` or a later one. The mirror comes first to
     /// spare the gateways' bandwidth.
     async fn fetch_from_mirror(&self, min_version: u64) -> bool {
-        if self.network.get_version() < min_version {
+        if self.network.get_version() < min_version && !self.network.mirror.take_recent_load() {
             self.network.wait_for_refresh(OUTDATED_REFRESH_INTERVAL).await;
         }
         self.network.get_version() >= min_version

@@ -62,6 +62,33 @@ async fn later_run_posts_the_same_bytes() {
 }
 
 #[tokio::test]
+async fn tip_identifier_is_in_no_file_or_file_name() {
+    for keeps_text in [true, false] {
+        let network = MockNetwork::start(&[]).await;
+        let outbox = network.open_outbox();
+        let outbox = if keeps_text { outbox } else { outbox.without_text() };
+        let (id, _) = leave_pending_tip(&network, &outbox).await;
+        let [entry] = outbox.claim_entries(network.directory.network).unwrap().try_into().unwrap();
+        assert_eq!(entry.tip_id(), None);
+        assert_eq!(outbox.path().read_dir().unwrap().count(), 2, "expected the entry and its lock");
+        network.assert_outbox_lacks(&[TEXT.as_bytes(), &id.0]);
+        assert_eq!(network.read_outbox_files()[0].contains("masked_id"), keeps_text);
+    }
+}
+
+#[tokio::test]
+async fn equal_tip_is_separate_while_the_first_attempt_runs() {
+    let network = MockNetwork::start(&[Behavior::Censor; 7]).await;
+    let (source, outbox, tip) = (network.open_source().await, network.open_outbox(), create_tip());
+    let id = tip.id();
+    let stop = async {
+        network.wait_until(|state| !state.posts.is_empty()).await;
+        assert_ne!(outbox.claim_tip(create_tip(), network.directory.network).unwrap().tip_id(), id);
+    };
+    source.send_with_outbox(tip, &outbox, stop).await.unwrap_err();
+}
+
+#[tokio::test]
 async fn pending_tip_is_sealed_and_is_resumed_when_it_is_sent_again() {
     let network = MockNetwork::start(&[]).await;
     let (source, outbox) = (network.open_source().await, network.open_outbox());
@@ -69,9 +96,9 @@ async fn pending_tip_is_sealed_and_is_resumed_when_it_is_sent_again() {
     network.assert_outbox_lacks(&[TEXT.as_bytes(), &id.0]);
     let claim_tip = |tip| outbox.claim_tip(tip, network.directory.network).unwrap();
     for (mailbox, text) in [(MAILBOX, "another text"), ("another mailbox", TEXT)] {
-        assert_ne!(claim_tip(Tip::new(mailbox, text).unwrap()).tip_id(), Some(id));
+        assert_ne!(claim_tip(Tip::new(mailbox, text).unwrap()).tip_id(), id);
     }
-    assert_eq!(claim_tip(create_tip()).tip_id(), Some(id));
+    assert_eq!(claim_tip(create_tip()).tip_id(), id);
     let result = source.send_with_outbox(create_tip(), &outbox, sleep(TIMEOUT)).await;
     assert_eq!(result.unwrap().packet, packet);
     assert_eq!(network.count_distinct_packets(), 1);

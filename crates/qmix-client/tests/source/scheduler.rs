@@ -1,6 +1,7 @@
 //! Continuous sending with cover.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qmix_client::source::{Scheduler, Tip, TipState};
@@ -76,8 +77,8 @@ async fn refused_tip_takes_a_later_slot() {
     assert_eq!(network.deliver_tips().len(), 1);
 }
 
-#[tokio::test]
-async fn cover_is_resumed_and_replaced_like_a_tip() {
+/// Leaves one tip and cover in the outbox, and closes their epoch. Returns the number of entries.
+async fn leave_excluded_packets() -> (Arc<MockNetwork>, usize) {
     let network = MockNetwork::start(&[]).await;
     network.lock_state().default_behavior = Behavior::Censor;
     let scheduler = create_scheduler(&network, SHORT_INTERVAL).await;
@@ -90,6 +91,26 @@ async fn cover_is_resumed_and_replaced_like_a_tip() {
 
     network.lock_state().default_behavior = Behavior::Honest;
     network.lock_state().epoch = Epoch(5001);
+    (network, pending_count)
+}
+
+#[tokio::test]
+async fn cover_is_resumed_and_replaced_like_a_tip() {
+    let (network, pending_count) = leave_excluded_packets().await;
+    // This scheduler creates no cover, so each saved packet is a replacement.
+    let scheduler = create_scheduler(&network, None).await;
+    let stop = wait_until(|| {
+        scheduler.get_status().saved_cover_count == pending_count as u64 - 1
+            && list_states(&scheduler) == [TipState::Saved]
+    });
+    scheduler.run(stop).await;
+    assert_eq!(network.lock_state().included.len(), pending_count);
+    assert_eq!(network.deliver_tips().len(), 1);
+}
+
+#[tokio::test]
+async fn packets_are_resumed_only_in_slots() {
+    let (network, _) = leave_excluded_packets().await;
     let old_packets = std::mem::take(&mut network.lock_state().posts);
     let scheduler = create_scheduler(&network, LONG_INTERVAL).await;
     assert_eq!(list_states(&scheduler), [TipState::Pending]);
@@ -104,6 +125,5 @@ async fn cover_is_resumed_and_replaced_like_a_tip() {
     scheduler.run(wait_until(|| !old_paths.iter().any(|path| path.exists()))).await;
     assert_eq!(list_states(&scheduler), [TipState::Saved]);
     assert!(old_packets.iter().all(|packet| network.lock_state().posts.contains(packet)));
-    assert!(scheduler.get_status().saved_cover_count >= pending_count as u64 - 1);
     assert_eq!(network.deliver_tips().len(), 1);
 }

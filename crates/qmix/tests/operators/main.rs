@@ -13,6 +13,7 @@ mod newsroom_list;
 mod output_streams;
 mod relay_setup;
 mod removal;
+mod source;
 mod succession;
 #[path = "../support/mod.rs"]
 mod support;

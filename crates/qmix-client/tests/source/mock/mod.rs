@@ -249,8 +249,9 @@ impl MockNetwork {
     /// Returns the content of every file in the outbox but the empty lock files.
     pub fn read_outbox_files(&self) -> Vec<String> {
         let items = std::fs::read_dir(self.open_outbox().path()).unwrap();
-        let texts = items.map(|item| std::fs::read_to_string(item.unwrap().path()).unwrap());
-        texts.filter(|text| !text.is_empty()).collect()
+        let paths = items.map(|item| item.unwrap().path());
+        let paths = paths.filter(|path| path.extension() != Some("lock".as_ref()));
+        paths.map(|path| std::fs::read_to_string(path).unwrap()).collect()
     }
 
     /// Requires that no name or content of an outbox file holds one of `secrets`, raw or in hexadecimal.

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_client::source::{
-    ClaimedEntry, ContentKind, InputError, Outbox, Saved, SendError, Source, Tip,
+    ClaimedEntry, ContentKind, InputError, Outbox, Saved, SendError, Source, Tip, TipClaim,
 };
 use qmix_crypto::{MAX_TIP_BYTES, TipId};
 use qmix_protocol::api::Receipt;
@@ -73,9 +73,12 @@ impl SendArguments {
         let directory = source.get_directory();
         let name = directory.match_mailbox(&self.to).map_or(&self.to, |mailbox| &mailbox.name);
         let claim = outbox.claim_tip(tip.with_mailbox(name), directory.network)?;
-        let (id, earlier_claims) = (claim.tip_id(), claim_entries(&source, &outbox)?);
+        // A user who repeats one pending tip will repeat the others, which must then still be found.
+        let is_new = matches!(claim, TipClaim::New(_));
+        let earlier_claims = if is_new { claim_entries(&source, &outbox)? } else { Vec::new() };
+        let id = Some(claim.tip_id());
         let send = async {
-            let result = show_progress(source.resume(claim, stop.cancelled())).await;
+            let result = show_progress(source.send_claim(claim, stop.cancelled())).await;
             self.common.print_outcome(id, ContentKind::Tip, &result);
             if let Err(SendError::Refused(_)) = result {
                 stop.run_until_cancelled(source.wait_for_mirror()).await;

@@ -1,0 +1,134 @@
+//! Tips that wait in an outbox while the directory and the epochs change, on running relays.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use qmix_client::connection::Connection;
+use qmix_client::newsroom::NewsroomPublicKey;
+use qmix_protocol::Epoch;
+use qmix_protocol::api::{InclusionQuery, InclusionResponse};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::network::{CONFIG, Network, request_page};
+use crate::support::{Process, TIMEOUT, assert_exit_code, wait_until};
+
+/// No slot occurs during a test.
+const LONG_INTERVAL: &str = "30000000";
+const RETENTION: &str = "retained_epoch_count = 3\n";
+
+/// Starts one group. `newsroom-0` has the public key of a program without the version 2 seal.
+fn start_network() -> Network {
+    let network = Network::create(1);
+    let operators = &network.operators;
+    let edit_file = |name, edit: &dyn Fn(String) -> String| {
+        let path = operators.get_path(name);
+        fs::write(&path, edit(fs::read_to_string(&path).unwrap())).unwrap();
+    };
+    let key = operators.run("newsroom public-key --key newsroom-0/secret.key");
+    let v1_key = NewsroomPublicKey { seal_version: 1, ..key.parse().unwrap() }.to_string();
+    edit_file("newsrooms.csv", &|text| text.replace(key.trim(), &v1_key));
+    edit_file("parameters.toml", &|text| text + RETENTION);
+    operators.run_authority("discard");
+    operators.run_authority(&format!(
+        "build --newsrooms newsrooms.csv --parameters parameters.toml --groups 1 --group-size 4 {}",
+        [0, 1, 2, 3].map(|index| format!("relay-{index}/descriptor.toml")).join(" ")
+    ));
+    operators.sign_and_publish();
+    (0..4).for_each(|index| network.start_relay(index));
+    network.wait_until_up(0);
+    network
+}
+
+fn start_page(network: &Network, outbox: &str, interval: &str) -> (Process, String) {
+    let line = format!("source serve {CONFIG} --outbox {outbox} --cover-interval {interval}");
+    Process::start_until_ready(&mut network.operators.create_command(&line))
+}
+
+/// Queues a tip whose text is the name of `outbox`, and kills the program.
+fn leave_waiting_tip(network: &Network, outbox: &str, mailbox: &str) {
+    let (mut process, ready_line) = start_page(network, outbox, LONG_INTERVAL);
+    let tip = json!({ "mailbox": mailbox, "text": outbox });
+    request_page(&ready_line, "POST /api/tips", &tip.to_string());
+    process.0.kill().unwrap();
+    process.0.wait().unwrap();
+}
+
+fn edit_entry(network: &Network, outbox: &str, field: &str, value: Value) {
+    let items = fs::read_dir(network.operators.get_path(outbox)).unwrap();
+    let mut paths = items.map(|item| item.unwrap().path());
+    let path = paths.find(|path| path.extension() == Some("json".as_ref())).unwrap();
+    let mut entry: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    *entry.pointer_mut(field).unwrap() = value;
+    fs::write(path, entry.to_string()).unwrap();
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn wait_until_first_epoch_expires(network: &Network) {
+    let query = InclusionQuery { epoch: Epoch(0), packet_hash: Default::default() };
+    let deadline = Instant::now() + TIMEOUT;
+    for relay in &network.operators.read_published().cascades[0].groups[0] {
+        loop {
+            let mut connection = Connection::open(relay, None).await.unwrap();
+            let response = connection.post_borsh("/v1/cascades/0/inclusion", &query, 1024).await;
+            if let InclusionResponse::Unknown = response.unwrap() {
+                break;
+            }
+            assert!(Instant::now() < deadline, "{} still retains epoch 0", relay.name);
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+}
+
+#[test]
+fn stored_tips_survive_an_older_newsroom_a_closed_mailbox_and_an_expired_packet() {
+    let network = &start_network();
+    let resume = |options: &str| {
+        network.operators.get_output(&format!("source resume {CONFIG} --outbox {options}"))
+    };
+    std::thread::scope(|scope| {
+        for (outbox, mailbox) in
+            [("older", "newsroom-0"), ("uncertain", "newsroom-1"), ("expired", "newsroom-0")]
+        {
+            scope.spawn(|| leave_waiting_tip(network, outbox, mailbox));
+        }
+    });
+
+    // Without its version 2 entry, the tip arrives only if it travels with the version 1 seal.
+    let empty_entry = hex::encode([0; qmix_crypto::BUCKET_ENTRY_BYTES]);
+    edit_entry(network, "older", "/sealed/v2_entries", empty_entry.into());
+    assert_exit_code(&resume("older"), 0, "");
+
+    // A prompt mirror does not shorten the wait for a new version: 2 s, and 3 s for a gateway.
+    network.publish(&["mailbox close newsroom-2"]);
+    let start_time = Instant::now();
+    assert_eq!(network.send_tip(2, "after closing".into()), 2);
+    assert!(start_time.elapsed() >= Duration::from_secs(5));
+
+    for options in ["uncertain", "uncertain --not-to newsroom-1"] {
+        assert_exit_code(&resume(options), 1, "may be for [\"newsroom-2\"]");
+    }
+    assert_exit_code(&resume("uncertain --not-to newsroom-2"), 0, "");
+
+    // Any retry of this packet reveals its expiry, so the state shows whether there was one.
+    wait_until_first_epoch_expires(network);
+    edit_entry(network, "expired", "/packet", json!({ "cascade": 0, "epoch": 0, "bytes": "ab" }));
+    let has_state = |ready_line: &str, state| {
+        request_page(ready_line, "GET /api/tips", "").contains(&format!("\"state\":\"{state}\""))
+    };
+    let (process, ready_line) = start_page(network, "expired", LONG_INTERVAL);
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(has_state(&ready_line, "pending"), "the packet was retried outside a slot");
+    drop(process);
+    let (process, ready_line) = start_page(network, "expired", "0.5");
+    wait_until(|| has_state(&ready_line, "expired"));
+    drop(process);
+
+    for (mailbox, text) in [(0, "older"), (1, "uncertain")] {
+        wait_until(|| !network.fetch_inbox(mailbox).is_empty());
+        assert_eq!(network.fetch_inbox(mailbox), [(mailbox, text.into())]);
+    }
+    // A run that asked the relays again would now time out with exit code 4.
+    (0..4).for_each(|index| network.stop_relay(index, Signal::KILL));
+    assert_exit_code(&resume("expired --timeout 10"), 1, "can no longer say");
+}
