@@ -72,8 +72,8 @@ pub enum RefusalError {
     )]
     NoKnownEpoch,
     #[error(
-        "the newsroom uses an older qmix, which could not open the stored tip now; if the tip is \
-         over a week old, write it again"
+        "the newsroom uses an older qmix, which could not open the stored tip now; if this \
+         continues, discard the tip and write it again"
     )]
     NoEntryForEpoch,
     #[error("the directory is older than the stored tip")]
