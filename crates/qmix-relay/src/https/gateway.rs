@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use qmix_client::connection::HealthList;
 use qmix_crypto::hash_packet;
 use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response};
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
 
+use crate::net::listener::EvictionLock;
 use crate::relay::handle::RETRY_AFTER_MS;
 use crate::{MemberHandle, RelayHandle};
 
@@ -133,9 +134,12 @@ async fn get_epoch_keys(
 async fn submit_packet(
     State(relay): State<RelayHandle>,
     Path((cascade, epoch)): Path<(CascadeId, Epoch)>,
+    Extension(eviction_lock): Extension<EvictionLock>,
     packet: Bytes,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
+    // Only admitted packets wait, so admission control bounds the number of guards.
+    let _guard = eviction_lock.acquire_guard();
     let packet_hash = hash_packet(&packet);
     let response = member.send_request(Request::Submit { epoch, packet, packet_hash }).await;
     Ok(encode_response(&response))

@@ -27,7 +27,7 @@ use tower::ServiceExt;
 use crate::https::handshake::PublicAcceptor;
 use crate::https::response_budget::ResponseBudget;
 use crate::monitoring::metrics::Metrics;
-use crate::net::listener::accept_connections;
+use crate::net::listener::{EvictionLock, accept_connections};
 
 /// The limits of the HTTPS server.
 #[derive(Clone, Copy, Debug)]
@@ -91,8 +91,9 @@ impl Server {
         let server = Arc::new(self);
         let max_connection_count = server.limits.max_connection_count;
         let budget = Arc::new(ResponseBudget::new(server.limits.max_unsent_bytes));
-        let serve =
-            |stream, address| server.clone().serve_connection(stream, address, budget.clone());
+        let serve = |stream, address, lock| {
+            server.clone().serve_connection(stream, address, lock, budget.clone())
+        };
         accept_connections(listener, max_connection_count, serve).await;
     }
 
@@ -100,6 +101,7 @@ impl Server {
         self: Arc<Self>,
         stream: TcpStream,
         address: SocketAddr,
+        eviction_lock: EvictionLock,
         budget: Arc<ResponseBudget>,
     ) {
         let Ok(Some(stream)) =
@@ -113,6 +115,7 @@ impl Server {
         let service = service_fn(|mut request: Request<Incoming>| {
             requests.send_replace(());
             request.extensions_mut().insert(ConnectInfo(address));
+            request.extensions_mut().insert(eviction_lock.clone());
             let handler = handlers.subscribe();
             let response = self.clone().serve_request(request, budget.clone(), eviction.clone());
             response.inspect(move |_| drop(handler))

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::task::JoinSet;
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinSet};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG_LENGTH: u32 = 65_535;
@@ -21,40 +22,56 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG_LENGTH)
 }
 
-/// Runs `serve` for each connection. At `max_connection_count` it
-/// closes the oldest connection, so that idle clients cannot lock out new ones.
+/// Exempts one connection from eviction at the cap.
+#[derive(Clone, Default)]
+pub struct EvictionLock(watch::Sender<()>);
+
+impl EvictionLock {
+    /// The exemption lasts until every guard is dropped. A client must not control for how long.
+    pub fn acquire_guard(&self) -> impl Send + use<> {
+        self.0.subscribe()
+    }
+
+    fn is_held(&self) -> bool {
+        !self.0.is_closed()
+    }
+}
+
+/// Runs `serve` for each connection. At `max_connection_count` it closes the oldest connection whose
+/// [`EvictionLock`] is not held, so that idle clients cannot lock out new ones, or else the new one.
 pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
     max_connection_count: usize,
-    serve: impl Fn(TcpStream, SocketAddr) -> F,
+    serve: impl Fn(TcpStream, SocketAddr, EvictionLock) -> F,
 ) {
     let mut tasks = JoinSet::new();
-    let mut abort_handles = BTreeMap::new();
+    let mut connections = BTreeMap::<u64, (AbortHandle, EvictionLock)>::new();
     let mut next_index = 0u64;
     loop {
         tokio::select! {
             biased;
             Some(result) = tasks.join_next() => match result {
-                Ok(index) => drop(abort_handles.remove(&index)),
+                Ok(index) => drop(connections.remove(&index)),
                 Err(error) if error.is_panic() => {
-                    abort_handles.retain(|_, task: &mut tokio::task::AbortHandle| task.id() != error.id());
+                    connections.retain(|_, (task, _)| task.id() != error.id());
                 }
                 Err(_) => {}
             },
             result = listener.accept() => match result {
                 Ok((stream, address)) => {
-                    if abort_handles.len() >= max_connection_count
-                        && let Some((_, oldest)) = abort_handles.pop_first()
-                    {
+                    if connections.len() >= max_connection_count {
+                        let mut evictable = connections.extract_if(.., |_, (_, lock)| !lock.is_held());
+                        let Some((_, (oldest, _))) = evictable.next() else { continue };
                         oldest.abort();
                     }
+                    let (index, lock) = (next_index, EvictionLock::default());
                     // Boxing keeps the large future from being copied into the task.
-                    let (index, connection) = (next_index, Box::pin(serve(stream, address)));
+                    let connection = Box::pin(serve(stream, address, lock.clone()));
                     let task = tasks.spawn(async move {
                         connection.await;
                         index
                     });
-                    abort_handles.insert(index, task);
+                    connections.insert(index, (task, lock));
                     next_index += 1;
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}

@@ -1,18 +1,55 @@
-//! Health checks during the TLS handshake.
+//! An overloaded gateway, and health checks during the TLS handshake.
 
 use std::sync::Arc;
 
 use qmix_client::connection::Connection;
 use qmix_client::source::{RefusalError, Source};
 use qmix_client::tls::{HTTP_PROTOCOL, build_client_config, get_server_name};
-use qmix_protocol::CascadeId;
-use qmix_protocol::api::{Health, MemberStatus, Refusal, RefusalReason};
+use qmix_protocol::api::{Health, MemberStatus, Refusal, RefusalReason, Response, SubmitResponse};
 use qmix_protocol::directory::RelayDescriptor;
+use qmix_protocol::{Action, CascadeId, Input};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsConnector;
 
 use super::fixture::{GROUP_SIZE, Network, wait_until};
+use super::server::serve_router;
+use crate::https::server::ServerLimits;
+
+const PACKETS_PATH: &str = "/v1/cascades/0/epochs/0/packets";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connection_that_awaits_a_receipt_is_not_evicted() {
+    let network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    let limits = ServerLimits { max_connection_count: 2, ..ServerLimits::new(1024) };
+    let gateway = serve_router(crate::build_router(&relay.get_handle()), limits);
+    let list_request_ids = || {
+        let inputs = probe.inputs.lock();
+        Vec::from_iter(inputs.iter().filter_map(|input| match input {
+            Input::Request { id, .. } => Some(*id),
+            _ => None,
+        }))
+    };
+    let (mut posts, mut idle_connections) = (Vec::new(), Vec::new());
+    for post_count in 1..=2 {
+        for _ in 0..3 {
+            idle_connections.push(Connection::open(&gateway, None).await.unwrap());
+        }
+        let mut connection = Connection::open(&gateway, None).await.unwrap();
+        posts.push(tokio::spawn(async move { connection.post_borsh(PACKETS_PATH, &0, 100).await }));
+        wait_until("the request", || list_request_ids().len() == post_count).await;
+    }
+    assert!(Connection::open(&gateway, None).await.is_err(), "the cap was exceeded");
+
+    let response = Response::Submit(SubmitResponse::EpochClosed);
+    let build_action = |id| Action::Respond { id, response: response.clone() };
+    probe.queue_poll(list_request_ids().into_iter().map(build_action));
+    for post in posts {
+        assert!(matches!(post.await.unwrap(), Ok(SubmitResponse::EpochClosed)));
+    }
+    Connection::open(&gateway, None).await.unwrap();
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_an_overload_refuses_health_checks_without_a_response() {

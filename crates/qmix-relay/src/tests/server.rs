@@ -25,7 +25,7 @@ fn start_server(limits: ServerLimits) -> RelayDescriptor {
     serve_router(Router::new().route("/", post(async |body: Bytes| body)), limits)
 }
 
-fn serve_router(router: Router, limits: ServerLimits) -> RelayDescriptor {
+pub(super) fn serve_router(router: Router, limits: ServerLimits) -> RelayDescriptor {
     let identity = IdentitySecret::generate(&mut rand::rng());
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
