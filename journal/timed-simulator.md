@@ -1,0 +1,40 @@
+# Predicting latency in the simulator
+
+## Problem
+
+Computing and bandwidth were free in the simulator, so it passed attacks that took over 30 s between machines. Trying
+21 pairs with every attack on real machines would take days.
+
+## Choices
+
+- **Scaled packets, real cryptography.** A cheap cipher would need a switch in the product. One packet for 50 keeps
+  batch sizes, cover and slices exact. `silent` at 3,000 tips/s gave 13.9 s at a scale of 50 and 13.7 s at 175.
+- **Fluid links and cores in ticks of 2 ms**, not one event per transfer: a scaled shard is a whole fragment, so it must
+  be preemptible by an older batch.
+- **The lab's own checker and report.** Each simulated tip becomes `scale` history events, so scenario files and their
+  expectations apply unchanged.
+
+## What went wrong
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Half of the CPU time, at any scale | The Reed-Solomon library evaluates 65,536 points per decoding | Relays cache the 35 erasure locators |
+| Slow links never delivered | A scaled shard outlasted the 2 s retry and started anew | A repeated shard resumes |
+| `flood`, then honesty: 42 s | Its useless shards were not scaled, so its queue held minutes of data | They shrink with `min_batch_size` |
+| `silent`: 31 s from submission | The model source waited 4 s at each silent gateway | It uses the client's hedging budget |
+| `kill` at 3,000 tips/s over TCP: 15 s predicted, 32 s measured, with equal egress and batch sizes | A path carries 500 Mbit/s in a long transfer, but far less in bursts of 3 to 6 MB | Fitted rate |
+
+For `silent` at 5,000 tips/s over QUIC the measured median was 24.0 s. Path rates of 500, 250, 200 and 170 Mbit/s
+predicted 12.3, 15.3, 18.6 and 22.1 s. At 100 tips/s no fit was needed: `tamper-then-stall.toml` measured 18.3 s, and
+18.1 s was predicted.
+
+## What the search and the seeds found
+
+- Single attacks reach 23.5 s when quiet. Hill climbing reached 25.2 s by cutting off both leaders of an epoch's last
+  batch. Replacing that fault with `stall`, which the search had not tried, gave 26.8 s, and searching on from there 27.1 s.
+- Two searches stopped the entry for good: two members dropped their cover block during an attack, and two others
+  crashed after it. The wrapper had not reported the loss, so four members were faulty. It now signals a reconnection.
+- In 2 of 100,000 seeds a corrupted `Done` from an outsider listed it as a receiver, and a stuck batch then sent it step
+  headers.
+- In 2 more, one abstaining member requested a batch of cover at every interval, faster than a later group agreed, so the
+  backlog did not drain in time.
