@@ -142,6 +142,7 @@ impl Source {
     ) -> Result<Saved, SendError> {
         submission.check_sendable(&self.network.get_view())?;
         let mut route = Route::without_gateway();
+        let mut first_start_time = None;
         loop {
             if let Some(packet) = &submission.packet {
                 match self.settle_packet(packet, route, progress).await {
@@ -167,6 +168,8 @@ impl Source {
             submission.packet = None;
             let packet;
             (packet, route) = result?;
+            // A replacement gets no new hedge budget, or silent gateways could use it up twice.
+            route.start_time = *first_start_time.get_or_insert(route.start_time);
             if let Some(entry) = entry {
                 seal_submission(&self.network.get_view(), submission, entry)?;
             }
