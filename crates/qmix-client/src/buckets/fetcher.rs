@@ -35,9 +35,9 @@ pub(super) enum ReadOutcome {
 
 /// How the first member of a read is chosen.
 pub(super) enum Route {
-    /// The member that answered the previous long poll.
+    /// The member that answered the previous long poll, or the nearest one after a full page.
     LongPoll,
-    /// The next responsive member, for requests that run in parallel.
+    /// The member with the lowest expected latency, for requests that run in parallel.
     Striped,
     /// The result of [`Fetcher::prefetch_page`].
     Prefetched(Request),
@@ -123,6 +123,8 @@ impl Fetcher {
                         Answer::Pages(pages) => {
                             if is_short(&pages, last_due_batch) {
                                 self.requests.record_failure(member);
+                            } else if pages.last().is_some_and(|page| page.page_count() > 1) {
+                                self.requests.prefer_nearest_member();
                             } else if is_long_poll {
                                 self.requests.prefer_member(member);
                             }

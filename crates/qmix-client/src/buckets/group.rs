@@ -1,6 +1,7 @@
 //! The connections to one exit group, and its latest certified batch.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::TryFutureExt;
@@ -14,6 +15,9 @@ use tokio::time::Instant;
 use super::connection::MultiplexedConnection;
 use crate::connection::{ConnectionError, decode_body};
 
+/// Assumed for a member that has not answered yet.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_secs(3);
+
 /// One attempt to connect, whose result all concurrent requests share.
 type SharedConnection = Arc<OnceCell<Result<MultiplexedConnection, Arc<ConnectionError>>>>;
 
@@ -23,6 +27,7 @@ struct Endpoint {
     connection: SharedConnection,
     /// The last certificate request got no answer.
     has_failed: bool,
+    round_trip: Duration,
 }
 
 /// One cascade's exit group, shared by all readers in a process.
@@ -47,6 +52,7 @@ impl ExitGroup {
                 relay: relay.clone(),
                 connection: Arc::default(),
                 has_failed: false,
+                round_trip: INITIAL_ROUND_TRIP,
             })
         };
         let endpoints = relays.iter().map(build_endpoint).collect();
@@ -82,6 +88,16 @@ impl ExitGroup {
 
     pub(super) fn record_reachability(&self, member: MemberIndex, has_answered: bool) {
         self.lock_endpoint(member).has_failed = !has_answered;
+    }
+
+    /// The estimate rises slowly, because `sample` may include a handshake or a queue of pages.
+    pub(super) fn record_round_trip(&self, member: MemberIndex, sample: Duration) {
+        let estimate = &mut self.lock_endpoint(member).round_trip;
+        *estimate = sample.min((*estimate * 7 + sample) / 8);
+    }
+
+    pub(super) fn get_round_trip(&self, member: MemberIndex) -> Duration {
+        self.lock_endpoint(member).round_trip
     }
 
     /// Returns a time at which `batch` was known to be certified.

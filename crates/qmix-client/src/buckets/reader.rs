@@ -2,7 +2,7 @@
 //!
 //! The first page of a batch tells how many more there are. Those are fetched in parallel from all
 //! members, while the request for the next first page is under way. A reader that is current also
-//! requests twice as many pages of the next batch in advance, which saves a round trip.
+//! requests the pages of the next batch in advance, which saves a round trip.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -30,6 +30,8 @@ const PAGE_OVERHEAD_BYTES: usize = 2048;
 const PAGE_BYTES: usize = PAGE_ENTRY_COUNT * BUCKET_ENTRY_BYTES;
 /// A chunk takes no further page once its entries have this size.
 const CHUNK_BYTES: usize = 8 << 20;
+/// The next batch may be this many times as large as the last one, and need no further round trip.
+const PREFETCH_FACTOR: usize = 4;
 const INITIAL_CONCURRENCY: usize = 48;
 const CONCURRENCY_RANGE: RangeInclusive<usize> = 2..=160;
 /// Without 2f+1 answers in this time, a reader downloads the batches that predate its mailbox.
@@ -195,7 +197,7 @@ impl Scheduler {
 
     /// `first_pages` belong to consecutive batches.
     async fn schedule_batches(&mut self, first_pages: Vec<VerifiedPage>) {
-        let mut page_count = 1;
+        let mut batch_bytes = 0;
         for page in first_pages {
             let statement = &page.page().certificate.statement;
             let batch = statement.position.number;
@@ -204,7 +206,8 @@ impl Scheduler {
                 drop(self.reserve_slot(0).await.send(BucketEvent::BeforeOpening(batch)));
                 continue;
             }
-            page_count = page.page_count();
+            let page_count = page.page_count();
+            batch_bytes = page_count as usize * page.page().entries.len();
             let slot = self.reserve_slot(page.page().entries.len()).await;
             drop(slot.send(BucketEvent::Page(page.into())));
             for page_index in 1..page_count {
@@ -224,7 +227,8 @@ impl Scheduler {
                 self.concurrency.get_limit().min(self.buffer.available_permits() / PAGE_BYTES);
             let prefetch =
                 |index| ((next_batch, index), self.fetcher.prefetch_page(next_batch, index));
-            self.prefetched = (1..2 * page_count - 1).take(limit).map(prefetch).collect();
+            let page_count = (PREFETCH_FACTOR * batch_bytes).div_ceil(PAGE_BYTES) as u32;
+            self.prefetched = (1..page_count).take(limit).map(prefetch).collect();
         }
     }
 

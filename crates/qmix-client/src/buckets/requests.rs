@@ -1,6 +1,5 @@
 //! One reader's requests to single members, and its choice of those members.
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -16,6 +15,10 @@ use super::latencies::Latencies;
 
 /// Minimum time between two requests to one member for the same data.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The full pages that fit in a TCP window of 4 MiB.
+const PAGES_PER_ROUND_TRIP: u32 = 8;
+/// The time to send such a window, which also a member without any delay needs.
+const WINDOW_TRANSMISSION_TIME: Duration = Duration::from_millis(100);
 
 /// Dropping it does not cancel the request, whose reply still measures the member's latency.
 pub(super) struct Request {
@@ -30,9 +33,9 @@ pub(super) struct Requests {
     group: Arc<ExitGroup>,
     latencies: Arc<Mutex<Latencies>>,
     /// The first member gets the long poll for pages, and the next f those for the certificate.
-    poll_order: Mutex<VecDeque<MemberIndex>>,
-    /// The member whose last parallel request is the oldest is at the front.
-    stripe_order: Mutex<VecDeque<MemberIndex>>,
+    poll_order: Mutex<Vec<MemberIndex>>,
+    /// Each unanswered page request holds a clone of its member's token.
+    request_tokens: Vec<Arc<()>>,
     /// The members with an unanswered certificate poll.
     polled_members: watch::Sender<MemberSet>,
     tasks: Mutex<JoinSet<()>>,
@@ -49,9 +52,9 @@ impl Requests {
         order.shuffle(&mut rand::rng());
         Self {
             latencies: Arc::new(Latencies::new(members, group.committee.fault_count()).into()),
+            request_tokens: group.committee.members().iter().map(|_| Arc::new(())).collect(),
             group,
-            poll_order: Mutex::new(order.clone().into()),
-            stripe_order: Mutex::new(order.into()),
+            poll_order: Mutex::new(order),
             polled_members: watch::Sender::default(),
             tasks: Mutex::default(),
         }
@@ -65,19 +68,35 @@ impl Requests {
         lock(&self.latencies).record_failure(member);
     }
 
-    /// Makes `member`, which answered first, the first choice for the next long poll.
+    /// Makes `member` the first choice for the next long poll.
     pub fn prefer_member(&self, member: MemberIndex) {
-        lock(&self.poll_order).make_contiguous().sort_by_key(|&other| other != member);
+        lock(&self.poll_order).sort_by_key(|&other| other != member);
     }
 
-    /// Returns every member, responsive ones first. With `is_striped`, each call starts with another.
+    /// Returns every member, responsive ones first. With `is_striped`, those are ordered by how soon
+    /// they would deliver one more page.
     pub fn list_members(&self, is_striped: bool) -> Vec<MemberIndex> {
         let responsive = lock(&self.latencies).list_responsive_members();
-        let mut order = lock(if is_striped { &self.stripe_order } else { &self.poll_order });
-        order.make_contiguous().sort_by_key(|&member| !responsive.contains(member));
-        let members = order.iter().copied().collect();
-        order.rotate_left(usize::from(is_striped));
+        let mut order = lock(&self.poll_order);
+        order.sort_by_key(|&member| !responsive.contains(member));
+        let mut members = order.clone();
+        if is_striped {
+            members.sort_by_cached_key(|&member| {
+                (!responsive.contains(member), self.estimate_page_latency(member))
+            });
+        }
         members
+    }
+
+    /// Makes the member with the shortest round trip the first choice for the next long poll.
+    pub fn prefer_nearest_member(&self) {
+        lock(&self.poll_order).sort_by_cached_key(|&member| self.group.get_round_trip(member));
+    }
+
+    fn estimate_page_latency(&self, member: MemberIndex) -> Duration {
+        let request_count = Arc::strong_count(&self.request_tokens[member.index()]) as u32 - 1;
+        let window_time = self.group.get_round_trip(member) + WINDOW_TRANSMISSION_TIME;
+        window_time + window_time * request_count / PAGES_PER_ROUND_TRIP
     }
 
     /// Sends `query` to `member` at `start_time`.
@@ -90,6 +109,7 @@ impl Requests {
     ) -> Request {
         let (group, latencies) = (self.group.clone(), self.latencies.clone());
         let (sender, reply) = oneshot::channel();
+        let token = self.request_tokens[member.index()].clone();
         self.spawn_task(async move {
             if start_time > Instant::now() {
                 sleep_until(start_time).await;
@@ -112,6 +132,7 @@ impl Requests {
             if reply.is_none() {
                 lock(&latencies).record_failure(member);
             }
+            drop(token);
             drop(sender.send(reply));
         });
         Request { member, start_time: start_time.max(Instant::now()), reply }

@@ -49,6 +49,12 @@ impl ExitNetwork {
         Self::start(directory, proxy, JoinSet::new())
     }
 
+    /// Returns a network with connections of its own, as another computer would have. It gets new
+    /// directories for as long as `self` exists. Must be called in a Tokio runtime.
+    pub fn open_separate_connections(&self) -> Self {
+        Self::new(self.directory.clone(), self.proxy.clone())
+    }
+
     fn start(
         directory: watch::Receiver<Arc<Directory>>,
         proxy: Option<String>,

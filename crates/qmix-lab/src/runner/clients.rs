@@ -19,6 +19,9 @@ use super::usage::measure_process;
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Newsrooms keep fetching for this long after the last tip, which would reveal a late repeat.
 const LINGER_DURATION: Duration = Duration::from_secs(3);
+/// This many followers of a machine, which have its busiest buckets, get connections of their own, as
+/// real newsrooms have. The others share one set, and with it one TCP window for each member.
+const SEPARATE_FOLLOWER_COUNT: usize = 32;
 
 /// Records what the clients have observed, even if the run is cancelled.
 struct FlushGuard {
@@ -95,7 +98,9 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Jo
     let open_inbox = |&mailbox: &u32| Ok((mailbox, Inbox::open_in_memory()?));
     let inboxes: Vec<_> = local_mailboxes.par_iter().map(open_inbox).collect::<Result<_>>()?;
     let mut tasks = JoinSet::new();
-    for shared_inboxes in inboxes.chunks(placement.mailboxes_per_follower as usize) {
+    for (index, shared_inboxes) in
+        inboxes.chunks(placement.mailboxes_per_follower as usize).enumerate()
+    {
         let (offline, online): (Vec<_>, Vec<_>) = (shared_inboxes.iter().cloned())
             .partition(|(mailbox, _)| scenario.traffic.is_mailbox_offline(*mailbox));
         for (inboxes, start_seconds) in
@@ -105,7 +110,10 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Jo
             let (outcomes, network) = (outcomes.clone(), network.clone());
             tasks.spawn(async move {
                 outcomes.agent.clock.sleep_until(start_seconds).await;
-                let result = follow_mailboxes(&outcomes, &network, inboxes).await;
+                let separate_network =
+                    (index < SEPARATE_FOLLOWER_COUNT).then(|| network.open_separate_connections());
+                let network = separate_network.as_ref().unwrap_or(&network);
+                let result = follow_mailboxes(&outcomes, network, inboxes).await;
                 if let Err(error) = result.context(format!("newsroom {first_mailbox} failed")) {
                     outcomes.agent.recorder.record_failure(&error);
                 }

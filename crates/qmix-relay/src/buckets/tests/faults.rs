@@ -2,8 +2,11 @@
 
 use std::sync::atomic::Ordering;
 
+use qmix_client::buckets::BucketReader;
 use qmix_client::newsroom::{Follower, NewsroomError};
 use qmix_crypto::TipId;
+use qmix_protocol::BatchNumber;
+use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::PAGE_ENTRY_COUNT;
 
 use super::harness::{ALL_MEMBERS, Behavior, Group, get_key, wait_until};
@@ -14,7 +17,7 @@ async fn check_delivery(behavior: Behavior) {
     group.set_behavior(1, behavior);
     group.set_behavior(4, behavior);
     let mut newsrooms: Vec<_> = (0..8).map(|mailbox| group.start_newsroom(mailbox)).collect();
-    // Bucket 1 has eight pages, which are requested from all members, and bucket 2 is empty.
+    // Bucket 1 has eight pages, and bucket 2 is empty.
     for _ in 0..2 {
         group.add_batch(&[(0, 3), (1, 1), (2, 7 * PAGE_ENTRY_COUNT), (3, 5), (7, 2)]);
         group.add_batch(&[(4, 1), (5, 1)]);
@@ -25,6 +28,13 @@ async fn check_delivery(behavior: Behavior) {
     for newsroom in &newsrooms {
         assert_eq!(newsroom.inbox.list_notices().unwrap(), []);
     }
+    drop(newsrooms);
+    group.add_batch(&[(2, 8 * PAGE_ENTRY_COUNT)]);
+    // Without round-trip times, a reader requests the pages of bucket 1 from all members.
+    let (client, bucket) = (group.connect_client(), BucketIndex(1));
+    let mut reader = BucketReader::start_for_mailbox(client, bucket, 1, BatchNumber(5), 128 << 20);
+    let chunk = group.read_to_end(&mut reader).await;
+    assert_eq!((chunk.pages.len(), chunk.gaps), (8, vec![]));
     assert!(group.members[1].read_count.load(Ordering::Relaxed) > 0);
 }
 
@@ -52,14 +62,14 @@ async fn stalled_member_is_not_asked_again() {
     // A store that refills would send reads too, so all members answer from one store.
     let mut group = Group::start_shared(2);
     group.set_behavior(2, Behavior::Stall);
-    let mut newsroom = group.start_newsroom(0);
+    let mut reader = group.start_reader(group.connect_client(), 1);
     group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
-    group.expect_tips(&mut newsroom).await;
+    assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8);
     let read_count = group.members[2].read_count.load(Ordering::Relaxed);
     assert!(read_count > 0);
     for _ in 0..3 {
         group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
-        group.expect_tips(&mut newsroom).await;
+        assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8);
     }
     assert_eq!(group.members[2].read_count.load(Ordering::Relaxed), read_count);
 }

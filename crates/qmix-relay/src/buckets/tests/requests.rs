@@ -1,7 +1,7 @@
 //! Which requests a reader sends, and when.
 
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use qmix_protocol::BatchNumber;
 use qmix_protocol::mailbox::PAGE_ENTRY_COUNT;
@@ -33,9 +33,27 @@ async fn pages_of_the_next_batch_are_requested_before_it_exists() {
     let mut reader = group.start_reader(group.connect_client(), 1);
     group.add_batch(&[(0, 5 * PAGE_ENTRY_COUNT)]);
     assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 5);
-    wait_for_reads(&group, 10).await;
+    wait_for_reads(&group, 5 + 4 * 5).await;
     for page_count in [2, 4] {
         group.add_batch(&[(0, page_count * PAGE_ENTRY_COUNT)]);
         assert_eq!(group.read_to_end(&mut reader).await.pages.len(), page_count);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_are_not_requested_from_distant_members() {
+    let mut group = Group::start_shared(1);
+    let distant_members = [0, 3];
+    for member in distant_members {
+        group.set_behavior(member, Behavior::Delay(Duration::from_secs(3)));
+    }
+    group.add_batch(&[(0, 15 * PAGE_ENTRY_COUNT)]);
+    let client = group.connect_client();
+    for _ in 0..3 {
+        client.refresh_latest_batch().await;
+    }
+    assert_eq!(group.read_to_end(&mut group.start_reader(client, 1)).await.pages.len(), 15);
+    let counts =
+        distant_members.map(|member| group.members[member].read_count.load(Ordering::Relaxed));
+    assert!(counts.iter().all(|&count| count <= 1), "{counts:?}; expected at most the first page");
 }
