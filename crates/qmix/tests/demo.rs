@@ -2,7 +2,8 @@
 
 mod support;
 
-use std::net::TcpStream;
+use std::fs::File;
+use std::net::{TcpStream, UdpSocket};
 use std::path::Path;
 
 use qmix::devnet::RelayFile;
@@ -28,9 +29,15 @@ fn demo_delivers_every_tip_and_cleans_up() {
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
 
-fn is_relay_listening(root: &Path) -> bool {
-    let config = RelayFile::load(&root.join("relays/relay-0-0-0/relay.toml")).unwrap().config;
-    TcpStream::connect(config.public_listen_address).is_ok()
+/// A killed process releases its ports and its data directory one after the other.
+fn is_any_relay_running(root: &Path) -> bool {
+    (0..7).any(|member| {
+        let path = root.join(format!("relays/relay-0-0-{member}/relay.toml"));
+        let config = RelayFile::load(&path).unwrap().config;
+        TcpStream::connect(config.public_listen_address).is_ok()
+            || UdpSocket::bind(config.peer_listen_address).is_err()
+            || File::open(config.data_directory.join("lock")).unwrap().try_lock().is_err()
+    })
 }
 
 #[test]
@@ -55,7 +62,7 @@ fn devnet_resumes_with_a_saved_tip_after_sigkill() {
 
     devnet.0.kill().unwrap();
     devnet.0.wait().unwrap();
-    wait_until(|| !is_relay_listening(&directory.path().join("net")));
+    wait_until(|| !is_any_relay_running(&directory.path().join("net")));
     assert_refused("devnet up --dir net --groups 2", "was created with `--cascades 1 --groups 1");
 
     let (devnet, _) = Process::start_until_ready(&mut build_command("devnet up --dir net"));
@@ -66,5 +73,5 @@ fn devnet_resumes_with_a_saved_tip_after_sigkill() {
     let tips = parse_json_lines(&fetch.output().unwrap());
     assert_eq!(tips.iter().map(|tip| &tip["body_base64"]).collect::<Vec<_>>(), ["dGlw"]);
     drop(devnet);
-    assert!(!is_relay_listening(&directory.path().join("net")));
+    assert!(!is_any_relay_running(&directory.path().join("net")));
 }
