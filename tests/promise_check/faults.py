@@ -27,7 +27,8 @@ class FaultSchedule:
 
     def wait_for_recovery(self) -> None:
         if not wait_until(self.is_recovered, RECOVERY_TIMEOUT_SECONDS):
-            raise TimeoutError(f"a member is unhealthy after {RECOVERY_TIMEOUT_SECONDS} s")
+            kinds = sorted(self.network.list_problem_kinds(self.honest_relays))
+            raise TimeoutError(f"qmix status reports {kinds} after {RECOVERY_TIMEOUT_SECONDS} s")
         self.print_step("every honest member is healthy")
 
     def run_tolerated_faults(self) -> None:
