@@ -65,7 +65,7 @@ impl RelayConfig {
         Ok(write_public_file(path, toml::to_string(self)?.as_bytes())?)
     }
 
-    pub(crate) fn get_thread_count(&self) -> usize {
+    pub fn get_thread_count(&self) -> usize {
         let thread_count = self.thread_count.or(std::thread::available_parallelism().ok());
         thread_count.map_or(1, NonZeroUsize::get)
     }

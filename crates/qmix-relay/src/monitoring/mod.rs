@@ -13,6 +13,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use parking_lot::Mutex;
+use qmix_client::source::get_unix_minute;
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::{BatchNumber, CascadeId};
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub struct RelayStatus {
     #[serde(default = "get_unreported_protocol")]
     pub peer_protocol: String,
     pub directory_version: u64,
+    /// The relay's clock.
+    pub unix_minute: Option<u32>,
     pub disk: DiskStatus,
     /// One for each cascade that the relay serves.
     pub members: Vec<MemberDetails>,
@@ -49,6 +52,12 @@ fn get_unreported_protocol() -> String {
 }
 
 impl RelayStatus {
+    /// Returns whether the relay runs the release of this program.
+    pub fn has_own_release(&self) -> bool {
+        self.software_version == env!("CARGO_PKG_VERSION")
+            && self.peer_protocol.as_bytes() == PEER_PROTOCOL
+    }
+
     pub fn get_buckets(&self, cascade: CascadeId) -> Option<&BucketStatus> {
         let member = self.members.iter().find(|member| member.status.cascade == cascade);
         member.and_then(|member| member.buckets.as_ref()).or(self.removed_cascades.get(&cascade))
@@ -82,6 +91,7 @@ impl RelayHandle {
             software_version: env!("CARGO_PKG_VERSION").into(),
             peer_protocol: String::from_utf8_lossy(PEER_PROTOCOL).into(),
             directory_version: self.get_directory().version,
+            unix_minute: Some(get_unix_minute()),
             disk: self.services.disk.get_status(),
             members: members.collect(),
             removed_cascades: self.services.custody.get_statuses(),

@@ -14,21 +14,26 @@ use socket2::SockRef;
 pub const MAX_PAYLOAD_BYTES: u16 = 65_507;
 /// The kernel drops what arrives beyond the buffer while the relay's threads wait for a core. It
 /// lowers the size to `net.core.rmem_max` or `net.core.wmem_max`.
-const BUFFER_BYTES: usize = 32 << 20;
-const MIN_BUFFER_BYTES: usize = 4 << 20;
+pub const UDP_BUFFER_BYTES: usize = 32 << 20;
+pub const MIN_UDP_BUFFER_BYTES: usize = 4 << 20;
+
+/// Returns the size of the smaller buffer.
+pub fn enlarge_udp_buffers(socket: &std::net::UdpSocket) -> io::Result<usize> {
+    let options = SockRef::from(socket);
+    options.set_send_buffer_size(UDP_BUFFER_BYTES)?;
+    options.set_recv_buffer_size(UDP_BUFFER_BYTES)?;
+    Ok(options.recv_buffer_size()?.min(options.send_buffer_size()?))
+}
 
 pub fn bind_socket(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
     let socket = std::net::UdpSocket::bind(address)?;
-    let options = SockRef::from(&socket);
-    options.set_send_buffer_size(BUFFER_BYTES)?;
-    options.set_recv_buffer_size(BUFFER_BYTES)?;
-    let buffer_bytes = options.recv_buffer_size()?;
-    if buffer_bytes < MIN_BUFFER_BYTES {
+    let buffer_bytes = enlarge_udp_buffers(&socket)?;
+    if buffer_bytes < MIN_UDP_BUFFER_BYTES {
         static WARNING: Once = Once::new();
         WARNING.call_once(|| {
             tracing::warn!(
-                "a UDP receive buffer has only {buffer_bytes} bytes, so links will be slower; set \
-                 net.core.rmem_max and net.core.wmem_max to {BUFFER_BYTES}"
+                "a UDP buffer has only {buffer_bytes} bytes, so links will be slower; set \
+                 net.core.rmem_max and net.core.wmem_max to {UDP_BUFFER_BYTES}"
             );
         });
     }

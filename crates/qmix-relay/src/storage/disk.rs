@@ -19,7 +19,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A write error is reported for this long after its last occurrence.
 const ERROR_LIFETIME: Duration = Duration::from_secs(2);
 /// Free space below this is low. It holds the largest backlog that admission control allows.
-const LOW_FREE_BYTES: u64 = 2 << 30;
+pub const LOW_FREE_BYTES: u64 = 2 << 30;
 const HISTORY_INTERVAL: Duration = Duration::from_secs(60);
 /// The consumption rate is averaged over this many intervals.
 const HISTORY_LENGTH: usize = 60;

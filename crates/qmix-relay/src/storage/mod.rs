@@ -15,7 +15,7 @@ use qmix_client::files::{self, sync_directory};
 use qmix_protocol::driver::{DiskState, Secrets};
 
 pub use blobs::BlobStore;
-pub use disk::{Disk, DiskStatus};
+pub use disk::{Disk, DiskStatus, LOW_FREE_BYTES};
 pub use record_log::{RecordChange, RecordLog};
 pub use secrets::SecretsFile;
 pub use volume::{LocalVolume, Volume};

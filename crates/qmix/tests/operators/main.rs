@@ -11,6 +11,7 @@ mod network;
 mod newsroom;
 mod newsroom_list;
 mod output_streams;
+mod relay_check;
 mod relay_setup;
 mod removal;
 mod source;

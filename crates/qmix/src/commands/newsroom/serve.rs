@@ -29,6 +29,7 @@ use crate::exit::{ExitStatus, WithExitStatus};
 use crate::web::{ApiResult, Page, PageArguments, PageServer};
 
 const RESTART_DELAY: Duration = Duration::from_secs(5);
+const RELEASE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const PAGE: Page = Page {
     html: include_str!("page/index.html"),
     script: include_str!("page/page.js"),
@@ -60,6 +61,7 @@ pub struct PageState {
     /// The running follower, or the error that stopped the last one.
     monitor: watch::Sender<Result<RingMonitor, String>>,
     outages: watch::Sender<Outages>,
+    release_mismatches: watch::Sender<Vec<String>>,
     /// Describes the damaged tips that the last export omitted.
     pub export_warning: watch::Sender<Option<String>>,
 }
@@ -75,6 +77,7 @@ impl Arguments {
             session: hex::encode(rand::random::<[u8; 16]>()),
             monitor: watch::Sender::new(Ok(download.follower.get_monitor())),
             outages: Default::default(),
+            release_mismatches: Default::default(),
             export_warning: Default::default(),
         });
         // Any search for a text fills the cache that makes the user's first one fast.
@@ -93,6 +96,7 @@ impl Arguments {
             biased;
             () = wait_for_shutdown() => Ok(()),
             result = server.serve(PAGE, api) => result,
+            never = state.watch_releases() => match never {},
             never = state.keep_following(download) => match never {},
             never = state.mailbox.network.watch_outages(&state.outages) => match never {},
         }
@@ -178,6 +182,24 @@ impl PageState {
         }
     }
 
+    /// Keeps `release_mismatches` current. It asks the relays only while the download fails.
+    async fn watch_releases(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(RELEASE_CHECK_INTERVAL).await;
+            let (monitor, directory) =
+                (self.monitor.borrow().clone(), self.mailbox.network.get_directory());
+            let mut reasons = Vec::new();
+            if monitor.is_ok_and(|monitor| !monitor.get_progress().is_reachable()) {
+                for cascade in &directory.cascades {
+                    reasons.extend(self.mailbox.describe_release_mismatch(cascade.id).await);
+                }
+            }
+            if self.release_mismatches.send_replace(reasons.clone()) != reasons {
+                reasons.iter().for_each(|reason| errln!("warning: {reason}"));
+            }
+        }
+    }
+
     pub async fn use_inbox<T: Send + 'static>(
         &self,
         operation: impl FnOnce(Inbox) -> Result<T, NewsroomError> + Send + 'static,
@@ -236,7 +258,7 @@ async fn get_status(State(state): State<Arc<PageState>>) -> ApiResult<Json<Value
         "last_sequence": last_sequence,
         "remaining_batch_count": remaining_batch_count,
         "is_reachable": is_reachable,
-        "outages": Vec::from_iter(outages),
+        "outages": Vec::from_iter(outages.chain(state.release_mismatches.borrow().clone())),
         "key_problems": Vec::from_iter(state.mailbox.list_key_problems().iter().map(describe_key_problem)),
         "notices": Vec::from_iter(notices),
         "error": monitor.err(),

@@ -13,7 +13,7 @@ use qmix_relay::config::{ArchiveConfig, DEFAULT_BANDWIDTH_MBIT};
 use qmix_relay::identity_file::{read_identity_file, write_identity_file};
 
 use super::host::Host;
-use super::storage::describe_storage;
+use super::storage::{describe_storage, find_storage_directory};
 use super::{CONFIG_FILE, DESCRIPTOR_FILE};
 use crate::authority::write_descriptor;
 use crate::outln;
@@ -37,8 +37,8 @@ pub struct Arguments {
     /// The UDP port for other relays
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     peer_port: u16,
-    /// The TCP port for sources and newsrooms
-    #[arg(long, value_name = "PORT", default_value_t = 7443)]
+    /// The TCP port for sources and newsrooms; Tor's reduced exit policy allows 8443 and 443
+    #[arg(long, value_name = "PORT", default_value_t = 8443)]
     public_port: u16,
     /// The rate at which this machine can send to other relays, and receive from them
     #[arg(long, value_name = "MBIT_PER_SECOND", default_value_t = DEFAULT_BANDWIDTH_MBIT)]
@@ -68,10 +68,7 @@ impl Arguments {
             "--peer-port and --public-port are both {}",
             self.peer_port
         );
-        let storage_advice = describe_storage(match &config.archive {
-            Some(archive) => archive.get_directory()?,
-            None => Some(&data_directory),
-        })?;
+        let storage_advice = describe_storage(find_storage_directory(&config, &data_directory)?)?;
 
         let has_identity = identity_path.exists();
         let identity = if has_identity {
@@ -102,6 +99,7 @@ impl Arguments {
         outln!("2. Send {} to the directory authority.", descriptor_path.display());
         outln!("3. Open UDP port {} and TCP port {}.", self.peer_port, self.public_port);
         outln!("4. Run: qmix relay run --config {}", config_path.display());
+        outln!("5. Run: qmix relay check --config {}", config_path.display());
         outln!("{storage_advice}");
         if has_identity {
             outln!(

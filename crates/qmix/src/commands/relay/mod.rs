@@ -1,5 +1,6 @@
 //! `qmix relay`.
 
+mod check;
 mod host;
 mod init;
 mod relocate;
@@ -23,6 +24,8 @@ pub struct Arguments {
 enum Command {
     /// Create a relay's identity key, configuration and public descriptor
     Init(init::Arguments),
+    /// Test this machine's CPU, disk, limits, clock and ports against its cascade's needs
+    Check(check::Arguments),
     /// Change a relay's host or ports, and keep its identity and all other settings
     Move(relocate::Arguments),
     /// Run a relay until SIGINT or SIGTERM
@@ -38,6 +41,7 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         match self.command {
             Command::Init(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
+            Command::Check(arguments) => super::run_async(arguments.run()),
             Command::Move(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
             Command::Run { config } => {
                 let file = RelayFile::load(&config).with_exit_status(ExitStatus::BadInput)?;

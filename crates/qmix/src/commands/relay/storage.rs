@@ -1,33 +1,47 @@
 //! The storage that an exit relay needs while newsrooms are absent.
 
-use std::path::Path;
+use std::path::{self, Path};
 
 use anyhow::{Context, Result};
+use qmix_relay::RelayConfig;
 use qmix_relay::storage::{LocalVolume, Volume};
 
 use crate::commands::status::format_bytes;
 
 const ABSENCE_DAYS: u64 = 30;
-/// A quiet cascade has 17,280 batches a day, each with 2.8 MB of cover and proofs for 500 buckets.
+/// A quiet cascade has 17,280 batches a day, each with 4.0 MB of cover and proofs for 500 buckets.
 /// With 4,000 newsrooms, nearly every bucket has an absent one.
-const DAILY_BYTES: u64 = 49_000_000_000;
+const DAILY_BYTES: u64 = 69_000_000_000;
+pub const EXIT_STORAGE_BYTES: u64 = ABSENCE_DAYS * DAILY_BYTES;
 
-/// Compares the need with the free space of `directory`, which may not exist yet. `None` is S3.
+/// Returns where the tips of absent newsrooms are stored. `None` is S3.
+pub fn find_storage_directory<'a>(
+    config: &'a RelayConfig,
+    data_directory: &'a Path,
+) -> Result<Option<&'a Path>> {
+    config.archive.as_ref().map_or(Ok(Some(data_directory)), |archive| archive.get_directory())
+}
+
+/// `directory` may not exist yet.
+pub fn measure_free_bytes(directory: &Path) -> Result<u64> {
+    (path::absolute(directory)?.ancestors())
+        .find_map(|path| LocalVolume(path.into()).measure_free_bytes().ok())
+        .with_context(|| format!("cannot measure the free space of {}", directory.display()))
+}
+
+/// Compares the need with the free space of `directory`. `None` is S3.
 pub fn describe_storage(directory: Option<&Path>) -> Result<String> {
     let need = format!(
         "In an exit group, the relay needs up to {} to store {ABSENCE_DAYS} days for absent newsrooms.",
-        format_bytes(ABSENCE_DAYS * DAILY_BYTES)
+        format_bytes(EXIT_STORAGE_BYTES)
     );
     let Some(directory) = directory else { return Ok(need) };
-    let free_bytes =
-        directory.ancestors().find_map(|path| LocalVolume(path.into()).measure_free_bytes().ok());
-    let free_bytes = free_bytes
-        .with_context(|| format!("cannot measure the free space of {}", directory.display()))?;
+    let free_bytes = measure_free_bytes(directory)?;
     Ok(format!("{need}\n{} {}", directory.display(), describe_free_space(free_bytes)))
 }
 
 fn describe_free_space(free_bytes: u64) -> String {
-    match (ABSENCE_DAYS * DAILY_BYTES).saturating_sub(free_bytes) {
+    match EXIT_STORAGE_BYTES.saturating_sub(free_bytes) {
         0 => format!("has {} free.", format_bytes(free_bytes)),
         missing_bytes => format!(
             "lacks {} of that, and may be full after {:.1} days. Add space, or an [archive] in S3.",
@@ -44,9 +58,9 @@ mod tests {
     #[test]
     fn small_disk_is_told_what_it_lacks() {
         assert!(
-            describe_free_space(98_000_000_000)
-                .starts_with("lacks 1372.0 GB of that, and may be full after 2.0 days")
+            describe_free_space(138_000_000_000)
+                .starts_with("lacks 1932.0 GB of that, and may be full after 2.0 days")
         );
-        assert_eq!(describe_free_space(2_000_000_000_000), "has 2000.0 GB free.");
+        assert_eq!(describe_free_space(3_000_000_000_000), "has 3000.0 GB free.");
     }
 }

@@ -16,6 +16,7 @@ use super::report::{
     CascadeReport, GroupReport, Health, MemberReport, NetworkReport, Problem, format_bytes,
     format_duration,
 };
+use crate::authority::check_cascade_is_drained;
 
 /// A member that has retired this many batches fewer than its group is behind.
 const MAX_LAG_BATCH_COUNT: u64 = 20;
@@ -38,7 +39,8 @@ pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkRepo
         });
         let groups: Vec<_> = groups.collect();
         let health = groups.iter().map(|group| group.health).max().unwrap_or(Health::Down);
-        CascadeReport { cascade: cascade.id, state: cascade.state, health, groups }
+        let is_drained = is_drained(cascade, directory.version, answers);
+        CascadeReport { cascade: cascade.id, state: cascade.state, is_drained, health, groups }
     };
     let cascades: Vec<_> = directory.cascades.iter().map(diagnose_cascade).collect();
     let health = Health::classify(
@@ -46,6 +48,17 @@ pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkRepo
         cascades.iter().any(|cascade| cascade.health != Health::Healthy),
     );
     NetworkReport { health, directory_version: directory.version, cascades }
+}
+
+/// Returns whether `cascade` can save no further tip, and 2f+1 exit members have its last batch.
+fn is_drained(cascade: &Cascade, directory_version: u64, answers: &Answers) -> bool {
+    let Some(exit_relays) = cascade.groups.last() else { return false };
+    let statuses = exit_relays.iter().flat_map(|relay| &answers[&relay.identity.signing_key]);
+    let stores = statuses.filter_map(|status| status.get_buckets(cascade.id));
+    check_cascade_is_drained(cascade, directory_version, answers).is_ok_and(|last_batch| {
+        let complete_count = stores.filter(|store| store.latest_batch >= last_batch).count();
+        complete_count > 2 * (exit_relays.len() / 3)
+    })
 }
 
 fn find_common_protocol<'a>(cascade: &Cascade, answers: &'a Answers) -> &'a str {
@@ -236,8 +249,13 @@ impl Group<'_> {
             (MissingDealing, "lack its seed dealing", |status| status.missing_dealers),
         ];
         let evaluate = |(kind, text, get_set): (_, _, GetSet)| {
-            let accusers =
-                self.iter_details().filter(|item| get_set(&item.status).contains(member));
+            // A member with another peer protocol reaches none of the majority.
+            let peers = self.relays.iter().filter(|relay| {
+                relay.answer.is_ok_and(|status| status.peer_protocol == self.peer_protocol)
+            });
+            let accusers = peers
+                .filter_map(|relay| relay.details)
+                .filter(|item| get_set(&item.status).contains(member));
             let count = accusers.count();
             (count > self.fault_count())
                 .then(|| Problem::new(kind, format!("{count} members {text}")))

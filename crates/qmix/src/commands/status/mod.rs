@@ -24,7 +24,7 @@ use crate::{console, errln};
 pub use diagnosis::Answers;
 use diagnosis::diagnose_network;
 use report::Health;
-pub use report::format_bytes;
+pub use report::{format_bytes, format_release};
 
 const DIRECT_TIMEOUT: Duration = Duration::from_secs(4);
 const PROXY_TIMEOUT: Duration = Duration::from_secs(45);

@@ -72,7 +72,9 @@ impl ProblemKind {
             }
             Self::Lying => "Treat the relay as compromised: the authority replaces it.",
             Self::MissingDealing => "Start or restart the relay.",
-            Self::OldDirectory => "Check that the relay can load the directory from its mirror.",
+            Self::OldDirectory => {
+                "Check that the relay reaches its mirror, and that its release reads this directory."
+            }
             Self::ProtocolMismatch => "Install the same release on all relays of the cascade.",
             Self::Disk => "Free or add disk space. On an exit relay, configure an archive.",
             Self::Alarm => "Read the relay's log.",
@@ -111,6 +113,8 @@ pub struct NetworkReport {
 pub struct CascadeReport {
     pub cascade: CascadeId,
     pub state: CascadeState,
+    /// It takes no tips and has none in transit, so its relays can upgrade in any order.
+    pub is_drained: bool,
     pub health: Health,
     pub groups: Vec<GroupReport>,
 }
@@ -148,8 +152,9 @@ impl NetworkReport {
     pub fn format_text(&self, includes_healthy_members: bool) -> String {
         let (health, version) = (self.health.get_label(), self.directory_version);
         let mut lines = vec![format!("network: {health} (directory version {version})")];
-        for CascadeReport { cascade, state, health, groups } in &self.cascades {
-            let state = format!("{state:?}").to_lowercase();
+        for CascadeReport { cascade, state, is_drained, health, groups } in &self.cascades {
+            let state =
+                if *is_drained { "drained".into() } else { format!("{state:?}").to_lowercase() };
             lines.push(format!("cascade {cascade} ({state}): {}", health.get_label()));
             for group in groups {
                 lines.push(group.format_summary());
@@ -191,7 +196,7 @@ impl MemberReport {
         let Self { member, name, health, .. } = self;
         let mut line = format!("    member {member} ({name}): {}", health.get_label());
         if let (Some(version), Some(protocol)) = (&self.software_version, &self.peer_protocol) {
-            line += &format!(", qmix {} ({})", version.escape_debug(), protocol.escape_debug());
+            line += &format!(", {}", format_release(version, protocol));
         }
         if let Some(byte_count) = self.disk_free_bytes {
             line += &format!(", {} free", format_bytes(byte_count));
@@ -207,6 +212,10 @@ fn format_problems(problems: &[Problem], indent: usize) -> impl Iterator<Item = 
     problems.iter().map(move |Problem { reason, action, .. }| {
         format!("{:indent$}- {reason}\n{:indent$}  {action}", "", "")
     })
+}
+
+pub fn format_release(software_version: &str, peer_protocol: &str) -> String {
+    format!("qmix {} ({})", software_version.escape_debug(), peer_protocol.escape_debug())
 }
 
 pub fn format_bytes(byte_count: u64) -> String {

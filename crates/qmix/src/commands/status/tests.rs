@@ -168,6 +168,31 @@ fn other_peer_protocol_is_named_instead_of_the_peer_port() {
 }
 
 #[test]
+fn minority_with_another_peer_protocol_accuses_nobody() {
+    let report = diagnose_group(|index, relay| {
+        relay.peer_protocol = format!("qmix-peer/{}", if index < 3 { 7 } else { 8 });
+        relay.members[0].status.unreachable_members.0 = if index < 3 { 0b111_1000 } else { 0b111 };
+        true
+    });
+    assert_eq!(list_member_kinds(&report, 0), [ProtocolMismatch]);
+    assert_eq!(list_member_kinds(&report, 3), []);
+}
+
+#[test]
+fn cascade_is_drained_once_a_quorum_of_exit_members_has_its_last_batch() {
+    let is_drained = |drained_count, exit_count| {
+        let report = diagnose_group(|index, relay| {
+            let latest_batch = BatchNumber(if index < exit_count { 99 } else { 98 });
+            relay.members[0].status.is_drained = index < drained_count;
+            relay.members[0].buckets = Some(BucketStatus { latest_batch, ..Default::default() });
+            true
+        });
+        report.format_text(false).contains("cascade 0 (drained)")
+    };
+    assert!(is_drained(5, 5) && !is_drained(4, 7) && !is_drained(7, 4));
+}
+
+#[test]
 fn member_below_the_admission_rate_is_named() {
     let rate = qmix_protocol::directory::Parameters::default().admission_rate;
     let report = diagnose_group(|index, relay| {

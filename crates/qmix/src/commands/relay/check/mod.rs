@@ -1,0 +1,128 @@
+//! `qmix relay check`.
+
+mod machine;
+mod network;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use qmix_client::config::ClientConfig;
+use qmix_client::directory::load_directory;
+use qmix_crypto::{LayerLayout, PublicIdentity};
+use qmix_protocol::directory::{Cascade, Directory, Parameters, RelayDescriptor};
+use qmix_protocol::{GroupIndex, MemberIndex, Peer};
+use qmix_relay::identity_file::read_identity_file;
+
+use crate::devnet::RelayFile;
+use crate::exit::{ExitStatus, WithExitStatus};
+use crate::outln;
+use machine::Role;
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The relay's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[derive(Debug, PartialEq)]
+enum Finding {
+    Passed(String),
+    Warning(String),
+    Failed(String),
+}
+
+impl Finding {
+    fn new(has_passed: bool, measurement: String, advice: &str) -> Self {
+        match has_passed {
+            true => Self::Passed(measurement),
+            false => Self::Failed(format!("{measurement}\n{advice}")),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Report {
+    failure_count: usize,
+}
+
+impl Report {
+    fn print_finding(&mut self, subject: &str, result: Result<Finding>) {
+        let finding = result.unwrap_or_else(|error| Finding::Failed(format!("{error:#}")));
+        self.failure_count += usize::from(matches!(finding, Finding::Failed(_)));
+        let (label, text) = match finding {
+            Finding::Passed(text) => ("ok", text),
+            Finding::Warning(text) => ("warning", text),
+            Finding::Failed(text) => ("FAILED", text),
+        };
+        outln!("{label:8}{subject}: {}", text.replace('\n', "\n        "));
+    }
+}
+
+/// The relay's position in one cascade.
+struct Membership<'a> {
+    cascade: &'a Cascade,
+    position: Peer,
+    descriptor: &'a RelayDescriptor,
+}
+
+impl<'a> Membership<'a> {
+    fn find(cascade: &'a Cascade, identity: &PublicIdentity) -> Option<Self> {
+        (0..).zip(&cascade.groups).find_map(|(group, relays)| {
+            let (member, descriptor) =
+                (0..).zip(relays).find(|(_, relay)| relay.identity == *identity)?;
+            let position = Peer { group: GroupIndex(group), member: MemberIndex(member) };
+            Some(Self { cascade, position, descriptor })
+        })
+    }
+
+    fn build_role(&self, directory: &Directory) -> Result<Role> {
+        Ok(Role {
+            layout: LayerLayout::new(self.cascade.groups[0].len() / 3)?,
+            group_index: self.position.group.index(),
+            group_count: self.cascade.groups.len(),
+            parameters: self.cascade.parameters.clone(),
+            mailbox_count: directory.mailboxes.len(),
+        })
+    }
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<()> {
+        let config = RelayFile::load(&self.config).with_exit_status(ExitStatus::BadInput)?.config;
+        let identity = read_identity_file(&config.identity_key_file);
+        let identity = identity.with_exit_status(ExitStatus::BadInput)?.get_public();
+        // A cache that another user wrote into the data directory could lock the relay out.
+        let cache_directory = tempfile::tempdir()?;
+        let cache = Some(cache_directory.path().join("directory"));
+        let mut report = Report::default();
+        let directory = load_directory(&ClientConfig { cache, ..config.network.clone() }).await;
+        let directory = directory.map(|loaded| loaded.directory).unwrap_or_else(|error| {
+            report.print_finding("directory", Err(error.into()));
+            Default::default()
+        });
+        let memberships = directory.cascades.iter();
+        let memberships: Vec<_> =
+            memberships.filter_map(|cascade| Membership::find(cascade, &identity)).collect();
+        if memberships.is_empty() {
+            outln!("No cascade lists this relay. As an entry member of a default cascade:");
+            let (layout, parameters) = (LayerLayout::new(2)?, Parameters::default());
+            let role =
+                Role { layout, group_index: 0, group_count: 3, parameters, mailbox_count: 0 };
+            role.check_machine(&config, &mut report);
+        }
+        for membership in &memberships {
+            outln!("In group {} of cascade {}:", membership.position.group, membership.cascade.id);
+            membership.build_role(&directory)?.check_machine(&config, &mut report);
+        }
+        if let Some(archive) = &config.archive
+            && let Err(error) = archive.check_location().await
+        {
+            report.print_finding("archive", Err(error));
+        }
+        report.print_finding("UDP buffers", machine::check_udp_buffers());
+        network::check_network(&directory, &identity, &memberships, &mut report).await;
+        ensure!(report.failure_count == 0, "{} of the checks failed", report.failure_count);
+        Ok(())
+    }
+}

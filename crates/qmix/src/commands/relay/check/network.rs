@@ -1,0 +1,112 @@
+//! The checks of the clock and both ports, which ask the other relays.
+
+use qmix_client::source::get_unix_minute;
+use qmix_crypto::PublicIdentity;
+use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
+
+use super::{Finding, Membership, Report};
+use crate::commands::status::{Answers, query_relays};
+
+/// Sources allow for relays whose clocks are an hour apart.
+const MAX_CLOCK_ERROR_MINUTES: u32 = 30;
+
+pub(super) async fn check_network(
+    directory: &Directory,
+    identity: &PublicIdentity,
+    memberships: &[Membership<'_>],
+    report: &mut Report,
+) {
+    let answers =
+        query_relays(directory.cascades.iter().flat_map(Cascade::iter_members), None).await;
+    let other_answers = answers.iter().filter(|&(key, _)| *key != identity.signing_key);
+    let minutes = other_answers.filter_map(|(_, answer)| answer.as_ref().ok()?.unix_minute);
+    report.print_finding("clock", Ok(check_clock(get_unix_minute(), minutes.collect())));
+    let Some(Membership { descriptor, .. }) = memberships.first() else {
+        let text = "not checked; repeat this once the directory lists the relay and it runs";
+        return report.print_finding("ports", Ok(Finding::Warning(text.into())));
+    };
+    let finding = match &answers[&identity.signing_key] {
+        Ok(_) => Finding::Passed(format!("the relay answers at {}", descriptor.public_address)),
+        Err(error) => Finding::Failed(format!(
+            "{}\nStart the relay, and open this TCP port.",
+            error.escape_debug()
+        )),
+    };
+    report.print_finding("public port", Ok(finding));
+    for membership in memberships {
+        report.print_finding("links", Ok(check_links(membership, &answers)));
+    }
+}
+
+fn check_clock(own_minute: u32, mut other_minutes: Vec<u32>) -> Finding {
+    other_minutes.sort();
+    let Some(&median) = other_minutes.get(other_minutes.len() / 2) else {
+        return Finding::Warning("not checked; no other relay reports its time".into());
+    };
+    let error = own_minute.abs_diff(median);
+    let measurement = format!(
+        "{error} min from the median of {} relays; expected at most {MAX_CLOCK_ERROR_MINUTES}",
+        other_minutes.len()
+    );
+    Finding::new(error <= MAX_CLOCK_ERROR_MINUTES, measurement, "Synchronize the clock with NTP.")
+}
+
+/// Considers only peers that run and have the relay's protocol. Up to f in each group may lie.
+fn check_links(
+    &Membership { cascade, position, descriptor }: &Membership,
+    answers: &Answers,
+) -> Finding {
+    let find_member = |relay: &RelayDescriptor| {
+        let status = answers[&relay.identity.signing_key].as_ref().ok()?;
+        let member = status.members.iter().find(|member| member.status.cascade == cascade.id)?;
+        Some((&status.peer_protocol, &member.link_failures))
+    };
+    let Some((own_protocol, own_failures)) = find_member(descriptor) else {
+        return Finding::Failed(format!("the relay reports no member of cascade {}", cascade.id));
+    };
+    let (mut peer_count, mut inbound_count, mut outbound_count, mut has_passed) = (0, 0, 0, true);
+    let groups = cascade.groups.iter().enumerate();
+    for (group, relays) in groups.filter(|(index, _)| index.abs_diff(position.group.index()) <= 1) {
+        let mut failure_count = 0;
+        for (member, relay) in relays.iter().enumerate().filter(|&(_, relay)| relay != descriptor) {
+            let peer = find_member(relay).filter(|&(protocol, _)| protocol == own_protocol);
+            let Some((_, failures)) = peer else { continue };
+            let has_inbound = failures.iter().all(|failure| failure.peer != position);
+            let has_outbound = (own_failures.iter()).all(|failure| {
+                (failure.peer.group.index(), failure.peer.member.index()) != (group, member)
+            });
+            peer_count += 1;
+            inbound_count += usize::from(has_inbound);
+            outbound_count += usize::from(has_outbound);
+            failure_count += usize::from(!has_inbound || !has_outbound);
+        }
+        has_passed &= failure_count <= relays.len() / 3;
+    }
+    let (id, address) = (cascade.id, &descriptor.peer_address);
+    if peer_count == 0 {
+        return Finding::Warning(format!(
+            "not checked; no peer in cascade {id} answers with this peer protocol"
+        ));
+    }
+    let measurement = format!(
+        "of {peer_count} running peers in cascade {id}, {inbound_count} reach {address}, and the relay reaches {outbound_count}"
+    );
+    if has_passed && inbound_count.min(outbound_count) < peer_count {
+        return Finding::Warning(measurement);
+    }
+    Finding::new(has_passed, measurement, "Open this UDP port, and allow outgoing UDP.")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Finding, check_clock};
+
+    #[test]
+    fn clock_is_compared_with_the_median() {
+        let minutes = vec![1000, u32::MAX, 1001, 0, 999];
+        assert!(matches!(check_clock(1030, minutes.clone()), Finding::Passed(_)));
+        assert!(matches!(check_clock(1031, minutes.clone()), Finding::Failed(_)));
+        assert!(matches!(check_clock(969, minutes), Finding::Failed(_)));
+        assert!(matches!(check_clock(1000, Vec::new()), Finding::Warning(_)));
+    }
+}
