@@ -65,6 +65,10 @@ def upgrade_network(network: Network, program: Path, source_count: int) -> int:
             rows.append(f"{mailbox},{key}")
         (network.root / "newsrooms.csv").write_text("\n".join(rows))
         network.publish_changes("cascade set-rate 0 2400", "mailbox import newsrooms.csv")
+        clients.wait_for_condition(
+            "the relays load the directory",
+            lambda: "old_directory" not in str(network.get_status(cascade_count - 1)),
+        )
         clients.wait_for_runs()
     for mailbox in MAILBOXES:
         clients.check_delivery(mailbox)
