@@ -39,7 +39,7 @@ pub(super) enum Route {
     LongPoll,
     /// The member with the lowest expected latency, for requests that run in parallel.
     Striped,
-    /// The result of [`Fetcher::prefetch_page`].
+    /// A result of [`Fetcher::prefetch_pages`].
     Prefetched(Request),
 }
 
@@ -73,11 +73,17 @@ impl Fetcher {
         ReadQuery { bucket: self.bucket, batch, page_index, batch_count, wait_ms: MAX_WAIT_MS }
     }
 
-    /// Asks one member for a page that is not known to exist yet.
-    pub fn prefetch_page(&self, batch: BatchNumber, page_index: u32) -> Request {
-        let (member, query) =
-            (self.requests.list_members(true)[0], self.build_query(batch, page_index, 1));
-        self.requests.start_request(member, query, Instant::now(), REQUEST_TIMEOUT)
+    /// Each item requests one more page of a future `batch`, from page index 1 on.
+    pub fn prefetch_pages(
+        &self,
+        batch: BatchNumber,
+    ) -> impl Iterator<Item = ((BatchNumber, u32), Request)> {
+        (1..).zip(self.requests.assign_future_pages()).map(move |(page_index, member)| {
+            let query = self.build_query(batch, page_index, 1);
+            let request =
+                self.requests.start_request(member, query, Instant::now(), REQUEST_TIMEOUT);
+            ((batch, page_index), request)
+        })
     }
 
     /// Waits for the first batch of `query` to exist, and retries without limit.

@@ -225,10 +225,9 @@ impl Scheduler {
         } else if !self.first_pages.is_finished() {
             let limit =
                 self.concurrency.get_limit().min(self.buffer.available_permits() / PAGE_BYTES);
-            let prefetch =
-                |index| ((next_batch, index), self.fetcher.prefetch_page(next_batch, index));
-            let page_count = (PREFETCH_FACTOR * batch_bytes).div_ceil(PAGE_BYTES) as u32;
-            self.prefetched = (1..page_count).take(limit).map(prefetch).collect();
+            let page_count = (PREFETCH_FACTOR * batch_bytes).saturating_sub(1) / PAGE_BYTES;
+            self.prefetched =
+                self.fetcher.prefetch_pages(next_batch).take(page_count.min(limit)).collect();
         }
     }
 

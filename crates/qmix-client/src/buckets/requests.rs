@@ -82,7 +82,11 @@ impl Requests {
         let mut members = order.clone();
         if is_striped {
             members.sort_by_cached_key(|&member| {
-                (!responsive.contains(member), self.estimate_page_latency(member))
+                let request_count = Arc::strong_count(&self.request_tokens[member.index()]) - 1;
+                (
+                    !responsive.contains(member),
+                    self.estimate_page_latency(member, request_count as u32),
+                )
             });
         }
         members
@@ -93,8 +97,24 @@ impl Requests {
         lock(&self.poll_order).sort_by_cached_key(|&member| self.group.get_round_trip(member));
     }
 
-    fn estimate_page_latency(&self, member: MemberIndex) -> Duration {
-        let request_count = Arc::strong_count(&self.request_tokens[member.index()]) as u32 - 1;
+    /// Yields the member for each page of a future batch, from page 1 on. Current requests do not
+    /// count, so each connection gets the same share of every batch and its congestion window fits.
+    pub fn assign_future_pages(&self) -> impl Iterator<Item = MemberIndex> {
+        let responsive = lock(&self.latencies).list_responsive_members();
+        let mut page_counts: Vec<_> =
+            self.list_members(false).into_iter().map(|member| (member, 0)).collect();
+        page_counts[0].1 = 1;
+        std::iter::from_fn(move || {
+            let (member, page_count) = page_counts.iter_mut().min_by_key(|(member, count)| {
+                (!responsive.contains(*member), self.estimate_page_latency(*member, *count))
+            })?;
+            *page_count += 1;
+            Some(*member)
+        })
+    }
+
+    /// Returns the time for a page from `member` that follows `request_count` others.
+    fn estimate_page_latency(&self, member: MemberIndex, request_count: u32) -> Duration {
         let window_time = self.group.get_round_trip(member) + WINDOW_TRANSMISSION_TIME;
         window_time + window_time * request_count / PAGES_PER_ROUND_TRIP
     }
