@@ -28,7 +28,8 @@ pub async fn check_mailbox_is_fetched(
         let committee = group.build_committee(published.network)?;
         let exit_group = Arc::new(ExitGroup::new(committee, group.relays, proxy.clone()));
         let last_batch = find_last_batch(published, group.cascade, proxy).await;
-        let check = check_cascade(exit_group, mailbox, closed_version, last_batch);
+        let is_removed = published.get_cascade(group.cascade).is_none();
+        let check = check_cascade(exit_group, mailbox, closed_version, last_batch, is_removed);
         let result =
             tokio::time::timeout(TIMEOUT, check).await.context("too few exit members answer");
         result.flatten().with_context(|| format!("cascade {}", group.cascade))
@@ -60,6 +61,7 @@ async fn check_cascade(
     mailbox: &Mailbox,
     closed_version: u64,
     last_batch: Option<BatchNumber>,
+    is_removed: bool,
 ) -> Result<()> {
     let (acknowledged_batch, before_opening, before_closing, latest) = tokio::join!(
         group.fetch_acknowledged_batch(mailbox.acknowledgement_key),
@@ -72,6 +74,13 @@ async fn check_cascade(
     if last_batch.is_some_and(|last_batch| fetched_batch >= last_batch) {
         return Ok(());
     }
+    // A custodian's new members never saw the certificates around `closed_version`. With their
+    // answers, f lying members could understate `before_closing`.
+    ensure!(
+        !is_removed,
+        "the newsroom has not fetched batch {} of the removed cascade",
+        fetched_batch.next()
+    );
     // The first batch that names a version fixes it for the keys of the second epoch after its own.
     // Sources with an older version cannot send in that epoch.
     let first_closed_epoch = before_closing.map_or(0, |last| get_next_epoch(last) + 2);

@@ -98,7 +98,7 @@ fn absent_newsroom_and_lying_relay_neither_block_a_replacement_nor_cost_a_tip() 
     network.start_relay(3);
 
     wait_for_error(&network, "cascade remove 0", "some newsrooms have not fetched");
-    wait_for_error(&network, "mailbox retire newsroom-1", "has not fetched batch");
+    wait_for_error(&network, "mailbox retire newsroom-1", "of the removed cascade");
     network.assert_delivered(&[0, 1, 2]);
     network.retire_mailbox(1);
 
