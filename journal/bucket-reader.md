@@ -83,6 +83,29 @@ In one run between machines, with opening and storing, the slowest inbox of batc
 2.1 to 5.2 s before. A backlog of 89,000 tips that left the exit within 3 s took over 10 s. Each client machine received about
 twice the necessary bytes, presumably hedged pages. Cancelling the requests that lose might save some, and was not tried.
 
+## The farthest member
+
+A batch three times as large as the last one still took 2 to 3 s between machines. Round-robin gave the member at 600 ms as
+many pages as the one at 100 ms, a third of the pages were not requested in advance, and in the lab the busiest newsroom
+shared its TCP windows with 499 others.
+
+A page now goes to the member with the lowest `(round trip + 100 ms) * (1 + requests / 8)`, since 8 pages fill a window
+of 4 MiB. The round trip comes from the certificate probes. Page latencies were rejected on paper as the weight: they
+depend on the last assignment, so the load would oscillate. Four times as many pages are requested in advance.
+
+Seconds until one reader has 13 MB after batches of 4.3 MB, with real TCP through a delaying TUN device, no faults and no
+inbox. Each cell lists the large batches of one run, on a machine with a load average above 150. "Shared" adds 99 readers
+of smaller buckets on the same connections.
+
+| Version | 100 to 600 ms | Shared | All 600 ms | Shared |
+|---|---|---|---|---|
+| Equal weights, twice as many pages in advance | 1.48, 1.47 | 2.07, 2.15 | 2.06, 1.84 | 1.82, 1.22 |
+| Nearest first, four times as many | 1.02, 0.46 | 0.46, 0.65 | 1.05, 2.11 | 1.72, 1.21 |
+| And the current batch's requests do not count for the next | 0.67, 0.37, 0.44 | 0.85, 0.58, 0.61 | 1.51, 0.74, 0.64 | 2.07, 1.57, 1.14 |
+
+Only the second cell of the first row downloaded any page twice (4 of 105). The first large batch on a connection is the
+slowest, because BBR paces it from the rate of the smaller ones.
+
 ## Timing
 
 Committing tips takes an fsync, and discarding other mailboxes' entries does not. A request or an
