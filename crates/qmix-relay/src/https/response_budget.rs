@@ -1,5 +1,6 @@
-//! A bound on the memory of responses that clients have not read yet.
+//! A bound on the memory of responses that clients have not received yet.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -8,16 +9,20 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 /// Above `max_bytes` it closes the connections with the oldest responses, so that clients that do
-/// not read can neither exhaust the memory nor lock out those that do.
+/// not read can neither exhaust the memory nor lock out those that do. A charge with a higher
+/// eviction priority precedes all older ones.
 pub struct ResponseBudget {
     max_bytes: usize,
     state: Mutex<State>,
 }
 
+/// The eviction priority and the index of a charge.
+type ChargeKey = (Reverse<usize>, u64);
+
 #[derive(Default)]
 struct State {
-    /// The length and the connection of each response, oldest first.
-    responses: BTreeMap<u64, (usize, CancellationToken)>,
+    /// The length and the connection of each response, in the order of eviction.
+    responses: BTreeMap<ChargeKey, (usize, CancellationToken)>,
     byte_count: usize,
     next_index: u64,
 }
@@ -30,7 +35,8 @@ struct ChargedBody {
 /// Counts toward the budget until it is dropped.
 pub struct Charge {
     budget: Arc<ResponseBudget>,
-    index: u64,
+    key: ChargeKey,
+    _stream_token: Option<Arc<()>>,
 }
 
 impl ResponseBudget {
@@ -40,29 +46,47 @@ impl ResponseBudget {
 
     /// Returns `bytes`, which count until the result is dropped or `connection` is cancelled.
     pub fn charge_body(self: &Arc<Self>, bytes: Bytes, connection: &CancellationToken) -> Bytes {
-        Bytes::from_owner(ChargedBody {
-            _charge: self.charge_bytes(bytes.len(), connection),
-            bytes,
-        })
+        self.charge_bytes(bytes.len(), 0, connection).attach_to_body(bytes)
     }
 
-    pub fn charge_bytes(
+    /// Charges one stream. All streams of `connection` share `stream_token`, and the connection with
+    /// the most open streams is closed first, because the oldest stream is usually a long poll.
+    pub fn charge_stream(
         self: &Arc<Self>,
         byte_count: usize,
+        stream_token: &Arc<()>,
+        connection: &CancellationToken,
+    ) -> Charge {
+        let mut charge = self.charge_bytes(byte_count, Arc::strong_count(stream_token), connection);
+        charge._stream_token = Some(stream_token.clone());
+        charge
+    }
+
+    fn charge_bytes(
+        self: &Arc<Self>,
+        byte_count: usize,
+        eviction_priority: usize,
         connection: &CancellationToken,
     ) -> Charge {
         let mut state = self.state.lock();
         state.byte_count += byte_count;
         while state.byte_count > self.max_bytes
-            && let Some((_, (length, oldest_connection))) = state.responses.pop_first()
+            && let Some((_, (length, evicted_connection))) = state.responses.pop_first()
         {
             state.byte_count -= length;
-            oldest_connection.cancel();
+            evicted_connection.cancel();
         }
-        let index = state.next_index;
+        let key = (Reverse(eviction_priority), state.next_index);
         state.next_index += 1;
-        state.responses.insert(index, (byte_count, connection.clone()));
-        Charge { budget: self.clone(), index }
+        state.responses.insert(key, (byte_count, connection.clone()));
+        Charge { budget: self.clone(), key, _stream_token: None }
+    }
+}
+
+impl Charge {
+    /// Returns `bytes`, which hold this charge until they are dropped.
+    pub fn attach_to_body(self, bytes: Bytes) -> Bytes {
+        Bytes::from_owner(ChargedBody { bytes, _charge: self })
     }
 }
 
@@ -75,7 +99,7 @@ impl AsRef<[u8]> for ChargedBody {
 impl Drop for Charge {
     fn drop(&mut self) {
         let mut state = self.budget.state.lock();
-        if let Some((length, _)) = state.responses.remove(&self.index) {
+        if let Some((length, _)) = state.responses.remove(&self.key) {
             state.byte_count -= length;
         }
     }

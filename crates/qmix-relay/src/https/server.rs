@@ -10,7 +10,7 @@ use axum::http::{Request, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Router};
 use bytes::Bytes;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, stream};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use crate::https::handshake::PublicAcceptor;
-use crate::https::response_budget::ResponseBudget;
+use crate::https::response_budget::{Charge, ResponseBudget};
 use crate::monitoring::metrics::Metrics;
 use crate::net::listener::{EvictionLock, accept_connections};
 
@@ -35,7 +35,8 @@ pub struct ServerLimits {
     pub max_connection_count: usize,
     /// The limit for every request but the upload of a directory.
     pub max_body_bytes: usize,
-    /// The total size of the large responses that wait for their clients, and of uploads.
+    /// The total size of the large responses that wait for their clients, and of uploads. Open
+    /// HTTP/2 streams may take half as much again.
     pub max_unsent_bytes: usize,
     /// The time for the handshake, for the next request's header, and for a request's body.
     pub read_timeout: Duration,
@@ -63,10 +64,17 @@ impl ServerLimits {
 
 /// The smallest limit on a request's header that hyper allows.
 const MAX_HEADER_BYTES: usize = 8192;
-/// The cap on connections bounds the memory of shorter bodies. An HTTP/2 request counts as this much.
+/// The cap on connections bounds the memory of shorter bodies. An HTTP/2 stream counts as this much.
 const MIN_CHARGED_BYTES: u64 = 16 << 10;
 /// Enough for the long polls of all newsrooms in one process.
 const MAX_STREAM_COUNT: u32 = 16_384;
+
+/// Separate, so that unread responses never close a connection that only has a long poll.
+#[derive(Clone)]
+struct Budgets {
+    bodies: Arc<ResponseBudget>,
+    streams: Arc<ResponseBudget>,
+}
 
 pub struct Server {
     pub acceptor: PublicAcceptor,
@@ -90,9 +98,12 @@ impl Server {
         drop(socket2::SockRef::from(&listener).set_tcp_congestion(b"bbr"));
         let server = Arc::new(self);
         let max_connection_count = server.limits.max_connection_count;
-        let budget = Arc::new(ResponseBudget::new(server.limits.max_unsent_bytes));
+        let budgets = Budgets {
+            bodies: Arc::new(ResponseBudget::new(server.limits.max_unsent_bytes)),
+            streams: Arc::new(ResponseBudget::new(server.limits.max_unsent_bytes / 2)),
+        };
         let serve = |stream, address, lock| {
-            server.clone().serve_connection(stream, address, lock, budget.clone())
+            server.clone().serve_connection(stream, address, lock, budgets.clone())
         };
         accept_connections(listener, max_connection_count, serve).await;
     }
@@ -102,14 +113,14 @@ impl Server {
         stream: TcpStream,
         address: SocketAddr,
         eviction_lock: EvictionLock,
-        budget: Arc<ResponseBudget>,
+        budgets: Budgets,
     ) {
         let Ok(Some(stream)) =
             timeout(self.limits.read_timeout, self.acceptor.accept(stream, &self.router)).await
         else {
             return;
         };
-        let eviction = CancellationToken::new();
+        let (eviction, stream_token) = (CancellationToken::new(), Arc::new(()));
         // Has a receiver for each running handler, and a new value for each request.
         let (handlers, requests) = (watch::Sender::new(()), watch::Sender::new(()));
         let service = service_fn(|mut request: Request<Incoming>| {
@@ -117,7 +128,15 @@ impl Server {
             request.extensions_mut().insert(ConnectInfo(address));
             request.extensions_mut().insert(eviction_lock.clone());
             let handler = handlers.subscribe();
-            let response = self.clone().serve_request(request, budget.clone(), eviction.clone());
+            let stream_charge = (request.version() == Version::HTTP_2).then(|| {
+                budgets.streams.charge_stream(MIN_CHARGED_BYTES as usize, &stream_token, &eviction)
+            });
+            let response = self.clone().serve_request(
+                request,
+                stream_charge,
+                budgets.bodies.clone(),
+                eviction.clone(),
+            );
             response.inspect(move |_| drop(handler))
         });
         let mut builder = Builder::new(TokioExecutor::new());
@@ -154,22 +173,31 @@ impl Server {
     async fn serve_request(
         self: Arc<Self>,
         request: Request<Incoming>,
+        stream_charge: Option<Charge>,
         budget: Arc<ResponseBudget>,
         eviction: CancellationToken,
     ) -> Result<Response, axum::Error> {
-        let is_multiplexed = request.version() == Version::HTTP_2;
-        let _charge =
-            is_multiplexed.then(|| budget.charge_bytes(MIN_CHARGED_BYTES as usize, &eviction));
-        let charge_body = |bytes| budget.charge_body(bytes, &eviction);
+        let charge_body = |bytes: Bytes| match bytes.len() as u64 {
+            ..MIN_CHARGED_BYTES => bytes,
+            _ => budget.charge_body(bytes, &eviction),
+        };
         let response = self.handle_request(request, charge_body).await.into_response();
-        if !is_multiplexed
+        if stream_charge.is_none()
             && hyper::body::Body::size_hint(response.body()).lower() < MIN_CHARGED_BYTES
         {
             return Ok(response);
         }
         let (parts, body) = response.into_parts();
         let bytes = charge_body(body.collect().await?.to_bytes());
-        Ok(Response::from_parts(parts, bytes.into()))
+        let body = match stream_charge {
+            // hyper would drop an empty body, and so its charge, while the header is still queued.
+            Some(charge) if bytes.is_empty() => {
+                Body::from_stream(stream::iter([Ok::<_, BoxError>(charge.attach_to_body(bytes))]))
+            }
+            Some(charge) => charge.attach_to_body(bytes).into(),
+            None => bytes.into(),
+        };
+        Ok(Response::from_parts(parts, body))
     }
 
     async fn handle_request(

@@ -13,6 +13,7 @@ use qmix_crypto::IdentitySecret;
 use qmix_protocol::directory::RelayDescriptor;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -150,10 +151,14 @@ async fn unread_responses_over_the_budget_close_the_oldest_connection() {
 }
 
 /// Opens an HTTP/2 connection, and sends `request_count` requests without waiting for an answer.
-async fn send_http2_requests(relay: &RelayDescriptor, request_count: u8) -> TlsStream<TcpStream> {
+async fn send_http2_requests(
+    relay: &RelayDescriptor,
+    request_count: u8,
+    window_bytes: u8,
+) -> TlsStream<TcpStream> {
     let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-    // An empty SETTINGS frame, and HEADERS frames for `POST /` from HPACK's static table.
-    bytes.extend([0, 0, 0, 4, 0, 0, 0, 0, 0]);
+    // SETTINGS_INITIAL_WINDOW_SIZE, and HEADERS frames for `POST /` from HPACK's static table.
+    bytes.extend([0, 0, 6, 4, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, window_bytes]);
     for index in 0..request_count {
         bytes.extend([0, 0, 3, 1, 5, 0, 0, 0, 2 * index + 1, 0x83, 0x84, 0x87]);
     }
@@ -175,15 +180,54 @@ async fn idle_http2_client_is_disconnected_after_its_long_poll() {
         ..ServerLimits::new(1024)
     };
     let relay = serve_router(Router::new().route("/", post(answer_late)), limits);
-    assert!(read_until_closed(send_http2_requests(&relay, 1).await).await.contains("late answer"));
+    assert!(
+        read_until_closed(send_http2_requests(&relay, 1, u8::MAX).await)
+            .await
+            .contains("late answer")
+    );
+}
+
+/// Starts a server on which one client has a long poll, and sends `request_count` requests from a
+/// second client whose HTTP/2 window admits no response body. Only the second may be disconnected.
+async fn check_http2_eviction(request_count: u8, response_bytes: Option<usize>) {
+    let (is_released, handler_count) = (watch::Sender::new(false), watch::Sender::new(0));
+    let (mut release, mut counts) = (is_released.subscribe(), handler_count.subscribe());
+    let handle_request = move || async move {
+        handler_count.send_modify(|count| *count += 1);
+        if *handler_count.borrow() == 1 {
+            release.changed().await.unwrap();
+            return b"late answer".to_vec();
+        }
+        match response_bytes {
+            Some(byte_count) => vec![0; byte_count],
+            None => std::future::pending().await,
+        }
+    };
+    let limits = ServerLimits { max_unsent_bytes: 1 << 20, ..ServerLimits::new(1024) };
+    let relay = serve_router(Router::new().route("/", post(handle_request)), limits);
+    let mut long_poll = send_http2_requests(&relay, 1, u8::MAX).await;
+    counts.changed().await.unwrap();
+    read_until_closed(send_http2_requests(&relay, request_count, 0).await).await;
+    is_released.send_replace(true);
+    let mut bytes = Vec::new();
+    while !String::from_utf8_lossy(&bytes).contains("late answer") {
+        assert_ne!(long_poll.read_buf(&mut bytes).await.unwrap(), 0);
+    }
 }
 
 #[tokio::test]
-async fn pending_http2_requests_over_the_budget_close_their_connection() {
-    let router = Router::new().route("/", post(std::future::pending::<()>));
-    let relay =
-        serve_router(router, ServerLimits { max_unsent_bytes: 1 << 20, ..ServerLimits::new(1024) });
-    read_until_closed(send_http2_requests(&relay, 100).await).await;
+async fn pending_http2_requests_over_the_budget_close_only_their_connection() {
+    check_http2_eviction(100, None).await;
+}
+
+#[tokio::test]
+async fn small_unread_http2_responses_over_the_budget_close_only_their_connection() {
+    check_http2_eviction(100, Some(1)).await;
+}
+
+#[tokio::test]
+async fn large_unread_http2_responses_over_the_budget_close_only_their_connection() {
+    check_http2_eviction(3, Some(500_000)).await;
 }
 
 /// Serves one SOCKS5 connection to `target`, and returns its username and requested host.
