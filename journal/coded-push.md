@@ -44,10 +44,21 @@ then takes 5.5 µs per packet, against 7.8 µs for a single layer without coding
 release of a run's first fragments to cost time. A trace between machines showed 0.3 to 0.5 s of computing on a slice's
 path through a group, against 2.2 s of propagation and up to 6 s in link queues.
 
+## Tried and dropped
+
+| Change | Result |
+|---|---|
+| Hand off only to the five holders of the next group's first layer, which forward fragments to the other two (the commit "Try handing off only to the first layer's holders", reverted) | Simulator, 5,000 tips/s under `silent`: the busiest member sends 28.7 KB per tip instead of 31.1, but the slowest tip takes 19.9 s instead of 19.4. Latency binds first. Not run between machines. |
+| Run the compute threads at nice 10 | I blamed the loss during a large batch on starved network threads. Between machines, `stall` at 3,000 tips/s took 32.5 s, against 28.3 and 34.2 s without it. |
+| The same, and lower a link's rate only after two lossy rounds | 26.6 and 30.6 s. A similar rule took 66 s instead of 42 at 5,000 tips/s. |
+
 ## Not tried
 
 - A lower priority for peers that send nothing. It would free 2/7 of the bytes under `silent`, but a cheater that sends
   late or in every other batch keeps its priority.
 - An order of layers with at most three joins per member. Member 5 has four, which makes its links the busiest. Stored
   seeds are bound to the present order.
+- Splitting the large batch that follows a slow agreement, so that its parts pass through the groups as a pipeline. A receipt
+  promises the next batch, so this needs pipelined agreement.
+- More than 8 slices. I estimate 2 s less for a batch of 17,000, for half the anonymity if only one group is honest.
 - A smaller envelope with a proof of knowledge in place of 21 tags.
