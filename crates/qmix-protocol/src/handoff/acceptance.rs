@@ -234,40 +234,28 @@ impl Acceptor {
         }
     }
 
-    /// Iterates in order over the certified batches whose packets the member still awaits.
-    pub fn iter_awaited_positions(&self) -> impl Iterator<Item = BatchPosition> {
-        let batches = (self.last_input_batch.next().0..).map(BatchNumber);
-        batches.map_while(|batch| Some(self.batches.get(&batch)?.get_expected()?.position))
-    }
-
     /// Returns the packets of the next batch. The upstream certificate is unique, so the member mixes
     /// them while its group accepts and decides the batch.
-    pub fn pop_input(&mut self) -> Option<(BatchNumber, Vec<Bytes>)> {
-        let batch = self.last_input_batch.next();
-        let packets = self.get_input(batch)?.to_slices();
-        self.last_input_batch = batch;
-        Some((batch, packets))
+    pub fn pop_input(&mut self) -> Option<(BatchPosition, Vec<Bytes>)> {
+        let incoming = self.batches.get(&self.last_input_batch.next())?;
+        let position = incoming.get_expected()?.position;
+        let packets = incoming.get_data()?.to_slices();
+        self.last_input_batch = position.number;
+        Some((position, packets))
     }
 
     /// Appends the upstream outputs that a certificate names and the member lacks.
     pub fn list_missing(&self, context: &Context, missing: &mut Vec<Missing>) {
-        let is_first_holder = context.committee().get_holders(0).contains(context.own_index());
         for (&batch, incoming) in &self.batches {
             if is_in_window(self.retired_batch, batch)
                 && incoming.get_expected().is_some()
                 && incoming.get_data().is_none()
             {
                 let byte_count = incoming.packet_count as usize * context.get_packet_length(0);
-                let input = ObjectId::Batch(batch, Part::Input);
-                if is_first_holder {
-                    missing
-                        .push(Missing::pushed(ObjectId::Batch(batch, Part::Handoff), byte_count));
-                }
+                missing.push(Missing::pushed(ObjectId::Batch(batch, Part::Handoff), byte_count));
                 // The upstream group retires an accepted batch, and may never send the rest of it.
                 if incoming.certificate.is_some() {
-                    missing.push(Missing::certified(input));
-                } else if !is_first_holder {
-                    missing.push(Missing::pushed(input, byte_count));
+                    missing.push(Missing::certified(ObjectId::Batch(batch, Part::Input)));
                 }
             }
         }

@@ -53,13 +53,7 @@ impl RunningMember {
         let digest = blob.compute_digest();
         match part {
             Part::Step { step, slice } => self.mixer.handle_step(batch, step, slice, &blob),
-            Part::Input => self.acceptor.handle_input(context, batch, blob),
-            Part::Handoff => {
-                self.acceptor.handle_input(context, batch, blob);
-                if let Some(input) = self.acceptor.get_input(batch) {
-                    self.transfers.push_blob(context, ObjectId::Batch(batch, Part::Input), input);
-                }
-            }
+            Part::Input | Part::Handoff => self.acceptor.handle_input(context, batch, blob),
             Part::Hashes if statement.is_some_and(|item| item.hashes_digest == digest) => {
                 self.mixer.history.insert_list(context, batch, blob);
             }

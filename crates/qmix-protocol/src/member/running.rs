@@ -309,11 +309,9 @@ impl RunningMember {
             context.finish_stage(batch, "fetch");
             self.mixer.add_input(batch, packets);
         }
-        self.acceptor
-            .iter_awaited_positions()
-            .for_each(|position| self.mixer.announce_batch(position));
-        while let Some((batch, packets)) = self.acceptor.pop_input() {
-            self.mixer.add_input(batch, packets);
+        while let Some((position, packets)) = self.acceptor.pop_input() {
+            self.mixer.announce_batch(position);
+            self.mixer.add_input(position.number, packets);
         }
     }
 

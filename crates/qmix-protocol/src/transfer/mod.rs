@@ -19,7 +19,6 @@ use crate::blob::Blob;
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Peer};
 use downloads::Downloads;
-use route::is_pushed;
 use uploads::Uploads;
 
 /// The status names a member that has sent no step of this many batches.
@@ -125,15 +124,6 @@ impl Transfers {
     /// Sends this member's fragment of a trusted object to the members that need it.
     pub fn push_fragment(&mut self, context: &mut Context, object: ObjectId, fragment: Fragment) {
         self.uploads.push_fragment(context, object, fragment);
-    }
-
-    /// Encodes a certified object, and sends the fragment to the members that need it.
-    pub fn push_blob(&mut self, context: &mut Context, object: ObjectId, blob: &Blob) {
-        for peer in context.list_linked_peers() {
-            if is_pushed(context, object, peer) {
-                self.uploads.handle_request(context, peer, object, &[], |_| Some(blob.clone()));
-            }
-        }
     }
 
     /// Attests every step again, so that a joiner that trusted a wrong one learns of it.

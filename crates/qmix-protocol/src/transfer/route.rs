@@ -34,8 +34,7 @@ pub fn get_senders(context: &Context, object: ObjectId, receiver: Peer) -> Optio
         }
         ObjectId::Batch(_, Part::Handoff) => {
             let upstream = &committees[group.previous()?.index()];
-            (committee.get_holders(0).contains(receiver.member))
-                .then(|| Senders { group: upstream.group, members: upstream.get_last_holders() })
+            Some(Senders { group: upstream.group, members: upstream.get_last_holders() })
         }
         ObjectId::Batch(_, Part::Output) if group.next().index() < committees.len() => None,
         _ => Some(Senders {
@@ -54,10 +53,6 @@ pub fn may_send(context: &Context, object: ObjectId, receiver: Peer) -> bool {
 pub fn is_pushed(context: &Context, object: ObjectId, receiver: Peer) -> bool {
     match object {
         ObjectId::Batch(_, Part::Step { .. } | Part::Handoff) => true,
-        ObjectId::Batch(_, Part::Input) => {
-            context.upstream().is_some()
-                && !context.committee().get_holders(0).contains(receiver.member)
-        }
         ObjectId::Batch(_, Part::Output) => {
             !context.committee().get_last_holders().contains(receiver.member)
         }
