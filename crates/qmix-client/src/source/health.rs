@@ -51,11 +51,18 @@ pub(super) struct Route {
     /// Members that failed or stalled.
     pub suspects: MemberSet,
     pub start_time: Instant,
+    /// The packet replaces one that missed its epoch.
+    pub is_replacement: bool,
 }
 
 impl Route {
     pub fn without_gateway() -> Self {
-        Self { gateway: None, suspects: MemberSet::EMPTY, start_time: Instant::now() }
+        Self {
+            gateway: None,
+            suspects: MemberSet::EMPTY,
+            start_time: Instant::now(),
+            is_replacement: false,
+        }
     }
 }
 
@@ -155,7 +162,7 @@ impl Source {
                         let gateway = Some((member, connection));
                         return Ok(Admission {
                             epoch,
-                            route: Route { gateway, suspects, start_time },
+                            route: Route { gateway, suspects, start_time, is_replacement: false },
                             gateway_directory_version: directory_version,
                         });
                     }

@@ -49,9 +49,13 @@ impl Exchange<'_> {
         let mut attempts = FuturesUnordered::new();
         let (mut attempt_count, mut failure_count, mut closed_count) = (0, 0, 0);
         let (mut attempt_time, mut connection_lead) = (Instant::now(), Duration::ZERO);
-        // A slow health check shortens the hedging delays, but by no more than half.
-        let budget_time = (route.start_time + timing.hedge_budget)
-            .max(attempt_time + timing.post_hedge_delay / 2);
+        // A slow health check shortens the hedging delays, but by no more than half. A replacement goes
+        // to f+1 members at once, or silent gateways could delay its tip a second time.
+        let budget_time = if route.is_replacement {
+            attempt_time
+        } else {
+            (route.start_time + timing.hedge_budget).max(attempt_time + timing.post_hedge_delay / 2)
+        };
         loop {
             let (member, result) = tokio::select! {
                 biased;

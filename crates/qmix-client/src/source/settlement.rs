@@ -142,7 +142,6 @@ impl Source {
     ) -> Result<Saved, SendError> {
         submission.check_sendable(&self.network.get_view())?;
         let mut route = Route::without_gateway();
-        let mut first_start_time = None;
         loop {
             if let Some(packet) = &submission.packet {
                 match self.settle_packet(packet, route, progress).await {
@@ -165,11 +164,10 @@ impl Source {
                 None => self.prepare_packet(submission, entry, EpochEvidence::ProofOrVotes).await,
                 Some(excluded) => self.replace_packet(excluded, submission, entry, progress).await,
             };
-            submission.packet = None;
+            let is_replacement = submission.packet.take().is_some();
             let packet;
             (packet, route) = result?;
-            // A replacement gets no new hedge budget, or silent gateways could use it up twice.
-            route.start_time = *first_start_time.get_or_insert(route.start_time);
+            route.is_replacement = is_replacement;
             if let Some(entry) = entry {
                 seal_submission(&self.network.get_view(), submission, entry)?;
             }
