@@ -34,9 +34,14 @@ async fn connect_as_member(network: &Network) -> (MockPeer, OneTimePublicKey) {
     MockPeer::connect_to_relay(network, config, 0).await.unwrap()
 }
 
+/// The relay forgets a closed connection after three probe timeouts, about 80 ms on loopback. A peer
+/// that runs later than that gets a stateless reset instead.
 async fn assert_closed_by_relay(peer: &MockPeer) {
     let error = peer.connection.closed().await;
-    assert!(matches!(error, ConnectionError::ApplicationClosed(_)), "{error}");
+    assert!(
+        matches!(error, ConnectionError::ApplicationClosed(_) | ConnectionError::Reset),
+        "{error}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
