@@ -175,6 +175,11 @@ impl Fetcher {
                     if let Some(batch) = self.find_deleted_batch(&mut deletions) {
                         return ReadOutcome::DeletedThrough(batch);
                     }
+                    // The late pages of one batch would otherwise all go to the same f members.
+                    if attempt_count == 1 && !is_long_poll {
+                        let order = self.requests.list_members(true);
+                        waiting.make_contiguous().sort_by_key(|item| order.iter().position(|&member| member == item.0));
+                    }
                     // An honest member is among f+1 attempts, so the local link may be the cause.
                     backoff_factor = MAX_BACKOFF_FACTOR.min(backoff_factor * 2);
                     attempt_count = attempt_count.max(fault_count) + 1;
