@@ -20,6 +20,8 @@ use crate::threads::run_computation;
 
 /// Other members are asked much earlier. It grows with the hedge delay, for slow links.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A larger page takes several round trips of slow start, so the member's distance matters.
+const LARGE_PAGE_BYTES: usize = 64 << 10;
 const MAX_BACKOFF_FACTOR: u32 = 16;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A slower reply lowers the number of parallel requests, and a faster one raises it.
@@ -35,7 +37,7 @@ pub(super) enum ReadOutcome {
 
 /// How the first member of a read is chosen.
 pub(super) enum Route {
-    /// The member that answered the previous long poll, or the nearest one after a full page.
+    /// The member that answered the previous long poll, or the nearest one after a large page.
     LongPoll,
     /// The member with the lowest expected latency, for requests that run in parallel.
     Striped,
@@ -129,7 +131,7 @@ impl Fetcher {
                         Answer::Pages(pages) => {
                             if is_short(&pages, last_due_batch) {
                                 self.requests.record_failure(member);
-                            } else if pages.last().is_some_and(|page| page.page_count() > 1) {
+                            } else if pages.last().is_some_and(|page| page.page().entries.len() > LARGE_PAGE_BYTES) {
                                 self.requests.prefer_nearest_member();
                             } else if is_long_poll {
                                 self.requests.prefer_member(member);
