@@ -104,7 +104,16 @@ of smaller buckets on the same connections.
 | And the current batch's requests do not count for the next | 0.67, 0.37, 0.44 | 0.85, 0.58, 0.61 | 1.51, 0.74, 0.64 | 2.07, 1.57, 1.14 |
 
 Only the second cell of the first row downloaded any page twice (4 of 105). The first large batch on a connection is the
-slowest, because BBR paces it from the rate of the smaller ones.
+slowest, because BBR paces it from the rate of the smaller ones. The MTU was 60,000 bytes, as between machines.
+
+Between machines under `stall` at 3,000 tips/s, the slowest inbox of a batch of 12,000 tips took 3.2 s in two runs without these
+changes, and 2.0, 2.7 and 2.9 s with the second row. Other code differed too. In the two slower runs the busiest bucket took 2.0 and 2.2 s,
+and the slowest were medium buckets, which polled a random member. Any page above 64 KiB now moves the poll to the nearest member.
+Locally, a page and a half then took 0.10 s, against 0.48 s from the member at 600 ms.
+
+The price is that two near members can delay more pages. When the two nearest began to stall just at the large batch, it took
+3.4 and 3.7 s, because every late page went to the same two others. Choosing those when the page is late gave 2.8 and 3.1 s.
+With all members at 600 ms it gave no gain for that batch (3.5 and 3.6 s before, 3.7 and 4.0 s after), and 0.6 s instead of 2.4 s for the next.
 
 ## Timing
 
