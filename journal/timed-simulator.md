@@ -38,3 +38,6 @@ predicted 12.3, 15.3, 18.6 and 22.1 s. At 100 tips/s no fit was needed: `tamper-
   headers.
 - In 2 more, one abstaining member requested a batch of cover at every interval, faster than a later group agreed, so the
   backlog did not drain in time.
+- With paths of 170 Mbit/s, the search exceeds 30 s under load, which no single attack does: 32.2 s at 2,500 tips/s, and
+  38.2 s for a flood without an admission rate. Both are open, and kept in `scenarios/simulated/`. The quiet figures above
+  are for 500 Mbit/s.
