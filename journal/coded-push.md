@@ -51,6 +51,8 @@ path through a group, against 2.2 s of propagation and up to 6 s in link queues.
 | Hand off only to the five holders of the next group's first layer, which forward fragments to the other two (the commit "Try handing off only to the first layer's holders", reverted) | Simulator, 5,000 tips/s under `silent`: the busiest member sends 28.7 KB per tip instead of 31.1, but the slowest tip takes 19.9 s instead of 19.4. Latency binds first. Not run between machines. |
 | Run the compute threads at nice 10 | I blamed the loss during a large batch on starved network threads. Between machines, `stall` at 3,000 tips/s took 32.5 s, against 28.3 and 34.2 s without it. |
 | The same, and lower a link's rate only after two lossy rounds | 26.6 and 30.6 s. A similar rule took 66 s instead of 42 at 5,000 tips/s. |
+| Up to 16 slices | Simulator, `stall` at 3,000 tips/s: the slowest tip takes 28.2 s from submission instead of 29.2. I had estimated 2 s. That is too little for half the anonymity when only one group is honest. |
+| 1 s less grace in an epoch's last batch | The same scenario: 23.7 s from the receipt instead of 26.0, but 29.6 s from submission instead of 29.2. |
 
 ## Not tried
 
@@ -60,5 +62,4 @@ path through a group, against 2.2 s of propagation and up to 6 s in link queues.
   seeds are bound to the present order.
 - Splitting the large batch that follows a slow agreement, so that its parts pass through the groups as a pipeline. A receipt
   promises the next batch, so this needs pipelined agreement.
-- More than 8 slices. I estimate 2 s less for a batch of 17,000, for half the anonymity if only one group is honest.
 - A smaller envelope with a proof of knowledge in place of 21 tags.
