@@ -63,8 +63,11 @@ async fn stalled_member_is_not_asked_again() {
     let mut group = Group::start_shared(2);
     group.set_behavior(2, Behavior::Stall);
     let mut reader = group.start_reader(group.connect_client(), 1);
-    group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
-    assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8);
+    // The first batch's pages can miss a member. The prefetched pages of the second go to all.
+    for _ in 0..2 {
+        group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
+        assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8);
+    }
     let read_count = group.members[2].read_count.load(Ordering::Relaxed);
     assert!(read_count > 0);
     for _ in 0..3 {
