@@ -216,3 +216,38 @@ A checker that wrote none of the code ran the black-box check with two new seeds
 
 Reading the commit, it found no way to lose, repeat or trace a tip. It found a deleted test of plan churn, which is restored,
 and two limits that the docs now state: `stall.toml` on 13 cores, and a real crash beside a stalling member.
+
+## Check of coded push and QUIC
+
+A checker that wrote none of the product's code listed the promises again, and added cheaters to the black-box check: two
+members of every group run each of 11 attacks for 20 s, and then lie during two outages of honest members. The check also
+requires that each attack acted, and that `qmix status` calls no honest member a liar. It now opens version 2 seals.
+
+These are all the runs, with release builds at 10 tips/s. Compilers and other tests kept the load average of the 32 cores at
+140 to 680, except where noted. **In every run, each saved tip had a valid receipt and arrived once, unaltered.** No
+refused tip arrived, no batch had under 1,750 packets, and every tip in an outage's window was refused.
+
+| Code | Seed | Faults | Exit code | Saved (after resume) | Refused | Receipt to inbox outside outages: median, max |
+|---|---|---|---|---|---|---|
+| 18122a8 | 31847 | Crashes | 0 | 1,124 (144) | 703 | 14.0 s, 23.5 s |
+| 18122a8 | 60212 | Cheaters | **1** | 3,969 (531) | 1,224 | 13.5 s, 24.8 s |
+| 18122a8 | 60212 again | Cheaters | 0 | 2,389 (330) | 347 | 14.0 s, 26.7 s |
+| e9c75ac | 90533 | Crashes | **2** | 1,367 (201) | 927 | 18.1 s, **39.8 s** (51 late) |
+| e9c75ac | 27109 | Cheaters | **2** | 2,118 (324) | 691 | 14.4 s, **46.5 s** (220 late) |
+| e9c75ac | 90533 again | Crashes | 0 | 1,192 (173) | 703 | 20.1 s, 26.7 s |
+| e9c75ac | 27109 again | Cheaters | **2** | 2,394 (317) | 417 | 14.6 s, **32.9 s** (24 late) |
+| e9c75ac | 27109, with about half of the CPU idle | Cheaters | 0 | 2,632 (278) | 278 | 9.4 s, 16.2 s |
+
+The repeats changed no limit. Their purpose was to separate the product from the machine:
+
+- The exit code 1 was the 300 s limit on recovery after the first outage, which ended that run's faults. `qmix status`
+  reported the admission window whenever it was read. At a load average of 290 to 680, batches took 8 to 20 s from the entry's certificate to the exit's,
+  against 4 to 5 s afterwards. The repeat recovered in 2 s. In the simulator, with 300 ms links and two stalling members in
+  every group, a window that a stuck batch had closed refused nothing from 75 s after the fault.
+- The two runs with 39.8 and 46.5 s ran side by side, with different faults. Both had their slowest batches outside outages in the
+  same 30 s. During the slowest batches of the run with 32.9 s, at most 7% of the CPU was idle, with 300 to 1,200 runnable threads.
+  Those batches took up to 20 s from the entry's certificate to the exit's, and under 6 s in the last run.
+
+| Changed test | Verdict |
+|---|---|
+| `byzantine/overload.toml` | Its links grew from 200 to 660 Mbit/s at the same rate and limits. It still tests twice the capacity, but no longer the earlier throughput per bandwidth. Read, not run. |
