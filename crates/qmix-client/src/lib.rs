@@ -10,5 +10,6 @@ pub mod directory;
 pub mod files;
 pub mod newsroom;
 pub mod source;
+pub mod stamp;
 mod threads;
 pub mod tls;

@@ -66,6 +66,7 @@ pub struct Measurements {
     pub invalid_packet_count: u64,
     /// Repeated packets that got a receipt.
     pub resubmission_count: u64,
+    pub junk: JunkCounts,
     /// Alarms of honest members, with the number of times that each was raised.
     pub alarms: BTreeMap<String, u64>,
     /// The maximum over all relays, at regular intervals.
@@ -80,6 +81,17 @@ pub struct Measurements {
     /// Failures outside the history, such as a relay that exited by itself.
     #[serde(skip)]
     pub failures: Vec<String>,
+}
+
+/// The posts of an outsider flood.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JunkCounts {
+    pub planned: u64,
+    /// Posts that a gateway refused or saved.
+    pub answered: u64,
+    pub saved: u64,
+    /// Below the budget if the machine was too slow.
+    pub hash_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -209,6 +221,14 @@ impl fmt::Display for Report {
         )?;
         for (reason, count) in &self.refusal_reasons {
             writeln!(formatter, "  {count} refused: {reason}")?;
+        }
+        if let JunkCounts { planned: planned @ 1.., answered, saved, hash_count } =
+            self.measurements.junk
+        {
+            writeln!(
+                formatter,
+                "junk: {planned} planned, {answered} answered, {saved} saved, {hash_count} hashes"
+            )?;
         }
         writeln!(formatter, "receipt: {}", self.receipt_seconds)?;
         writeln!(formatter, "delivery: {}", self.delivery_seconds)?;

@@ -83,6 +83,18 @@ fn members_recover_from_every_kind_of_disk() {
 }
 
 #[test]
+fn tips_pass_an_outsider_flood() {
+    let (_cores, directory) = (reserve_cores(), TempDir::new().unwrap());
+    let scenario = get_scenario_path("quick/outsiders.toml");
+    let report = read_report(&mut create_command("run", &scenario, &directory), 0);
+    let [answered, saved] =
+        ["answered", "saved"].map(|name| report["junk"][name].as_u64().unwrap());
+    assert!(saved > 0 && answered > 2 * saved, "{saved} of {answered} junk packets were saved");
+    // A post with a stamp takes at least 2 s.
+    assert!(report["receipt_seconds"]["p50"].as_f64().unwrap() >= 2.0);
+}
+
+#[test]
 fn saved_tips_survive_outages() {
     run_scenario("quick/outages.toml");
 }

@@ -17,6 +17,8 @@ pub enum Request {
         epoch: Epoch,
         packet: Bytes,
         packet_hash: Digest,
+        /// The level of the source's proof of work, verified by the driver, or 0.
+        stamp_level: u8,
     },
     QueryInclusion(InclusionQuery),
 }
@@ -243,6 +245,9 @@ pub struct MemberStatus {
     pub seed_generation: u64,
     /// The reason for which the gateway refuses packets, in the entry group.
     pub refusal: Option<Refusal>,
+    /// The gateway would take a packet with a stamp of the highest level, even if `refusal` is set.
+    #[serde(skip)]
+    pub is_accepting_stamps: bool,
     /// The cascade is draining, this entry member acknowledges no further block, and every block
     /// that it acknowledged is in a closed epoch.
     pub is_drained: bool,

@@ -98,6 +98,10 @@ impl RefusalError {
         text.into()
     }
 
+    pub(super) fn is_overload(&self) -> bool {
+        matches!(self, Self::Refusing { reason: RefusalReason::Overloaded, .. })
+    }
+
     /// Returns whether the network took a cover packet instead of the tip.
     pub(super) fn depends_on_recipient(&self) -> bool {
         matches!(

@@ -28,12 +28,15 @@ pub(super) enum EpochEvidence {
     Votes,
 }
 
-/// What a source accepts as evidence that a cascade is overloaded.
+/// How a health check treats an overloaded cascade.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum OverloadEvidence {
-    /// f+1 members refuse or fail.
-    Votes,
-    OneMember,
+pub(super) enum OverloadPolicy {
+    /// The check fails when f+1 members refuse or fail.
+    RequireVotes,
+    /// The check fails when one member is overloaded.
+    TrustOneMember,
+    /// Like `RequireVotes`, but asks whether the members take packets with stamps.
+    UseStamps,
 }
 
 /// The result of a health check that passed.
@@ -53,6 +56,8 @@ pub(super) struct Route {
     pub start_time: Instant,
     /// The packet replaces one that missed its epoch.
     pub is_replacement: bool,
+    /// The cascade is overloaded, so every post needs a stamp.
+    pub needs_stamps: bool,
 }
 
 impl Route {
@@ -62,6 +67,7 @@ impl Route {
             suspects: MemberSet::EMPTY,
             start_time: Instant::now(),
             is_replacement: false,
+            needs_stamps: false,
         }
     }
 }
@@ -103,16 +109,29 @@ impl Source {
         cascade: &CascadeView,
         evidence: EpochEvidence,
     ) -> Result<Admission, RefusalError> {
-        self.check_health_with(cascade, evidence, OverloadEvidence::Votes).await
+        self.check_health_with(cascade, evidence, OverloadPolicy::RequireVotes).await
+    }
+
+    /// Checks a cascade for which [`Self::check_health`] has found an overload.
+    pub(super) async fn check_stamped_health(
+        &self,
+        cascade: &CascadeView,
+        evidence: EpochEvidence,
+    ) -> Option<Admission> {
+        if self.stamp_hash_count == 0 {
+            return None;
+        }
+        self.check_health_with(cascade, evidence, OverloadPolicy::UseStamps).await.ok()
     }
 
     pub(super) async fn check_health_with(
         &self,
         cascade: &CascadeView,
         evidence: EpochEvidence,
-        overload_evidence: OverloadEvidence,
+        overload_policy: OverloadPolicy,
     ) -> Result<Admission, RefusalError> {
         let start_time = Instant::now();
+        let needs_stamps = overload_policy == OverloadPolicy::UseStamps;
         let fault_count = cascade.entry_committee().fault_count();
         let mut unasked = shuffle_members(cascade.entry_committee().members()).into_iter();
         let mut requests = FuturesUnordered::new();
@@ -125,7 +144,8 @@ impl Source {
         loop {
             for member in unasked.by_ref().take(new_request_count) {
                 awaited.insert(member);
-                requests.push(async move { (member, self.request_offer(cascade, member).await) });
+                let request = self.request_offer(cascade, member, needs_stamps);
+                requests.push(async move { (member, request.await) });
             }
             let (member, result) = tokio::select! {
                 biased;
@@ -162,7 +182,13 @@ impl Source {
                         let gateway = Some((member, connection));
                         return Ok(Admission {
                             epoch,
-                            route: Route { gateway, suspects, start_time, is_replacement: false },
+                            route: Route {
+                                gateway,
+                                suspects,
+                                start_time,
+                                is_replacement: false,
+                                needs_stamps,
+                            },
                             gateway_directory_version: directory_version,
                         });
                     }
@@ -171,7 +197,7 @@ impl Source {
                 }
                 Err(failure) => {
                     suspects.insert(member);
-                    let is_conclusive = overload_evidence == OverloadEvidence::OneMember
+                    let is_conclusive = overload_policy == OverloadPolicy::TrustOneMember
                         && failure.get_reason() == Some(RefusalReason::Overloaded);
                     failures.push(failure);
                     if is_conclusive || failures.len() > fault_count {
@@ -188,7 +214,7 @@ impl Source {
     /// because a draining cascade stays listed for days after it has closed.
     pub(super) async fn check_draining_health(&self, cascade: &CascadeView) -> Option<Admission> {
         let member = shuffle_members(cascade.entry_committee().members()).pop()?;
-        let request = self.request_offer(cascade, member);
+        let request = self.request_offer(cascade, member, false);
         timeout(self.timing.health_hedge_delay, request).await.ok()?.ok()?;
         self.check_health(cascade, EpochEvidence::Votes).await.ok()
     }
@@ -197,10 +223,11 @@ impl Source {
         &self,
         cascade: &CascadeView,
         member: MemberIndex,
+        is_stamped: bool,
     ) -> Result<Offer, HealthFailure> {
-        let options = ConnectOptions { is_health_check: true, ..Default::default() };
+        let options = ConnectOptions { is_health_check: !is_stamped, ..Default::default() };
         let mut connection = self.connect_member_with(cascade, member, options).await?;
-        match request_health(&mut connection, cascade).await? {
+        match request_health(&mut connection, cascade, is_stamped).await? {
             Health::Refusing(refusal) => Err(HealthFailure::Refused(refusal.reason)),
             Health::Accepting { epoch, keys, opening_proof, timestamps, directory_version } => {
                 let proven_minute = cascade.verify_timestamps(epoch, &timestamps);
@@ -224,11 +251,13 @@ impl Source {
 async fn request_health(
     connection: &mut Connection,
     cascade: &CascadeView,
+    is_stamped: bool,
 ) -> Result<Health, ConnectionError> {
     if let Some(health) = connection.take_health(cascade.id) {
         return Ok(health);
     }
-    connection.get_borsh(&format!("/v1/cascades/{}/health", cascade.id), MAX_RESPONSE_BYTES).await
+    let route = if is_stamped { "stamped-health" } else { "health" };
+    connection.get_borsh(&format!("/v1/cascades/{}/{route}", cascade.id), MAX_RESPONSE_BYTES).await
 }
 
 pub(super) fn shuffle_members(members: MemberSet) -> Vec<MemberIndex> {

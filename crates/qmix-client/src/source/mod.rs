@@ -71,6 +71,7 @@ pub use tip::{MAX_TEXT_BYTES, Tip};
 use crate::config::ClientConfig;
 use crate::connection::{ConnectOptions, Connection, ConnectionError};
 use crate::directory::LoadError;
+use crate::stamp::DEFAULT_HASH_COUNT;
 use mirror::Mirror;
 use network::{CascadeView, Network};
 use outbox::OutboxEntry;
@@ -87,6 +88,7 @@ pub struct Source {
     proxy: Option<Arc<str>>,
     local_address: Option<IpAddr>,
     timing: Timing,
+    stamp_hash_count: u32,
 }
 
 impl Source {
@@ -111,7 +113,13 @@ impl Source {
         let proxy = config.proxy.as_deref().map(Arc::from);
         let timing = if proxy.is_some() { Timing::PROXIED } else { Timing::DIRECT };
         let network = Arc::new(Network::load(Mirror::new(config), late_timeout).await?);
-        Ok(Self { network, proxy, local_address: None, timing })
+        Ok(Self {
+            network,
+            proxy,
+            local_address: None,
+            timing,
+            stamp_hash_count: DEFAULT_HASH_COUNT,
+        })
     }
 
     /// Makes direct connections originate from `local_address`.
@@ -121,6 +129,12 @@ impl Source {
 
     pub fn with_timing(self, timing: Timing) -> Self {
         Self { timing, ..self }
+    }
+
+    /// Sets the proof of work for each post to an overloaded cascade. With 0, such a cascade refuses
+    /// the tip. This is for load generators: gateways can tell a source with another count apart.
+    pub fn with_stamp_hash_count(self, stamp_hash_count: u32) -> Self {
+        Self { stamp_hash_count, ..self }
     }
 
     pub fn get_directory(&self) -> Arc<Directory> {
@@ -203,7 +217,14 @@ impl Source {
     ) -> Result<Arc<VerifiedEpoch>, RefusalError> {
         let view = self.network.get_view();
         let cascade = view.get_cascade(cascade).ok_or(RefusalError::UnknownCascade { cascade })?;
-        Ok(self.check_health(cascade, health::EpochEvidence::ProofOrVotes).await?.epoch)
+        let evidence = health::EpochEvidence::ProofOrVotes;
+        let admission = match self.check_health(cascade, evidence).await {
+            Err(error) if error.is_overload() => {
+                self.check_stamped_health(cascade, evidence).await.ok_or(error)
+            }
+            result => result,
+        };
+        Ok(admission?.epoch)
     }
 
     /// Returns `connection`, or a new one to `member` if it is `None`.

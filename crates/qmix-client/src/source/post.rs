@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use qmix_protocol::api::{InclusionQuery, Receipt, Refusal, SubmitResponse};
+use qmix_protocol::api::{InclusionQuery, Receipt, Refusal, RefusalReason, SubmitResponse};
 use qmix_protocol::{MemberIndex, MemberSet};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -15,6 +15,11 @@ use super::network::CascadeView;
 use super::settlement::Progress;
 use super::{MAX_RESPONSE_BYTES, Packet, Source};
 use crate::connection::{Connection, ConnectionError, decode_body};
+use crate::stamp::{CHALLENGE_PATH, Challenge};
+use crate::threads::run_blocking;
+
+/// Hashing stops after this part of `stamp_duration`, so that a slow device posts in time.
+const MAX_HASHING_FRACTION: f64 = 0.9;
 
 #[derive(Debug, thiserror::Error)]
 enum PostFailure {
@@ -49,6 +54,8 @@ impl Exchange<'_> {
         let mut attempts = FuturesUnordered::new();
         let (mut attempt_count, mut failure_count, mut closed_count) = (0, 0, 0);
         let (mut attempt_time, mut connection_lead) = (Instant::now(), Duration::ZERO);
+        let (mut needs_stamps, mut overloaded_members) = (route.needs_stamps, MemberSet::EMPTY);
+        let mut stamp_end_time = attempt_time;
         // A slow health check shortens the hedging delays, but by no more than half. A replacement goes
         // to f+1 members at once, or silent gateways could delay its tip a second time.
         let budget_time = if route.is_replacement {
@@ -62,11 +69,16 @@ impl Exchange<'_> {
                 Some(answer) = attempts.next() => answer,
                 () = sleep_until(attempt_time - connection_lead), if !queue.is_empty() && closed_count <= fault_count => {
                     if let Some(member) = queue.pop_front() {
-                        let attempt = self.post_to_member(member, connection.take(), attempt_time);
+                        let attempt = self.post_to_member(member, connection.take(), attempt_time, needs_stamps);
                         let attempt = timeout(timing.request_timeout, attempt);
                         attempts.push(async move { (member, attempt.await) });
                     }
                     attempt_count += 1;
+                    if needs_stamps {
+                        stamp_end_time = Instant::now() + timing.stamp_duration;
+                        attempt_time = stamp_end_time + timing.post_hedge_delay;
+                        continue;
+                    }
                     connection_lead = timing.connection_lead;
                     attempt_time = attempt_time.max(Instant::now()) + timing.post_hedge_delay;
                     if attempt_count + route.suspects.len() <= fault_count {
@@ -91,7 +103,18 @@ impl Exchange<'_> {
             self.progress.set_reason(format!("entry member {member}: {failure}"));
             failure_count += 1;
             connection_lead = Duration::ZERO;
-            attempt_time = Instant::now() + self.get_retry_delay(failure_count, &failure);
+            if let PostFailure::Refused(Refusal { reason: RefusalReason::Overloaded, .. }) = failure
+            {
+                overloaded_members.insert(member);
+            }
+            // f members alone must not make a source work, or choose when it works.
+            needs_stamps |=
+                overloaded_members.len() > fault_count && self.source.stamp_hash_count > 0;
+            attempt_time = if needs_stamps {
+                stamp_end_time
+            } else {
+                Instant::now() + self.get_retry_delay(failure_count, &failure)
+            };
             if matches!(failure, PostFailure::EpochClosed) {
                 closed_count += 1;
                 inclusion_trigger.notify_one();
@@ -115,18 +138,43 @@ impl Exchange<'_> {
         timing.draw_retry_delay(retry_count).max(requested_delay.min(timing.max_retry_delay))
     }
 
+    /// Returns a nonce exactly `stamp_duration` after the challenge, or `None` if the gateway has no
+    /// route for challenges.
+    async fn compute_stamp(
+        &self,
+        connection: &mut Connection,
+    ) -> Result<Option<u64>, ConnectionError> {
+        let challenge: Challenge =
+            match connection.get_borsh(CHALLENGE_PATH, MAX_RESPONSE_BYTES).await {
+                Err(ConnectionError::Status { status: 404, .. }) => return Ok(None),
+                result => result?,
+            };
+        let (start_time, duration) = (Instant::now(), self.source.timing.stamp_duration);
+        let deadline = start_time + duration.mul_f64(MAX_HASHING_FRACTION);
+        let hash_count = self.source.stamp_hash_count;
+        let nonce =
+            run_blocking(move || challenge.find_nonce(hash_count, || Instant::now() < deadline))
+                .await;
+        sleep_until(start_time + duration).await;
+        Ok(Some(nonce))
+    }
+
     /// Connects at once, and posts no earlier than `post_time`.
     async fn post_to_member(
         &self,
         member: MemberIndex,
         connection: Option<Connection>,
         post_time: Instant,
+        needs_stamp: bool,
     ) -> Result<Receipt, PostFailure> {
         let mut connection =
             self.source.ensure_connection(self.cascade, member, connection).await?;
         sleep_until(post_time).await;
         let Packet { cascade, epoch, bytes } = self.packet;
-        let path = format!("/v1/cascades/{cascade}/epochs/{epoch}/packets");
+        let mut path = format!("/v1/cascades/{cascade}/epochs/{epoch}/packets");
+        if needs_stamp && let Some(nonce) = self.compute_stamp(&mut connection).await? {
+            path += &format!("?stamp={nonce:020}");
+        }
         self.progress.count_post();
         let body = connection.post(&path, bytes.clone(), MAX_RESPONSE_BYTES).await?;
         drop(connection);

@@ -16,7 +16,7 @@ use qmix_protocol::{CascadeId, MemberIndex};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
-use super::health::{Admission, EpochEvidence, OverloadEvidence};
+use super::health::{Admission, EpochEvidence, OverloadPolicy};
 use super::network::{CascadeView, DirectoryView};
 use super::{MAX_RESPONSE_BYTES, RefusalError, Source};
 use crate::connection::Connection;
@@ -31,7 +31,7 @@ const REFUSED_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_INACTIVE_RETRY_COUNT: usize = 5;
 /// A retry checks at most this many random active cascades, and as many others.
 const MAX_RETRIED_CASCADE_COUNT: usize = 2;
-/// A source gives up after this many overloaded cascades. The first takes f+1 connections,
+/// A source turns to stamps after this many overloaded cascades. The first takes f+1 connections,
 /// which proves that the network is short of capacity, and each other one takes one.
 const MAX_OVERLOADED_CASCADE_COUNT: usize = 3;
 
@@ -89,6 +89,7 @@ impl Source {
     }
 
     /// Returns a uniformly random cascade that accepts packets, among `ids` and the draining ones.
+    /// If there is none, it returns the first overloaded one, provided that it takes stamps.
     async fn find_accepting_cascade(
         &self,
         view: &DirectoryView,
@@ -96,6 +97,7 @@ impl Source {
         evidence: EpochEvidence,
     ) -> Result<Admission, RefusalError> {
         let (mut result, mut overloaded_count) = (Err(RefusalError::NoActiveCascade), 0);
+        let mut first_overloaded = None;
         ids.extend(view.iter_draining_ids());
         ids.shuffle(&mut rand::rng());
         let is_active = |id: &CascadeId| view.directory.is_cascade_active(*id);
@@ -108,18 +110,24 @@ impl Source {
             }
             let active_id = segment.last().copied().filter(is_active);
             let Some(cascade) = active_id.and_then(|id| view.get_cascade(id)) else { continue };
-            let overload_evidence = if overloaded_count == 0 {
-                OverloadEvidence::Votes
+            let overload_policy = if overloaded_count == 0 {
+                OverloadPolicy::RequireVotes
             } else {
-                OverloadEvidence::OneMember
+                OverloadPolicy::TrustOneMember
             };
-            result = self.check_health_with(cascade, evidence, overload_evidence).await;
-            if let Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) = result {
+            result = self.check_health_with(cascade, evidence, overload_policy).await;
+            if result.as_ref().is_err_and(RefusalError::is_overload) {
+                first_overloaded.get_or_insert(cascade);
                 overloaded_count += 1;
             }
             if result.is_ok() || overloaded_count == MAX_OVERLOADED_CASCADE_COUNT {
                 break;
             }
+        }
+        if let (Err(_), Some(cascade)) = (&result, first_overloaded)
+            && let Some(admission) = self.check_stamped_health(cascade, evidence).await
+        {
+            return Ok(admission);
         }
         result
     }

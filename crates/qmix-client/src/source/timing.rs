@@ -20,6 +20,8 @@ pub struct Timing {
     /// The first delay before a retry. It doubles up to `max_retry_delay`.
     pub min_retry_delay: Duration,
     pub max_retry_delay: Duration,
+    /// Time from a gateway's challenge to the post with the stamp, however fast the device is.
+    pub stamp_duration: Duration,
 }
 
 impl Timing {
@@ -33,6 +35,7 @@ impl Timing {
         request_timeout: Duration::from_secs(20),
         min_retry_delay: Duration::from_millis(400),
         max_retry_delay: Duration::from_secs(5),
+        stamp_duration: Duration::from_secs(2),
     };
 
     /// For Tor, where each connection first builds a circuit.
@@ -45,6 +48,7 @@ impl Timing {
         request_timeout: Duration::from_secs(60),
         min_retry_delay: Duration::from_secs(1),
         max_retry_delay: Duration::from_secs(10),
+        stamp_duration: Duration::from_secs(2),
     };
 
     /// Returns the delay after `retry_count` earlier retries, reduced by up to a quarter at random

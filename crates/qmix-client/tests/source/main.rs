@@ -2,6 +2,7 @@
 
 mod attacks;
 mod epochs;
+mod floods;
 mod gateways;
 mod mirror;
 mod mock;

@@ -92,7 +92,12 @@ impl Attack for Replay {
         let offset = adversary.rng.random::<u16>().into();
         let variant = self.packets.last().map(|packet| alter_bytes(packet, offset));
         for packet in [old_packet, self.packets.last().cloned(), variant].into_iter().flatten() {
-            let request = Request::Submit { epoch, packet_hash: hash_packet(&packet), packet };
+            let request = Request::Submit {
+                epoch,
+                packet_hash: hash_packet(&packet),
+                packet,
+                stamp_level: 0,
+            };
             member.handle_input(adversary.now, Input::Request { id: INJECTED_REQUEST, request });
             adversary.count_action();
         }

@@ -1,4 +1,4 @@
-//! The open-loop load of one machine: tips, resubmissions and invalid packets.
+//! The open-loop load of one machine: tips, resubmissions, invalid packets and outsiders.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,6 +15,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use super::outcomes::Outcomes;
+use super::outsiders::run_outsiders;
 use super::progress::Counts;
 use crate::scenario::FaultKind;
 use crate::workload::PlannedTip;
@@ -36,6 +37,7 @@ impl Load {
     pub fn new(outcomes: Arc<Outcomes>, source: Source) -> Self {
         let (scenario, address) =
             (&outcomes.agent.scenario, outcomes.agent.placement.busiest_source_address);
+        let source = source.with_stamp_hash_count(scenario.traffic.stamp_hash_count);
         let has_censor = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Censor);
         let busiest_source = match has_censor && address.is_loopback() {
             true => source.clone().with_local_address(address),
@@ -59,8 +61,18 @@ impl Load {
         self.resubmission_count.load(Relaxed)
     }
 
-    /// Starts each of this machine's tips at its scheduled time, and waits until all have ended.
     pub async fn run(self: Arc<Self>) {
+        let agent = self.outcomes.agent.clone();
+        let mut flood = JoinSet::new();
+        if let Some(outsiders) = agent.scenario.outsiders {
+            flood.spawn(run_outsiders(agent, self.source.clone(), outsiders));
+        }
+        self.send_tips().await;
+        flood.shutdown().await;
+    }
+
+    /// Starts each of this machine's tips at its scheduled time, and waits until all have ended.
+    async fn send_tips(self: Arc<Self>) {
         let Outcomes { agent, workload, .. } = &*self.outcomes;
         let mut tasks = JoinSet::new();
         let (mut due_invalid_count, mut next_invalid_ms) = (0, 0);

@@ -313,6 +313,12 @@ pub(crate) fn collect_measurements<'a>(
                 result.invalid_packet_count += invalid_packet_count;
                 result.resubmission_count += resubmission_count;
             }
+            Record::Junk(counts) => {
+                result.junk.planned += counts.planned;
+                result.junk.answered += counts.answered;
+                result.junk.saved += counts.saved;
+                result.junk.hash_count += counts.hash_count;
+            }
             Record::Failure(ref failure) => result.failures.push(failure.clone()),
             _ => {}
         }

@@ -14,6 +14,7 @@ pub mod local;
 pub mod machines;
 pub mod merge;
 mod outcomes;
+mod outsiders;
 mod progress;
 pub mod record;
 pub mod relay;

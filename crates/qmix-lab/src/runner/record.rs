@@ -16,7 +16,7 @@ use qmix_protocol::driver::Event;
 use serde::{Deserialize, Serialize};
 
 use super::table::Table;
-use crate::report::{DelayModel, ResourceRow};
+use crate::report::{DelayModel, JunkCounts, ResourceRow};
 
 pub const FILE_EXTENSION: &str = "history";
 const FORMAT_VERSION: u32 = 2;
@@ -80,6 +80,7 @@ pub enum Record {
     Failure(String),
     /// The agent stopped in order.
     End,
+    Junk(JunkCounts),
 }
 
 /// `part` counts the restarts of the machine's agent.

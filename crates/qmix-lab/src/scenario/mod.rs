@@ -35,6 +35,7 @@ pub struct Scenario {
     #[serde(default)]
     pub network: Network,
     pub traffic: Traffic,
+    pub outsiders: Option<Outsiders>,
     #[serde(default)]
     pub faults: Vec<Fault>,
     #[serde(default)]
@@ -128,6 +129,10 @@ pub struct Traffic {
     pub offline_mailbox_percent: f64,
     /// The time after which a source gives up on a receipt.
     pub timeout_seconds: f64,
+    /// The proof of work for each post to an overloaded cascade. Real sources compute 4,096 hashes.
+    /// The default is 0, with which a source gives up, because a few cores cannot work for thousands
+    /// of refused sources per second. Set it for floods at a low rate: see `journal/floods.md`.
+    pub stamp_hash_count: u32,
     /// Lets the newsrooms of a bucket share one download, which divides their connections and the
     /// exit's egress by 8. It is off because real newsrooms cannot do so. Turn it on when the
     /// client machines cannot hold one connection per mailbox and cascade: see `journal/lab.md`.
@@ -147,6 +152,7 @@ impl Default for Traffic {
             resubmit_percent: 0.0,
             offline_mailbox_percent: 0.0,
             timeout_seconds: 30.0,
+            stamp_hash_count: 0,
             share_bucket_downloads: false,
         }
     }
@@ -159,6 +165,15 @@ impl Traffic {
             |limit: u32| (f64::from(limit) * self.offline_mailbox_percent / 100.0) as u32;
         count_below(mailbox.saturating_add(1)) > count_below(mailbox)
     }
+}
+
+/// A flood of junk, spread evenly over all gateways, from the start until every source has finished.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Outsiders {
+    pub packets_per_second: NonZeroU32,
+    /// The CPU budget for stamps, rounded down to a multiple of `packets_per_second`.
+    pub hashes_per_second: u32,
 }
 
 /// Limits that a run must meet in addition to the safety promises.

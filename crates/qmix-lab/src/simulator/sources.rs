@@ -61,7 +61,7 @@ pub fn build_tip_id(source_index: usize) -> TipId {
 }
 
 fn build_post(epoch: Epoch, packet: Bytes) -> Request {
-    Request::Submit { epoch, packet_hash: hash_packet(&packet), packet }
+    Request::Submit { epoch, packet_hash: hash_packet(&packet), packet, stamp_level: 0 }
 }
 
 fn list_gateways(nodes: &[Node]) -> Vec<NodeIndex> {

@@ -106,8 +106,12 @@ impl Cascade {
         let mut packet = vec![0; qmix_crypto::LayerLayout::new(1).unwrap().get_packet_length(2)];
         self.mutator.rng.fill(&mut packet[..]);
         let packet = self.mutator.mutate_bytes(&packet);
-        let request =
-            Request::Submit { epoch, packet_hash: hash_packet(&packet), packet: packet.into() };
+        let request = Request::Submit {
+            epoch,
+            packet_hash: hash_packet(&packet),
+            packet: packet.into(),
+            stamp_level: 0,
+        };
         let id = RequestId(self.mutator.rng.random());
         self.push_input(gateway, Input::Request { id, request });
     }

@@ -92,8 +92,12 @@ fn run_attack(cheaters: [usize; 2]) {
         {
             let mut packet = vec![1; LayerLayout::new(2).unwrap().get_packet_length(3)];
             packet[..8].copy_from_slice(&step.to_le_bytes());
-            let request =
-                Request::Submit { epoch, packet_hash: hash_packet(&packet), packet: packet.into() };
+            let request = Request::Submit {
+                epoch,
+                packet_hash: hash_packet(&packet),
+                packet: packet.into(),
+                stamp_level: 0,
+            };
             nodes[gateway].inputs.push(Input::Request { id: RequestId(step), request });
         }
     }

@@ -219,7 +219,12 @@ impl Group {
         for (gateway, packet) in posts {
             let id = RequestId(self.responses.len() as u64);
             self.responses.insert(id, None);
-            let request = Request::Submit { epoch, packet_hash: hash_packet(&packet), packet };
+            let request = Request::Submit {
+                epoch,
+                packet_hash: hash_packet(&packet),
+                packet,
+                stamp_level: 0,
+            };
             self.nodes[gateway.index()].inputs.push(Input::Request { id, request });
         }
         self.run_until(|group| group.responses.values().all(Option::is_some));

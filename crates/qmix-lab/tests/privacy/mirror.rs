@@ -28,7 +28,7 @@ async fn version_that_only_the_victim_has_does_not_move_it_to_an_empty_cascade()
     let member = network.relays.iter().find_map(|relay| relay.get_member(CascadeId(1))).unwrap();
     let packet = vec![1; member.config.signer.committee.layout.get_packet_length(1)];
     let (epoch, packet_hash) = (Epoch(0), hash_packet(&packet));
-    let request = Request::Submit { epoch, packet: packet.into(), packet_hash };
+    let request = Request::Submit { epoch, packet: packet.into(), packet_hash, stamp_level: 0 };
     let Response::Submit(SubmitResponse::Refused(refusal)) = member.send_request(request).await
     else {
         panic!("the standby cascade did not refuse the packet");

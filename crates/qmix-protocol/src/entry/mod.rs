@@ -303,9 +303,11 @@ impl Entry {
         view: &View,
     ) {
         match request {
-            Request::Submit { epoch, packet, packet_hash } => {
+            Request::Submit { epoch, packet, packet_hash, stamp_level } => {
                 let policy = self.submission_policy();
-                if let Some(response) = policy.find_rejection(context.now, view, epoch, &packet) {
+                if let Some(response) =
+                    policy.find_rejection(context.now, view, epoch, &packet, stamp_level)
+                {
                     return respond_to_submit(context, id, response);
                 }
                 self.admission.record_packet();

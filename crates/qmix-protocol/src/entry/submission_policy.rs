@@ -23,6 +23,7 @@ impl SubmissionPolicy<'_> {
         view: &View,
         epoch: Epoch,
         packet: &[u8],
+        stamp_level: u8,
     ) -> Option<SubmitResponse> {
         let (length, expected_length) = (packet.len() as u32, self.lanes.packet_length as u32);
         let reason = if length != expected_length {
@@ -30,7 +31,7 @@ impl SubmissionPolicy<'_> {
         } else if epoch < self.get_first_unsealed_epoch() {
             return Some(SubmitResponse::EpochClosed);
         } else {
-            self.find_refusal(now, view, epoch, Check::PACKET)?
+            self.find_refusal(now, view, epoch, Check::for_stamp(stamp_level))?
         };
         Some(SubmitResponse::Refused(build_refusal(reason)))
     }
@@ -85,6 +86,8 @@ impl SubmissionPolicy<'_> {
         let epoch = if is_next_advertised { next_epoch } else { self.get_first_unsealed_epoch() };
         status.submission_epoch = view.epoch_keys.contains_key(&epoch).then_some(epoch);
         status.refusal = self.find_refusal(now, view, epoch, Check::HEALTH).map(build_refusal);
+        status.is_accepting_stamps =
+            self.find_refusal(now, view, epoch, Check::for_stamp(u8::MAX)).is_none();
         status.epoch_keys = view.epoch_keys.clone();
     }
 }

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use qmix_client::connection::HealthList;
+use qmix_client::stamp::CHALLENGE_PATH;
 use qmix_crypto::hash_packet;
 use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response};
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
+use serde::Deserialize;
 
+use super::challenge::ChallengeSlot;
 use crate::net::listener::EvictionLock;
 use crate::relay::handle::RETRY_AFTER_MS;
 use crate::{MemberHandle, RelayHandle};
@@ -31,10 +34,18 @@ const INACTIVE: Refusal = Refusal { reason: RefusalReason::Inactive, ..NOT_READY
 /// A Borsh-encoded body, or a status with a message.
 type RouteResult = Result<Vec<u8>, (StatusCode, String)>;
 
+#[derive(Deserialize)]
+struct SubmitParameters {
+    /// The nonce for the connection's challenge.
+    stamp: Option<u64>,
+}
+
 pub fn build_router() -> Router<RelayHandle> {
     Router::new()
         .route(HEALTH_LIST_PATH, get(list_health))
         .route("/v1/cascades/{cascade}/health", get(get_health))
+        .route("/v1/cascades/{cascade}/stamped-health", get(get_stamped_health))
+        .route(CHALLENGE_PATH, get(issue_challenge))
         .route("/v1/cascades/{cascade}/epoch", get(get_epoch))
         .route("/v1/cascades/{cascade}/timestamp", get(get_timestamp))
         .route("/v1/cascades/{cascade}/epochs/{epoch}/keys", get(get_epoch_keys))
@@ -65,21 +76,35 @@ async fn get_health(
     Path(cascade): Path<CascadeId>,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
-    Ok(encode(&build_health(&relay, &member)))
+    Ok(encode(&build_health(&relay, &member, false)))
+}
+
+async fn get_stamped_health(
+    State(relay): State<RelayHandle>,
+    Path(cascade): Path<CascadeId>,
+) -> RouteResult {
+    let member = find_entry_member(&relay, cascade)?;
+    Ok(encode(&build_health(&relay, &member, true)))
+}
+
+async fn issue_challenge(Extension(challenge_slot): Extension<ChallengeSlot>) -> Vec<u8> {
+    encode(&challenge_slot.issue_challenge())
 }
 
 async fn list_health(State(relay): State<RelayHandle>) -> Vec<u8> {
     let members = relay.members.borrow().clone();
     let entry_members = members.iter().filter(|(_, member)| is_entry_member(member));
-    let answers = entry_members.map(|(&cascade, member)| (cascade, build_health(&relay, member)));
+    let answers =
+        entry_members.map(|(&cascade, member)| (cascade, build_health(&relay, member, false)));
     encode(&answers.collect::<HealthList>())
 }
 
-fn build_health(relay: &RelayHandle, member: &MemberHandle) -> Health {
+fn build_health(relay: &RelayHandle, member: &MemberHandle, is_stamped: bool) -> Health {
     let cascade = member.config.signer.committee.cascade;
     let (status, directory) = (member.get_status(), relay.get_directory());
     let offer = status.submission_epoch.and_then(|epoch| status.epoch_keys.get_key_value(&epoch));
-    match (&status.refusal, offer) {
+    let refusal = status.refusal.as_ref().filter(|_| !(is_stamped && status.is_accepting_stamps));
+    match (refusal, offer) {
         // A member accepts until its group has decided the deactivation.
         (Some(_), _) if !directory.is_cascade_active(cascade) => Health::Refusing(INACTIVE),
         (Some(refusal), _) => Health::Refusing(refusal.clone()),
@@ -134,15 +159,24 @@ async fn get_epoch_keys(
 async fn submit_packet(
     State(relay): State<RelayHandle>,
     Path((cascade, epoch)): Path<(CascadeId, Epoch)>,
+    Query(SubmitParameters { stamp }): Query<SubmitParameters>,
+    Extension(challenge_slot): Extension<ChallengeSlot>,
     Extension(eviction_lock): Extension<EvictionLock>,
     packet: Bytes,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
+    let stamp_level = stamp.map_or(Some(0), |nonce| challenge_slot.redeem_stamp(nonce));
+    let stamp_level = stamp_level.ok_or_else(|| {
+        (
+            StatusCode::BAD_REQUEST,
+            format!("each stamp needs a GET {CHALLENGE_PATH} on its connection"),
+        )
+    })?;
     // Only admitted packets wait, so admission control bounds the number of guards.
     let _guard = eviction_lock.acquire_guard();
     let packet_hash = hash_packet(&packet);
-    let response = member.send_request(Request::Submit { epoch, packet, packet_hash }).await;
-    Ok(encode_response(&response))
+    let request = Request::Submit { epoch, packet, packet_hash, stamp_level };
+    Ok(encode_response(&member.send_request(request).await))
 }
 
 async fn query_inclusion(

@@ -1,5 +1,6 @@
 //! The HTTPS port: its server, its limits and the routes for sources.
 
+mod challenge;
 pub mod gateway;
 pub(crate) mod handshake;
 mod response_budget;

@@ -24,6 +24,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
+use crate::https::challenge::ChallengeSlot;
 use crate::https::handshake::PublicAcceptor;
 use crate::https::response_budget::{Charge, ResponseBudget};
 use crate::monitoring::metrics::Metrics;
@@ -123,10 +124,12 @@ impl Server {
         let (eviction, stream_token) = (CancellationToken::new(), Arc::new(()));
         // Has a receiver for each running handler, and a new value for each request.
         let (handlers, requests) = (watch::Sender::new(()), watch::Sender::new(()));
+        let challenge_slot = ChallengeSlot::default();
         let service = service_fn(|mut request: Request<Incoming>| {
             requests.send_replace(());
             request.extensions_mut().insert(ConnectInfo(address));
             request.extensions_mut().insert(eviction_lock.clone());
+            request.extensions_mut().insert(challenge_slot.clone());
             let handler = handlers.subscribe();
             let stream_charge = (request.version() == Version::HTTP_2).then(|| {
                 budgets.streams.charge_stream(MIN_CHARGED_BYTES as usize, &stream_token, &eviction)

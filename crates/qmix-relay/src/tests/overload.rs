@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use qmix_client::connection::Connection;
+use qmix_client::connection::{Connection, ConnectionError};
 use qmix_client::source::{RefusalError, Source};
+use qmix_client::stamp::{CHALLENGE_PATH, Challenge};
 use qmix_client::tls::{HTTP_PROTOCOL, build_client_config, get_server_name};
-use qmix_protocol::api::{Health, MemberStatus, Refusal, RefusalReason, Response, SubmitResponse};
+use qmix_protocol::api::{
+    Health, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse,
+};
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_protocol::{Action, CascadeId, Input};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -49,6 +52,42 @@ async fn connection_that_awaits_a_receipt_is_not_evicted() {
         assert!(matches!(post.await.unwrap(), Ok(SubmitResponse::EpochClosed)));
     }
     Connection::open(&gateway, None).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stamp_counts_once_and_only_on_the_connection_of_its_challenge() {
+    let network = Network::new();
+    let (_relay, probe) = network.start_relay(0).await;
+    let mut connection = Connection::open(network.get_descriptor(0), None).await.unwrap();
+    let challenge: Challenge = connection.get_borsh(CHALLENGE_PATH, 100).await.unwrap();
+    let nonce = challenge.find_nonce(64, || true);
+    let path = format!("{PACKETS_PATH}?stamp={nonce:020}");
+    let assert_rejected = async |connection: &mut Connection, path: &str| {
+        let error = connection.post(path, "packet".into(), 100).await.unwrap_err();
+        assert!(matches!(error, ConnectionError::Status { status: 400, .. }), "{error}");
+    };
+    for path in [&path, &format!("{PACKETS_PATH}?stamp=x")] {
+        let mut other_connection = Connection::open(network.get_descriptor(0), None).await.unwrap();
+        assert_rejected(&mut other_connection, path).await;
+    }
+
+    let find_request = || {
+        probe.inputs.lock().iter().find_map(|input| match *input {
+            Input::Request { id, request: Request::Submit { stamp_level, .. } } => {
+                Some((id, stamp_level))
+            }
+            _ => None,
+        })
+    };
+    let answer_request = async {
+        wait_until("the request", || find_request().is_some()).await;
+        let (id, stamp_level) = find_request().unwrap();
+        assert!(stamp_level > 0 && stamp_level == challenge.compute_level(nonce));
+        let response = Response::Submit(SubmitResponse::EpochClosed);
+        probe.queue_poll([Action::Respond { id, response }]);
+    };
+    tokio::join!(connection.post(&path, "packet".into(), 100), answer_request).0.unwrap();
+    assert_rejected(&mut connection, &path).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

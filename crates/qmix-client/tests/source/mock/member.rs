@@ -1,7 +1,8 @@
 //! The HTTPS interface of one scripted entry member.
 
 use std::future::pending;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use axum::Router;
 use axum::extract::{Path, State};
@@ -10,6 +11,7 @@ use axum::routing::{get, post};
 use bytes::Bytes;
 use qmix_client::directory::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
 use qmix_client::source::{Packet, get_unix_minute};
+use qmix_client::stamp::{CHALLENGE_PATH, Challenge};
 use qmix_crypto::{Digest, MerkleTree};
 use qmix_protocol::api::{
     EpochTimestamps, ExcludedStatement, Health, IncludedStatement, InclusionQuery,
@@ -27,18 +29,22 @@ use super::{Behavior, MockNetwork, TimestampDefect};
 const OVERLOADED: Refusal = Refusal { reason: RefusalReason::Overloaded, retry_after_ms: u32::MAX };
 const INACTIVE: Refusal = Refusal { reason: RefusalReason::Inactive, ..OVERLOADED };
 
+const CHALLENGE: Challenge = Challenge([8; 32]);
 const EPOCH_MINUTES: u32 = 10;
 
 #[derive(Clone)]
 struct Member {
     network: Arc<MockNetwork>,
     signer: Signer,
+    challenge_time: Arc<Mutex<Option<Instant>>>,
 }
 
 pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: TcpListener) {
-    let member = Member { network, signer };
+    let member = Member { network, signer, challenge_time: Arc::default() };
     let router = Router::new()
         .route("/v1/cascades/{cascade}/health", get(get_health))
+        .route("/v1/cascades/{cascade}/stamped-health", get(get_health))
+        .route(CHALLENGE_PATH, get(issue_challenge))
         .route("/v1/cascades/0/epochs/{epoch}/packets", post(submit_packet))
         .route("/v1/cascades/0/inclusion", post(query_inclusion))
         .route("/v1/cascades/0/epoch", get(get_epoch))
@@ -121,7 +127,11 @@ impl Member {
 
 async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
     let (behavior, open_epoch) = member.register_request(&uri, &[]).await;
+    let is_flooded = member.network.lock_state().min_stamp_level > 0;
     let epoch = match behavior {
+        Behavior::Honest if is_flooded && uri.path().ends_with("/health") => {
+            return encode(&Health::Refusing(OVERLOADED));
+        }
         Behavior::Refuse => return encode(&Health::Refusing(OVERLOADED)),
         Behavior::Inactive => return encode(&Health::Refusing(INACTIVE)),
         Behavior::OfferEpoch(epoch) => Epoch(epoch),
@@ -157,6 +167,12 @@ async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
     })
 }
 
+async fn issue_challenge(State(member): State<Member>, uri: Uri) -> Vec<u8> {
+    member.register_request(&uri, &[]).await;
+    *member.challenge_time.lock().unwrap() = Some(Instant::now());
+    encode(&CHALLENGE)
+}
+
 async fn get_epoch(State(member): State<Member>, uri: Uri) -> Vec<u8> {
     encode(&member.register_request(&uri, &[]).await.1)
 }
@@ -187,6 +203,12 @@ async fn submit_packet(
     let packet = Packet { cascade: CascadeId(0), epoch, bytes };
     let packet_hash = packet.build_query().packet_hash;
     member.network.lock_state().posts.push(packet.clone());
+    let stamp_level = uri.query().map_or(0, |query| {
+        let duration = member.challenge_time.lock().unwrap().unwrap().elapsed();
+        member.network.lock_state().stamp_durations.push(duration);
+        CHALLENGE.compute_level(query.strip_prefix("stamp=").unwrap().parse().unwrap())
+    });
+    let min_stamp_level = member.network.lock_state().min_stamp_level;
     encode(&match behavior {
         Behavior::Censor => pending().await,
         Behavior::Refuse
@@ -210,6 +232,7 @@ async fn submit_packet(
             reason: RefusalReason::UnknownEpoch { epoch },
             ..OVERLOADED
         }),
+        _ if stamp_level < min_stamp_level => SubmitResponse::Refused(OVERLOADED),
         _ => {
             let included = &mut member.network.lock_state().included;
             if !included.contains(&packet) {

@@ -44,6 +44,7 @@ pub const UNHEDGED: Timing = Timing {
     request_timeout: TIMEOUT,
     min_retry_delay: Duration::from_millis(10),
     max_retry_delay: Duration::from_millis(50),
+    stamp_duration: Duration::from_millis(100),
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +106,10 @@ pub struct State {
     /// The behavior of the other members.
     pub default_behavior: Behavior,
     pub assigned_behaviors: BTreeMap<MemberIndex, Behavior>,
+    /// Above 0, honest members are overloaded for packets of a lower level.
+    pub min_stamp_level: u8,
+    /// The time from the challenge to the post, for every stamp.
+    pub stamp_durations: Vec<Duration>,
     pub connection_count: usize,
     /// The path and body length of every request.
     pub requests: Vec<(String, usize)>,
@@ -195,6 +200,8 @@ impl MockNetwork {
                 faults: faults.iter().copied().collect(),
                 default_behavior: Behavior::Honest,
                 assigned_behaviors: BTreeMap::new(),
+                min_stamp_level: 0,
+                stamp_durations: Vec::new(),
                 connection_count: 0,
                 requests: Vec::new(),
                 posts: Vec::new(),

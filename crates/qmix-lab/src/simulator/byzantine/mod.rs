@@ -147,8 +147,12 @@ impl ByzantineMember {
         let layout = self.config.signer.committee.layout;
         let mut packet = vec![0; layout.get_packet_length(self.config.committees.len())];
         self.rng.fill_bytes(&mut packet);
-        let request =
-            Request::Submit { epoch, packet_hash: hash_packet(&packet), packet: packet.into() };
+        let request = Request::Submit {
+            epoch,
+            packet_hash: hash_packet(&packet),
+            packet: packet.into(),
+            stamp_level: 0,
+        };
         self.member.handle_input(now, Input::Request { id: RequestId(0), request });
         self.flood_count += 1;
     }

@@ -5,6 +5,7 @@
 //! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
 //! - **No hoarding.** A lane has only a few seconds of packets that are in no batch.
 //! - **Window.** After a late batch, the backlog is limited to what the cascade delivers in time.
+//! - **Priority.** A packet with more proof of work passes slightly higher limits.
 //! - **Interval.** Batches wait until cover is a small part of them.
 //!
 //! A gateway may cheat, so every member tracks every lane and applies the same limits.
@@ -45,6 +46,9 @@ const RESERVE_FRACTION: f64 = 0.004;
 const MIN_BURST_FRACTION: f64 = 0.01;
 /// With this many undelivered batches, a member starts no further one.
 const MAX_UNDELIVERED_BATCH_COUNT: u64 = 32;
+/// Higher stamp levels give no further priority. At the lowest rate, each level then adds one
+/// packet to the burst.
+const MAX_STAMP_LEVEL: u8 = 20;
 
 /// The limits grow along a packet's path, so that a packet which passed one check passes the next.
 /// A failed health check is cheap, a refused packet is posted again, and a deferred block is late.
@@ -59,9 +63,21 @@ pub(super) struct Check {
 
 impl Check {
     pub const HEALTH: Self = Self { burst_seconds: 2.0, limit_factor: 0.95, reserve_factor: 0.0 };
-    pub const PACKET: Self = Self { burst_seconds: 3.0, limit_factor: 1.0, reserve_factor: 0.0 };
+    const PACKET: Self = Self { burst_seconds: 3.0, limit_factor: 1.0, reserve_factor: 0.0 };
     /// No limit is 0 here, so members whose window is closed cannot stop the other members' lanes.
     const BLOCK: Self = Self { burst_seconds: 5.0, limit_factor: 1.05, reserve_factor: 0.1 };
+
+    /// Returns the check of a packet, which is up to halfway from `PACKET` to `BLOCK`. A flood fills
+    /// a lane only to the limits of its own level, so a packet of a higher level still passes.
+    pub fn for_stamp(stamp_level: u8) -> Self {
+        let fraction = f64::from(stamp_level.min(MAX_STAMP_LEVEL)) / f64::from(2 * MAX_STAMP_LEVEL);
+        let interpolate = |low: f64, high: f64| low + (high - low) * fraction;
+        Self {
+            burst_seconds: interpolate(Self::PACKET.burst_seconds, Self::BLOCK.burst_seconds),
+            limit_factor: interpolate(Self::PACKET.limit_factor, Self::BLOCK.limit_factor),
+            ..Self::PACKET
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]

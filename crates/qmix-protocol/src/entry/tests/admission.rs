@@ -47,6 +47,34 @@ fn any_quorum_of_gateways_admits_the_rate_of_the_current_directory() {
 }
 
 #[test]
+fn stamp_one_level_above_a_flood_is_admitted_within_the_rate() {
+    for flood_level in [0, 7, 19] {
+        let mut group = build_group(60);
+        let submit_packet = |group: &mut Group, stamp_level| {
+            let (epoch, packet) = (group.get_status(0).submission_epoch, group.generate_packet());
+            group.submit_stamped_packet(0, epoch.unwrap(), packet, stamp_level)
+        };
+        let mut honest_indexes = Vec::new();
+        // 100 packets/s for 20 s, into a lane of 20 packets/s.
+        for step in 0..2000 {
+            submit_packet(&mut group, flood_level);
+            if step % 23 == 0 {
+                honest_indexes.push(submit_packet(&mut group, flood_level + 1));
+            }
+            group.run_step();
+        }
+        let status = group.get_status(0);
+        assert!(status.refusal.is_some() && status.is_accepting_stamps, "level {flood_level}");
+        group.run_for_ms(1000);
+        assert!(honest_indexes.iter().all(|&index| group.is_saved(index)), "level {flood_level}");
+        let saved_count =
+            (0..group.submissions.len()).filter(|&index| group.is_saved(index)).count();
+        // The burst adds 3 to 4 s to the 20.
+        assert!((459..=481).contains(&saved_count), "level {flood_level}: {saved_count} packets");
+    }
+}
+
+#[test]
 fn peers_hold_a_cheating_gateway_to_its_rate() {
     let mut group = build_group(150);
     group.set_admission_rate(0..1, 1_000_000);
@@ -96,6 +124,7 @@ fn capacity_below_the_cover_rate_refuses_every_packet_and_raises_an_alarm() {
     group.run_step();
     assert_eq!(measure_saved_rate(&mut group, 0..4, 1), 0);
     let status = group.get_status(0);
+    assert!(!status.is_accepting_stamps);
     assert_eq!(status.refusal.unwrap().reason, RefusalReason::Overloaded);
     assert!(status.alarms[0].contains("carry 3 packets/s"), "{:?}", status.alarms);
 }
@@ -120,6 +149,7 @@ fn late_batch_closes_the_window_until_a_batch_of_cover_is_in_time() {
     group.is_retiring = true;
     group.run_for_ms(100);
     assert_eq!(group.get_status(0).refusal.unwrap().reason, RefusalReason::Overloaded);
+    assert!(!group.get_status(0).is_accepting_stamps);
     group.run_until(|group| group.get_status(0).refusal.is_none());
     assert_eq!(group.decisions.len(), 2);
     group.run_until(|group| group.get_status(0).alarms.is_empty());

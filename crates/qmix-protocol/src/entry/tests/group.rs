@@ -270,12 +270,22 @@ impl Group {
 
     /// Returns the index of the submission.
     pub fn submit_packet(&mut self, gateway: usize, epoch: Epoch, packet: Bytes) -> usize {
+        self.submit_stamped_packet(gateway, epoch, packet, 0)
+    }
+
+    pub fn submit_stamped_packet(
+        &mut self,
+        gateway: usize,
+        epoch: Epoch,
+        packet: Bytes,
+        stamp_level: u8,
+    ) -> usize {
         let (index, packet_hash) = (self.submissions.len(), hash_packet(&packet));
         let query = InclusionQuery { epoch, packet_hash };
         self.submissions.push(Submission { query, submitted_at: self.now, response: None });
         let view = build_view!(self);
         let Node { context, entry, .. } = &mut self.nodes[gateway];
-        let request = Request::Submit { epoch, packet, packet_hash };
+        let request = Request::Submit { epoch, packet, packet_hash, stamp_level };
         entry.handle_request(context, RequestId(index as u64), request, &view);
         index
     }

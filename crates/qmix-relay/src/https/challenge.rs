@@ -1,0 +1,23 @@
+//! The proof-of-work challenge of one connection. See `docs/floods.md`.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qmix_client::stamp::Challenge;
+
+/// A challenge serves one packet on one connection, so nobody can replay or steal a stamp.
+#[derive(Clone, Default)]
+pub struct ChallengeSlot(Arc<Mutex<Option<Challenge>>>);
+
+impl ChallengeSlot {
+    /// Replaces any earlier challenge.
+    pub fn issue_challenge(&self) -> Challenge {
+        *self.0.lock().insert(Challenge(rand::random()))
+    }
+
+    /// Consumes the challenge and returns the level of `nonce`, or `None` without a challenge.
+    pub fn redeem_stamp(&self, nonce: u64) -> Option<u8> {
+        let challenge = self.0.lock().take()?;
+        Some(challenge.compute_level(nonce))
+    }
+}
