@@ -31,5 +31,10 @@ on hardware that does nothing else.
 
 ## Against 20e9a3a
 
-Three alternating runs on an idle 32-core Zen 3 machine without IFMA are in `docs/performance.md`. Most of
+Three alternating runs on an idle 32-core Zen 3 machine without IFMA of `one-machine.toml` at 600 tips/s for 40 s are below. Most of
 that gain should be the AVX2 kernel (`x25519-kernel.md`); the changes were not timed separately there.
+
+| Commit | Saved | Median latency, s | Slowest, s | Relay CPU per tip, ms |
+|---|---|---|---|---|
+| 70507d9, the first complete version | 64%, 63%, 53% | 24.9, 26.2, 39.4 | 34.8, 34.2, 46.2 | 87, 89, 98 |
+| 20e9a3a | 100% in each | 8.5, 9.0, 10.2 | 12.2, 12.6, 13.1 | 28, 30, 31 |

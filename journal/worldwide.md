@@ -11,7 +11,7 @@
    built and receipts verified in much smaller batches.
 3. 98 relay machines, 28 client machines, `kill` in place of `flood`. This is another, easier
    experiment; the committed scenario is unchanged and still fails. It carried the peak and lost
-   nothing, but missed the latency and memory targets. `docs/performance.md` has the figures.
+   nothing, but missed the latency and memory targets. The figures are at the end.
 4. The committed scenario on 126 four-core relay machines (61d1cca with the patch of 43b0bbc):
    the cores of the second attempt with twice the tunnels. The tunnels were about 60% busy, but the
    machines 72 to 96%. It ran to the end, saved 70.2% and lost nothing. Once some cascades refused, a source
@@ -66,3 +66,39 @@ One cascade on 21 machines at 2,000 tips/s. Three middle members were cut off fo
 entry and all 7 exit machines lost power one after another, with unsynced writes dropped, and were
 restarted. Sources were refused during both outages. All 128,934 saved tips arrived once; the slowest
 took 56 s from its receipt.
+
+## Figures before coded push
+
+`scenarios/scale/worldwide.toml`: 48 cascades, a 50x ramp to 20,000 tips/s, five minutes at the peak,
+and two faulty members in every group. `min_batch_interval_ms` is 3,000, and the newsrooms of a bucket
+share one download.
+
+**The scenario fails.** The table is for 61d1cca on 126 four-core relay machines and 36 client machines.
+
+| Measure | Target | Result |
+|---|---|---|
+| Lost, repeated, altered, forged | 0 | 0 of 4,524,504 |
+| Saved | 99.9% | **70.2%** |
+| Smallest batch | 1,000 | 1,750 |
+| Receipt to inbox, p99 | 15 s | **80 s** |
+| Receipt to inbox, slowest | 30 s | **132 s** |
+| Largest RSS | 512 MiB | **1,146 MiB** |
+
+At the peak the relay machines ran out of CPU, of which their tunnels took about a third. Refused sources
+then opened nine connections per tip, and two thirds of the refusals were the client machines' limit on
+open files. One site was cut off from 380 to 420 s, while that backlog drained; sources were served throughout.
+
+![1,008 relays](../docs/images/worldwide.png)
+
+With 98 eight-core relay machines and `kill` in place of `flood`, an earlier commit saved 99.95% of 6.4 million
+tips and lost none, with a p99 of 161 s.
+
+### One relay per machine
+
+`thousand-machines.toml` has run only at a ninth of its size: 5 cascades on 105 one-core machines, at 20e9a3a.
+**It collapsed at the start of its peak, 440 tips/s per cascade,** against a goal of 2,200. Connections used up
+the entry members' one core, 6% of all tips were saved, and they took up to 255 s. The lab stopped the later
+groups 30 s after the load, while the entry still held 7,372 saved tips, so those were not seen to arrive.
+
+At 9eb1f1b one cascade on 21 such machines did not collapse, without faults and with 400 mailboxes. It saved all of 500 tips/s
+for 55 s, and then about 490 of 1,600 tips/s for 110 s. None of 98,517 was lost, and the slowest took 30.3 s from its receipt.
