@@ -83,5 +83,9 @@ The first two commits were measured before their last rebase.
 | a2bae09 | 3,000 | stall | 2400 | 100.00% | 17.7 / 25.0 / 27.3 | 12,199 |  |
 | a2bae09 | 3,000 | stall | 2400 | 100.00% | 18.2 / 27.1 / 29.7 | 12,258 |  |
 | a2bae09 | 3,000 | stall | 2400 | 100.00% | 18.0 / 28.1 / 30.0 | 12,805 |  |
+| 3e03e52 | 5,000 | none | 2400 | 100.00% | 10.8 / 12.9 / 14.1 | 8,014 |  |
+| 3e03e52 | 3,000 | silent | 2400 | 100.00% | 15.6 / 21.5 / 23.7 | 9,457 |  |
+| 3e03e52 | 3,000 | stall | 2400 | 100.00% | 17.6 / 27.6 / 29.5 | 12,327 |  |
+| 3e03e52 | 3,000 | kill | 2400 | 100.00% | 15.4 / 19.1 / 21.1 | 6,886 |  |
 
 The 10-minute run (2152cec) was stopped by a signal 45 s after its load, when every saved tip had arrived.
