@@ -24,6 +24,36 @@ draft of the design:
 My first repair for the last case downloaded every step of a stuck batch again. On 50 Mbit/s links, where batches are slow
 and not wrong, those downloads had the higher priority and competed with the batch. Now only headers are repeated (ca58682).
 
+## Both designs
+
+Slowest tip from submission. The first three rows have emulated delays, and the others packet-level delays between 21 machines (`peak.md`).
+
+| Run | The plan, 6d2362f | Coded push |
+|---|---|---|
+| `tamper-then-stall` | 113 s from the receipt | 19.7, 20.6, 20.1 s |
+| `stall-and-pause` | 50 s from the receipt | 26.4, 26.2, 26.8 s |
+| `moving-cheaters` | Stuck | 25.5, 19.4, 19.1 s |
+| `kill` at 3,000 tips/s, alternating | 30.8, 32.1, 29.9 s | 24.6, 23.2, 24.3 s |
+| `stall` at 3,000 tips/s | 53.0 s | 26.3 to 35.2 s |
+
+Each design met the attacks that were written against it, so only `kill` is the same fault in both columns. The protocol crate
+went from 86 duration constants to 31.
+
+What got worse, as medians of three alternating runs on one 32-core machine without IFMA, at 1,000 tips/s and without faults:
+
+| | 6d2362f | 47d8d4d |
+|---|---|---|
+| Median and slowest tip | 8.5 and 9.9 s | 10.0 and 12.9 s |
+| Relay CPU per tip | 18.2 ms | 23.2 ms |
+| Egress of the busiest member per tip | 25.7 KB | 37.0 KB |
+| Largest RSS | 208 MiB | 340 MiB |
+
+The longer batch interval hides part of the cost at that load, and adds to the latency. Between machines under `kill`, a tip takes
+28 KB instead of 19, and 9 ms instead of 6. Links below about 180 Mbit/s now carry nothing, where 200 Mbit/s carried 1,750 tips/s.
+
+At 600 tips/s on the same kind of machine, the first complete version (70507d9) saved 69%, 67% and 77%, with 73 to 79 ms of CPU per tip.
+47d8d4d saved everything three times, with 27 ms.
+
 ## Each part by itself
 
 The simulator at 1ffa9ed, with one part switched off in a throwaway build: 5,000 tips/s, 50 to 300 ms, 250 Mbit/s per path.
