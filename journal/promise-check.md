@@ -251,3 +251,14 @@ The repeats changed no limit. Their purpose was to separate the product from the
 | Changed test | Verdict |
 |---|---|
 | `byzantine/overload.toml` | Its links grew from 200 to 660 Mbit/s at the same rate and limits. It still tests twice the capacity, but no longer the earlier throughput per bandwidth. Read, not run. |
+
+`overload.toml` has since moved to 580 Mbit/s, where the cascade admits half of its load.
+
+## After the last fixes
+
+The product code of 3e03e52, on an otherwise idle machine, with new seeds. Neither run had a wrong result or missed a bound.
+
+| Seed | Faults | Saved and fetched | Slowest from the receipt |
+|---|---|---|---|
+| 48611 | Crashes | 1,293 | 15.8 s |
+| 73302 | Cheaters | 2,643 | 16.3 s |
