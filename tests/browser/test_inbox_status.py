@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import sqlite3
 import subprocess
@@ -10,7 +11,8 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from playwright.sync_api import Page, expect
+import pytest
+from playwright.sync_api import Page, Route, expect
 
 from ..conftest import BINARY, Devnet, run_process_until_ready, run_until_ready
 from .test_inbox_list import get_row, insert_tips
@@ -78,6 +80,29 @@ def test_badge_follows_the_program_and_the_groups(page: Page, tmp_path: Path) ->
         expect(badge).to_have_text("Network problem")
         expect(page.locator("#network-notice")).to_contain_text("Cascade 0 accepts no tips")
         page.screenshot(path=SCREENSHOTS / "inbox-outage.png")
+
+
+@pytest.mark.parametrize("pattern", [r"/api/tips\?", r"/api/tips/1\?text"], ids=["list", "reader"])
+def test_badge_shows_a_suspension_during_another_request(
+    devnet: Devnet, page: Page, tmp_path: Path, pattern: str
+) -> None:
+    arguments = [*devnet.get_newsroom_arguments("newsroom-34")[:-1], tmp_path / "inbox"]
+    with run_process_until_ready("newsroom", "serve", *arguments) as (pid, url):
+        insert_tips(tmp_path / "inbox", ["first"])
+        page.goto(url)
+        get_row(page, 1).click()
+        expect(page.locator(".tip-row.unread")).to_have_count(0)
+        routes: list[Route] = []
+        page.route(re.compile(pattern), lambda route: routes.append(route), times=1)
+        with page.expect_request(re.compile(pattern)):
+            insert_tips(tmp_path / "inbox", ["second"])
+        while not routes:
+            page.wait_for_timeout(10)
+        with suspend_processes([pid]):
+            routes[0].continue_()
+            expect(page.locator("#connection")).to_have_text("Not responding")
+        expect(page.locator("#connection")).to_have_text("Receiving")
+        expect(page.locator(".preview")).to_have_text(["second", "first"])
 
 
 def test_other_inbox_and_gap_are_shown_until_they_are_dismissed(

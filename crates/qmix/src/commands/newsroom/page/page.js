@@ -20,9 +20,10 @@ let listedRevision = null;
 /** The action that the open dialog confirms. */
 let pendingDeletion;
 let searchTimer;
+/** The unfinished `refreshTips` call of an earlier poll. */
+let pendingRefresh = null;
 
-async function refreshPage() {
-  const status = await refreshStatus();
+async function refreshTips(status) {
   if (!status) return;
   if (switchSession(status.session)) {
     deleteDialog.close();
@@ -107,7 +108,7 @@ async function runAction(action) {
   try {
     await action();
     setOptionalText("error-notice", "");
-    await refreshPage();
+    await refreshTips(await refreshStatus());
   } catch (error) {
     setOptionalText("error-notice", `The last action failed: ${error.message}`);
   }
@@ -131,9 +132,11 @@ function handlePageKey(event) {
   event.preventDefault();
 }
 
+/** Awaits only the status request, which has a timeout, so no other request can delay the badge. */
 async function pollStatus() {
+  const status = await refreshStatus();
   // A failed list request is repeated by the next poll, as listedRevision stays unchanged.
-  await refreshPage().catch(console.warn);
+  pendingRefresh ??= refreshTips(status).catch(console.warn).finally(() => (pendingRefresh = null));
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
