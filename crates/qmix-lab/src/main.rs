@@ -136,7 +136,7 @@ fn publish_report(report: &Report, path: Option<PathBuf>) -> Result<bool> {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    qmix::cli::initialize_logging();
+    qmix::program::initialize_logging();
     let result = run_command(command);
     qmix::console::flush_stderr();
     match result {

@@ -1,18 +1,16 @@
 //! An anonymous tip line on a cascade of replicated mix groups.
 //!
-//! This crate holds the command line and the local web pages.
+//! This crate holds the command line and the inbox page.
 
 // These macros panic on a full or closed stream.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
-pub mod arguments;
 pub mod authority;
 pub mod cli;
 pub mod commands;
-pub mod console;
 pub mod devnet;
-pub mod exit;
-pub mod web;
+
+pub use qmix_ui::{arguments, console, errln, exit, outln, program, web};
 
 /// jemalloc reuses large buffers between batches, and a background thread returns memory that has
 /// been unused for 10 s. See `journal/relay-runtime.md`.

@@ -5,8 +5,10 @@ pub mod demo;
 pub mod devnet;
 pub mod newsroom;
 pub mod relay;
-pub mod source;
 pub mod status;
+
+pub use qmix_source as source;
+use qmix_ui::program::run_async;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -38,12 +40,4 @@ impl Command {
             Self::Demo(arguments) => run_async(arguments.run()),
         }
     }
-}
-
-fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(command);
-    // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
-    runtime.shutdown_background();
-    result
 }

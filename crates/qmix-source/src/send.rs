@@ -9,20 +9,20 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use qmix_client::shutdown::wait_for_shutdown;
 use qmix_client::source::{
     ClaimedEntry, ContentKind, InputError, Outbox, Saved, SendError, Source, Tip, TipClaim,
 };
 use qmix_crypto::{MAX_TIP_BYTES, TipId};
 use qmix_protocol::api::Receipt;
 use qmix_protocol::context::encode;
-use qmix_relay::process::wait_for_shutdown;
+use qmix_ui::arguments::parse_seconds;
+use qmix_ui::exit::{ExitStatus, WithExitStatus};
+use qmix_ui::{errln, outln};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
-use super::ClientArguments;
-use crate::arguments::parse_seconds;
-use crate::exit::{ExitStatus, WithExitStatus};
-use crate::{errln, outln};
+use crate::ClientArguments;
 
 /// Time that earlier tips get after the new one is saved.
 const RESUME_GRACE_PERIOD: Duration = Duration::from_secs(10);

@@ -47,6 +47,10 @@ impl PageServer {
         Ok(Self { listener, address })
     }
 
+    pub fn get_url(&self) -> String {
+        self.address.get_url()
+    }
+
     /// Prints `ready URL`, then serves `page` and `api` until the future is dropped. `api` must
     /// change nothing on `GET`.
     pub async fn serve(self, page: Page, api: Router) -> anyhow::Result<()> {

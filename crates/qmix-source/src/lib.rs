@@ -1,7 +1,10 @@
-//! `qmix source`.
+//! The commands and the page with which a source sends tips: `qmix source`.
+
+// These macros panic on a full or closed stream.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod send;
-mod serve;
+pub mod serve;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -10,8 +13,7 @@ use qmix_client::config::ClientConfig;
 use qmix_client::directory::LoadError;
 use qmix_client::files::get_parent_directory;
 use qmix_client::source::{Outbox, Source};
-
-use crate::exit::{ExitStatus, WithExitStatus};
+use qmix_ui::exit::{ExitStatus, WithExitStatus};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -34,7 +36,7 @@ impl Arguments {
         match self.command {
             Command::Send(arguments) => arguments.run().await,
             Command::Resume(arguments) => arguments.run().await,
-            Command::Serve(arguments) => arguments.run().await,
+            Command::Serve(arguments) => arguments.run(drop).await,
         }
     }
 }

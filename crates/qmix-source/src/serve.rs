@@ -7,18 +7,18 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{delete, get};
 use axum::{Json, Router};
+use qmix_client::shutdown::wait_for_shutdown;
 use qmix_client::source::{DEFAULT_SLOT_INTERVAL, Scheduler, SendError, Source, TipState};
 use qmix_crypto::TipId;
 use qmix_protocol::directory::MailboxState;
-use qmix_relay::process::wait_for_shutdown;
+use qmix_ui::arguments::parse_seconds;
+use qmix_ui::errln;
+use qmix_ui::exit::{ExitStatus, WithExitStatus};
+use qmix_ui::web::{ApiResult, Page, PageArguments, PageServer};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::ClientArguments;
-use crate::arguments::parse_seconds;
-use crate::errln;
-use crate::exit::{ExitStatus, WithExitStatus};
-use crate::web::{ApiResult, Page, PageArguments, PageServer};
+use crate::ClientArguments;
 
 const MIN_SLOT_INTERVAL: Duration = Duration::from_millis(100);
 const PAGE: Page = Page {
@@ -57,7 +57,8 @@ struct PageState {
 }
 
 impl ServeArguments {
-    pub async fn run(self) -> anyhow::Result<()> {
+    /// Calls `handle_url` with the URL of the page when the server is ready.
+    pub async fn run(self, handle_url: impl FnOnce(String)) -> anyhow::Result<()> {
         let (source, outbox) = self.client.open_client(None).await?;
         let server = PageServer::bind(&self.page, &outbox.path().join("page.toml")).await?;
         let slot_interval = (!self.no_cover).then_some(self.cover_interval);
@@ -70,6 +71,7 @@ impl ServeArguments {
             .route("/api/tips/{id}", delete(cancel_tip).post(confirm_tip))
             .with_state(state.clone());
         let shutdown = wait_for_shutdown();
+        handle_url(server.get_url());
         let mut server_result = Ok(());
         let serve_until_shutdown = async {
             tokio::select! {

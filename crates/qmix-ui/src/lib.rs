@@ -1,0 +1,10 @@
+//! Console output, exit codes and the loopback web server of the qmix programs.
+
+// These macros panic on a full or closed stream.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+pub mod arguments;
+pub mod console;
+pub mod exit;
+pub mod program;
+pub mod web;

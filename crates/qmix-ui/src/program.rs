@@ -1,0 +1,48 @@
+//! Logging, the asynchronous runtime and the process exit code.
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+use crate::console::{StderrQueue, flush_stderr};
+use crate::errln;
+use crate::exit::ExitStatus;
+
+/// Runs `command` with logging, prints its error, and returns the exit code.
+pub fn run_program(command: impl FnOnce() -> anyhow::Result<()>) -> ExitCode {
+    initialize_logging();
+    let exit_code = match command() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            errln!("error: {error:#}");
+            ExitCode::from(ExitStatus::from_error(&error) as u8)
+        }
+    };
+    flush_stderr();
+    exit_code
+}
+
+/// Runs `command` on a new Tokio runtime.
+pub fn run_async(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
+    runtime.shutdown_background();
+    result
+}
+
+/// Logs to standard error, at the level in the `QMIX_LOG` environment variable (default `info`).
+pub fn initialize_logging() {
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .with_env_var("QMIX_LOG")
+        .from_env_lossy();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(|| StderrQueue)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        .init();
+}
