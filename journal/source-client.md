@@ -120,3 +120,17 @@ would keep all cores at the expensive rate first, so requests wait 30 ms for oth
 `Outbox::claim_tip` reads every entry. With entries of 10.9 KB in the page cache, that took 0.7 ms for 10 entries and
 46 ms (45 to 65) for 1,000: medians of 5 in the test profile. It stays, since a send takes longer than that over any
 long link, and an index on disk would be another file that holds tip identifiers.
+
+The salted hash by which it recognises the tip also confirms a guess of the recipient and the whole text to someone who takes
+the disk. That is inherent: they can run `source send` with their guess on a copy, so any rule that decides from the disk and the
+text alone answers them too.
+
+| Option | Outcome |
+|---|---|
+| No hash; derive the `tip_id` from a stored salt and the text, and let the newsroom discard the repeat | Arrives once, and the disk confirms nothing. But each repeat is a second packet that the newsroom can link to the first, so it and an observer intersect the senders of two batches. That needs no seizure. |
+| No hash; a `send` first settles the pending tip | It cannot tell whether its own tip is that one, so it duplicates or loses it. |
+| A hash of a few bits, for deniability | A false match loses a tip. |
+| Key the hash with a secret in memory | A repeat after a reboot arrives twice. |
+| Argon2 instead of the fast hash | Slows a search, but an exact guess needs 8 hashes, one for each newsroom of the bucket. |
+
+So the hash stays, for `source send` only and until the receipt. The page lists pending tips instead and stores no hash.

@@ -174,15 +174,20 @@ fn interrupted_tip_is_resumed_and_arrives_once() {
     assert!(!entry.contains(&id) && !entry.contains(&hex::encode("interrupted")));
     let [object] = &parse_json_lines(&resume())[..] else { panic!("expected one JSON object") };
     assert!(object["receipt"]["signer_count"].as_u64().unwrap() >= 5);
+    // The outbox lacks the identifier, so the packet's hash links the receipt to the tip.
+    let entry: serde_json::Value = serde_json::from_str(&entry).unwrap();
+    let packet = hex::decode(entry["packet"]["bytes"].as_str().unwrap()).unwrap();
+    assert_eq!(object["receipt"]["packet_hash"], hex::encode(qmix_crypto::hash_packet(&packet).0));
+    assert_eq!(object.get("tip_id"), Some(&serde_json::Value::Null));
     assert_eq!(count_outbox_files(&devnet), 0);
-    let mut expected = vec![(id, b"interrupted".to_vec())];
+    assert_eq!(devnet.wait_for_tips(MAILBOX, 1), [(id, b"interrupted".to_vec())]);
 
     interrupt_send("first", Signal::KILL);
     let server = start_idle_server();
-    expected.push(repeat_send("first"));
+    let mut expected = vec![repeat_send("first")];
     interrupt_send("second", Signal::KILL);
     drop(server);
-    assert_eq!(repeat_send("first"), expected[1]);
+    assert_eq!(repeat_send("first"), expected[0]);
     expected.push(repeat_send("second"));
     assert!(list_entries(&devnet).is_empty());
 

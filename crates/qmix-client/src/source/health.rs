@@ -109,31 +109,36 @@ impl Source {
         cascade: &CascadeView,
         evidence: EpochEvidence,
     ) -> Result<Admission, RefusalError> {
-        self.check_health_with(cascade, evidence, OverloadPolicy::RequireVotes).await
+        let members = shuffle_members(cascade.entry_committee().members());
+        self.check_health_with(cascade, &members, evidence, OverloadPolicy::RequireVotes).await
     }
 
-    /// Checks a cascade for which [`Self::check_health`] has found an overload.
+    /// Checks a cascade whose `members`, asked in the same order, have reported an overload. So f+1
+    /// members that take no stamps either rule the cascade out.
     pub(super) async fn check_stamped_health(
         &self,
         cascade: &CascadeView,
+        members: &[MemberIndex],
         evidence: EpochEvidence,
     ) -> Option<Admission> {
         if self.stamp_hash_count == 0 {
             return None;
         }
-        self.check_health_with(cascade, evidence, OverloadPolicy::UseStamps).await.ok()
+        self.check_health_with(cascade, members, evidence, OverloadPolicy::UseStamps).await.ok()
     }
 
+    /// Like [`Self::check_health`], but asks `members` in their order.
     pub(super) async fn check_health_with(
         &self,
         cascade: &CascadeView,
+        members: &[MemberIndex],
         evidence: EpochEvidence,
         overload_policy: OverloadPolicy,
     ) -> Result<Admission, RefusalError> {
         let start_time = Instant::now();
         let needs_stamps = overload_policy == OverloadPolicy::UseStamps;
         let fault_count = cascade.entry_committee().fault_count();
-        let mut unasked = shuffle_members(cascade.entry_committee().members()).into_iter();
+        let mut unasked = members.iter().copied();
         let mut requests = FuturesUnordered::new();
         let mut votes = BTreeMap::<Epoch, usize>::new();
         let (mut failures, mut proven_minutes) = (Vec::new(), Vec::new());

@@ -218,9 +218,11 @@ impl Source {
         let view = self.network.get_view();
         let cascade = view.get_cascade(cascade).ok_or(RefusalError::UnknownCascade { cascade })?;
         let evidence = health::EpochEvidence::ProofOrVotes;
-        let admission = match self.check_health(cascade, evidence).await {
+        let members = health::shuffle_members(cascade.entry_committee().members());
+        let policy = health::OverloadPolicy::RequireVotes;
+        let admission = match self.check_health_with(cascade, &members, evidence, policy).await {
             Err(error) if error.is_overload() => {
-                self.check_stamped_health(cascade, evidence).await.ok_or(error)
+                self.check_stamped_health(cascade, &members, evidence).await.ok_or(error)
             }
             result => result,
         };

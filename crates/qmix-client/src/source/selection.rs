@@ -16,7 +16,7 @@ use qmix_protocol::{CascadeId, MemberIndex};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
-use super::health::{Admission, EpochEvidence, OverloadPolicy};
+use super::health::{Admission, EpochEvidence, OverloadPolicy, shuffle_members};
 use super::network::{CascadeView, DirectoryView};
 use super::{MAX_RESPONSE_BYTES, RefusalError, Source};
 use crate::connection::Connection;
@@ -115,17 +115,18 @@ impl Source {
             } else {
                 OverloadPolicy::TrustOneMember
             };
-            result = self.check_health_with(cascade, evidence, overload_policy).await;
+            let members = shuffle_members(cascade.entry_committee().members());
+            result = self.check_health_with(cascade, &members, evidence, overload_policy).await;
             if result.as_ref().is_err_and(RefusalError::is_overload) {
-                first_overloaded.get_or_insert(cascade);
+                first_overloaded.get_or_insert((cascade, members));
                 overloaded_count += 1;
             }
             if result.is_ok() || overloaded_count == MAX_OVERLOADED_CASCADE_COUNT {
                 break;
             }
         }
-        if let (Err(_), Some(cascade)) = (&result, first_overloaded)
-            && let Some(admission) = self.check_stamped_health(cascade, evidence).await
+        if let (Err(_), Some((cascade, members))) = (&result, first_overloaded)
+            && let Some(admission) = self.check_stamped_health(cascade, &members, evidence).await
         {
             return Ok(admission);
         }

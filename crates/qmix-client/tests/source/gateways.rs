@@ -62,8 +62,7 @@ async fn two_silent_members_are_hedged() {
 async fn three_refusals_rule_the_cascade_out_before_a_post() {
     let network =
         MockNetwork::start(&[Behavior::Refuse, Behavior::Disconnect, Behavior::Refuse]).await;
-    let source = network.open_source().await.with_stamp_hash_count(0);
-    let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
+    let error = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap_err();
     let SendError::Refused(RefusalError::Refusing { reason, .. }) = error else {
         panic!("{error}")
     };

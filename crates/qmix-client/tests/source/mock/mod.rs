@@ -253,12 +253,17 @@ impl MockNetwork {
         Outbox::open(&self.root.path().join("outbox")).unwrap()
     }
 
-    /// Returns the content of every file in the outbox but the empty lock files.
+    /// Returns the content of every file in the outbox but the lock files, which must be empty or
+    /// hold one zero byte.
     pub fn read_outbox_files(&self) -> Vec<String> {
         let items = std::fs::read_dir(self.open_outbox().path()).unwrap();
-        let paths = items.map(|item| item.unwrap().path());
-        let paths = paths.filter(|path| path.extension() != Some("lock".as_ref()));
-        paths.map(|path| std::fs::read_to_string(path).unwrap()).collect()
+        let read_file = |path: std::path::PathBuf| {
+            let text = std::fs::read_to_string(&path).unwrap();
+            let is_lock = path.extension() == Some("lock".as_ref());
+            assert!(!is_lock || matches!(&*text, "" | "\0"), "{} holds {text:?}", path.display());
+            (!is_lock).then_some(text)
+        };
+        items.filter_map(|item| read_file(item.unwrap().path())).collect()
     }
 
     /// Requires that no name or content of an outbox file holds one of `secrets`, raw or in hexadecimal.
