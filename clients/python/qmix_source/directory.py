@@ -13,6 +13,7 @@ FILE_HEADER_BYTES = 8
 MAX_DIRECTORY_BYTES = 16 << 20
 MAX_AUTHORITY_SET_COUNT = 101
 PARAMETER_BYTES = 40
+REPLY_CASCADE_BYTES = 12
 
 
 @dataclass(frozen=True)
@@ -134,6 +135,7 @@ def decode_directory(data: bytes, pinned: Authorities) -> Directory:
         entries = [replace(entry, seal_version=value) for entry, value in seal_versions]
         reader.read_list(lambda: skip_removed_cascade(reader))
         sets = reader.read_list(lambda: read_authority_set(reader, network))
+        reader.read_list(lambda: reader.read_bytes(REPLY_CASCADE_BYTES))
     digest = hash_bytes("qmix/directory", data[FILE_HEADER_BYTES : reader.offset])
     read_endorsements(reader, sets or [pinned], pinned).read_signatures(
         reader, digest, "the directory"

@@ -9,6 +9,7 @@ pub mod connection;
 pub mod directory;
 pub mod files;
 pub mod newsroom;
+pub mod replies;
 pub mod shutdown;
 pub mod source;
 pub mod stamp;

@@ -17,6 +17,10 @@ pub enum CryptoError {
     TipTooLong { length: usize, limit: usize },
     #[error("the mailbox public key is an X25519 point of low order")]
     InvalidMailboxKey,
+    #[error("the reply has {length} bytes; the limit is {}", crate::MAX_REPLY_TEXT_BYTES)]
+    ReplyTooLong { length: usize },
+    #[error("the reply key is an X25519 point of low order")]
+    InvalidReplyKey,
     #[error("the one-time key is a point of low order")]
     InvalidOneTimeKey,
     #[error("the message is not sealed to this one-time key")]

@@ -17,6 +17,7 @@ mod mailbox;
 mod merkle;
 mod one_time;
 mod peel;
+mod reply;
 mod secret;
 mod wrap;
 mod x25519;
@@ -37,5 +38,6 @@ pub use mailbox::{
 pub use merkle::{MerkleProof, MerkleTree};
 pub use one_time::{OneTimePublicKey, OneTimeSecret};
 pub use peel::{Peeled, Peeler, gather_chunks, peel_layers, peel_packet, sort_packets};
+pub use reply::{MAX_REPLY_TEXT_BYTES, ReplySeed, SealedReply};
 pub use wrap::wrap_packets;
 pub use x25519::get_x25519_backend_name;

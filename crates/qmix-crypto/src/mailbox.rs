@@ -55,7 +55,7 @@ pub struct TipPart {
     /// From 0 to `count - 1`.
     pub index: u8,
     pub count: u8,
-    /// Reserved for replies. Sources set it to zeros.
+    /// The key to which the newsroom seals replies, or zeros if the source reads none.
     pub reply_key: [u8; 32],
 }
 

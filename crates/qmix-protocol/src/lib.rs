@@ -18,6 +18,7 @@ pub mod ids;
 pub mod ledger;
 pub mod mailbox;
 mod rate_limit;
+pub mod replies;
 pub mod window;
 
 // What a member exchanges with its peers and its driver.

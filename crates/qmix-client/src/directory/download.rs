@@ -15,14 +15,9 @@ const DIRECT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const PROXY_STALL_TIMEOUT: Duration = Duration::from_secs(45);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Downloads `url` on a new connection, without cookies or validators that could identify the
-/// client. Proxy settings in the environment are ignored. Stops and returns `None` as soon as
-/// the file shows the version of `known`, which spares the mirror most of each poll.
-pub(super) async fn download_file(
-    url: &Url,
-    proxy: Option<&str>,
-    known: Option<&Directory>,
-) -> Result<Option<Vec<u8>>, String> {
+/// Returns a client for the server of `url`, without cookies or validators that could identify its
+/// user. Proxy settings in the environment are ignored.
+pub(crate) fn build_client(url: &Url, proxy: Option<&str>) -> Result<reqwest::Client, String> {
     let stall_timeout = if proxy.is_some() { PROXY_STALL_TIMEOUT } else { DIRECT_STALL_TIMEOUT };
     let mut builder = reqwest::Client::builder()
         .no_proxy()
@@ -41,13 +36,25 @@ pub(super) async fn download_file(
         // An onion service or a local mirror must work on a system without root certificates.
         builder = builder.tls_certs_only([]);
     }
-    let mut target = url.to_string();
-    if url.scheme() == RELAY_SCHEME {
-        // A relay's certificate is self-signed. The authorities' signatures authenticate the file.
-        builder = builder.tls_danger_accept_invalid_certs(true);
-        target = format!("https://{}{RELAY_FILE_PATH}", url.authority());
-    }
-    let request = builder.build().map_err(describe_error)?.get(target);
+    // A relay's certificate is self-signed. The authorities' signatures authenticate the file.
+    builder
+        .tls_danger_accept_invalid_certs(url.scheme() == RELAY_SCHEME)
+        .build()
+        .map_err(describe_error)
+}
+
+/// Downloads `url` on a new connection. Stops and returns `None` as soon as the file shows the
+/// version of `known`, which spares the mirror most of each poll.
+pub(super) async fn download_file(
+    url: &Url,
+    proxy: Option<&str>,
+    known: Option<&Directory>,
+) -> Result<Option<Vec<u8>>, String> {
+    let target = match url.scheme() {
+        RELAY_SCHEME => format!("https://{}{RELAY_FILE_PATH}", url.authority()),
+        _ => url.to_string(),
+    };
+    let request = build_client(url, proxy)?.get(target);
     let response = request.send().await.and_then(reqwest::Response::error_for_status);
     let mut response = response.map_err(describe_error)?;
     if response.status().is_redirection() {

@@ -1,6 +1,6 @@
 //! Fetching, verifying and caching the directory.
 
-mod download;
+pub(crate) mod download;
 
 use std::fmt::Display;
 use std::sync::{Arc, Mutex};

@@ -28,7 +28,7 @@ pub struct VerifiedEpoch {
     /// Entry group first.
     pub envelopes: Vec<EnvelopeKeys>,
     /// The lowest directory version that a certificate names.
-    pub(super) min_directory_version: u64,
+    pub(crate) min_directory_version: u64,
     /// The number of buckets in that version.
     pub(super) bucket_count: OnceLock<u32>,
     pub(super) build_queue: BuildQueue,

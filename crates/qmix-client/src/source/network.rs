@@ -10,10 +10,10 @@ use qmix_protocol::{CascadeId, Epoch};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
-use super::InputError;
 use super::clock::NetworkClock;
 use super::epoch::VerificationCache;
 use super::mirror::Mirror;
+use super::{InputError, Source};
 use crate::directory::LoadError;
 
 /// The state that all clones of a source share.
@@ -99,6 +99,18 @@ impl Network {
                 *view = DirectoryView::new(directory);
             }
         });
+    }
+}
+
+impl Source {
+    /// Like [`Self::get_directory`], after polling the mirror.
+    pub(crate) async fn refresh_directory(&self) -> Arc<Directory> {
+        self.network.refresh(Duration::ZERO).await;
+        self.get_directory()
+    }
+
+    pub(crate) fn get_proxy(&self) -> Option<&str> {
+        self.proxy.as_deref()
     }
 }
 

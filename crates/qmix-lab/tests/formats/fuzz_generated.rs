@@ -12,6 +12,7 @@ use qmix_protocol::keys::SecretsFile;
 use qmix_protocol::mailbox::{
     Acknowledgement, CertificateQuery, Page, ReadQuery, ReadReply, SyncReply, SyncRequest,
 };
+use qmix_protocol::replies::{ReplyFile, ReplyLog, ReplyStatus};
 use qmix_protocol::{CascadeId, Epoch, GroupIndex, Message};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -71,13 +72,17 @@ fn generated_requests_and_replies_never_verify() {
     fuzz_type(drop::<CertificateQuery>);
     fuzz_type(drop::<SyncRequest>);
     fuzz_type(drop::<SyncReply>);
+    fuzz_type(drop::<ReplyStatus>);
+    let log = ReplyLog::new(committee.into());
+    fuzz_type(|file: ReplyFile| assert!(log.clone().insert_file(file.into()).is_err()));
 }
 
 #[test]
 fn generated_directories_cannot_be_signed_with_forged_identities() {
     let secret = IdentitySecret::from_seed([1; 32]);
     fuzz_type(|(network, version, cascades, bucket_count, mailboxes, extension)| {
-        let (removed_cascades, authority_sets) = Option::unwrap_or_default(extension);
+        let (removed_cascades, authority_sets, reply_cascades) =
+            Option::unwrap_or_default(extension);
         let directory = Directory {
             network,
             version,
@@ -86,6 +91,7 @@ fn generated_directories_cannot_be_signed_with_forged_identities() {
             mailboxes,
             removed_cascades,
             authority_sets,
+            reply_cascades,
         };
         let has_cascades = !directory.cascades.is_empty();
         let mut signed = SignedDirectory::new(directory);

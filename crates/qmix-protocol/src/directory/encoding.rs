@@ -8,7 +8,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AuthoritySet, Directory, MailboxState, Parameters, RemovedCascade};
+use super::{AuthoritySet, Directory, MailboxState, Parameters, RemovedCascade, ReplyCascade};
 use crate::encoding::encode;
 
 pub(super) const MAX_FORMAT_VERSION: u8 = 3;
@@ -22,6 +22,7 @@ struct Extension {
     seal_versions: Vec<u8>,
     removed_cascades: Vec<RemovedCascade>,
     authority_sets: Vec<AuthoritySet>,
+    reply_cascades: Vec<ReplyCascade>,
 }
 
 impl Directory {
@@ -30,6 +31,7 @@ impl Directory {
         let (defaults, mut names) = (collect_named_values(&Parameters::default()), BTreeSet::new());
         let needs_extension = !self.authority_sets.is_empty()
             || !self.removed_cascades.is_empty()
+            || !self.reply_cascades.is_empty()
             || self.cascades.iter().any(|item| collect_named_values(&item.parameters) != defaults)
             || self
                 .mailboxes
@@ -53,6 +55,7 @@ impl Directory {
             mailboxes,
             removed_cascades,
             authority_sets,
+            reply_cascades,
         } = self;
         let mut body = encode(&(network, version, cascades, bucket_count, mailboxes));
         if self.get_format_version() == 3 {
@@ -62,6 +65,7 @@ impl Directory {
                 seal_versions: mailboxes.iter().map(|mailbox| mailbox.seal_version).collect(),
                 removed_cascades: removed_cascades.clone(),
                 authority_sets: authority_sets.clone(),
+                reply_cascades: reply_cascades.clone(),
             }));
         }
         body
@@ -72,8 +76,13 @@ impl Directory {
         let (network, version, cascades, bucket_count, mailboxes) =
             BorshDeserialize::deserialize(input)?;
         let has_extension = format_version == 3;
-        let Extension { named_parameters, seal_versions, removed_cascades, authority_sets } =
-            if has_extension { Extension::deserialize(input)? } else { Extension::default() };
+        let Extension {
+            named_parameters,
+            seal_versions,
+            removed_cascades,
+            authority_sets,
+            reply_cascades,
+        } = if has_extension { Extension::deserialize(input)? } else { Extension::default() };
         let mut directory = Self {
             network,
             version,
@@ -82,6 +91,7 @@ impl Directory {
             mailboxes,
             removed_cascades,
             authority_sets,
+            reply_cascades,
         };
         let defaults = collect_named_values(&Parameters::default());
         for (index, cascade) in directory.cascades.iter_mut().enumerate() {

@@ -5,6 +5,7 @@ mod encoding;
 mod error;
 mod names;
 mod parameters;
+mod replies;
 mod signed;
 mod validation;
 
@@ -18,6 +19,7 @@ pub use authorities::{Authorities, AuthorityKey, AuthoritySet};
 pub use error::DirectoryError;
 pub use names::compute_skeletons;
 pub use parameters::Parameters;
+pub use replies::ReplyCascade;
 pub use signed::{MAX_DIRECTORY_BYTES, SignedDirectory};
 pub use validation::{validate_address, validate_name};
 
@@ -37,6 +39,8 @@ pub struct Directory {
     pub removed_cascades: Vec<RemovedCascade>,
     /// Every set of authority keys that the network has had, oldest first. Empty until they change.
     pub authority_sets: Vec<AuthoritySet>,
+    /// Sources read the replies of all these cascades, and newsrooms post to the last.
+    pub reply_cascades: Vec<ReplyCascade>,
 }
 
 /// Only `state`, `admission_rate` and the members' addresses may change between directory versions.

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use super::{
     AuthoritySet, Cascade, Directory, DirectoryError, Mailbox, MailboxState, Parameters,
-    RelayDescriptor,
+    RelayDescriptor, ReplyCascade,
 };
 
 const MAX_NAME_CHARACTERS: usize = 100;
@@ -147,6 +147,7 @@ impl Directory {
         self.validate_authority_sets()?;
         self.validate_cascades()
             .and_then(|()| self.validate_removed_cascades())
+            .and_then(|()| self.validate_reply_cascades())
             .and_then(|()| self.validate_mailboxes())
             .map_err(DirectoryError::Invalid)
     }
@@ -220,6 +221,19 @@ impl Directory {
             require!(
                 exit_group.is_some_and(|members| members.len() == size),
                 "removed cascade {id}: custodian {custodian} is not a cascade with groups of {size}"
+            );
+        }
+        Ok(())
+    }
+
+    fn validate_reply_cascades(&self) -> Result<(), String> {
+        let (mut ids, version) = (BTreeSet::new(), self.version);
+        for &ReplyCascade { id, added_version } in &self.reply_cascades {
+            require!(ids.insert(id), "reply cascade {id} is listed twice");
+            require!(self.get_bucket_group(id).is_some(), "reply cascade {id} is not a cascade");
+            require!(
+                added_version <= version,
+                "reply cascade {id} has added_version {added_version}; the version is {version}"
             );
         }
         Ok(())
@@ -299,6 +313,13 @@ impl Directory {
                 known.is_none_or(|known| known.into_iter().eq(&removed.exit_identities)),
                 "the members of cascade {id} changed"
             );
+        }
+        for &ReplyCascade { id, added_version } in &successor.reply_cascades {
+            let is_valid = match self.find_reply_cascade(id) {
+                Some(known) => added_version == known.added_version,
+                None => added_version > self.version,
+            };
+            require!(is_valid, "added_version of reply cascade {id} changed");
         }
         Ok(())
     }

@@ -26,7 +26,8 @@ fn hash_acknowledgement(network: Digest, cascade: CascadeId, batch: BatchNumber)
     hash_value("qmix/bucket-acknowledgement", &(network, cascade, batch))
 }
 
-/// The Ed25519 key that signs a mailbox's acknowledgements. `Debug` shows the public key only.
+/// The Ed25519 key that signs a mailbox's acknowledgements and replies. `Debug` shows the public
+/// key only.
 #[derive(Debug)]
 pub struct AcknowledgementSecret(Ed25519KeyPair);
 
@@ -40,8 +41,11 @@ impl AcknowledgementSecret {
     }
 
     pub fn sign(&self, network: Digest, cascade: CascadeId, batch: BatchNumber) -> Acknowledgement {
-        let signature = self.0.sign(&hash_acknowledgement(network, cascade, batch).0);
-        let signature = signature.as_ref().try_into().expect("the signature has 64 bytes");
-        Acknowledgement { key: self.get_public(), batch, signature: Signature(signature) }
+        let signature = self.sign_digest(hash_acknowledgement(network, cascade, batch));
+        Acknowledgement { key: self.get_public(), batch, signature }
+    }
+
+    pub(crate) fn sign_digest(&self, digest: Digest) -> Signature {
+        Signature(self.0.sign(&digest.0).as_ref().try_into().expect("the signature has 64 bytes"))
     }
 }

@@ -50,6 +50,7 @@ fn build_extended_directory() -> Directory {
         ..directory.mailboxes[0].clone()
     });
     directory.mailboxes[0].state = MailboxState::Closed;
+    directory.update_reply_cascades();
     directory
 }
 

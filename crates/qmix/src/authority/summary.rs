@@ -14,6 +14,7 @@ pub fn describe_directory(directory: &Directory) -> Vec<String> {
     (directory.authority_sets.last().into_iter().flat_map(|set| describe_authorities(set, set)))
         .chain(cascades)
         .chain(directory.removed_cascades.iter().map(describe_removed_cascade))
+        .chain(describe_reply_cascades(directory))
         .chain(directory.mailboxes.iter().map(describe_mailbox))
         .collect()
 }
@@ -28,6 +29,9 @@ pub fn list_changes(published: Option<&Directory>, draft: &Directory) -> Vec<Str
         lines.extend(describe_authorities(previous, current));
     }
     lines.extend(list_cascade_changes(published, draft));
+    if draft.reply_cascades != published.reply_cascades {
+        lines.push(describe_reply_cascades(draft).unwrap_or("no cascade carries replies".into()));
+    }
     lines.extend(list_mailbox_changes(published, draft));
     let (old_format, format) = (published.get_format_version(), draft.get_format_version());
     if old_format < 3 && format == 3 {
@@ -119,6 +123,11 @@ fn describe_removed_cascade(removed: &RemovedCascade) -> String {
     format!(
         "cascade {id} is removed; cascade {custodian} serves its buckets up to batch {last_batch}"
     )
+}
+
+fn describe_reply_cascades(directory: &Directory) -> Option<String> {
+    let ids = Vec::from_iter(directory.reply_cascades.iter().map(|cascade| cascade.id.0));
+    Some(format!("replies: newsrooms post to cascade {}; sources read {ids:?}", ids.last()?))
 }
 
 fn get_state_name(state: CascadeState) -> &'static str {

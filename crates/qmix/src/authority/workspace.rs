@@ -194,7 +194,10 @@ impl Workspace {
 
     /// Checks and stores `draft`. Signatures on different content are discarded.
     pub fn save_draft(&self, draft: Draft) -> Result<()> {
-        let directory = draft.directory;
+        let mut directory = draft.directory;
+        directory.reply_cascades =
+            self.published.iter().flat_map(|item| item.reply_cascades.clone()).collect();
+        directory.update_reply_cascades();
         self.check_draft(&directory)?;
         if self.read_draft()?.is_none_or(|stored| *stored.get_unverified() != directory) {
             let draft = match self.get_published_path() {

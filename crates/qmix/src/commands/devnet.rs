@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use qmix_client::files::{read_toml, write_public_file, write_secret_file};
+use qmix_protocol::directory::Parameters;
 use qmix_relay::process::wait_for_shutdown;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -52,6 +53,9 @@ struct UpArguments {
     /// The range from which each link's one-way delay is drawn [default: no delay].
     #[arg(long, value_name = "MIN-MAX", value_parser = parse_delay)]
     delay_ms: Option<LinkSpec>,
+    /// The lifetime of one set of layer keys, after which replies are published [default: 600].
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    epoch_seconds: Option<u32>,
 }
 
 /// The content of `network.toml`, from which all identity keys derive.
@@ -114,6 +118,10 @@ impl UpArguments {
             group_count: self.groups.unwrap_or(spec.group_count),
             mailbox_count: self.mailboxes.unwrap_or(spec.mailbox_count),
             links: self.delay_ms.or(spec.links),
+            parameters: Parameters {
+                epoch_seconds: self.epoch_seconds.unwrap_or(spec.parameters.epoch_seconds),
+                ..spec.parameters.clone()
+            },
             ..spec.clone()
         };
         if !path.exists() {
@@ -143,8 +151,9 @@ impl UpArguments {
 fn format_options(spec: &NetworkSpec) -> String {
     let [min_delay, max_delay] = spec.links.unwrap_or_default().delay_ms;
     format!(
-        "--cascades {} --groups {} --mailboxes {} --delay-ms {min_delay}-{max_delay}",
-        spec.cascade_count, spec.group_count, spec.mailbox_count
+        "--cascades {} --groups {} --mailboxes {} --delay-ms {min_delay}-{max_delay} \
+         --epoch-seconds {}",
+        spec.cascade_count, spec.group_count, spec.mailbox_count, spec.parameters.epoch_seconds
     )
 }
 

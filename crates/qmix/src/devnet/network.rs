@@ -162,14 +162,16 @@ impl NetworkSpec {
                 seal_version: public_key.seal_version,
             }
         };
-        Directory {
+        let mut directory = Directory {
             network: self.build_authorities().network,
             version: 1,
             cascades: (0..self.cascade_count).into_par_iter().map(build_cascade).collect(),
             bucket_count: self.mailbox_count.div_ceil(MAILBOXES_PER_BUCKET),
             mailboxes: (0..self.mailbox_count).into_par_iter().map(build_mailbox).collect(),
             ..Directory::default()
-        }
+        };
+        directory.update_reply_cascades();
+        directory
     }
 
     /// Writes the directory, `client.toml`, and the files of `local_relays` under `root`, and

@@ -1,0 +1,137 @@
+//! Requests to the relays that serve one cascade's reply files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use qmix_protocol::certificate::BatchStatement;
+use qmix_protocol::directory::{
+    Authorities, Directory, MAX_DIRECTORY_BYTES, RelayDescriptor, SignedDirectory,
+};
+use qmix_protocol::replies::{ReplyFile, ReplyLog, ReplyStatus};
+use qmix_protocol::{CascadeId, Epoch};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, timeout};
+
+use super::ReplyError;
+use crate::connection::Connection;
+use crate::directory::RELAY_FILE_PATH;
+use crate::threads::run_blocking;
+
+/// Limit on the download of about 1 MiB, which may pass through Tor.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Opens a new connection for each request.
+pub(super) struct ExitClient<'a> {
+    cascade: CascadeId,
+    /// In random order.
+    relays: Vec<RelayDescriptor>,
+    proxy: Option<&'a str>,
+}
+
+/// Returns an empty log for `cascade`.
+pub(super) fn create_log(directory: &Directory, cascade: CascadeId) -> Option<ReplyLog> {
+    directory.get_bucket_group(cascade)?.build_committee(directory.network).ok().map(ReplyLog::new)
+}
+
+/// Adds `files` to `log`, up to the first invalid one.
+pub(super) async fn insert_files(log: &mut ReplyLog, files: Vec<Arc<ReplyFile>>) {
+    let mut copy = log.clone();
+    *log = run_blocking(move || {
+        files.into_iter().try_for_each(|file| copy.insert_file(file)).ok();
+        copy
+    })
+    .await;
+}
+
+impl<'a> ExitClient<'a> {
+    pub fn new(directory: &Directory, cascade: CascadeId, proxy: Option<&'a str>) -> Self {
+        let group = directory.get_bucket_group(cascade);
+        let mut relays = group.map_or_else(Vec::new, |group| group.relays.to_vec());
+        relays.shuffle(&mut rand::rng());
+        Self { cascade, relays, proxy }
+    }
+
+    async fn post<T: BorshDeserialize>(
+        &self,
+        relay: &RelayDescriptor,
+        operation: &str,
+        body: impl BorshSerialize,
+    ) -> Option<T> {
+        let path = format!("/v1/cascades/{}/buckets/{operation}", self.cascade);
+        let request = async {
+            let mut connection = Connection::open(relay, self.proxy).await?;
+            connection.post_borsh(&path, &body, qmix_protocol::replies::MAX_FILE_BYTES).await
+        };
+        timeout(REQUEST_TIMEOUT, request).await.ok()?.ok()
+    }
+
+    /// Raises the head of `log` to the highest among 2f+1 valid responses, of which one is from an
+    /// honest signer of the newest file. Returns the latest batch that they prove.
+    pub async fn fetch_head(
+        &self,
+        log: &mut ReplyLog,
+    ) -> Result<Option<BatchStatement>, ReplyError> {
+        let request_status = |relay| self.post::<ReplyStatus>(relay, "reply-status", ());
+        let mut requests = FuturesUnordered::from_iter(self.relays.iter().map(request_status));
+        let mut batches = Vec::new();
+        while batches.len() < log.committee.quorum_size() {
+            let response = requests.next().await.ok_or(ReplyError::NoQuorum(self.cascade))?;
+            if let Some(ReplyStatus { head, latest_batch, .. }) = response
+                && head.is_none_or(|head| log.raise_head(&head).is_ok())
+                && latest_batch.iter().all(|item| log.committee.verify_certificate(item).is_some())
+            {
+                batches.push(latest_batch.map(|certificate| certificate.statement));
+            }
+        }
+        Ok(batches.into_iter().flatten().max_by_key(|batch| batch.position.number))
+    }
+
+    /// Downloads the files of the ascending `epochs`. Each request goes to the member that has taken
+    /// the least time so far, and a member that fails is not asked again.
+    pub async fn fetch_files(
+        &self,
+        log: &mut ReplyLog,
+        mut epochs: Vec<Epoch>,
+    ) -> Result<(), ReplyError> {
+        let mut members = Vec::from_iter(self.relays.iter().map(|relay| (Duration::ZERO, relay)));
+        while let Some((&epoch, &last_epoch)) = epochs.first().zip(epochs.last()) {
+            members.sort_by_key(|(total_time, _)| std::cmp::Reverse(*total_time));
+            let (total_time, relay) =
+                members.pop().ok_or(ReplyError::MissingFile { cascade: self.cascade, epoch })?;
+            let start_time = Instant::now();
+            let files = self.post(relay, "reply-files", (epoch, last_epoch)).await;
+            insert_files(log, files.unwrap_or_default()).await;
+            epochs.retain(|&epoch| log.is_missing(epoch));
+            if !log.is_missing(epoch) {
+                members.push((total_time + start_time.elapsed(), relay));
+            }
+        }
+        Ok(())
+    }
+
+    /// Downloads a successor of `known` that has at least `version`.
+    pub async fn fetch_directory(
+        &self,
+        authorities: &Authorities,
+        known: &Directory,
+        version: u64,
+    ) -> Result<Directory, ReplyError> {
+        for relay in &self.relays {
+            let download = async {
+                let mut connection = Connection::open(relay, self.proxy).await.ok()?;
+                let bytes = connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await.ok()?;
+                SignedDirectory::decode(&bytes).ok()?.verify(authorities).ok()
+            };
+            if let Ok(Some(directory)) = timeout(REQUEST_TIMEOUT, download).await
+                && directory.version >= version
+                && known.validate_successor(&directory).is_ok()
+            {
+                return Ok(directory);
+            }
+        }
+        Err(ReplyError::OutdatedDirectory(version))
+    }
+}

@@ -1,0 +1,56 @@
+//! Downloads of reply files from the web servers that mirror the directory.
+
+use std::sync::Arc;
+
+use futures_util::{StreamExt, stream};
+use qmix_protocol::replies::{MAX_FILE_BYTES, ReplyFile, ReplyLog};
+use reqwest::{Client, Url};
+use tokio::time::sleep;
+
+use super::exits::{REQUEST_TIMEOUT, insert_files};
+use crate::config::{ClientConfig, DirectoryLocation, RELAY_SCHEME};
+use crate::directory::download::build_client;
+
+const CONCURRENT_REQUEST_COUNT: usize = 12;
+/// A mirror must deliver this many files within `REQUEST_TIMEOUT`.
+const CHUNK_FILE_COUNT: usize = 72;
+
+/// Adds the missing files that the web servers of `config` have to `log`. Moves to the next server
+/// at the first file that is absent, invalid or late.
+pub(super) async fn fetch_from_mirrors(config: &ClientConfig, log: &mut ReplyLog) {
+    for location in config.iter_locations() {
+        if let DirectoryLocation::Url(url) = location
+            && url.scheme() != RELAY_SCHEME
+            && let Ok(client) = build_client(url, config.proxy.as_deref())
+        {
+            fetch_from_mirror(&client, url, log).await;
+        }
+    }
+}
+
+async fn fetch_from_mirror(client: &Client, directory_url: &Url, log: &mut ReplyLog) {
+    let cascade = log.committee.cascade;
+    for epochs in log.list_missing_epochs().chunks(CHUNK_FILE_COUNT) {
+        let download =
+            |epoch| download_file(client, directory_url, format!("replies/{cascade}/{epoch}.bin"));
+        let downloads = stream::iter(epochs.to_vec()).map(download);
+        let files = (downloads.buffered(CONCURRENT_REQUEST_COUNT))
+            .take_until(sleep(REQUEST_TIMEOUT))
+            .scan((), |(), file| std::future::ready(file));
+        insert_files(log, files.collect().await).await;
+        if epochs.iter().any(|&epoch| log.is_missing(epoch)) {
+            return;
+        }
+    }
+}
+
+async fn download_file(client: &Client, base_url: &Url, path: String) -> Option<Arc<ReplyFile>> {
+    let mut response = client.get(base_url.join(&path).ok()?).send().await.ok()?;
+    let mut bytes = Vec::new();
+    while bytes.len() <= MAX_FILE_BYTES
+        && let Some(chunk) = response.chunk().await.ok()?
+    {
+        bytes.extend_from_slice(&chunk);
+    }
+    ReplyFile::decode(&bytes).ok().map(Arc::new)
+}

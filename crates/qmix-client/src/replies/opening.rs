@@ -1,0 +1,63 @@
+//! The search for one passphrase's replies among the downloaded ones.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, UNIX_EPOCH};
+
+use qmix_crypto::{ReplySeed, SealContext};
+use qmix_protocol::directory::MailboxState;
+use zeroize::Zeroizing;
+
+use super::ReplyReader;
+
+#[derive(Clone)]
+pub struct OpenedReply {
+    /// The name of the mailbox whose key signed the reply.
+    pub mailbox: String,
+    pub text: Zeroizing<Vec<u8>>,
+    /// The time since the newsroom posted the reply, by its own claim.
+    pub age: Duration,
+    /// If false, the key has since been closed or replaced, so a thief may have signed.
+    pub is_signer_current: bool,
+}
+
+impl ReplyReader {
+    /// Returns the replies to `seed`, oldest first and each once. Blocks, and causes no traffic.
+    pub fn open_replies(&self, seed: &ReplySeed) -> Vec<OpenedReply> {
+        let (network, mailboxes) = (self.directory.network, &self.directory.mailboxes);
+        let mut replies_by_signer: HashMap<_, Vec<_>> = HashMap::new();
+        for (cascade, log) in &self.logs {
+            for file in log.iter_files(..) {
+                let context =
+                    SealContext { network, cascade: cascade.0, epoch: file.header().epoch.0 };
+                for reply in &file.replies {
+                    replies_by_signer.entry(reply.key).or_default().push((context, reply));
+                }
+            }
+        }
+        let (mut keys_by_name, mut matches) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        for signer in mailboxes {
+            // A newsroom answers the tips to its earlier keys too, but no other newsroom's.
+            let sealing_keys = keys_by_name.entry(&signer.name).or_default();
+            sealing_keys.push(signer.sealing_key);
+            let Some(replies) = replies_by_signer.get(&signer.acknowledgement_key) else {
+                continue;
+            };
+            let sealed = Vec::from_iter(replies.iter().map(|(_, reply)| &reply.sealed));
+            let opened = sealing_keys.iter().flat_map(|key| seed.open_replies(key, &sealed));
+            for (index, text) in opened {
+                let (context, reply) = replies[index];
+                matches.extend(reply.verify(&context).then_some((reply, signer, text)));
+            }
+        }
+        matches.sort_by_key(|(reply, ..)| reply.unix_seconds);
+        let (mut seen, now) = (HashSet::new(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        (matches.into_iter().filter(|(reply, ..)| seen.insert(reply.sealed.encapsulation)))
+            .map(|(reply, signer, text)| OpenedReply {
+                mailbox: signer.name.clone(),
+                text,
+                age: now.saturating_sub(Duration::from_secs(reply.unix_seconds)),
+                is_signer_current: signer.state == MailboxState::Open,
+            })
+            .collect()
+    }
+}

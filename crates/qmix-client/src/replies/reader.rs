@@ -1,0 +1,81 @@
+//! The download of every reply file of a network.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qmix_protocol::CascadeId;
+use qmix_protocol::directory::Directory;
+use qmix_protocol::replies::ReplyLog;
+
+use super::ReplyError;
+use super::exits::{ExitClient, create_log};
+use super::mirrors::fetch_from_mirrors;
+use crate::config::ClientConfig;
+
+/// The open epoch has no file, and its predecessor's may not be certified yet.
+const MAX_LAG_EPOCH_COUNT: u64 = 2;
+
+/// Holds the verified files in memory. Its requests depend on no passphrase.
+#[derive(Clone)]
+pub struct ReplyReader {
+    config: ClientConfig,
+    pub(super) directory: Arc<Directory>,
+    /// One log for each reply cascade of the directory.
+    pub logs: BTreeMap<CascadeId, ReplyLog>,
+}
+
+impl ReplyReader {
+    pub fn new(config: &ClientConfig, directory: Arc<Directory>) -> Self {
+        let mut reader =
+            Self { config: config.clone(), directory: Arc::default(), logs: BTreeMap::new() };
+        reader.update_directory(directory);
+        reader
+    }
+
+    /// Adopts `directory` unless it is older than the reader's.
+    pub fn update_directory(&mut self, directory: Arc<Directory>) {
+        if directory.version >= self.directory.version {
+            let take_log =
+                |id| Some((id, self.logs.remove(&id).or_else(|| create_log(&directory, id))?));
+            let ids = directory.reply_cascades.iter().map(|cascade| cascade.id);
+            self.logs = ids.filter_map(take_log).collect();
+            self.directory = directory;
+        }
+    }
+
+    /// Downloads all missing files. After an error, some replies may be absent from the logs.
+    pub async fn download_files(&mut self) -> Result<(), ReplyError> {
+        loop {
+            let (directory, mut outcome) = (self.directory.clone(), Ok(()));
+            for cascade in directory.reply_cascades.iter().rev() {
+                outcome = outcome.and(self.download_log(cascade.id).await);
+            }
+            if self.directory.reply_cascades == directory.reply_cascades {
+                return outcome;
+            }
+        }
+    }
+
+    async fn download_log(&mut self, cascade: CascadeId) -> Result<(), ReplyError> {
+        let Self { config, directory, logs } = self;
+        let Some(log) = logs.get_mut(&cascade) else { return Ok(()) };
+        let exits = ExitClient::new(directory, cascade, config.proxy.as_deref());
+        let latest_batch = exits.fetch_head(log).await?;
+        fetch_from_mirrors(config, log).await;
+        exits.fetch_files(log, log.list_missing_epochs()).await?;
+        let Some(batch) = latest_batch else { return Ok(()) };
+        let lag =
+            log.get_head().map_or(0, |head| batch.position.epoch.0.saturating_sub(head.epoch.0));
+        // A mirror could otherwise hide a new reply cascade by withholding the directory.
+        if batch.directory_version > directory.version {
+            let download =
+                exits.fetch_directory(&config.authorities, directory, batch.directory_version);
+            let successor = download.await?;
+            self.update_directory(successor.into());
+        }
+        if lag > MAX_LAG_EPOCH_COUNT && self.directory.is_cascade_active(cascade) {
+            return Err(ReplyError::Stalled(cascade));
+        }
+        Ok(())
+    }
+}
