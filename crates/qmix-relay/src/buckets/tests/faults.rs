@@ -9,9 +9,28 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::PAGE_ENTRY_COUNT;
 
-use super::harness::{ALL_MEMBERS, Behavior, Group, get_key, wait_until};
+use super::harness::{ALL_MEMBERS, Behavior, Group, Newsroom, get_key, wait_until};
 
-/// Eight newsrooms start with random members, so some start with one of the two faulty ones.
+fn get_read_count(group: &Group, member: usize) -> usize {
+    group.members[member].read_count.load(Ordering::Relaxed)
+}
+
+/// A newsroom starts with a random member and then prefers near ones, so it may never ask `member`.
+/// This requires all tips from new inboxes of `mailbox` until one has asked it, and returns that one.
+async fn expect_tips_despite_member(group: &Group, mailbox: usize, member: usize) -> Newsroom {
+    let read_count = get_read_count(group, member);
+    // All attempts miss `member` with a probability of at most (6/7)^200.
+    for _ in 0..200 {
+        let mut newsroom = group.start_newsroom(mailbox);
+        group.expect_tips(&mut newsroom).await;
+        assert_eq!(newsroom.inbox.list_notices().unwrap(), []);
+        if get_read_count(group, member) > read_count {
+            return newsroom;
+        }
+    }
+    panic!("no newsroom asked member {member}");
+}
+
 async fn check_delivery(behavior: Behavior) {
     let mut group = Group::start(8);
     group.set_behavior(1, behavior);
@@ -29,13 +48,17 @@ async fn check_delivery(behavior: Behavior) {
         assert_eq!(newsroom.inbox.list_notices().unwrap(), []);
     }
     drop(newsrooms);
+    for member in [1, 4] {
+        expect_tips_despite_member(&group, 0, member).await;
+    }
+    let read_count = get_read_count(&group, 1);
     group.add_batch(&[(2, 8 * PAGE_ENTRY_COUNT)]);
     // Without round-trip times, a reader requests the pages of bucket 1 from all members.
     let (client, bucket) = (group.connect_client(), BucketIndex(1));
     let mut reader = BucketReader::start_for_mailbox(client, bucket, 1, BatchNumber(5), 128 << 20);
     let chunk = group.read_to_end(&mut reader).await;
     assert_eq!((chunk.pages.len(), chunk.gaps), (8, vec![]));
-    assert!(group.members[1].read_count.load(Ordering::Relaxed) > 0);
+    assert!(get_read_count(&group, 1) > read_count);
 }
 
 macro_rules! test_behaviors {
@@ -62,19 +85,34 @@ async fn stalled_member_is_not_asked_again() {
     // A store that refills would send reads too, so all members answer from one store.
     let mut group = Group::start_shared(2);
     group.set_behavior(2, Behavior::Stall);
+    group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
+    let mut newsroom = expect_tips_despite_member(&group, 0, 2).await;
+    let read_count = get_read_count(&group, 2);
+    for _ in 0..3 {
+        group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
+        group.expect_tips(&mut newsroom).await;
+    }
+    assert_eq!(get_read_count(&group, 2), read_count);
+}
+
+/// Without round-trip times, only its unanswered request tells the stalled member from the others.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_member_is_not_asked_again_by_a_reader_without_round_trip_times() {
+    let mut group = Group::start_shared(2);
+    group.set_behavior(2, Behavior::Stall);
     let mut reader = group.start_reader(group.connect_client(), 1);
     // The first batch's pages can miss a member. The prefetched pages of the second go to all.
     for _ in 0..2 {
         group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
         assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8);
     }
-    let read_count = group.members[2].read_count.load(Ordering::Relaxed);
+    let read_count = get_read_count(&group, 2);
     assert!(read_count > 0);
     for _ in 0..3 {
         group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
         assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8);
     }
-    assert_eq!(group.members[2].read_count.load(Ordering::Relaxed), read_count);
+    assert_eq!(get_read_count(&group, 2), read_count);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
