@@ -1,16 +1,22 @@
-//! What the connections of `qmix newsroom fetch` show the exit group.
+//! What `qmix newsroom fetch` prints after a signal, and what its connections show the exit group.
 
 #![cfg(target_os = "linux")]
 
 mod support;
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::process::Stdio;
 use std::time::Duration;
 
-use support::{Devnet, Process, assert_exit_code, wait_until};
+use qmix_client::newsroom::Inbox;
+use qmix_crypto::TipId;
+use qmix_protocol::{BatchNumber, CascadeId};
+use rustix::process::Signal;
+use serde_json::Value;
+use support::{Devnet, Process, assert_exit_code, parse_json_lines, send_signal, wait_until};
 
 /// Exceeds the time that `fetch` takes to acknowledge its last batch.
 const ACKNOWLEDGEMENT_DURATION: Duration = Duration::from_secs(5);
@@ -51,4 +57,31 @@ fn blocked_output_of_a_tip_keeps_no_connection_open() {
     let mut output = String::new();
     reader.read_to_string(&mut output).unwrap();
     assert!(output.contains("ledger") && process.0.wait().unwrap().success());
+}
+
+#[test]
+fn interrupted_fetch_repeats_no_tip_and_killed_fetch_marks_the_one_that_it_may_repeat() {
+    let devnet = Devnet::start(&["--groups", "1"]);
+    let inbox = Inbox::open(&devnet.path().join("newsroom-0.inbox")).unwrap();
+    let mut command = devnet.create_fetch_command("newsroom-0");
+    command.arg("--json").stdout(Stdio::piped());
+    let mut objects: Vec<Value> = Vec::new();
+    // The pipe holds about 20 tips, so each signal arrives while tips remain.
+    for signal in [Signal::TERM, Signal::KILL, Signal::INT].repeat(3) {
+        let tips = Vec::from_iter((0..500).map(|_| (TipId(rand::random()), vec![b'x'; 2000])));
+        inbox.store_tips(CascadeId(0), BatchNumber(0), &tips).unwrap();
+        let mut process = Process(command.spawn().unwrap());
+        let lines = BufReader::new(process.0.stdout.take().unwrap()).lines();
+        let mut printed = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+        objects.extend(printed.by_ref().take(20));
+        send_signal(process.0.id(), signal);
+        objects.extend(printed);
+        process.0.wait().unwrap();
+    }
+    objects.extend(parse_json_lines(&command.output().unwrap()));
+    assert_eq!(objects.iter().filter(|object| object["may_repeat"] == true).count(), 3);
+    objects.dedup_by(|next, previous| {
+        next["may_repeat"] == true && next["number"] == previous["number"]
+    });
+    assert!(objects.iter().map(|object| object["number"].as_u64().unwrap()).eq(1..=4500));
 }

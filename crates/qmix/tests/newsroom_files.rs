@@ -289,7 +289,7 @@ fn samples_of_format_version_2_open_with_their_spool() {
     assert_eq!(inbox.list_tips(0, 1).unwrap()[0].body, b"A stored tip.");
     assert_eq!([&restored, &inbox].map(|inbox| inbox.get_cursor(CascadeId(0)).unwrap().0), [1, 2]);
     let mut new_bodies = Vec::new();
-    let record_tip = |tip: &StoredTip| {
+    let record_tip = |tip: &StoredTip, _| {
         new_bodies.push(tip.body.clone());
         Ok::<_, NewsroomError>(())
     };

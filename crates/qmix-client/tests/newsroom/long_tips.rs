@@ -35,7 +35,7 @@ impl Delivery {
 
     fn print_new_tips(&self) -> Vec<Vec<u8>> {
         let mut bodies = Vec::new();
-        let record_tip = |tip: &StoredTip| {
+        let record_tip = |tip: &StoredTip, _| {
             bodies.push(tip.body.clone());
             Ok::<_, NewsroomError>(())
         };

@@ -53,8 +53,8 @@ const VERSION_3_MIGRATION: &str = "
 
     CREATE TABLE notices (notice_id INTEGER PRIMARY KEY AUTOINCREMENT, content TEXT NOT NULL UNIQUE);
 
-    CREATE TABLE print_cursor (sequence INTEGER NOT NULL);
-    INSERT INTO print_cursor SELECT coalesce(max(sequence), 0) FROM tips;
+    CREATE TABLE print_cursor (sequence INTEGER NOT NULL, may_repeat INTEGER NOT NULL);
+    INSERT INTO print_cursor SELECT coalesce(max(sequence), 0), 0 FROM tips;
 
     CREATE TABLE block_revisions (block INTEGER PRIMARY KEY, revision INTEGER NOT NULL);
     CREATE TRIGGER count_update AFTER UPDATE ON tips BEGIN

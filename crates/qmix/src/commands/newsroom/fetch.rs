@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Stdout};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,18 +11,24 @@ use qmix_client::newsroom::{
     Inbox, KeyProblem, NewsroomError, RingFollower, RingProgress, drain_spool,
 };
 use qmix_protocol::CascadeId;
+use qmix_relay::process::wait_for_shutdown;
+use tokio::sync::watch;
 use tokio::time::{Instant, interval_at, timeout};
 
 use super::format::{TipFormat, TipWriter, describe_tip_count};
 use super::mailbox::{MailboxArguments, OpenMailbox};
 use super::passphrase::Unlocker;
 use crate::arguments::parse_seconds;
+use crate::console::flush_stderr;
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 
 /// The command gives up on a cascade that makes no progress for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+/// After a signal, the command waits this long for the reader of a partly printed tip.
+const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(10);
+const INTERRUPTION_MESSAGE: &str = "interrupted; the next fetch prints the remaining tips";
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -35,10 +43,35 @@ pub struct Arguments {
     json: bool,
 }
 
+/// Lets SIGINT and SIGTERM end the process only between two tips, so that neither is printed again.
+#[derive(Default)]
+struct Interruption {
+    is_requested: AtomicBool,
+    /// Has a receiver while tips are being printed.
+    printing: watch::Sender<()>,
+}
+
+impl Interruption {
+    fn install_handler() -> Arc<Self> {
+        let (interruption, signal) = (Arc::new(Self::default()), wait_for_shutdown());
+        let state = interruption.clone();
+        tokio::spawn(async move {
+            signal.await;
+            state.is_requested.store(true, Ordering::SeqCst);
+            timeout(INTERRUPTION_TIMEOUT, state.printing.closed()).await.ok();
+            errln!("error: {INTERRUPTION_MESSAGE}");
+            flush_stderr();
+            std::process::exit(ExitStatus::Failure as i32)
+        });
+        interruption
+    }
+}
+
 /// Prints the tips that no `fetch` has printed. A failure stops only the printing.
 struct Printer {
     writer: TipWriter<Stdout>,
     inbox: Inbox,
+    interruption: Arc<Interruption>,
     tip_count: u64,
     result: Result<()>,
 }
@@ -46,8 +79,10 @@ struct Printer {
 impl Printer {
     fn print_new_tips(&mut self) {
         if self.result.is_ok() {
-            self.result = self.inbox.print_new_tips(|tip| {
-                (self.writer.write_tip(tip).and_then(|()| self.writer.flush())).context(
+            let _printing = self.interruption.printing.subscribe();
+            self.result = self.inbox.print_new_tips(|tip, may_repeat| {
+                ensure!(!self.interruption.is_requested.load(Ordering::SeqCst), INTERRUPTION_MESSAGE);
+                (self.writer.write_new_tip(tip, may_repeat).and_then(|()| self.writer.flush())).context(
                     "cannot print the new tips; they are stored, and the next fetch prints them",
                 )?;
                 self.tip_count += 1;
@@ -63,7 +98,8 @@ impl Arguments {
         let mailbox = self.mailbox.open_mailbox(unlocker).await?;
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
         let (writer, inbox) = (TipWriter::new(format, io::stdout())?, mailbox.inbox.clone());
-        let mut printer = Printer { writer, inbox, tip_count: 0, result: Ok(()) };
+        let interruption = Interruption::install_handler();
+        let mut printer = Printer { writer, inbox, interruption, tip_count: 0, result: Ok(()) };
         let download_result = self.download_bucket(&mailbox, &mut printer, start_time).await;
         let key_result = report_key_problems(mailbox.list_key_problems());
         // The time for storing and printing depends on the tips, so no connection may stay open.

@@ -32,6 +32,11 @@ impl<W: Write> TipWriter<W> {
     }
 
     pub fn write_tip(&mut self, tip: &StoredTip) -> io::Result<()> {
+        self.write_new_tip(tip, false)
+    }
+
+    /// With `may_repeat`, JSON and text say that an earlier run may have printed `tip`.
+    pub fn write_new_tip(&mut self, tip: &StoredTip, may_repeat: bool) -> io::Result<()> {
         let StoredTip { sequence, is_read, missing_part_count, .. } = tip;
         let (tip_id, received_at) = (hex::encode(tip.tip_id.0), format_time(tip.received_at));
         let output = &mut self.output;
@@ -40,11 +45,17 @@ impl<W: Write> TipWriter<W> {
                 // No value can contain a character that JSON escapes.
                 let body = BASE64_STANDARD.encode(&tip.body);
                 write!(output, r#"{{"body_base64":"{body}","is_read":{is_read},"#)?;
+                if may_repeat {
+                    write!(output, r#""may_repeat":true,"#)?;
+                }
                 write!(output, r#""missing_part_count":{missing_part_count},"#)?;
                 write!(output, r#""number":{sequence},"received_at":"{received_at}","#)?;
                 writeln!(output, r#""tip_id":"{tip_id}"}}"#)
             }
             TipFormat::Text => {
+                if may_repeat {
+                    writeln!(output, "A killed fetch may have printed the next tip already.")?;
+                }
                 writeln!(output, "Tip {sequence}  {received_at}  {tip_id}")?;
                 // The prefix keeps a tip from imitating the header of another.
                 let text = decode_text(&tip.body);
