@@ -1,4 +1,12 @@
-//! Encryption of a newsroom's files. `docs/mailbox-protocol.md` specifies the formats.
+//! Encryption of a newsroom's files, in the notation of `docs/packet-format.md`:
+//!
+//! - `encrypt(key, bytes)` is a random 12-byte nonce and the AES-256-GCM ciphertext.
+//! - `protect(bytes)` is a random 16-byte salt and `encrypt(key, bytes)`, where `key` is Argon2id
+//!   of the passphrase in NFKC.
+//! - A key file is `qmix-newsroom-encrypted-v1-` and `protect(plain key file)` in hexadecimal.
+//! - An inbox or backup stores `protect(data_key)`, `encrypt(data_key, tip_id || body)` for each
+//!   tip, and `H("qmix/blinded-digest", data_key || hash)` for each hash. A backup also stores
+//!   `encrypt(data_key, seed)` for each key.
 
 use std::fmt;
 

@@ -1,4 +1,14 @@
-//! A downloaded part of a bucket, and its file format, which `docs/mailbox-protocol.md` specifies.
+//! A downloaded part of a bucket, and its file format, in the notation of `docs/protocol.md`:
+//!
+//! ```text
+//! Segment = "qmix-seg", version: u32 = 2, file_key: [32], cascade: u32, start: Cursor,
+//!           end: Cursor, checksum: [32], ciphertext
+//! Cursor  = completed_batch: u64, page_count: u32
+//! ```
+//!
+//! `page_count` counts the pages of the batch after `completed_batch`. Version 1 lacks it.
+//! `checksum` is `H("qmix/segment-header", the preceding bytes)`. `ciphertext` is AES-256-GCM of
+//! `list<epoch: u64, entries: list<u8>>`, under the random `file_key` and a zero nonce.
 
 use std::io::Read;
 

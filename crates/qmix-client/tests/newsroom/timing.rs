@@ -45,7 +45,7 @@ async fn stalled_inbox_delays_neither_downloads_nor_acknowledgements() {
     }
 }
 
-/// Prints the time until the last batch is requested. `docs/threat-model.md` has the command.
+/// Prints the time until the last batch is requested. `journal/newsroom-spool.md` has the command.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
 async fn measure_download_time_by_own_share() {

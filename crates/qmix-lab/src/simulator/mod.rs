@@ -1,7 +1,7 @@
 //! A deterministic simulator that runs the production members of a whole cascade under faults.
 //!
 //! A seed determines the parameters, the faults and the order of all events. See
-//! `docs/simulator.md`.
+//! `docs/lab.md`.
 
 pub mod attacks;
 mod byzantine;

@@ -171,7 +171,7 @@ async fn run_transition(transition: Transition) {
     );
 }
 
-/// Prints the figures in `docs/threat-model.md`, which has the command. The end of the load cuts
+/// Prints the figures in `journal/directory-views.md`. The end of the load cuts
 /// the last batch of an active cascade short.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]

@@ -1,4 +1,13 @@
-//! A member's durable state. `docs/storage.md` specifies the formats.
+//! A member's durable state.
+//!
+//! Each file starts with an 8-byte magic number and a 4-byte format version. Integers are
+//! little-endian, lists are Borsh, and checksums are 32 bytes of BLAKE3.
+//!
+//! - `records` (`qmix-log`): a random 8-byte marker, frames, then zeros. A frame is the marker, a
+//!   checksum, a 4-byte length, and a list of (key, optional value).
+//! - `secrets` (`qmix-sec`): a checksum and the secrets.
+//! - `blobs/<id in hexadecimal>` (`qmix-blb`): a checksum of the id and the index, the index as a
+//!   list of (length, digest), and the chunks.
 
 mod blobs;
 mod direct_io;

@@ -1,4 +1,4 @@
-//! Prints the download times in `docs/newsrooms.md`, which has the command.
+//! Prints the download times in `docs/performance.md`, which has the command.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
