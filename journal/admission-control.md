@@ -27,7 +27,7 @@ out, which is why 19 s looked sufficient.
 With a capacity of 6,000/s, a base latency of 10 s and the default cap, a step to twice the capacity
 gave 30.9 s: the second batch is the first evidence, and the excess is admitted by then. The
 directory's cap has to match the hardware there. The test sets it for that one case, and
-`docs/entry.md` says so.
+`docs/floods.md` says so.
 
 ## Fairness
 

@@ -9,7 +9,7 @@ without an alarm. `mixing-plan.md`, `cheating-workers.md` and `stalling-workers.
 
 ## Design
 
-All five holders compute each layer and push one fragment each (`docs/mixing.md`). These choices differ from the first
+All five holders compute each layer and push one fragment each (`docs/architecture.md`). These choices differ from the first
 draft of the design:
 
 | Draft | Built | Reason |

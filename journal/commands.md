@@ -73,3 +73,22 @@ command used more than 22 MiB.
 - **A full-length tip takes 4.2 KB in the inbox**, because only one fits in a 4 KiB SQLite page. Larger pages
   should shorten `backup` and `restore`, but each new tip also rewrites a random page of the hash table. They
   were not tried.
+
+## Release 0.1.0
+
+Seconds on four cores of a busy machine. Small is 21 relays and 16 mailboxes, or 10 stored tips. Large is 1,008
+relays and 4,000 mailboxes in the directory, or 300,000 tips.
+
+| Command | Small | Large |
+|---|---|---|
+| `qmix authority build` / `sign` / `publish` | 0.05 / 0.02 / 0.01 | 1.2 / 0.44 / 0.02 |
+| `qmix source send`, no link delay | 0.14 | 0.14 |
+| `qmix newsroom list` / `export` | 0.01 / 0.01 | 4.8 / 9.4 |
+| `qmix newsroom backup` / `restore` | 0.02 / 0.02 | 3.2 / 4.3 |
+| `qmix status`, with all relays running on one 32-core machine | 0.07 | 2.0 to 3.0 |
+
+A newsroom that is 1 million entries behind catches up in 21 to 25 s without delay, and in 26 to 59 s at a
+round trip of 600 ms, for 100 to 20,000 batches (test build, 4 cores).
+
+A restarted relay rebuilds the replay filter of a full epoch (16 million hashes) in 2.5 to 2.9 s, apart
+from reading it (`cargo run --release --example filter_benchmark`).

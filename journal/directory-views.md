@@ -204,3 +204,23 @@ ones have to be two versions, which is why a mailbox is closed before it is reti
 | A source drew once among all listed cascades, so 46 that refuse left an open draining one 0 to 1 of 40 senders. | It takes the first that accepts, in random order: 20 to 21 of 40. |
 | `cascade remove` counted members that had drained under an old version. A withheld activation could then save tips in a removed cascade. | Only members with the published version count. |
 | A feigned recovery used up the early epoch ends, and packets were saved 450 s after a deactivation. | Deactivations have their own allowance. Every member counts each other early end. |
+
+## Senders per batch, with closing in the log
+
+These are the human senders per batch on two cascades of 4 relays, at 20 tips/s, in 4 runs of each change:
+
+| Change | Steady state before, after | First batch of the activated cascade | Last two batches of the closed epoch |
+|---|---|---|---|
+| A regular epoch change | 100, 100 | | 78 to 114, then 115 to 130 |
+| Activate a second cascade | 100, 50 | 46 to 62 | |
+| Switch to another cascade | 100, 100 | 43 to 55 | 56 to 102, then 43 to 56 |
+| Drain one of two | 50, 100 | | 29 to 41, then 57 to 71 |
+| The same, and the mirror serves the version to sources too | 50, 100 | | 48 to 60, then 49 to 72 |
+
+```sh
+cargo test -p qmix-lab --test privacy measure_ -- --ignored --nocapture
+```
+
+During a switch both cascades are open, and each has half of the senders. A source that must fetch the version from a
+gateway posts 1 to 2 s later, which makes one batch smaller. Packets for the old epoch were saved for 9 to 13 s after the
+publication, and excluded after that. Every tip got a receipt, the slowest after 3.3 s.

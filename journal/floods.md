@@ -32,3 +32,39 @@ the scenario sets `stamp_hash_count`. An honest overload in which thousands of s
 The first run of `outsiders.toml` saved 253 of 438 tips. The outsiders' hashing had an unbounded queue on the same few
 blocking threads on which honest sources verify keys and receipts. With their own threads and a 1 s deadline, all 438 were saved,
 and the outsiders computed 5.51 of their 5.54 million hashes.
+
+## Cheating gateways
+
+No gateway tells a source how much to work. Every post has the same work and duration, for tips and cover.
+
+| Attack | Why it fails |
+|---|---|
+| Make one source work or wait without a flood | That takes refusals or failures of f+1 members. |
+| Mark a source with a level of its own | There is no level to announce. |
+| Hide the flood | The source turns to stamps after f+1 refused posts. |
+| Waste a source's work, or stall | The source visits all members in turn. A cheater gets one post in seven, and holds it up for at most 6 s (12 s through a proxy). |
+| Replay or steal a stamp | It is valid once, on one connection. |
+| Admit junk without stamps | That fills only the cheater's own lane. |
+
+## The attacker that it stops
+
+**About 2,500 cores per cascade,** or 25 million hashes/s. Below that, 99% of tips get a receipt within 120 s. This is a
+calculation, for these assumptions:
+
+| Quantity | Value |
+|---|---|
+| Spare rate: the default `admission_rate` on five honest lanes, less 1,000 honest packets/s | 1,500 packets/s |
+| Posts to honest gateways in 120 s, with 350 ms round trips and two gateways that stall | 19 |
+| Chance that one of them has level 14 | 99.1% |
+| Hashes that fill the spare rate at level 14 | 24.6 million/s |
+| Hashes per attacker core; the reference implementation computes 6,200/s on an AMD EPYC virtual core | 10,000/s |
+
+The figure is proportional to the spare rate, so each further cascade adds as much.
+
+`qmix-lab run scenarios/outsiders.toml` posts 700 valid junk packets/s for 120 s to 21 relays that admit 140. The junk has a
+budget of 44,800 hashes/s, about 7 cores. The epoch changes, and two gateways turn silent halfway. This is one run on 32 shared AMD
+EPYC virtual cores, with 50 to 300 ms delays between relays and none to sources:
+
+| Tips saved | Time to receipt, p50 / p99 / max | Receipt to inbox, max | Junk saved |
+|---|---|---|---|
+| 438 of 438 | 3.8 / 15.8 / 21.6 s | 19.3 s | 14,590 of 86,324 |

@@ -130,3 +130,54 @@ Seven of the nine passed. `long-pause` (97.0% saved, 49 s) and `stale-disks` (92
 loss, while six scenarios and a simulator sweep shared the machine. `long-pause` was normal until the other
 five started. One further run of both, on 16 cores of their own and a RAM disk, saved every tip within 19.6 and
 17.0 s. That does not tell whether CPU or the disk was the cause.
+
+## Cheating members, with coded push
+
+Each scenario of `scenarios/byzantine` ran three times, with 3 groups of 7 on AMD EPYC virtual machines and emulated
+delays of 50 to 300 ms between relays. Most offer 2,000 tips/s. All pass, and none lost, repeated or altered a tip.
+
+| Scenario | Saved | Slowest tip of each run, seconds from submission |
+|---|---|---|
+| `backlog` | 100% | 97.3, 100.4, 100.8 |
+| `censorship` | 100% | 17.1, 17.5, 17.4 |
+| `corrupt-mailbox` | 100% | 13.7, 14.5, 12.8 |
+| `false-timeout` | 100% | 12.1, 12.8, 13.0 |
+| `flood` | 100% | 23.4, 27.6, 21.7 |
+| `handoff-crash` | 100% | 16.6, 16.6, 16.8 |
+| `handoff-equivocate` | 100% | 13.8, 14.3, 14.0 |
+| `malformed` | 100% | 12.3, 12.2, 12.4 |
+| `moving-cheaters` | 100% | 25.5, 19.4, 19.1 |
+| `overload` | 50% | 17.2, 16.9, 16.6 |
+| `replay` | 100% | 15.7, 15.2, 14.9 |
+| `slow-leader` | 100% | 19.6, 22.5, 18.7 |
+| `stall` | 100% | 21.7, 21.8, 21.2 |
+| `stall-and-pause` | 100% | 26.4, 26.2, 26.8 |
+| `tamper` | 100% | 18.3, 18.9, 19.4 |
+| `tamper-then-stall` | 100% | 19.7, 20.6, 20.1 |
+| `withhold` | 100% | 16.0, 18.5, 17.4 |
+| `zero-timeouts` | 100% | 15.0, 16.2, 15.3 |
+
+`backlog` has a 40 s batch interval, which makes one batch of over 100,000 tips. `overload` offers twice what its links
+admit, and requires 90% of that capacity. In `moving-cheaters` more than two members lie about one batch in turn, so
+no deadline applies.
+
+On links of 50 Mbit/s, which are too slow for the cover, the cascade refuses every tip. If its relays wrongly declare 1,000 Mbit/s,
+it accepts tips for 30 s before it refuses, and those take up to **63 s**.
+
+## Recovery scenarios, with coded push
+
+Each recovery scenario ran three times on 7 three-core machines, and `crash.toml` once on 21 machines, with emulated delays of 50 to
+300 ms. All runs passed, and none lost, repeated or altered a tip.
+
+| Scenario | Saved | Slowest tip from submission, s |
+|---|---|---|
+| `crash` | 100% | 17.8 |
+| `archive` | 100% | 15.9; 16.9; 15.8 |
+| `clock-skew` | 100% | 22.4; 22.4; 20.5 |
+| `full-disk` | 100% | 22.9; 24.9; 25.2 |
+| `idle-leader` | 100% | 22.4; 22.5; 22.5 |
+| `long-pause` | 100% | 24.1; 25.0; 24.3 |
+| `stale-disks` | 100% | 22.1; 22.6; 23.6 |
+| `one-way-partition`, with an outage | 95% | 25.8; 27.6; 25.4 |
+| `whole-group`, with outages | 76% | 28.1; 30.8; 28.4 |
+| `epoch-outage`, with outages | 46% | 53.5; 52.0; 52.3 |

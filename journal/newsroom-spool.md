@@ -100,3 +100,18 @@ What remains is that tips use disk space: each halving of the free space halves 
 
 The page marks a damaged tip instead of hiding it: after one flipped bit the rest of the text is still there, and the
 relays have deleted their copy. Exports omit it, because their formats have no field for a warning.
+
+## The timing attack
+
+This is the time until the exit group sees the request for the last of 200
+batches of 1,000 entries: the median and range of 5 runs over loopback, on 4 cores of a busy AMD EPYC.
+
+| Own entries | Without the spool (control) | `serve` | `fetch` |
+|---|---|---|---|
+| None | 0.59 s (0.58–0.63) | 0.84 s (0.32–1.03) | 0.95 s (0.40–1.10) |
+| An eighth | 0.78 s (0.73–0.81) | 0.83 s (0.33–1.05) | 0.91 s (0.73–1.05) |
+| All | 3.55 s (3.37–3.57) | 0.79 s (0.42–0.90) | 0.89 s (0.69–1.12) |
+
+```sh
+cargo test -p qmix-client --test newsroom timing::measure_ -- --ignored --nocapture --test-threads 1
+```

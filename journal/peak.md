@@ -89,3 +89,27 @@ The first two commits were measured before their last rebase.
 | 3e03e52 | 3,000 | kill | 2400 | 100.00% | 15.4 / 19.1 / 21.1 | 6,886 |  |
 
 The 10-minute run (2152cec) was stopped by a signal 45 s after its load, when every saved tip had arrived.
+
+## Latency budget
+
+Median seconds. A floor counts only link delays, at their mean of 0.175 s.
+
+| Stage | Floor | No faults, 5,000 tips/s | Floor with faults | `silent`, 3,333 tips/s |
+|---|---|---|---|---|
+| Connection, post and receipt | 1.4 | 2.3 | 1.4 | 2.7 |
+| Agreement at the entry | 0.7 | 0.8 | 0.7 | 1.3 |
+| Entry group | 1.1 | 2.6 | 2.1 | 4.6 |
+| Middle group | 1.2 | 2.7 | 2.3 | 5.1 |
+| Exit group | 1.2 | 2.5 | 2.3 | 4.4 |
+| The rest: waiting for the batch, and the download | | 0.9 | | 1.6 |
+| Total | | 11.8 | | 19.7 |
+
+Computing takes about 0.5 s of a group's time. With two members silent, every transfer waits for the slowest of the three remaining links.
+
+## What limits it
+
+| Resource | Cost | Limit on these machines |
+|---|---|---|
+| Relay CPU | 9 to 12 ms per tip, over 21 relays | About 15,000 tips/s (calculated) |
+| Egress of an entry member | 25 KB per packet; a batch has 1,750 packets of cover | 3,200 tips/s on 1 Gbit/s (calculated) |
+| An entry machine's tunnel | 80% of its core at 5,000 tips/s under `silent`, an estimated half of it for sources' connections | It then drops up to half of a burst |

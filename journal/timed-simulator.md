@@ -41,3 +41,41 @@ predicted 12.3, 15.3, 18.6 and 22.1 s. At 100 tips/s no fit was needed: `tamper-
 - With paths of 170 Mbit/s, the search exceeds 30 s under load, which no single attack does: 32.2 s at 2,500 tips/s, and
   38.2 s for a flood without an admission rate. Both are open, and kept in `scenarios/simulated/`. The quiet figures above
   are for 500 Mbit/s.
+
+## Accuracy
+
+Each cell is measured / predicted, for one run of the same file on 21 eight-core machines, at `--scale 70`.
+The runs had round trips of 100 to 600 ms at packet level.
+
+| Tips/s | Members 0 and 1 of each group | Median, from receipt | Slowest | Egress per tip |
+|---|---|---|---|---|
+| 5,000 | no fault | 10.2 / 11.7 s | 16.0 / 13.5 s | 30.1 / 30.2 KB |
+| 3,000 | `kill` | 14.1 / 14.7 s | 21.6 / 17.3 s | 27.4 / 27.3 KB |
+| 4,000 | `silent` | 17.2 / 18.1 s | 24.4 / 21.3 s | 31.9 / 32.4 KB |
+| 5,000 | `silent` | 24.0 / 22.1 s | 32.2 / 25.9 s | 30.6 / 30.8 KB |
+
+`--path-mbit` was fitted to these four medians, so they are no independent check. **Under load the slowest tip is
+predicted 2.5 to 6.3 s too low.** Real paths are uneven, and newsrooms take longer to download a large batch.
+
+## Every kind of fault with every pair
+
+`qmix-lab simulate attacks scenarios/simulated/NAME.toml --scale 175` runs 14 kinds of faults with all 21 pairs in the
+simulator, with 300 ms on every link and epochs of 20 s. All 588 runs save and
+deliver every tip. These are the slowest tips, from their receipt, over all pairs:
+
+| Kind | `quiet`, 100 tips/s | `loaded`, 3,000 tips/s |
+|---|---|---|
+| `stall` | 24.2 s | 28.0 s |
+| `silent`, `kill`, `pause`, one-way partitions | 24.1 s | 27.5 s |
+| `tamper`, `withhold` | 22.7 s | 25.1 s |
+| `slow_leader`, `censor` | 21.7 s | 23.6 s |
+| `flood` | 19.0 s | 26.0 s |
+| `equivocate`, `false_timeout`, `replay` | 18.5 s | 18.7 s |
+
+`qmix-lab simulate search` finds worse cases by timing and moving faults. None loses a tip, but **two miss the 30 s**:
+
+| Scenario | Slowest tip | Cause |
+|---|---|---|
+| `worst-quiet` | 27.8 s | Both leaders of an epoch's last batch stall in every group. The bound is 28.3 s. |
+| `worst-loaded`, at 2,500 tips/s | **31.9 s** | An epoch change and two stalled views make a batch of 16,000 packets, which takes 8 s in each group |
+| `worst-unlimited-rate` | **38.2 s** | Without an `admission_rate`, two flooding gateways overload the links before a batch is late. With a rate of 2,500 it is 21.7 s. A longer search reached 40.7 s. |

@@ -46,3 +46,44 @@ Sampling each trial's recipient at random left the Zipf figure between 22.9% and
 a goal of 25%. Stratified recipients, and the posterior of the best guess in place of its outcome, give 24.3% for
 every seed. With client cover the adversary uses sums over batches instead of each batch, which slightly understates
 it when a large part of the packets are tips.
+
+## All rows of the model
+
+The chance in percent of naming the **bucket / mailbox**, by the number of tips:
+
+| Popularity | Network | Client cover | No observation | 1 | 10 | 100 | 1,000 |
+|---|---|---|---|---|---|---|---|
+| equal | idle | no | 0.20 / 0.025 | 0.73 / 0.091 | 18.4 / 2.3 | 100 / 12.5 | 100 / 12.5 |
+| equal | idle | yes | 0.20 / 0.025 | 0.22 / 0.027 | 0.25 / 0.032 | 0.42 / 0.053 | 1.8 / 0.22 |
+| equal | busy | no | 0.20 / 0.025 | 0.40 / 0.051 | 2.2 / 0.27 | 50.3 / 6.3 | 100 / 12.5 |
+| equal | busy | yes | 0.20 / 0.025 | 0.21 / 0.026 | 0.22 / 0.028 | 0.28 / 0.035 | 0.56 / 0.070 |
+| Zipf 1.1 | idle | no | 40.4 / 16.1 | 41.5 / 16.2 | 63.5 / 19.2 | 100 / 24.3 | 100 / 24.3 |
+| Zipf 1.1 | idle | yes | 40.4 / 16.1 | 40.4 / 16.1 | 40.4 / 16.1 | 40.3 / 16.1 | 41.3 / 16.1 |
+| Zipf 1.1 | busy | no | 40.4 / 16.1 | 40.4 / 16.1 | 40.4 / 16.1 | 56.4 / 17.9 | 87.1 / 21.7 |
+| Zipf 1.1 | busy | yes | 40.4 / 16.1 | 40.4 / 16.1 | 40.4 / 16.1 | 40.4 / 16.1 | 40.4 / 16.1 |
+
+The goals for the mailbox are at most 1 in 500 after one tip with equal popularity, and at most 1 in 4 after 1,000
+under Zipf. The worst rows give 1 in 1,100 and 24.3%. These are averages: a source that writes to the most popular
+newsroom of a bucket is guessed right whenever the bucket is known.
+
+## What slices cost
+
+**Fewer private groups hide a tip among fewer packets.** Suppose a flood forces 8 slices, and the only packets that the adversary
+does not know are one tip and 1,050 of honest cover. These are its odds of guessing the tip's output, over 100 batches cut by the
+product's code. Without slices they are 1 in 1,051. The model leaves out a leader that tries several inputs to bias the cut.
+
+| Groups with at most two cheaters | Median | Worst |
+|---|---|---|
+| All three, as assumed above | 1 in 1,025 | 1 in 988 |
+| Two | 1 in 811 | 1 in 594 |
+| One | 1 in 132 | 1 in 111 |
+
+**If only the exit group is private, a repeated sender shows about eight times sooner,** because the adversary
+counts each bucket's entries in the source's slice alone. With equal popularity, an idle network and no client cover, it names the
+bucket after one tip with a chance of 2.1% instead of 0.73%, and after ten with 100% instead of 18%. With client cover the chance after 1,000
+tips is 24% instead of 1.8%.
+
+```sh
+cargo test -p qmix-lab --test privacy independent_cuts -- --nocapture
+qmix-lab repeated-sender --only-exit-private
+```

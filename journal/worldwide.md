@@ -88,7 +88,7 @@ At the peak the relay machines ran out of CPU, of which their tunnels took about
 then opened nine connections per tip, and two thirds of the refusals were the client machines' limit on
 open files. One site was cut off from 380 to 420 s, while that backlog drained; sources were served throughout.
 
-![1,008 relays](../docs/images/worldwide.png)
+![1,008 relays](images/worldwide.png)
 
 With 98 eight-core relay machines and `kill` in place of `flood`, an earlier commit saved 99.95% of 6.4 million
 tips and lost none, with a p99 of 161 s.
