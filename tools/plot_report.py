@@ -38,9 +38,22 @@ class Fault(TypedDict):
     duration_seconds: float | None
 
 
+class ResourceRow(TypedDict):
+    second: int
+    rss_bytes: int
+    open_file_count: int
+
+
+class MachineRow(TypedDict):
+    second: int
+    cpu_percent: float
+
+
 class Report(TypedDict):
     name: str
     timeline: list[TimelineRow]
+    resource_timeline: list[ResourceRow]
+    machine_timeline: dict[str, list[MachineRow]]
     faults: list[Fault]
 
 
@@ -76,7 +89,20 @@ def plot_latency(axes: Axes, rows: list[TimelineRow]) -> None:
         axes.plot(seconds, [latency or math.nan for latency in latencies], style, label=label)
     axes.axhline(DEADLINE_SECONDS, color="grey", linestyle="--", label="deadline")
     axes.set_ylabel("seconds from submission")
-    axes.set_xlabel("seconds from the start")
+
+
+def plot_relay_resources(axes: Axes, rows: list[ResourceRow]) -> None:
+    seconds = [row["second"] for row in rows]
+    axes.plot(seconds, [row["rss_bytes"] / 2**20 for row in rows], label="RSS, MiB")
+    axes.plot(seconds, [row["open_file_count"] for row in rows], label="open files")
+    axes.set_ylabel("highest of any relay")
+
+
+def plot_machine_load(axes: Axes, timelines: dict[str, list[MachineRow]]) -> None:
+    for role, rows in timelines.items():
+        axes.plot([row["second"] for row in rows], [row["cpu_percent"] for row in rows], label=role)
+    axes.axhline(100, color="grey", linestyle="--", label="all cores")
+    axes.set_ylabel("CPU of the busiest machine, %")
 
 
 def shade_faults(axes: Axes, faults: list[Fault], end_second: int) -> None:
@@ -92,13 +118,15 @@ def shade_faults(axes: Axes, faults: list[Fault], end_second: int) -> None:
 
 def plot_report(report: Report, output_path: Path) -> None:
     rows = report["timeline"]
-    figure, (throughput_axes, latency_axes) = plt.subplots(
-        2, sharex=True, figsize=(10, 6), layout="constrained"
-    )
+    figure, all_axes = plt.subplots(4, sharex=True, figsize=(10, 11), layout="constrained")
+    throughput_axes, latency_axes, relay_axes, machine_axes = all_axes
     throughput_axes.set_title(report["name"])
     plot_throughput(throughput_axes, rows)
     plot_latency(latency_axes, rows)
-    for axes in (throughput_axes, latency_axes):
+    plot_relay_resources(relay_axes, report["resource_timeline"])
+    plot_machine_load(machine_axes, report.get("machine_timeline", {}))
+    machine_axes.set_xlabel("seconds from the start")
+    for axes in all_axes:
         shade_faults(axes, report["faults"], rows[-1]["second"])
         axes.set_ylim(bottom=0)
         axes.grid(alpha=0.3)

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::scenario::FaultKind;
 
+const MAX_PRINTED_OVERLOAD_COUNT: usize = 5;
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     pub name: String,
@@ -71,6 +73,12 @@ pub struct Measurements {
     pub alarms: BTreeMap<String, u64>,
     /// The maximum over all relays, at regular intervals.
     pub resource_timeline: Vec<ResourceRow>,
+    /// Indexed by group.
+    pub resource_trends: Vec<ResourceTrend>,
+    /// The maximum over the machines of each role, at regular intervals.
+    pub machine_timeline: BTreeMap<String, Vec<MachineRow>>,
+    /// Limits that client machines reached. With any, a miss may not be the network's.
+    pub generator_overloads: Vec<String>,
     #[serde(skip)]
     pub relay_cpu_seconds: f64,
     #[serde(skip)]
@@ -111,6 +119,26 @@ pub struct ResourceRow {
     pub peak_rss_bytes: u64,
     pub open_file_count: u64,
     pub disk_bytes: u64,
+}
+
+/// The largest use among a group's relays: its median in each third of the load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct ResourceTrend {
+    pub rss_bytes: [u64; 3],
+    pub open_file_count: [u64; 3],
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct MachineRow {
+    pub second: u32,
+    pub cpu_percent: f32,
+    pub memory_percent: f32,
+    /// Of the limit of the process that runs the sources and newsrooms.
+    pub open_file_percent: f32,
+    /// Of the packets that the machine's interfaces had to send.
+    pub dropped_packet_percent: f32,
+    /// The time for which a task waited for that process's threads.
+    pub lag_ms: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -258,6 +286,15 @@ impl fmt::Display for Report {
         for Violation { kind, count, examples } in &self.violations {
             writeln!(formatter, "violation {kind:?} ({count}): {}", examples.join("; "))?;
         }
-        write!(formatter, "{}: {}", self.name, if self.passed { "passed" } else { "FAILED" })
+        let overloads = &self.measurements.generator_overloads;
+        for overload in overloads.iter().take(MAX_PRINTED_OVERLOAD_COUNT) {
+            writeln!(formatter, "overloaded load generator: {overload}")?;
+        }
+        let verdict = match (self.passed, overloads.is_empty()) {
+            (true, _) => "passed",
+            (false, true) => "FAILED",
+            (false, false) => "FAILED, with an overloaded load generator",
+        };
+        write!(formatter, "{}: {verdict}", self.name)
     }
 }

@@ -1,8 +1,9 @@
 //! The checker passes a correct history and names the one defect in each variant of it.
 
 use qmix_lab::checker::Checker;
+use qmix_lab::checker::resources::{compute_trend, list_overloads};
 use qmix_lab::history::Event;
-use qmix_lab::report::{Measurements, Report, ViolationKind};
+use qmix_lab::report::{MachineRow, Measurements, Report, ResourceRow, ViolationKind};
 use qmix_lab::scenario::Scenario;
 
 const SCENARIO: &str = "name = 'test'\nseed = 1\nduration_seconds = 100\ntraffic.rate = [[0, 1]]\n";
@@ -194,4 +195,54 @@ fn unmet_expectation_fails() {
         let report = check_history(&format!("expectations.{expectation}"), HISTORY);
         assert_eq!(list_kinds(&report), [expected_kind], "{expectation}");
     }
+}
+
+#[test]
+fn saved_percent_excludes_the_overload_phase() {
+    let check_limit = |seconds: u32| {
+        let text =
+            format!("[expectations]\nmin_saved_percent = 100\noverload_after_seconds = {seconds}");
+        list_kinds(&check_history(&text, HISTORY))
+    };
+    assert_eq!(check_limit(2), []);
+    assert_eq!(check_limit(3), [ViolationKind::UnmetExpectation]);
+}
+
+#[test]
+fn steady_growth_fails_and_a_spike_does_not() {
+    let text = format!("{SCENARIO}expectations.max_resource_growth_percent = 10");
+    let scenario = Scenario::parse(&text).unwrap();
+    let has_growth = |measure: fn(u64) -> (u64, u64)| {
+        let build_row = |second: u32| {
+            let (rss_bytes, open_file_count) = measure(second.into());
+            ResourceRow { second, rss_bytes, open_file_count, ..ResourceRow::default() }
+        };
+        let timeline: Vec<_> = (0..150).map(build_row).collect();
+        let resource_trends = vec![compute_trend(&timeline, scenario.duration_seconds)];
+        let measurements = Measurements { resource_trends, ..Measurements::default() };
+        Checker::new(&scenario).finish(measurements).to_string().contains("max_resource_growth")
+    };
+    assert!(has_growth(|second| (200 + second, 50)));
+    assert!(has_growth(|second| (200, 50 + second / 4)));
+    assert!(!has_growth(|second| (if second > 90 { 900 } else { 200 + second.min(30) }, 50)));
+}
+
+#[test]
+fn generator_is_overloaded_by_lasting_cpu_use_or_by_one_long_lag() {
+    let find_overloads = |measure: fn(u32) -> (f32, u32)| {
+        let build_row = |second| {
+            let (cpu_percent, lag_ms) = measure(second);
+            MachineRow { second, cpu_percent, lag_ms, ..MachineRow::default() }
+        };
+        list_overloads(3, &(0..40).map(build_row).collect::<Vec<_>>())
+    };
+    assert!(find_overloads(|second| (if second % 2 == 0 { 100.0 } else { 40.0 }, 300)).is_empty());
+    assert_eq!(
+        find_overloads(|second| (if second < 20 { 40.0 } else { 97.0 }, 0)),
+        ["machine 3: cpu_percent reached 97, from 20 s on"]
+    );
+    assert_eq!(
+        find_overloads(|second| (40.0, if second == 13 { 2500 } else { 0 })),
+        ["machine 3: lag_ms reached 2500, from 10 s on"]
+    );
 }

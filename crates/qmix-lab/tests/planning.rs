@@ -37,6 +37,7 @@ fn invalid_scenario_names_the_value() {
         (format!("{rate}topology.group_size = 10"), "group_size 10"),
         (format!("{rate}{}", format_fault(1, "[7]", "kill")), "member 7"),
         (format!("{rate}{}", format_fault(100, "[0]", "kill")), "at_seconds 100"),
+        (format!("{rate}{}external = true", format_fault(1, "[0]", "pause")), "external needs"),
         (format!("{rate}{}", format_fault(1, "['first']", "kill")), "first"),
     ] {
         let error = format!("{:#}", Scenario::parse(&format!("{HEADER}{text}")).unwrap_err());

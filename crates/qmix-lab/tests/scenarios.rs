@@ -1,13 +1,17 @@
 //! Runs the quick scenarios on real relay processes, and loads all the others.
 
 use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::thread::sleep;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use qmix_lab::runner::record::get_history_path;
 use qmix_lab::scenario::Scenario;
-use serde_json::Value;
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use walkdir::WalkDir;
 
@@ -108,8 +112,63 @@ fn crash_and_recovery_scenarios_pass() {
     }
 }
 
-/// Four relay machines and two client machines on loopback addresses. One relay machine is killed
-/// during the load and resumed.
+/// Machines on loopback addresses: four with relays, and the others with clients.
+struct Machines {
+    directory: TempDir,
+    addresses: Vec<Ipv4Addr>,
+    start_time: SystemTime,
+}
+
+impl Machines {
+    const RELAY_MACHINE_COUNT: usize = 4;
+
+    fn create(scenario: &str, machine_count: u8, startup_seconds: u64) -> Self {
+        let directory = TempDir::new().unwrap();
+        fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+        let (subnet, host) = (rand::random_range(1..255), rand::random());
+        let addresses: Vec<_> =
+            (1..=machine_count).map(|number| Ipv4Addr::new(127, subnet, host, number)).collect();
+        let mut text = "delay_model = 'stream'\n".to_owned();
+        for (index, address) in addresses.iter().enumerate() {
+            let role = if index < Self::RELAY_MACHINE_COUNT { "relays" } else { "clients" };
+            text += &format!(
+                "[[machines]]\naddress = '{address}'\nsite = 's{index}'\nrole = '{role}'\n"
+            );
+        }
+        fs::write(directory.path().join("machines.toml"), text).unwrap();
+        let start_time = SystemTime::now() + Duration::from_secs(startup_seconds);
+        Self { directory, addresses, start_time }
+    }
+
+    fn start_agent(&self, index: usize, arguments: &[&str]) -> Child {
+        let start_time = self.start_time.duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
+        let mut command = create_command("run-machine", "scenario.toml".as_ref(), &self.directory);
+        command.args(["--machines", "machines.toml", "--output", "output"]).args(arguments);
+        command.args(["--index", &index.to_string(), "--data", &format!("data-{index}")]);
+        command.args(["--start-time", &start_time.to_string()]).spawn().unwrap()
+    }
+
+    fn sleep_until(&self, load_seconds: u64) {
+        let time = self.start_time + Duration::from_secs(load_seconds);
+        sleep(time.duration_since(SystemTime::now()).unwrap_or_default());
+    }
+
+    fn get_history_path(&self, index: usize) -> PathBuf {
+        get_history_path(&self.directory.path().join("output"), index, 0)
+    }
+
+    #[track_caller]
+    fn merge_histories(&self, expected_code: i32) -> Value {
+        let mut command = create_command("merge", "scenario.toml".as_ref(), &self.directory);
+        read_report(command.arg("output"), expected_code)
+    }
+}
+
+/// Member 0 of the entry group is on machine 0.
+const EXTERNAL_FAULT: &str = "[[faults]]\nat_seconds = 0\ncascade = 0\ngroup = 0\nmembers = [0]\n\
+    kind = 'kill'\nexternal = true\n";
+
+/// One relay machine is killed during the load and resumed.
 #[test]
 fn machine_histories_merge() {
     const SCENARIO: &str = "name = 'machines'\nseed = 5\nduration_seconds = 12\n\
@@ -117,45 +176,61 @@ fn machine_histories_merge() {
         traffic = { rate = [[0, 10]], timeout_seconds = 60 }\n\
         parameters = { min_batch_size = 20, max_batch_wait_ms = 1000 }\n\
         expectations = { max_delivery_seconds = 20, min_saved_percent = 100 }\n";
+    let _cores = reserve_cores();
     // The start time is fixed in advance, so it must allow for a slow key ceremony.
-    const STARTUP_SECONDS: u64 = 25;
-    let (_cores, directory) = (reserve_cores(), TempDir::new().unwrap());
-    let scenario = directory.path().join("scenario.toml");
-    fs::write(&scenario, SCENARIO).unwrap();
-    let (subnet, host): (u8, u8) = (rand::random_range(1..255), rand::random());
-    let mut machines = "delay_model = 'stream'\n".to_owned();
-    for index in 0..6 {
-        let role = if index < 4 { "relays" } else { "clients" };
-        machines += &format!(
-            "[[machines]]\naddress = '127.{subnet}.{host}.{}'\nsite = 's{index}'\nrole = '{role}'\n",
-            index + 1
-        );
-    }
-    fs::write(directory.path().join("machines.toml"), machines).unwrap();
-
-    let start_time =
-        SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + STARTUP_SECONDS;
-    let start_agent = |index: usize, arguments: &[&str]| {
-        let mut command = create_command("run-machine", &scenario, &directory);
-        command.args(["--machines", "machines.toml", "--output", "output"]).args(arguments);
-        command.args(["--index", &index.to_string(), "--data", &format!("data-{index}")]);
-        command.args(["--start-time", &start_time.to_string()]).spawn().unwrap()
-    };
-    let mut agents: Vec<Child> = (0..6).map(|index| start_agent(index, &[])).collect();
-    std::thread::sleep(std::time::Duration::from_secs(STARTUP_SECONDS + 4));
+    let machines =
+        Machines::create(&format!("{SCENARIO}{EXTERNAL_FAULT}duration_seconds = 20"), 6, 25);
+    let mut agents: Vec<Child> = (0..6).map(|index| machines.start_agent(index, &[])).collect();
+    machines.sleep_until(4);
     agents[0].kill().unwrap();
     agents[0].wait().unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    agents[0] = start_agent(0, &["--resume"]);
-    for agent in &mut agents {
+    sleep(Duration::from_secs(2));
+    agents[0] = machines.start_agent(0, &["--resume"]);
+    for (index, agent) in agents.iter_mut().enumerate().rev() {
+        if index < Machines::RELAY_MACHINE_COUNT {
+            kill_process(Pid::from_child(agent), Signal::TERM).unwrap();
+        }
         assert!(agent.wait().unwrap().success());
     }
 
-    let merge =
-        |code| read_report(create_command("merge", &scenario, &directory).arg("output"), code);
-    let report = merge(0);
+    let report = machines.merge_histories(0);
     assert_eq!(report["tips"]["delivered"], report["tips"]["offered"]);
-    assert_eq!(report["incomplete_machines"], serde_json::json!([]));
-    fs::remove_file(directory.path().join("output/machine-5-0.history")).unwrap();
-    assert_eq!(merge(1)["incomplete_machines"], serde_json::json!([5]));
+    assert_eq!(report["incomplete_machines"], json!([]));
+    assert_eq!(report["fault_action_count"], json!([1]));
+    fs::remove_file(machines.get_history_path(5)).unwrap();
+    assert_eq!(machines.merge_histories(1)["incomplete_machines"], json!([5]));
+}
+
+/// One relay runs, and the ports of the others never answer. So each tip holds sockets until it is
+/// refused, and machine 5 runs out of them.
+#[test]
+fn report_separates_overloaded_generator_from_failing_network() {
+    const SCENARIO: &str = "name = 'overload'\nseed = 6\nduration_seconds = 4\n\
+        drain_timeout_seconds = 6\ntopology = { groups_per_cascade = 2, group_size = 4 }\n\
+        traffic = { rate = [[0, 60]], mailboxes = 2, timeout_seconds = 60 }\n";
+    let machines =
+        Machines::create(&format!("{SCENARIO}{EXTERNAL_FAULT}duration_seconds = 1"), 6, 15);
+    let _listeners: Vec<_> = (machines.addresses[1..Machines::RELAY_MACHINE_COUNT].iter())
+        .map(|&address| TcpListener::bind((address, 7001)).unwrap())
+        .collect();
+    let agents = [0, 4, 5].map(|index| machines.start_agent(index, &[]));
+    let limit = Rlimit { current: Some(64), maximum: Some(64) };
+    // An agent raises its limit before it creates its history.
+    while !machines.get_history_path(5).exists() {
+        assert!(machines.start_time.elapsed().is_err(), "machine 5 has no history");
+        sleep(Duration::from_millis(50));
+    }
+    prlimit(Some(Pid::from_child(&agents[2])), Resource::Nofile, limit).unwrap();
+    for mut agent in agents {
+        assert!(agent.wait().unwrap().success());
+    }
+
+    let report = machines.merge_histories(1);
+    assert_eq!(report["tips"]["saved"], 0);
+    let overloads = report["generator_overloads"].to_string();
+    assert!(overloads.contains("machine 5: open_file_percent"), "{overloads}");
+    assert!(!overloads.contains("machine 4: open_file_percent"), "{overloads}");
+    assert!(report["machine_timeline"]["relays"][0]["memory_percent"].is_number());
+    let violations = report["violations"].to_string();
+    assert!(violations.contains("relay-0-0-0 was not restarted"), "{violations}");
 }

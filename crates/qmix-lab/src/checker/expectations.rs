@@ -1,6 +1,7 @@
 //! Checks of a report's totals.
 
 use super::Violations;
+use super::resources::compute_growth_percent;
 use crate::report::{Report, ViolationKind};
 use crate::scenario::Scenario;
 
@@ -27,7 +28,11 @@ pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mu
     }
 
     let to_float = |limit: Option<u64>| limit.map(|limit| limit as f64);
-    let saved_percent = 100.0 * report.tips.saved as f64 / report.tips.offered.max(1) as f64;
+    let overload_seconds = expected.overload_after_seconds.unwrap_or(f64::INFINITY);
+    let rows = report.timeline.iter().filter(|row| f64::from(row.second) < overload_seconds);
+    let (saved_count, offered_count) =
+        rows.fold((0, 0), |(saved, offered), row| (saved + row.saved, offered + row.offered));
+    let saved_percent = 100.0 * saved_count as f64 / offered_count.max(1) as f64;
     let last_saved_second = report.timeline.iter().rfind(|row| row.saved > 0);
     let minimums = [
         ("min_saved_percent", expected.min_saved_percent, saved_percent),
@@ -59,6 +64,11 @@ pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mu
             "max_member_rss_bytes",
             to_float(expected.max_member_rss_bytes),
             measurements.max_member_rss_bytes as f64,
+        ),
+        (
+            "max_resource_growth_percent",
+            expected.max_resource_growth_percent,
+            compute_growth_percent(&measurements.resource_trends),
         ),
         (
             "max_busiest_source_lag_seconds",

@@ -2,6 +2,7 @@
 
 mod batches;
 mod expectations;
+pub mod resources;
 mod summary;
 
 use std::collections::BTreeMap;

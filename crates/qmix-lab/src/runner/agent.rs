@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use super::clock::Clock;
 use super::fault_plan::FaultPlan;
 use super::machines::Placement;
+use super::monitor::monitor_machine;
 use super::progress::Progress;
 use super::record::{Header, Record, Recorder};
 use super::supervisor::Supervisor;
@@ -120,7 +121,10 @@ impl Agent {
         writer.join().expect("the history writer does not panic")
     }
 
-    async fn run_interruptibly(&self, workload: impl Future<Output = Result<()>>) -> Result<()> {
+    async fn run_interruptibly(
+        self: &Arc<Self>,
+        workload: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let watch_startup = async {
             self.relay_failure.notified().await;
             // Once the load runs, the other relays' behaviour is still worth recording.
@@ -130,6 +134,7 @@ impl Agent {
         };
         tokio::select! {
             result = workload => result,
+            result = tokio::spawn(monitor_machine(self.clone())) => result?,
             () = watch_startup => bail!("a relay failed before the load started"),
             () = wait_for_shutdown() => {
                 // The clients' histories show whether a relay machine stopped too early.

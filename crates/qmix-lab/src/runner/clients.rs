@@ -22,6 +22,9 @@ const LINGER_DURATION: Duration = Duration::from_secs(3);
 /// This many followers of a machine, which have its busiest buckets, get connections of their own, as
 /// real newsrooms have. The others share one set, and with it one TCP window for each member.
 const SEPARATE_FOLLOWER_COUNT: usize = 32;
+/// Limit on those followers times the cascades, each of which takes a socket for every exit member.
+/// With more cascades a bucket's pages are smaller, so fewer followers need a window of their own.
+const MAX_SEPARATE_SUBSCRIPTION_COUNT: usize = 192;
 
 /// Records what the clients have observed, even if the run is cancelled.
 struct FlushGuard {
@@ -97,6 +100,8 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Jo
         .collect();
     let open_inbox = |&mailbox: &u32| Ok((mailbox, Inbox::open_in_memory()?));
     let inboxes: Vec<_> = local_mailboxes.par_iter().map(open_inbox).collect::<Result<_>>()?;
+    let separate_count = SEPARATE_FOLLOWER_COUNT
+        .min(MAX_SEPARATE_SUBSCRIPTION_COUNT / scenario.topology.cascades as usize);
     let mut tasks = JoinSet::new();
     for (index, shared_inboxes) in
         inboxes.chunks(placement.mailboxes_per_follower as usize).enumerate()
@@ -111,7 +116,7 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Jo
             tasks.spawn(async move {
                 outcomes.agent.clock.sleep_until(start_seconds).await;
                 let separate_network =
-                    (index < SEPARATE_FOLLOWER_COUNT).then(|| network.open_separate_connections());
+                    (index < separate_count).then(|| network.open_separate_connections());
                 let network = separate_network.as_ref().unwrap_or(&network);
                 let result = follow_mailboxes(&outcomes, network, inboxes).await;
                 if let Err(error) = result.context(format!("newsroom {first_mailbox} failed")) {

@@ -10,9 +10,9 @@ use sha2::{Digest, Sha256};
 
 use super::record::{FILE_EXTENSION, MachineHistory, Record};
 use super::table::{Row, TICK_MS, Table};
-use crate::checker::Checker;
+use crate::checker::{Checker, resources};
 use crate::history::{Batch, Event, HistoryWriter};
-use crate::report::{FaultSummary, Measurements, Percentiles, Report, ResourceRow};
+use crate::report::{FaultSummary, Measurements, Percentiles, Report};
 use crate::scenario::Scenario;
 use crate::workload::Workload;
 
@@ -54,6 +54,7 @@ pub fn merge_histories(
 
     let mut measurements = collect_measurements(scenario, records());
     check_machines(&histories, &mut measurements);
+    histories.iter().for_each(|history| summarize_machine(history, &mut measurements));
     Ok(checker.finish(measurements))
 }
 
@@ -94,6 +95,20 @@ fn check_machines(histories: &[MachineHistory], measurements: &mut Measurements)
         if header.client_machines.contains(&machine) {
             measurements.failures.push(format!("client machine {machine} has no complete history"));
         }
+    }
+}
+
+fn summarize_machine(history: &MachineHistory, measurements: &mut Measurements) {
+    let samples = history.records.iter().filter_map(|record| match record {
+        Record::MachineUsage { role, row } => Some((role, *row)),
+        _ => None,
+    });
+    let (roles, rows): (Vec<_>, Vec<_>) = samples.unzip();
+    let Some(role) = roles.first() else { return };
+    resources::add_machine_rows(measurements, role, &rows);
+    let machine = history.header.machine;
+    if history.header.client_machines.contains(&machine) {
+        measurements.generator_overloads.extend(resources::list_overloads(machine, &rows));
     }
 }
 
@@ -273,7 +288,7 @@ pub(crate) fn collect_measurements<'a>(
     let mut stages = vec![BTreeMap::<&String, Vec<f32>>::new(); group_count];
     let mut views = BTreeMap::<_, BTreeMap<_, u64>>::new();
     let mut egress_totals = BTreeMap::<_, u64>::new();
-    let mut resource_rows = BTreeMap::<_, ResourceRow>::new();
+    let mut resource_rows = vec![Vec::new(); group_count];
     for record in records {
         match *record {
             Record::Event { relay, ref event, .. } => match event {
@@ -300,11 +315,7 @@ pub(crate) fn collect_measurements<'a>(
                 *egress_totals.entry(relay).or_default() += egress_bytes;
                 result.max_member_rss_bytes =
                     result.max_member_rss_bytes.max(resources.peak_rss_bytes);
-                let row = resource_rows.entry(resources.second).or_insert(resources);
-                row.rss_bytes = row.rss_bytes.max(resources.rss_bytes);
-                row.peak_rss_bytes = row.peak_rss_bytes.max(resources.peak_rss_bytes);
-                row.open_file_count = row.open_file_count.max(resources.open_file_count);
-                row.disk_bytes = row.disk_bytes.max(resources.disk_bytes);
+                resource_rows[usize::from(relay.group)].push(resources);
             }
             Record::FaultStarted { fault, relay } => result.faults[fault].members.push(relay),
             Record::FaultActions { fault, count } => result.fault_action_count[fault] += count,
@@ -334,6 +345,9 @@ pub(crate) fn collect_measurements<'a>(
         let highest_total = result.max_member_egress_bytes.entry(relay.cascade).or_default();
         *highest_total = total.max(*highest_total);
     }
-    result.resource_timeline = resource_rows.into_values().collect();
+    result.resource_timeline = resources::build_resource_timeline(resource_rows.concat());
+    result.resource_trends = (resource_rows.into_iter().map(resources::build_resource_timeline))
+        .map(|timeline| resources::compute_trend(&timeline, scenario.duration_seconds))
+        .collect();
     result
 }

@@ -13,6 +13,7 @@ mod load;
 pub mod local;
 pub mod machines;
 pub mod merge;
+mod monitor;
 mod outcomes;
 mod outsiders;
 mod progress;

@@ -16,7 +16,7 @@ use qmix_protocol::driver::Event;
 use serde::{Deserialize, Serialize};
 
 use super::table::Table;
-use crate::report::{DelayModel, JunkCounts, ResourceRow};
+use crate::report::{DelayModel, JunkCounts, MachineRow, ResourceRow};
 
 pub const FILE_EXTENSION: &str = "history";
 const FORMAT_VERSION: u32 = 2;
@@ -81,6 +81,10 @@ pub enum Record {
     /// The agent stopped in order.
     End,
     Junk(JunkCounts),
+    MachineUsage {
+        role: String,
+        row: MachineRow,
+    },
 }
 
 /// `part` counts the restarts of the machine's agent.
@@ -112,8 +116,10 @@ impl Recorder {
                 encoder.write_all(&postcard::to_stdvec(&record)?)?;
                 match record {
                     Record::End => break,
-                    // If a power loss dropped a report's time, earlier receipts would look late.
-                    Record::Event { event: Event::Reported { .. }, .. }
+                    Record::Event { event: Event::StageFinished { .. }, .. } => {}
+                    // The checks need these from before a power loss too.
+                    Record::Event { .. }
+                    | Record::Retired { .. }
                     | Record::FaultStarted { .. }
                     | Record::Failure(_) => encoder.flush()?,
                     _ => {}

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use qmix::devnet::{RelayId, RelayProcess};
 use qmix_protocol::driver::Event;
 use qmix_protocol::{BatchNumber, MemberIndex};
@@ -31,8 +31,12 @@ const USAGE_INTERVAL_SECONDS: f64 = 10.0;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Unresolved,
-    Prepared { awaits_leadership: bool },
+    Prepared {
+        awaits_leadership: bool,
+    },
     Active,
+    /// An external fault has begun, which should end this process.
+    AwaitingKill,
 }
 
 /// What the thread that reads a relay's notices shares with its supervisor.
@@ -58,6 +62,7 @@ pub struct Supervisor {
     /// The faults that may still concern this relay, by index.
     phases: BTreeMap<usize, Phase>,
     observations: Arc<Observations>,
+    start_seconds: f64,
     next_usage_seconds: f64,
 }
 
@@ -72,8 +77,15 @@ impl Supervisor {
             .map(|(index, _)| (index, Phase::Unresolved))
             .collect();
         let observations = Arc::default();
-        let mut supervisor =
-            Self { agent, relay, running: None, phases, observations, next_usage_seconds: 0.0 };
+        let mut supervisor = Self {
+            agent,
+            relay,
+            running: None,
+            phases,
+            observations,
+            start_seconds: now,
+            next_usage_seconds: 0.0,
+        };
         while !supervisor.agent.is_stopping.load(Relaxed) {
             supervisor.advance()?;
             thread::sleep(TICK_INTERVAL);
@@ -119,6 +131,10 @@ impl Supervisor {
                     self.phases.remove(&index);
                     return Ok(());
                 }
+                if fault.is_external && !agent.placement.is_local {
+                    self.phases.insert(index, Phase::AwaitingKill);
+                    return Ok(());
+                }
                 if fault.kind == FaultKind::Rollback {
                     self.take_snapshot(index)?;
                 }
@@ -140,6 +156,18 @@ impl Supervisor {
             Phase::Active if now >= fault.get_end_seconds() => {
                 self.phases.remove(&index);
                 self.stop_fault(index)?;
+            }
+            Phase::AwaitingKill if fault.is_active(self.start_seconds) => {
+                self.phases.remove(&index);
+                agent.recorder.record(Record::FaultStarted { fault: index, relay: self.relay });
+                agent.recorder.record(Record::FaultActions { fault: index, count: 1 });
+            }
+            Phase::AwaitingKill if now >= fault.get_end_seconds() => {
+                self.phases.remove(&index);
+                agent.recorder.record_failure(&anyhow!(
+                    "the machine of {} was not restarted during the external faults[{index}]",
+                    self.relay
+                ));
             }
             _ => {}
         }

@@ -15,6 +15,10 @@ pub struct Fault {
     pub group: Scope,
     pub members: Vec<MemberSelector>,
     pub kind: FaultKind,
+    /// On several machines, the operator performs this `kill`, for example by a power loss, and
+    /// restarts the members' machines with `--resume` before the fault ends.
+    #[serde(default, rename = "external")]
+    pub is_external: bool,
 }
 
 /// The cascades or groups that a fault affects.
@@ -149,6 +153,10 @@ impl Fault {
         if let Some(duration) = self.duration_seconds {
             ensure!(duration > 0.0, "duration_seconds {duration} must be above 0");
         }
+        ensure!(
+            !self.is_external || self.kind == FaultKind::Kill && self.duration_seconds.is_some(),
+            "external needs kind \"kill\" and duration_seconds"
+        );
         for (name, scope, count) in [
             ("cascade", &self.cascade, topology.cascades),
             ("group", &self.group, topology.groups_per_cascade.into()),

@@ -186,10 +186,14 @@ pub struct Expectations {
     pub max_end_to_end_seconds: Option<f64>,
     pub max_p99_delivery_seconds: Option<f64>,
     pub min_saved_percent: Option<f64>,
+    /// `min_saved_percent` does not count the tips that are submitted from this time on.
+    pub overload_after_seconds: Option<f64>,
     /// Minimum for the tips per second that arrive in the second half of the load.
     pub min_throughput: Option<f64>,
     pub max_view_changes_per_group: Option<u64>,
     pub max_member_rss_bytes: Option<u64>,
+    /// Bound on the rise of any group's memory or open files in the last third of the load.
+    pub max_resource_growth_percent: Option<f64>,
     /// Bound on the busiest source's end-to-end p99 minus that of all other sources.
     pub max_busiest_source_lag_seconds: Option<f64>,
     /// Minimum number of epochs in which some cascade certified a batch.
@@ -207,9 +211,11 @@ impl Default for Expectations {
             max_end_to_end_seconds: None,
             max_p99_delivery_seconds: None,
             min_saved_percent: None,
+            overload_after_seconds: None,
             min_throughput: None,
             max_view_changes_per_group: None,
             max_member_rss_bytes: None,
+            max_resource_growth_percent: None,
             max_busiest_source_lag_seconds: None,
             min_epoch_count: None,
             min_max_tips_per_batch: None,

@@ -1,0 +1,98 @@
+//! Records once a second how close this machine is to its limits.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use procfs::{Current, CurrentSI, KernelStats, Meminfo, ProcError, ProcResult};
+use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
+use tokio::task::spawn_blocking;
+
+use super::agent::Agent;
+use super::record::Record;
+use super::usage::measure_process;
+use crate::report::MachineRow;
+
+/// Totals since the machine started.
+struct Counters {
+    tick_count: u64,
+    busy_tick_count: u64,
+    packet_count: u64,
+    dropped_packet_count: u64,
+}
+
+fn read_counters() -> ProcResult<Counters> {
+    let cpu = KernelStats::current()?.total;
+    let other_tick_count: u64 = [cpu.irq, cpu.softirq, cpu.steal].into_iter().flatten().sum();
+    let busy_tick_count = cpu.user + cpu.nice + cpu.system + other_tick_count;
+    let interfaces = procfs::net::dev_status()?;
+    let dropped_packet_count = interfaces.values().map(|status| status.sent_drop).sum();
+    let sent_packet_count: u64 = interfaces.values().map(|status| status.sent_packets).sum();
+    Ok(Counters {
+        tick_count: busy_tick_count + cpu.idle + cpu.iowait.unwrap_or(0),
+        busy_tick_count,
+        packet_count: sent_packet_count + dropped_packet_count,
+        dropped_packet_count,
+    })
+}
+
+fn compute_percent(part: u64, total: u64) -> f32 {
+    (100.0 * part as f32 / total.max(1) as f32).round()
+}
+
+/// Measures the time since `previous`, and updates it.
+fn measure_machine(previous: &mut Counters) -> ProcResult<MachineRow> {
+    let (process, memory) = (measure_process(std::process::id())?, Meminfo::current()?);
+    let (start, end) = (std::mem::replace(previous, read_counters()?), previous);
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let used_bytes = memory.mem_total - memory.mem_available.unwrap_or(memory.mem_free);
+    Ok(MachineRow {
+        cpu_percent: compute_percent(
+            end.busy_tick_count.saturating_sub(start.busy_tick_count),
+            end.tick_count.saturating_sub(start.tick_count),
+        ),
+        memory_percent: compute_percent(used_bytes, memory.mem_total),
+        open_file_percent: compute_percent(process.open_file_count, file_limit),
+        dropped_packet_percent: compute_percent(
+            end.dropped_packet_count.saturating_sub(start.dropped_packet_count),
+            end.packet_count.saturating_sub(start.packet_count),
+        ),
+        ..MachineRow::default()
+    })
+}
+
+/// Returns the key of this machine's rows in the report.
+fn get_role(agent: &Agent) -> String {
+    let relays = agent.placement.list_relays(agent.machine);
+    match relays.first() {
+        _ if agent.placement.client_machines.contains(&agent.machine) => "clients".into(),
+        Some(first) if relays.iter().all(|relay| relay.group == first.group) => {
+            format!("group {}", first.group)
+        }
+        _ => "relays".into(),
+    }
+}
+
+/// Must run on the sources' runtime. Returns only after an error.
+pub async fn monitor_machine(agent: Arc<Agent>) -> Result<()> {
+    let role = get_role(&agent);
+    let mut counters = read_counters()?;
+    agent.clock.sleep_until(0.0).await;
+    loop {
+        let second = agent.clock.get_seconds() as u32;
+        let due_seconds = f64::from(second + 1);
+        agent.clock.sleep_until(due_seconds).await;
+        // This waits in every queue that a tip passes in the process.
+        let probe = async { spawn_blocking(|| rayon::scope(|_| {})).await };
+        agent.newsroom_runtime.spawn(probe).await??;
+        let lag_ms = ((agent.clock.get_seconds() - due_seconds) * 1e3) as u32;
+        let row = match measure_machine(&mut counters) {
+            Err(ProcError::Io(error, _)) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
+                MachineRow { open_file_percent: 100.0, ..MachineRow::default() }
+            }
+            result => result.context("cannot measure the machine's load")?,
+        };
+        let row = MachineRow { second, lag_ms, ..row };
+        agent.recorder.record(Record::MachineUsage { role: role.clone(), row });
+    }
+}
