@@ -7,6 +7,7 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::directory::{Directory, MailboxState};
 use qmix_protocol::mailbox::SyncPosition;
+use qmix_protocol::replies::REPLY_BUCKET;
 use tokio::time::sleep;
 
 use super::BucketStore;
@@ -84,6 +85,9 @@ impl BucketStore {
             .find(|statement| statement.directory_version <= directory.version)
             .map_or(BatchNumber(0), |statement| statement.position.number);
         let floors = &mut state.floors;
+        if directory.find_reply_cascade(self.group.committee.cascade).is_some() {
+            floors.replies.get_or_insert_default();
+        }
         floors.listed.resize(floors.listed.len().max(acknowledged.len()), floors.unlisted);
         floors.unlisted = floors.unlisted.max(known_batch);
         for (floor, batch) in floors.listed.iter_mut().zip(acknowledged) {
@@ -111,7 +115,7 @@ impl BucketStore {
     }
 
     fn remove_acknowledged_batches(&self, floors: &Floors, limit: usize) -> Result<()> {
-        let batches = self.list_recent_batches(floors.get_lowest());
+        let batches = self.list_recent_batches(floors.get_lowest().min(floors.get(REPLY_BUCKET)));
         batches.iter().take(limit).try_for_each(|(batch, recent)| self.remove_batch(*batch, recent))
     }
 

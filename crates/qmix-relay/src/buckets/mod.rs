@@ -18,6 +18,7 @@ mod maintenance;
 mod outputs;
 mod read;
 mod refill;
+mod replies;
 mod retention;
 mod routes;
 mod state;
@@ -34,9 +35,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use object_store::aws::AmazonS3Builder;
 use qmix_client::buckets::ExitGroup;
+use qmix_crypto::IdentitySecret;
 use qmix_protocol::blob::Blob;
 use qmix_protocol::certificate::BatchCertificate;
-use qmix_protocol::committee::Committee;
+use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::directory::Directory;
 use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use tokio::sync::{Semaphore, watch};
@@ -50,6 +52,7 @@ use acknowledgements::AcknowledgementTable;
 use archive::Archive;
 use backlog::Backlog;
 use outputs::{OutputDirectory, OutputFile};
+use replies::Replies;
 use retention::RetainedFiles;
 use state::State;
 use thread_pool::ThreadPool;
@@ -96,6 +99,8 @@ pub struct StoreConfig {
     /// The group that certifies the batches.
     pub committee: Arc<Committee>,
     pub member: MemberIndex,
+    /// Signs reply files.
+    pub secret: Arc<IdentitySecret>,
     pub archive: Option<ArchiveConfig>,
     pub retention_hours: Option<u32>,
     pub directory: watch::Receiver<Arc<Directory>>,
@@ -113,6 +118,7 @@ pub struct BucketStore {
     retained_files: RetainedFiles,
     backlog: Backlog,
     archive: Option<Archive>,
+    replies: Replies,
     state: Mutex<State>,
     acknowledgements: Mutex<AcknowledgementTable>,
     latest_certificate: watch::Sender<Option<Arc<BatchCertificate>>>,
@@ -137,7 +143,7 @@ impl BucketStore {
     }
 
     fn open_with_limits(
-        StoreConfig { path, committee, member, archive, directory, volume, .. }: StoreConfig,
+        StoreConfig { path, committee, member, secret, archive, directory, volume, .. }: StoreConfig,
         limits: Limits,
         s3_builder: impl FnOnce() -> AmazonS3Builder,
     ) -> Result<Arc<Self>> {
@@ -153,6 +159,7 @@ impl BucketStore {
         snapshot.acknowledgements.retain(|item| item.verify(committee.network, committee.cascade));
         let acknowledgements =
             AcknowledgementTable::new(&directory.borrow(), snapshot.acknowledgements);
+        let signer = Signer { committee: committee.clone(), index: member, secret };
         let store = Self {
             group: Arc::new(ExitGroup::new(committee.clone(), relays, None)),
             peers: committee.members().difference(MemberSet::of(member)),
@@ -163,6 +170,7 @@ impl BucketStore {
             retained_files: RetainedFiles::open(&path.join("retained"))?,
             backlog,
             archive,
+            replies: Replies::new(path.join("replies"), signer)?,
             state: Mutex::new(State::new(snapshot.floors)),
             acknowledgements: Mutex::new(acknowledgements),
             latest_certificate: watch::Sender::default(),
@@ -207,6 +215,7 @@ impl BucketStore {
             self.run_archive_probe_loop(),
             self.run_archive_scan_loop(),
             self.run_refill_loop(),
+            self.run_reply_loops(),
             futures_util::future::join_all(sync_loops),
         );
     }

@@ -72,6 +72,12 @@ impl BucketStore {
                 Ok(encode(&reply.map_err(|error| self.hide_error("reading pages", error))?))
             }
             "sync" => Ok(encode(&self.answer_sync(&decode_request(body)?))),
+            "reply-status" => (self.get_reply_status().map(|status| encode(&status)))
+                .ok_or((StatusCode::NOT_FOUND, "this relay serves no replies yet".into())),
+            "reply-files" => {
+                Ok(encode(&self.replies.list_files_for_client(decode_request(body)?).await))
+            }
+            "reply-refill" => Ok(encode(&self.replies.list_files(decode_request(body)?))),
             _ => Err((StatusCode::NOT_FOUND, format!("{operation:?} is not an operation"))),
         }
     }

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::replies::REPLY_BUCKET;
 
 use super::BucketStatus;
 use super::outputs::OutputFile;
@@ -20,19 +21,25 @@ pub struct Floors {
     /// The floor of all higher bucket numbers, and the bound on every floor that acknowledgements
     /// raise: the last batch for which the store's directory lists every possible recipient.
     pub unlisted: BatchNumber,
+    /// The floor of the reply bucket, if the cascade carries replies. The reply files restore it.
+    #[borsh(skip)]
+    pub replies: Option<BatchNumber>,
 }
 
 impl Floors {
     pub fn get(&self, bucket: BucketIndex) -> BatchNumber {
-        self.listed.get(bucket.index()).copied().unwrap_or(self.unlisted)
+        let reply_floor = self.replies.filter(|_| bucket == REPLY_BUCKET);
+        self.listed.get(bucket.index()).copied().or(reply_floor).unwrap_or(self.unlisted)
     }
 
+    /// Ignores the reply bucket.
     pub fn get_lowest(&self) -> BatchNumber {
         self.listed.iter().copied().fold(self.unlisted, Ord::min)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (BucketIndex, BatchNumber)> {
-        (0..).map(BucketIndex).zip(self.listed.iter().copied())
+        let reply_floor = self.replies.map(|floor| (REPLY_BUCKET, floor));
+        (0..).map(BucketIndex).zip(self.listed.iter().copied()).chain(reply_floor)
     }
 }
 

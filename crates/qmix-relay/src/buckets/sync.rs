@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::BucketStore;
 
-const SYNC_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const SYNC_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_ACKNOWLEDGEMENT_COUNT: usize = 8192;
 const MAX_REQUESTED_CERTIFICATE_COUNT: usize = 64;
 

@@ -242,6 +242,7 @@ impl Supervisor {
             path: self.services.disk.get_cascade_directory(committee.cascade).join("buckets"),
             committee,
             member,
+            secret: Arc::new(self.identity.clone()),
             archive: self.config.archive.clone(),
             retention_hours: self.config.retention_hours,
             directory: self.directory.subscribe(),

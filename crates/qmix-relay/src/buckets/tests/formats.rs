@@ -47,7 +47,7 @@ async fn sample_store_serves_every_tier() {
 async fn damaged_floors_and_acknowledgements_delete_nothing() {
     let (key, batch) = (get_key(0).get_public().acknowledgement_key, BatchNumber(4));
     let forgery = encode(&Acknowledgement { key, batch, signature: Signature([1; 64]) });
-    let floors = encode(&Floors { listed: vec![batch], unlisted: batch });
+    let floors = encode(&Floors { listed: vec![batch], unlisted: batch, replies: None });
     for (sql, value) in [
         ("INSERT INTO acknowledgements VALUES (?1, ?1)", forgery),
         ("UPDATE floors SET value = ?1 WHERE rowid = 1", floors.clone()),

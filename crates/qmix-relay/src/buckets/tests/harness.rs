@@ -19,7 +19,7 @@ use qmix_crypto::{
 };
 use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
 use qmix_protocol::certificate::{BatchCertificate, BatchPosition, BatchStatement};
-use qmix_protocol::committee::{Certificate, MultiSignature, Signer};
+use qmix_protocol::committee::{Certificate, MultiSignature, Signer, Statement};
 use qmix_protocol::context::{MemberConfig, encode};
 use qmix_protocol::directory::{
     Cascade, CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor,
@@ -82,8 +82,12 @@ pub enum Behavior {
     Delay(Duration),
 }
 
+/// Maps an operation, its request body and the honest response to the response that is sent.
+type Rewriter = dyn Fn(&str, &[u8], Vec<u8>) -> Vec<u8> + Send;
+
 #[derive(Default)]
 pub struct Member {
+    rewriter: Mutex<Option<Box<Rewriter>>>,
     store: Mutex<Option<Arc<BucketStore>>>,
     pub behavior: Mutex<Behavior>,
     pub is_disk_full: AtomicBool,
@@ -136,7 +140,10 @@ async fn serve_request(
         (Behavior::DropAcknowledgements, "acknowledge") => return Ok(Vec::new()),
         _ => {}
     }
-    let reply = store.handle_request(&operation, &body).await?;
+    let mut reply = store.handle_request(&operation, &body).await?;
+    if let Some(rewrite) = &*member.rewriter.lock().unwrap() {
+        reply = rewrite(&operation, &body, reply);
+    }
     if operation != "read" || !matches!(behavior, Behavior::AlterEntry | Behavior::OmitEntry) {
         return Ok(reply);
     }
@@ -282,6 +289,7 @@ impl Group {
             path: self.get_path(member),
             committee: signer.committee.clone(),
             member: signer.index,
+            secret: signer.secret.clone(),
             archive: self.archive.clone(),
             retention_hours: None,
             directory: self.directory.subscribe(),
@@ -318,6 +326,14 @@ impl Group {
         *self.members[member].behavior.lock().unwrap() = behavior;
     }
 
+    pub fn set_rewriter(
+        &self,
+        member: usize,
+        rewriter: impl Fn(&str, &[u8], Vec<u8>) -> Vec<u8> + Send + 'static,
+    ) {
+        *self.members[member].rewriter.lock().unwrap() = Some(Box::new(rewriter));
+    }
+
     /// Publishes a new directory version to the newsrooms only.
     pub fn change_client_directory(&self, change: impl FnOnce(&mut Directory)) {
         self.client_directory.send_modify(|directory| {
@@ -345,8 +361,7 @@ impl Group {
         &mut self,
         tips: Vec<(usize, TipId, Vec<u8>)>,
     ) -> (Blob, BatchCertificate) {
-        self.last_batch = self.last_batch.next();
-        let epoch = Epoch(self.last_batch.0 / 3);
+        let epoch = Epoch(self.last_batch.next().0 / 3);
         let context = SealContext { network: NETWORK, cascade: CASCADE.0, epoch: epoch.0 };
         let mailboxes: BTreeSet<_> = tips.iter().map(|tip| tip.0).collect();
         let keys: BTreeMap<_, _> =
@@ -355,16 +370,27 @@ impl Group {
             let (bucket, key) = (get_bucket(*mailbox).0, &keys[mailbox].sealing_key);
             seal_tip(&mut rand::rng(), &context, bucket, key, *id, body).unwrap()
         };
-        let mut entries: Vec<_> = tips.par_iter().map(seal).collect();
-        // A sender may name a bucket that does not exist.
-        entries.push(vec![0xff; BUCKET_ENTRY_BYTES]);
-        entries.sort();
+        let entries = tips.par_iter().map(seal).collect();
         for (mailbox, id, body) in tips {
             self.expected_tips.entry(mailbox).or_default().insert((id, body));
         }
+        self.certify_entries(entries, epoch, false)
+    }
+
+    /// Makes the next batch from `entries`.
+    pub fn certify_entries(
+        &mut self,
+        mut entries: Vec<Vec<u8>>,
+        epoch: Epoch,
+        is_last_of_epoch: bool,
+    ) -> (Blob, BatchCertificate) {
+        self.last_batch = self.last_batch.next();
+        // A sender may name a bucket that no mailbox has.
+        entries.push(vec![0xff; BUCKET_ENTRY_BYTES]);
+        entries.sort();
         let output = Blob::split(entries.concat().into(), CHUNK_PACKET_COUNT * BUCKET_ENTRY_BYTES);
         let statement = BatchStatement {
-            position: BatchPosition { number: self.last_batch, epoch, is_last_of_epoch: false },
+            position: BatchPosition { number: self.last_batch, epoch, is_last_of_epoch },
             packet_count: entries.len() as u32,
             output_digest: output.compute_digest(),
             hashes_digest: Digest::default(),
@@ -372,11 +398,19 @@ impl Group {
             directory_version: self.client_directory.borrow().version,
             bucket_root: Some(compute_bucket_root(&output)),
         };
+        (output, self.certify_statement(statement, 5))
+    }
+
+    pub fn certify_statement<S: Statement + Sync>(
+        &self,
+        statement: S,
+        signer_count: usize,
+    ) -> Certificate<S> {
         let sign = |config: &MemberConfig| config.signer.sign_bls(&statement);
-        let signatures: Vec<_> = self.configs[..5].par_iter().map(sign).collect();
+        let signatures: Vec<_> = self.configs[..signer_count].par_iter().map(sign).collect();
         let signature = aggregate_bls(&signatures).unwrap();
-        let signature = MultiSignature { signers: MemberSet::all(5), signature };
-        (output, Certificate { statement, signature })
+        let signature = MultiSignature { signers: MemberSet::all(signer_count), signature };
+        Certificate { statement, signature }
     }
 
     /// Stores and publishes `batch` at `members`.

@@ -8,5 +8,6 @@ mod formats;
 mod harness;
 mod measurements;
 mod refill;
+mod replies;
 mod requests;
 mod retention;

@@ -1,0 +1,88 @@
+//! Collects the other members' signatures on the next reply file, and the files that are missing.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::replies::ReplyStatus;
+use qmix_protocol::{Epoch, MemberIndex};
+use rand::seq::IteratorRandom;
+use tokio::time::timeout;
+
+use crate::buckets::BucketStore;
+use crate::buckets::sync::SYNC_TIMEOUT;
+
+/// A member that waits for signatures polls this many times per maintenance interval.
+const SHARE_POLL_COUNT: u32 = 10;
+
+impl BucketStore {
+    pub(super) async fn run_exchange_loop(self: &Arc<Self>, peer: MemberIndex, added_version: u64) {
+        let mut candidates = self.replies.candidate.subscribe();
+        loop {
+            if self.replies.log.borrow().get_head().is_none() {
+                self.skip_batches_before(peer, added_version).await;
+            }
+            if let Some(status) = self.query_peer(peer, "reply-status", &()).await {
+                self.collect_share(peer, &status).await;
+                self.fetch_reply_files(peer, &status).await;
+            }
+            let poll_count = if candidates.borrow().is_some() { SHARE_POLL_COUNT } else { 1 };
+            timeout(self.limits.maintenance_interval / poll_count, candidates.changed()).await.ok();
+        }
+    }
+
+    async fn query_peer<T: BorshDeserialize>(
+        &self,
+        peer: MemberIndex,
+        operation: &str,
+        body: &impl BorshSerialize,
+    ) -> Option<T> {
+        timeout(SYNC_TIMEOUT, self.group.post(peer, operation, body)).await.ok()?.ok()
+    }
+
+    /// Raises the floor past the batches that precede the first file, which may be deleted.
+    async fn skip_batches_before(&self, peer: MemberIndex, added_version: u64) -> Option<()> {
+        let response = self.query_peer::<Option<BatchCertificate>>(peer, "before", &added_version);
+        let certificate = self.group.committee.verify_certificate(response.await??)?;
+        let statement = &certificate.statement;
+        (statement.directory_version < added_version)
+            .then(|| self.raise_reply_floor(statement.position.number))
+    }
+
+    async fn collect_share(
+        self: &Arc<Self>,
+        peer: MemberIndex,
+        status: &ReplyStatus,
+    ) -> Option<()> {
+        let (header, signature) = status.share?;
+        let candidate = self.replies.candidate.borrow().clone();
+        let candidate = candidate.filter(|candidate| candidate.header == header)?;
+        let add_share =
+            move |store: &Self| Ok(candidate.add_share(&store.group.committee, peer, signature));
+        let file = self.run_in_pool(&self.replies.thread, add_share).await.ok()??;
+        self.store_reply_files(vec![file]).await;
+        Some(())
+    }
+
+    /// Starts at a random missing epoch, so that the peers send different files and a file that none
+    /// of them has blocks no other.
+    async fn fetch_reply_files(
+        self: &Arc<Self>,
+        peer: MemberIndex,
+        status: &ReplyStatus,
+    ) -> Option<()> {
+        let last_epoch = status.head.as_ref()?.statement.epoch;
+        let first_epoch: Epoch = {
+            let log = self.replies.log.borrow();
+            if log.get_head().is_none_or(|head| head.epoch < last_epoch) {
+                last_epoch
+            } else {
+                let missing = log.list_missing_epochs().into_iter();
+                missing.filter(|&epoch| epoch <= last_epoch).choose(&mut rand::rng())?
+            }
+        };
+        let files = self.query_peer(peer, "reply-refill", &(first_epoch, last_epoch)).await?;
+        self.store_reply_files(files).await;
+        Some(())
+    }
+}

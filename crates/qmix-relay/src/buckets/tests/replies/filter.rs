@@ -1,0 +1,61 @@
+//! Which entries of the reply bucket are published.
+
+use qmix_protocol::context::encode;
+use qmix_protocol::directory::{Mailbox, MailboxState};
+use qmix_protocol::replies::{
+    MAX_FILE_BYTES, MAX_FILE_REPLY_COUNT, QUOTA_EPOCH_COUNT, REPLY_BYTES, REPLY_QUOTA,
+};
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flood_gets_only_its_quota_and_displaces_no_reply() {
+    let mut group = Group::start_with_replies();
+    let (first_epoch, repost) = (QUOTA_EPOCH_COUNT - 2, seal_reply(0, "posted three times"));
+    for (epoch, flood_count) in (first_epoch..).zip([REPLY_QUOTA, 0, REPLY_QUOTA]) {
+        let genuine = sign_reply(0, epoch, repost.clone());
+        let mut replies = Vec::from_iter((0..20).map(|_| build_reply(1, epoch, "flood")));
+        // Forgeries with the genuine reply's key and encapsulation fill several pages around it.
+        replies.extend((0..600).map(|unix_seconds| Reply { unix_seconds, ..genuine.clone() }));
+        replies.extend([build_reply(0, epoch - 1, "replayed"), build_reply(5, epoch, "unlisted")]);
+        replies.push(genuine.clone());
+        group.add_epoch(epoch, &replies);
+        let file = group.wait_for_file(ALL_MEMBERS, epoch).await;
+        assert!(file.replies.contains(&genuine));
+        assert_eq!(file.replies.len(), flood_count + 1, "epoch {epoch}");
+
+        assert_eq!(encode(&genuine).len(), REPLY_BYTES);
+        let replies = vec![genuine; MAX_FILE_REPLY_COUNT];
+        assert!(ReplyFile { replies, ..(*file).clone() }.encode().len() < MAX_FILE_BYTES);
+    }
+    let mut texts = open_texts(&group.download_replies().await);
+    texts.retain(|text| text != "flood");
+    assert_eq!(texts, ["posted three times"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_key_is_revoked_even_at_members_that_get_the_directory_late() {
+    let mut group = Group::start_with_replies();
+    group.add_epoch(0, &[build_reply(0, 0, "before the replacement")]);
+    group.wait_for_file(ALL_MEMBERS, 0).await;
+    group.change_client_directory(|directory| {
+        directory.mailboxes[0].state = MailboxState::Closed;
+        let Mailbox { name, bucket, .. } = directory.mailboxes[0].clone();
+        directory.mailboxes.push(Mailbox { name, bucket, ..build_mailbox(7, directory.version) });
+    });
+    let by_new_key = sign_reply(7, 1, seal_reply(0, "by the new key"));
+    let by_other_newsroom = sign_reply(1, 1, seal_reply(0, "by another newsroom"));
+    group.add_epoch(1, &[build_reply(0, 1, "by the thief"), by_new_key, by_other_newsroom]);
+    let has_version_alarm = |store: &crate::buckets::BucketStore| {
+        store.get_status().alarms.iter().any(|alarm| alarm.contains("directory version"))
+    };
+    group.wait_for_stores("the version is missed", ALL_MEMBERS, has_version_alarm).await;
+    group.update_store_directory();
+    assert_eq!(group.wait_for_file(ALL_MEMBERS, 1).await.replies.len(), 2);
+
+    let reader = group.download_replies().await;
+    assert_eq!(open_texts(&reader), ["before the replacement", "by the new key"]);
+    let replies = reader.open_replies(&SEED);
+    let signers = replies.iter().map(|reply| (&*reply.mailbox, reply.is_signer_current));
+    assert_eq!(Vec::from_iter(signers), [("newsroom-0", false), ("newsroom-0", true)]);
+}

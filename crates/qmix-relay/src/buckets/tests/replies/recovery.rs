@@ -1,0 +1,74 @@
+//! Members that miss batches, restart or lose their disks.
+
+use std::fs;
+
+use qmix_protocol::directory::MailboxState;
+use qmix_protocol::replies::{REPLY_BUCKET, RETAINED_FILE_COUNT, ReplyHeader};
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reply_survives_the_loss_of_every_disk_within_its_epoch() {
+    // No mailbox keeps a batch, and those before the first file are deleted, as after an upgrade.
+    let mut group = Group::start(1);
+    group.change_client_directory(|new| new.mailboxes[0].state = MailboxState::Retired);
+    group.update_store_directory();
+    (0..2).for_each(|_| group.add_batch(&[]));
+    group.wait_until_empty(ALL_MEMBERS).await;
+    group.enable_replies();
+
+    for (epoch, text) in [(1, "in the first file"), (2, "in a later file")] {
+        let entries = vec![build_reply(0, epoch, text).to_entry()];
+        let batch = group.certify_entries(entries, Epoch(epoch), false);
+        // The other members skip the batch, as after a checkpoint.
+        group.deliver_batch(&batch, 0..3);
+        for members in [0..2, 2..4, 4..6, 6..7] {
+            for member in members.clone() {
+                group.stop_store(member).await;
+                fs::remove_dir_all(group.get_path(member)).unwrap();
+                group.start_store(member);
+            }
+            group.wait_until_settled(ALL_MEMBERS).await;
+        }
+        // The certificate then needs each of the other five.
+        (5..7).for_each(|member| group.set_rewriter(member, |_, _, _| Vec::new()));
+        group.add_epoch(epoch, &[]);
+        group.wait_for_file(0..5, epoch).await;
+        assert_eq!(open_texts(&group.download_replies().await).pop().unwrap(), text);
+        (5..7).for_each(|member| group.set_rewriter(member, |_, _, response| response));
+    }
+    group.wait_until_settled(ALL_MEMBERS).await;
+    let has_no_reply_page = |store: &crate::buckets::BucketStore| {
+        store.backlog.list_records(REPLY_BUCKET, Default::default(), 1).unwrap().is_empty()
+    };
+    group.wait_for_stores("the reply bucket is deleted", ALL_MEMBERS, has_no_reply_page).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_survive_a_restart_of_the_group_until_they_expire() {
+    let mut group = Group::start_with_replies();
+    group.add_epoch(0, &[build_reply(0, 0, "old")]);
+    group.add_epoch(1, &[]);
+    let file = group.wait_for_file(ALL_MEMBERS, 1).await;
+    let paths = Vec::from_iter(ALL_MEMBERS.map(|member| group.get_path(member).join("replies")));
+    for member in ALL_MEMBERS {
+        group.stop_store(member).await;
+    }
+    paths[1..].iter().for_each(|path| flip_last_bytes(&path.join("0.bin"), 1));
+    ALL_MEMBERS.for_each(|member| group.start_store(member));
+    group.add_epoch(2, &[build_reply(0, 2, "new")]);
+    group.wait_for_file(ALL_MEMBERS, 2).await;
+    assert_eq!(open_texts(&group.download_replies().await), ["old", "new"]);
+    assert_eq!(
+        fs::read(paths[6].join("0.bin")).unwrap(),
+        fs::read(paths[0].join("0.bin")).unwrap()
+    );
+
+    let header = ReplyHeader { epoch: Epoch(RETAINED_FILE_COUNT), ..*file.header() };
+    let file = ReplyFile { certificate: group.certify_statement(header, 5), replies: Vec::new() };
+    group.get_store(0).store_reply_files(vec![file.into()]).await;
+    for path in paths {
+        wait_until("the oldest file expires", || !path.join("0.bin").exists()).await;
+        assert!(path.join("1.bin").exists());
+    }
+}
