@@ -294,12 +294,14 @@ impl Supervisor {
         for (_, handle) in self.abort_handles.extract_if(.., |id, _| !groups.contains_key(id)) {
             handle.abort();
         }
+        let cascade_count = groups.len() as u32;
         self.subscriptions.send_modify(|subscriptions| {
             subscriptions.retain(|id, _| groups.contains_key(id));
             for (id, group) in groups {
                 subscriptions.entry(id).or_insert_with(|| {
                     let subscription = Arc::new(Subscription::new(group, self.sink.clone()));
-                    let task = subscription.clone().run(self.bucket, self.added_version);
+                    let task =
+                        subscription.clone().run(self.bucket, self.added_version, cascade_count);
                     self.abort_handles.insert(id, self.tasks.spawn(task));
                     subscription
                 });

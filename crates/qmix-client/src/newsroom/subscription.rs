@@ -17,7 +17,10 @@ use super::sink::Sink;
 use super::{NewsroomError, Notice};
 use crate::buckets::{BucketChunk, BucketReader, ExitGroup};
 
-const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(4);
+/// Every member of an exit group verifies every acknowledgement, so a newsroom's total rate of them
+/// must not grow with the number of cascades.
+const ACKNOWLEDGEMENT_INTERVAL_PER_CASCADE: Duration = Duration::from_secs(4);
+const MAX_ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(60);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Limit on the bytes that are requested or downloaded, and not consumed yet.
 const BUFFER_BYTES: usize = 128 << 20;
@@ -54,10 +57,13 @@ impl Subscription {
         self: Arc<Self>,
         bucket: BucketIndex,
         added_version: u64,
+        cascade_count: u32,
     ) -> Result<(), NewsroomError> {
+        let interval =
+            MAX_ACKNOWLEDGEMENT_INTERVAL.min(ACKNOWLEDGEMENT_INTERVAL_PER_CASCADE * cascade_count);
         tokio::select! {
             result = self.store_bucket(bucket, added_version) => result,
-            result = self.acknowledge_periodically() => result,
+            result = self.acknowledge_periodically(interval) => result,
         }
     }
 
@@ -121,11 +127,14 @@ impl Subscription {
     ///
     /// Writing earlier tips to the inbox can delay a write to the spool. So that this does not
     /// show, the schedule is fixed, and it covers only batches that are at least one interval old.
-    async fn acknowledge_periodically(self: &Arc<Self>) -> Result<(), NewsroomError> {
+    async fn acknowledge_periodically(
+        self: &Arc<Self>,
+        interval: Duration,
+    ) -> Result<(), NewsroomError> {
         self.check_earlier_acknowledgements().await;
         let committee = &self.group.committee;
-        let phase = ACKNOWLEDGEMENT_INTERVAL.mul_f64(rand::random());
-        let mut ticks = interval_at(Instant::now() + phase, ACKNOWLEDGEMENT_INTERVAL);
+        let phase = interval.mul_f64(rand::random());
+        let mut ticks = interval_at(Instant::now() + phase, interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let first_index = rand::random_range(0..committee.member_count());
         let mut requests = JoinSet::new();

@@ -50,10 +50,12 @@ pub struct Observations {
 struct Backlog {
     batches: Vec<Vec<Page>>,
     observations: watch::Sender<Observations>,
+    acknowledgement_count: watch::Sender<usize>,
 }
 
 pub struct MockExitGroup {
     pub observations: watch::Receiver<Observations>,
+    pub acknowledgement_count: watch::Receiver<usize>,
     directory: watch::Sender<Arc<Directory>>,
     _servers: JoinSet<()>,
 }
@@ -115,6 +117,7 @@ async fn serve_request(
         _ => {
             let batch = borsh::from_slice::<Vec<Acknowledgement>>(&body).unwrap()[0].batch;
             backlog.observations.send_modify(|item| item.acknowledged_batch = batch.0);
+            backlog.acknowledgement_count.send_modify(|count| *count += 1);
             Vec::new()
         }
     }
@@ -145,9 +148,14 @@ impl MockExitGroup {
         let batches = ((1..).zip(entry_lists))
             .map(|(number, entries)| build_pages(&signers, BatchNumber(number), entries));
         let (sender, observations) = watch::channel(Observations::default());
+        let (count_sender, acknowledgement_count) = watch::channel(0);
         let router = Router::new()
             .route("/v1/cascades/0/buckets/{operation}", post(serve_request))
-            .with_state(Arc::new(Backlog { batches: batches.collect(), observations: sender }));
+            .with_state(Arc::new(Backlog {
+                batches: batches.collect(),
+                observations: sender,
+                acknowledgement_count: count_sender,
+            }));
         let mut servers = JoinSet::new();
         for (signer, listener) in signers.iter().zip(listeners) {
             let server = HttpsServer::new(&signer.secret, router.clone());
@@ -176,7 +184,20 @@ impl MockExitGroup {
             mailboxes: vec![mailbox],
             ..Directory::default()
         };
-        Self { observations, directory: watch::Sender::new(directory.into()), _servers: servers }
+        Self {
+            observations,
+            acknowledgement_count,
+            directory: watch::Sender::new(directory.into()),
+            _servers: servers,
+        }
+    }
+
+    /// Lists the relays in a second cascade, for which they serve nothing.
+    pub fn add_cascade(&self) {
+        self.directory.send_modify(|directory| {
+            let cascade = Cascade { id: CascadeId(1), ..directory.cascades[0].clone() };
+            Arc::make_mut(directory).cascades.push(cascade);
+        });
     }
 
     pub fn start_follower(&self, start: StartFunction, inbox: &Inbox) -> Follower {

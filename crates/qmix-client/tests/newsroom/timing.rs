@@ -45,6 +45,17 @@ async fn stalled_inbox_delays_neither_downloads_nor_acknowledgements() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn two_cascades_double_the_acknowledgement_interval() {
+    let mut group = MockExitGroup::start(&[build_entries(1, 1)]).await;
+    group.add_cascade();
+    let (workspace, start_time) = (Workspace::new(), Instant::now());
+    let _follower = group.start_follower(Follower::start, &workspace.inbox);
+    let second = group.acknowledgement_count.wait_for(|&count| count >= 2);
+    timeout(TIMEOUT, second).await.unwrap().unwrap();
+    assert!(start_time.elapsed() >= Duration::from_secs(8));
+}
+
 /// Prints the time until the last batch is requested. `journal/newsroom-spool.md` has the command.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]

@@ -11,6 +11,7 @@ pub use crate::message::heartbeat::{CascadeHealth, Heartbeat, OwnState, Resource
 use crate::context::Context;
 use crate::ids::{GroupIndex, MemberSet, Peer, Time};
 
+/// Heartbeats are most of an idle relay's cost, so one that is unchanged follows after two intervals.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// A peer that is silent for this long no longer counts toward its group's quorum.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -21,6 +22,8 @@ pub struct Health {
     peers: BTreeMap<Peer, (Time, Heartbeat)>,
     own: Heartbeat,
     next_heartbeat: Time,
+    /// What was sent at the start of the current interval.
+    sent: Option<Heartbeat>,
     first_poll_time: Option<Time>,
     /// A heartbeat has arrived since the last evaluation.
     is_outdated: bool,
@@ -82,6 +85,10 @@ impl Health {
         if is_heartbeat_due || has_recovered || has_delivered {
             self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
             context.is_due(self.next_heartbeat);
+            if self.sent.take_if(|sent| *sent == self.own).is_some() {
+                return;
+            }
+            self.sent = Some(self.own.clone());
             for group in context.list_linked_groups() {
                 context.send_to_group(group, self.own.clone());
             }

@@ -3,5 +3,6 @@
 mod code;
 mod fetch;
 mod group;
+mod heartbeats;
 mod limits;
 mod push;
