@@ -120,6 +120,19 @@ impl KeyRing {
         Ok(pairs)
     }
 
+    /// Returns the mailbox's newest entry with its key. Exits accept replies from no other key.
+    pub fn find_signing_key<'a>(
+        &self,
+        directory: &'a Directory,
+    ) -> Result<(&'a Mailbox, &NewsroomKey), NewsroomError> {
+        let pairs = self.list_mailboxes(directory)?;
+        let name = &pairs[0].0.name;
+        let newest = directory.mailboxes.iter().rfind(|entry| entry.name == *name);
+        let pair = pairs.iter().find(|pair| Some(pair.0) == newest);
+        let key = pair.ok_or_else(|| KeyProblem::Replaced(name.clone()))?.1;
+        Ok((find_mailbox(directory, key)?, key))
+    }
+
     pub fn list_problems(&self, directory: &Directory) -> Vec<KeyProblem> {
         let mut problems: Vec<_> =
             self.keys.iter().filter_map(|key| find_mismatch(directory, key)).collect();

@@ -52,6 +52,7 @@ mod outages;
 mod passphrase;
 mod position;
 mod query;
+mod reply_sender;
 mod ring_follower;
 mod segment;
 mod signed_batches;
@@ -68,18 +69,24 @@ use qmix_protocol::{BatchNumber, CascadeId};
 
 pub use backup::{restore_backup, restore_encrypted_backup, write_backup};
 pub use follower::{CascadeProgress, Follower, FollowerMonitor};
-pub use inbox::{Inbox, Notice, StoredTip, TipCounts, TipFilter};
+pub use inbox::{
+    Inbox, Notice, ReplyRefusal, ReplySlot, ReplyState, StoredReply, StoredTip, Thread,
+    ThreadPosition, TipCounts, TipFilter,
+};
 pub use key::{KeyFormatError, NewsroomKey, NewsroomPublicKey};
 pub use key_ring::{KeyProblem, KeyRing, find_mailbox};
 pub use network::ExitNetwork;
 pub use outages::Outages;
 pub use passphrase::Passphrase;
 pub use query::SearchQuery;
+pub use reply_sender::{ReplyChannel, compute_next_round_time, run_reply_round, send_replies};
 pub use ring_follower::{RingFollower, RingMonitor, RingProgress};
 pub use spool::drain_spool;
 
 use crate::directory::LoadError;
 use crate::files::FileError;
+use crate::replies::ReplyError;
+use crate::source::RefusalError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NewsroomError {
@@ -101,6 +108,14 @@ pub enum NewsroomError {
     UnknownMailbox { directory_version: u64 },
     #[error(transparent)]
     Key(#[from] KeyProblem),
+    #[error(transparent)]
+    ReplyRefused(#[from] ReplyRefusal),
+    #[error(transparent)]
+    Reply(#[from] ReplyError),
+    #[error(transparent)]
+    CascadeRefused(#[from] RefusalError),
+    #[error("the directory names no cascade for replies")]
+    NoReplyCascade,
     #[error("no exit group confirmed that directory version {directory_version} is the newest")]
     UnconfirmedDirectory { directory_version: u64 },
     #[error("the mailboxes of one follower must share one bucket, but theirs are {buckets:?}")]

@@ -7,6 +7,8 @@ mod inbox;
 mod long_tips;
 mod lost_segments;
 mod low_disk;
+mod reply_rounds;
 mod search;
 mod spool;
+mod threads;
 mod timing;

@@ -1,16 +1,21 @@
-//! An inbox with a passphrase encrypts the identifier and the body of each tip, and blinds its
-//! hashes, with a random data key. The passphrase encrypts that key.
+//! An inbox with a passphrase encrypts its tips, reply keys and replies, and blinds its hashes,
+//! with a random data key. The passphrase encrypts that key.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use qmix_crypto::{Digest, TipId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::{Digest, TipId, hash_bytes};
+use qmix_protocol::context::encode;
+use rusqlite::types::{FromSql, ToSql, ValueRef};
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, params};
 use zeroize::Zeroizing;
 
 use super::{Inbox, TRUNCATION_TIMEOUT};
 use crate::newsroom::passphrase::Cipher;
 use crate::newsroom::{NewsroomError, Passphrase};
+
+const RECORD_DOMAIN: &str = "qmix/inbox-record";
 
 /// Returns the cipher of the inbox or backup at `path`, or `None` if it has no passphrase.
 pub(in crate::newsroom) fn unlock_cipher(
@@ -47,7 +52,11 @@ impl Inbox {
         self.run_transaction(|transaction| {
             transaction.execute("DELETE FROM data_key", [])?;
             transaction.execute("INSERT INTO data_key VALUES (?1)", [encrypted_key])?;
-            if is_plaintext { self.encrypt_rows(transaction) } else { Ok(()) }
+            if is_plaintext {
+                self.encrypt_tips(transaction)?;
+                self.encrypt_threads(transaction)?;
+            }
+            Ok(())
         })?;
         // The unused space of a page can keep copies of earlier rows.
         self.run(|connection| connection.execute_batch("VACUUM"))?;
@@ -55,7 +64,7 @@ impl Inbox {
         Self::unlock(&path, Some(passphrase))
     }
 
-    fn encrypt_rows(&self, transaction: &Connection) -> rusqlite::Result<()> {
+    fn encrypt_tips(&self, transaction: &Connection) -> rusqlite::Result<()> {
         let mut digests = (transaction.prepare("DELETE FROM tip_digests RETURNING digest")?)
             .query_map([], |row| row.get(0).map(|digest| self.blind_digest(Digest(digest))))?
             .collect::<Result<Vec<_>, _>>()?;
@@ -81,6 +90,32 @@ impl Inbox {
         })
     }
 
+    fn encrypt_threads(&self, transaction: &Connection) -> rusqlite::Result<()> {
+        convert_column(transaction, ["threads", "digest"], |id| self.blind_digest(Digest(id)))?;
+        convert_column(transaction, ["threads", "record"], |bytes| self.encrypt_bytes(bytes))?;
+        convert_column(transaction, ["replies", "record"], |bytes| self.encrypt_bytes(bytes))
+    }
+
+    fn encrypt_bytes(&self, bytes: Vec<u8>) -> Vec<u8> {
+        self.cipher.as_ref().map(|cipher| cipher.encrypt(&bytes)).unwrap_or(bytes)
+    }
+
+    /// Returns the value of a column `record`: the Borsh encoding of `value`, and its hash.
+    pub(super) fn encode_record(&self, value: &impl BorshSerialize) -> Vec<u8> {
+        let mut bytes = encode(value);
+        bytes.extend(hash_bytes(RECORD_DOMAIN, &bytes).0);
+        self.encrypt_bytes(bytes)
+    }
+
+    /// Inverts [`Inbox::encode_record`]. Returns `None` for a damaged record.
+    pub(super) fn decode_record<T: BorshDeserialize>(&self, column: ValueRef) -> Option<T> {
+        let stored = column.as_blob().ok()?;
+        let record =
+            self.cipher.as_ref().map_or(Some(stored.into()), |item| item.decrypt(stored))?;
+        let (bytes, hash) = record.split_last_chunk()?;
+        borsh::from_slice(bytes).ok().filter(|_| hash_bytes(RECORD_DOMAIN, bytes).0 == *hash)
+    }
+
     /// Returns the value that the database stores for `digest`.
     pub(super) fn blind_digest(&self, digest: Digest) -> [u8; 32] {
         self.cipher.as_ref().map_or(digest, |cipher| cipher.blind_digest(digest)).0
@@ -100,6 +135,19 @@ impl Inbox {
         let plaintext = cipher.decrypt(&body)?;
         plaintext.split_first_chunk().map(|(&tip_id, body)| (TipId(tip_id), body.into()))
     }
+}
+
+fn convert_column<T: FromSql + ToSql>(
+    transaction: &Connection,
+    [table, column]: [&'static str; 2],
+    convert: impl Fn(T) -> T,
+) -> rusqlite::Result<()> {
+    let rows = (transaction.prepare(&format!("SELECT rowid, {column} FROM {table}"))?)
+        .query_map([], |row| row.try_into())?
+        .collect::<Result<Vec<(i64, T)>, _>>()?;
+    let mut update =
+        transaction.prepare(&format!("UPDATE {table} SET {column} = ?2 WHERE rowid = ?1"))?;
+    rows.into_iter().try_for_each(|(id, value)| update.execute((id, convert(value))).map(drop))
 }
 
 /// Locks the database until `connection` closes. Returns false if another process has it open.

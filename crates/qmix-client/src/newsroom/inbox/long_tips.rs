@@ -39,7 +39,8 @@ impl Inbox {
         let mut parts = earlier_parts.unwrap_or_else(|| vec![None; part.count.into()]);
         parts[usize::from(part.index)] = Some(body.into());
         let (body, ranges) = join_parts(&parts);
-        if self.store_whole_tip(transaction, tip_id, &body)? && ranges.contains(&None) {
+        let thread_id = self.ensure_thread(transaction, part.reply_key)?;
+        if self.store_whole_tip(transaction, tip_id, thread_id, &body)? && ranges.contains(&None) {
             let sql = "UPDATE tips SET long_tip_id = ?1, part_ranges = ?2 WHERE sequence = ?3";
             let values = params![long_tip_id, encode(&ranges), transaction.last_insert_rowid()];
             transaction.prepare_cached(sql)?.execute(values)?;

@@ -6,8 +6,10 @@ mod keys;
 mod long_tips;
 mod notices;
 mod print_cursor;
+mod replies;
 pub(super) mod schema;
 mod search;
+mod threads;
 mod tips;
 
 use std::fs::{File, OpenOptions};
@@ -22,9 +24,11 @@ use super::passphrase::Cipher;
 use super::{NewsroomError, Passphrase};
 pub(super) use cursors::Cursors;
 pub use notices::Notice;
+pub use replies::{ReplyRefusal, ReplySlot, ReplyState, StoredReply};
 use schema::{APPLICATION_ID, FORMAT_VERSION, migrate_database, read_format};
 use search::SearchCache;
 pub use search::TipFilter;
+pub use threads::{Thread, ThreadPosition};
 pub use tips::{StoredTip, TipCounts};
 
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -187,6 +191,14 @@ impl Inbox {
     /// If another process blocks that, the next call does it.
     pub(super) fn truncate_log(&self) -> Result<(), NewsroomError> {
         self.try_truncate_log(TRUNCATION_TIMEOUT).map(drop)
+    }
+
+    /// Empties the write-ahead log after a deletion, because it has copies of the deleted rows.
+    fn erase_log(&self) -> Result<(), NewsroomError> {
+        if !self.try_truncate_log(BUSY_TIMEOUT)? {
+            return Err(NewsroomError::ErasureBlocked { path: self.path.to_path_buf() });
+        }
+        Ok(())
     }
 
     /// Returns false if another process still uses the log after `timeout`.

@@ -49,6 +49,23 @@ const VERSION_3_MIGRATION: &str = "
     ALTER TABLE tips ADD part_ranges BLOB;
     CREATE INDEX incomplete_tips ON tips (long_tip_id) WHERE long_tip_id IS NOT NULL;
 
+    ALTER TABLE tips ADD thread_id INTEGER;
+    CREATE INDEX tips_by_thread ON tips (thread_id) WHERE thread_id IS NOT NULL;
+    CREATE TABLE threads (
+        thread_id INTEGER PRIMARY KEY AUTOINCREMENT,
+        digest BLOB NOT NULL UNIQUE,
+        key_id INTEGER NOT NULL,
+        record BLOB NOT NULL
+    );
+    CREATE TABLE replies (
+        reply_id INTEGER PRIMARY KEY AUTOINCREMENT,
+        thread_id INTEGER NOT NULL,
+        after_sequence INTEGER NOT NULL,
+        state TEXT NOT NULL,
+        record BLOB NOT NULL
+    );
+    CREATE INDEX replies_by_thread ON replies (thread_id);
+
     CREATE TABLE data_key (ciphertext BLOB NOT NULL);
 
     CREATE TABLE notices (notice_id INTEGER PRIMARY KEY AUTOINCREMENT, content TEXT NOT NULL UNIQUE);
@@ -64,7 +81,16 @@ const VERSION_3_MIGRATION: &str = "
     CREATE TRIGGER count_deletion AFTER DELETE ON tips BEGIN
         INSERT INTO block_revisions VALUES (old.sequence / 1024, 1)
             ON CONFLICT DO UPDATE SET revision = revision + 1;
-    END;";
+    END;
+
+    CREATE TABLE reply_revision (revision INTEGER NOT NULL);
+    INSERT INTO reply_revision VALUES (0);
+    CREATE TRIGGER count_reply_insertion AFTER INSERT ON replies
+        BEGIN UPDATE reply_revision SET revision = revision + 1; END;
+    CREATE TRIGGER count_reply_update AFTER UPDATE ON replies
+        BEGIN UPDATE reply_revision SET revision = revision + 1; END;
+    CREATE TRIGGER count_reply_deletion AFTER DELETE ON replies
+        BEGIN UPDATE reply_revision SET revision = revision + 1; END;";
 
 /// The number of consecutive sequences that share a row of `block_revisions`.
 pub const BLOCK_SEQUENCE_COUNT: u64 = 1024;

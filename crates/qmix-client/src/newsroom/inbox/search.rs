@@ -141,9 +141,10 @@ impl Inbox {
         Ok(sequences)
     }
 
-    /// Returns a number that grows whenever a tip is added, updated or deleted.
+    /// Returns a number that grows whenever a tip or a reply is added, updated or deleted.
     pub fn get_revision(&self) -> Result<u64, NewsroomError> {
-        let sql = "SELECT coalesce(sum(revision), 0) FROM block_revisions";
+        let sql = "SELECT revision + (SELECT coalesce(sum(revision), 0) FROM block_revisions)
+                   FROM reply_revision";
         let change_count: u64 =
             self.run(|connection| connection.query_row(sql, [], |row| row.get(0)))?;
         Ok(change_count + self.get_last_sequence()?)

@@ -7,8 +7,9 @@ use qmix_crypto::{Digest, OpenedTip, TipId, hash_value};
 use qmix_protocol::{BatchNumber, CascadeId};
 use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
 
+use super::Inbox;
 use super::long_tips::count_missing_parts;
-use super::{BUSY_TIMEOUT, Inbox};
+use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
 use crate::newsroom::position::{BucketPosition, PageRange};
 
@@ -19,7 +20,7 @@ const ARRIVAL_RESOLUTION_SECONDS: u64 = 3600;
 const MAX_UNIX_SECONDS: u64 = 253_370_764_800;
 /// A long operation releases the connection after this many tips.
 const CHUNK_TIP_COUNT: usize = 1024;
-const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body, part_ranges";
+const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body, part_ranges, thread_id";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredTip {
@@ -33,6 +34,8 @@ pub struct StoredTip {
     pub body: Vec<u8>,
     /// The number of parts of a long tip for which `body` has only a marker.
     pub missing_part_count: usize,
+    /// `None` if the source cannot read replies. See [`Inbox::read_thread`].
+    pub thread_id: Option<u64>,
     /// The stored row has changed, so any other field may be wrong. Only [`Inbox::read_tips`] and
     /// [`Inbox::search_tips`] return such tips.
     pub is_damaged: bool,
@@ -79,7 +82,7 @@ impl Inbox {
             for OpenedTip { id, part, body } in tips {
                 new_count += usize::from(match part {
                     Some(part) => self.store_part(connection, *id, *part, body)?,
-                    None => self.store_whole_tip(connection, *id, body)?,
+                    None => self.store_whole_tip(connection, *id, None, body)?,
                 });
             }
             self.advance_cursor(connection, range)?;
@@ -92,15 +95,16 @@ impl Inbox {
         &self,
         transaction: &Connection,
         tip_id: TipId,
+        thread_id: Option<u64>,
         body: &[u8],
     ) -> rusqlite::Result<bool> {
-        let is_new = self.insert_digest(transaction, hash_tip(tip_id, body))?;
+        let is_new = self.insert_digest(transaction, hash_tip(tip_id, thread_id, body))?;
         if is_new {
-            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            let received_at = now - now % ARRIVAL_RESOLUTION_SECONDS;
             let (tip_id, body) = self.encode_columns(tip_id, body);
-            let sql = "INSERT INTO tips (tip_id, received_at, body) VALUES (?1, ?2, ?3)";
-            transaction.prepare_cached(sql)?.execute(params![tip_id.0, received_at, body])?;
+            let sql =
+                "INSERT INTO tips (tip_id, received_at, body, thread_id) VALUES (?1, ?2, ?3, ?4)";
+            let values = params![tip_id.0, get_current_hour(), body, thread_id];
+            transaction.prepare_cached(sql)?.execute(values)?;
         }
         Ok(is_new)
     }
@@ -139,7 +143,7 @@ impl Inbox {
     ) -> rusqlite::Result<StoredTip> {
         // Format version 1 also allows a file without any hash, which cannot be verified.
         let sql = "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)";
-        let digest = hash_tip(tip.tip_id, &tip.body);
+        let digest = hash_tip(tip.tip_id, tip.thread_id, &tip.body);
         tip.is_damaged |= !transaction.prepare_cached(sql)?.exists([self.blind_digest(digest)])?;
         Ok(tip)
     }
@@ -253,24 +257,34 @@ impl Inbox {
     }
 
     /// Deletes the tips with these sequences, overwrites their bytes in the database and empties
-    /// its log. Only their hashes stay, so that a repeated delivery is discarded.
+    /// its log. Only their hashes stay, so that a repeated delivery is discarded. The last tip of a
+    /// thread takes its reply key and its replies with it, even those that were not posted.
     pub fn delete_tips(&self, sequences: &[u64]) -> Result<(), NewsroomError> {
         for chunk in sequences.chunks(CHUNK_TIP_COUNT) {
             self.run_transaction(|connection| {
-                let mut delete =
-                    connection.prepare_cached("DELETE FROM tips WHERE sequence = ?1")?;
-                chunk.iter().try_for_each(|sequence| delete.execute([sequence]).map(drop))
+                let sql = "DELETE FROM tips WHERE sequence = ?1 RETURNING thread_id";
+                let mut delete = connection.prepare_cached(sql)?;
+                chunk.iter().try_for_each(|sequence| {
+                    let row = delete.query_row([sequence], |row| Ok(row.get(0).ok())).optional()?;
+                    row.flatten().map_or(Ok(()), |id| delete_empty_thread(connection, id))
+                })
             })?;
         }
-        if !self.try_truncate_log(BUSY_TIMEOUT)? {
-            return Err(NewsroomError::ErasureBlocked { path: self.path.to_path_buf() });
-        }
-        Ok(())
+        self.erase_log()
     }
 }
 
-fn hash_tip(tip_id: TipId, body: &[u8]) -> Digest {
-    hash_value("qmix/stored-tip", &(tip_id, body))
+/// Returns the Unix time in seconds of the start of the current hour.
+pub(super) fn get_current_hour() -> u64 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    now - now % ARRIVAL_RESOLUTION_SECONDS
+}
+
+fn hash_tip(tip_id: TipId, thread_id: Option<u64>, body: &[u8]) -> Digest {
+    match thread_id {
+        Some(thread_id) => hash_value("qmix/stored-thread-tip", &(tip_id, thread_id, body)),
+        None => hash_value("qmix/stored-tip", &(tip_id, body)),
+    }
 }
 
 /// A damaged table may return a row outside `queried_sequences`, and paging would then never end.
@@ -311,6 +325,7 @@ fn read_tip(
         received_at: received_at.unwrap_or_default(),
         is_read: is_read.unwrap_or_default(),
         missing_part_count: missing_part_count.unwrap_or_default(),
+        thread_id: row.get(6).ok(),
         is_damaged: tip_id
             .and(received_at)
             .and(is_read)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use qmix_client::newsroom::{
-    Inbox, KeyProblem, NewsroomError, RingFollower, RingProgress, drain_spool,
+    Inbox, KeyProblem, NewsroomError, RingFollower, RingProgress, drain_spool, send_replies,
 };
 use qmix_protocol::CascadeId;
 use qmix_relay::process::wait_for_shutdown;
@@ -100,7 +100,11 @@ impl Arguments {
         let (writer, inbox) = (TipWriter::new(format, io::stdout())?, mailbox.inbox.clone());
         let interruption = Interruption::install_handler();
         let mut printer = Printer { writer, inbox, interruption, tip_count: 0, result: Ok(()) };
-        let download_result = self.download_bucket(&mailbox, &mut printer, start_time).await;
+        let (download_result, reply_result) = tokio::join!(
+            self.download_bucket(&mailbox, &mut printer, start_time),
+            send_replies(&mailbox.config, &mailbox.keys, &mailbox.inbox)
+        );
+        let reply_result = reply_result.context("a reply stays unconfirmed until the next fetch");
         let key_result = report_key_problems(mailbox.list_key_problems());
         // The time for storing and printing depends on the tips, so no connection may stay open.
         drop(mailbox.network);
@@ -113,7 +117,7 @@ impl Arguments {
         let progress = download_result?;
         drain_result?;
         progress.complete_retired_keys()?;
-        key_result.and(printer.result).and(notice_result)
+        key_result.and(printer.result).and(notice_result).and(reply_result)
     }
 
     /// Downloads until the spool or the inbox has every batch of the relays' newest directory.

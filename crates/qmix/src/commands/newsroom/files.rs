@@ -25,7 +25,7 @@ pub struct StoreArguments {
 }
 
 impl StoreArguments {
-    fn open_inbox(&self, unlocker: &mut Unlocker) -> Result<Inbox> {
+    pub fn open_inbox(&self, unlocker: &mut Unlocker) -> Result<Inbox> {
         unlocker.unlock_file(|passphrase| Inbox::unlock(&self.store, passphrase))
     }
 

@@ -3,7 +3,8 @@
 use std::io::{self, BufWriter, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use qmix_client::newsroom::{Inbox, NewsroomError, StoredTip};
+use qmix_client::newsroom::{Inbox, NewsroomError, StoredReply, StoredTip};
+use serde_json::json;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -50,17 +51,16 @@ impl<W: Write> TipWriter<W> {
                 }
                 write!(output, r#""missing_part_count":{missing_part_count},"#)?;
                 write!(output, r#""number":{sequence},"received_at":"{received_at}","#)?;
+                write!(output, r#""thread":{},"#, json!(tip.thread_id))?;
                 writeln!(output, r#""tip_id":"{tip_id}"}}"#)
             }
             TipFormat::Text => {
                 if may_repeat {
                     writeln!(output, "A killed fetch may have printed the next tip already.")?;
                 }
-                writeln!(output, "Tip {sequence}  {received_at}  {tip_id}")?;
-                // The prefix keeps a tip from imitating the header of another.
-                let text = decode_text(&tip.body);
-                text.lines().try_for_each(|line| writeln!(output, "  | {line}"))?;
-                writeln!(output)
+                let thread = tip.thread_id.map(|id| format!("  thread {id}")).unwrap_or_default();
+                writeln!(output, "Tip {sequence}  {received_at}  {tip_id}{thread}")?;
+                self.write_quoted_text(&tip.body)
             }
             TipFormat::Csv => {
                 let text = quote_cell(&decode_text(&tip.body));
@@ -68,6 +68,30 @@ impl<W: Write> TipWriter<W> {
                 write!(output, "{sequence},id-{tip_id},{received_at},{is_read},{text}\r\n")
             }
         }
+    }
+
+    /// Writes JSON in that format, and text in any other.
+    pub fn write_reply(&mut self, reply: &StoredReply) -> io::Result<()> {
+        let (written_at, state) = (format_time(reply.written_at), reply.state.get_name());
+        if self.format == TipFormat::Json {
+            let object = json!({
+                "body_base64": BASE64_STANDARD.encode(&reply.text),
+                "reply": reply.reply_id,
+                "state": state,
+                "thread": reply.thread_id,
+                "written_at": written_at,
+            });
+            return writeln!(self.output, "{object}");
+        }
+        let state = state.replace('_', " ");
+        writeln!(self.output, "Reply {}  {written_at}  {state}", reply.reply_id)?;
+        self.write_quoted_text(reply.text.as_bytes())
+    }
+
+    /// The prefix of each line keeps `body` from imitating a header.
+    fn write_quoted_text(&mut self, body: &[u8]) -> io::Result<()> {
+        decode_text(body).lines().try_for_each(|line| writeln!(self.output, "  | {line}"))?;
+        writeln!(self.output)
     }
 
     pub fn flush(&mut self) -> io::Result<()> {

@@ -30,7 +30,7 @@ pub struct OpenMailbox {
     pub network: ExitNetwork,
     pub keys: KeyRing,
     pub inbox: Inbox,
-    proxy: Option<String>,
+    pub config: ClientConfig,
 }
 
 impl MailboxArguments {
@@ -46,7 +46,7 @@ impl MailboxArguments {
             errln!("Created the inbox {}.", self.store.display());
         }
         let inbox = unlocker.open_inbox_of(&keys, &self.store)?;
-        Ok(OpenMailbox { name, network, keys, inbox, proxy: config.proxy })
+        Ok(OpenMailbox { name, network, keys, inbox, config })
     }
 }
 
@@ -55,7 +55,7 @@ impl OpenMailbox {
     pub async fn describe_release_mismatch(&self, cascade: CascadeId) -> Option<String> {
         let directory = self.network.get_directory();
         let relays = directory.get_bucket_group(cascade)?.relays;
-        let answers = query_relays(relays.iter(), self.proxy.clone()).await;
+        let answers = query_relays(relays.iter(), self.config.proxy.clone()).await;
         let mut statuses: Vec<_> =
             answers.values().flatten().filter(|status| !status.has_own_release()).collect();
         statuses.sort_by_key(|status| (&status.software_version, &status.peer_protocol));

@@ -6,7 +6,9 @@ mod format;
 mod keys;
 mod mailbox;
 mod passphrase;
+mod replies;
 mod serve;
+mod thread_api;
 mod tip_api;
 
 use std::path::PathBuf;
@@ -40,6 +42,10 @@ enum Command {
     List(files::ListArguments),
     /// Receive tips continuously and show them in a page on this computer
     Serve(serve::Arguments),
+    /// Queue a reply to a tip, which `serve` or the next `fetch` posts
+    Reply(replies::ReplyArguments),
+    /// Print the tips of one source, and the replies to them with their states
+    Thread(replies::ThreadArguments),
     /// Write stored tips to a file
     Export(files::ExportArguments),
     /// Write the secret key and the inbox to one file
@@ -60,6 +66,8 @@ impl Arguments {
             Command::PublicKey(arguments) => arguments.print_public_key(unlocker),
             Command::Fetch(arguments) => arguments.run(unlocker).await,
             Command::Serve(arguments) => arguments.run(unlocker).await,
+            Command::Reply(arguments) => arguments.run(unlocker),
+            Command::Thread(arguments) => arguments.run(unlocker),
             Command::Export(arguments) => arguments.run(unlocker),
             Command::Backup(arguments) => arguments.run(unlocker),
             Command::Restore(arguments) => arguments.run(unlocker),

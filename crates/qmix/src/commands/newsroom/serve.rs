@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use axum::Json;
@@ -12,7 +12,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::map_request_with_state;
 use axum::routing::{delete, get};
 use qmix_client::newsroom::{
-    Inbox, KeyProblem, NewsroomError, Outages, RingFollower, RingMonitor, TipFilter, drain_spool,
+    Inbox, KeyProblem, NewsroomError, Outages, RingFollower, RingMonitor, TipFilter,
+    compute_next_round_time, drain_spool, send_replies,
 };
 use qmix_protocol::directory::{Directory, Mailbox};
 use qmix_relay::process::wait_for_shutdown;
@@ -23,7 +24,7 @@ use tokio::task::spawn_blocking;
 
 use super::mailbox::{MailboxArguments, OpenMailbox};
 use super::passphrase::Unlocker;
-use super::tip_api;
+use super::{thread_api, tip_api};
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::web::{ApiResult, Page, PageArguments, PageServer};
@@ -37,13 +38,15 @@ const PAGE: Page = Page {
 };
 
 /// The modules that the script of `PAGE` imports.
-const SCRIPT_MODULES: [(&str, &str); 6] = [
+const SCRIPT_MODULES: [(&str, &str); 8] = [
     ("/api.js", include_str!("page/api.js")),
     ("/list.js", include_str!("page/list.js")),
     ("/reader.js", include_str!("page/reader.js")),
+    ("/reply_form.js", include_str!("page/reply_form.js")),
     ("/rows.js", include_str!("page/rows.js")),
     ("/status.js", include_str!("page/status.js")),
     ("/text.js", include_str!("page/text.js")),
+    ("/thread.js", include_str!("page/thread.js")),
 ];
 
 #[derive(Debug, clap::Args)]
@@ -62,6 +65,8 @@ pub struct PageState {
     monitor: watch::Sender<Result<RingMonitor, String>>,
     outages: watch::Sender<Outages>,
     release_mismatches: watch::Sender<Vec<String>>,
+    /// Why the last round of replies failed.
+    reply_error: watch::Sender<Option<String>>,
     /// Describes the damaged tips that the last export omitted.
     pub export_warning: watch::Sender<Option<String>>,
 }
@@ -78,6 +83,7 @@ impl Arguments {
             monitor: watch::Sender::new(Ok(download.follower.get_monitor())),
             outages: Default::default(),
             release_mismatches: Default::default(),
+            reply_error: Default::default(),
             export_warning: Default::default(),
         });
         // Any search for a text fills the cache that makes the user's first one fast.
@@ -85,6 +91,7 @@ impl Arguments {
             (state.mailbox.inbox.clone(), TipFilter { text: "a".into(), is_unread_only: false });
         std::thread::spawn(move || inbox.find_tips(&filter));
         let api = tip_api::build_router()
+            .merge(thread_api::build_router())
             .route("/api/notices/{last_id}", delete(dismiss_notices))
             .route_layer(map_request_with_state(state.clone(), check_session))
             .route("/api/status", get(get_status))
@@ -96,6 +103,7 @@ impl Arguments {
             biased;
             () = wait_for_shutdown() => Ok(()),
             result = server.serve(PAGE, api) => result,
+            never = state.keep_sending_replies() => match never {},
             never = state.watch_releases() => match never {},
             never = state.keep_following(download) => match never {},
             never = state.mailbox.network.watch_outages(&state.outages) => match never {},
@@ -182,6 +190,24 @@ impl PageState {
         }
     }
 
+    fn get_reply_round_delay(&self) -> Duration {
+        let (directory, now) = (self.mailbox.network.get_directory(), SystemTime::now());
+        let round_time = compute_next_round_time(&directory, &self.mailbox.keys, now);
+        round_time.duration_since(now).unwrap_or_default()
+    }
+
+    async fn keep_sending_replies(&self) -> Infallible {
+        let OpenMailbox { config, keys, inbox, .. } = &self.mailbox;
+        loop {
+            tokio::time::sleep(self.get_reply_round_delay()).await;
+            let error =
+                send_replies(config, keys, inbox).await.err().map(|error| error.to_string());
+            if self.reply_error.send_replace(error.clone()) != error {
+                error.inspect(|error| errln!("warning: replies are delayed: {error}"));
+            }
+        }
+    }
+
     /// Keeps `release_mismatches` current. It asks the relays only while the download fails.
     async fn watch_releases(&self) -> Infallible {
         loop {
@@ -206,7 +232,10 @@ impl PageState {
     ) -> ApiResult<T> {
         let inbox = self.mailbox.inbox.clone();
         let run = async { anyhow::Ok(spawn_blocking(|| operation(inbox)).await??) };
-        run.await.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
+        run.await.map_err(|error| match error.downcast_ref() {
+            Some(NewsroomError::ReplyRefused(_)) => (StatusCode::BAD_REQUEST, error.to_string()),
+            _ => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()),
+        })
     }
 }
 
@@ -262,6 +291,8 @@ async fn get_status(State(state): State<Arc<PageState>>) -> ApiResult<Json<Value
         "key_problems": Vec::from_iter(state.mailbox.list_key_problems().iter().map(describe_key_problem)),
         "notices": Vec::from_iter(notices),
         "error": monitor.err(),
+        "reply_error": *state.reply_error.borrow(),
+        "reply_round_delay_seconds": state.get_reply_round_delay().as_secs(),
         "export_warning": *state.export_warning.borrow(),
     })))
 }

@@ -10,7 +10,9 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::stream;
-use qmix_client::newsroom::{Inbox, NewsroomError, SearchQuery, StoredTip, TipFilter};
+use qmix_client::newsroom::{
+    Inbox, NewsroomError, SearchQuery, StoredTip, ThreadPosition, TipFilter,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
@@ -33,6 +35,9 @@ struct Selection {
     text: String,
     #[serde(default)]
     is_unread_only: bool,
+    /// Only tips whose thread has a reply.
+    #[serde(default)]
+    is_conversation_only: bool,
     /// Excludes this sequence and later ones.
     before: Option<u64>,
     sequences: Option<SequenceList>,
@@ -61,6 +66,10 @@ impl Selection {
         if let Some(SequenceList(sequences)) = &self.sequences {
             matches.retain(|sequence| sequences.binary_search(sequence).is_ok());
         }
+        if self.is_conversation_only {
+            let sequences = inbox.list_conversation_tips()?;
+            matches.retain(|sequence| sequences.binary_search(sequence).is_ok());
+        }
         let newer_count = matches.partition_point(|&item| item >= self.before.unwrap_or(u64::MAX));
         matches.drain(..newer_count);
         Ok((matches, newer_count))
@@ -82,8 +91,7 @@ async fn list_tips(
         let counts =
             [("x-match-count", newer_count + sequences.len()), ("x-newer-count", newer_count)];
         sequences.truncate(limit);
-        let (tips, query) = (inbox.read_tips(&sequences)?, SearchQuery::parse(&selection.text));
-        Ok((counts, Json(Vec::from_iter(tips.iter().map(|tip| describe_tip(tip, &query))))))
+        Ok((counts, Json(describe_tips(&inbox, &sequences, &selection.text)?)))
     };
     state.use_inbox(search).await
 }
@@ -94,12 +102,24 @@ async fn get_tip(
     Path(sequence): Path<u32>,
     Query(Selection { text, .. }): Query<Selection>,
 ) -> ApiResult<Json<Option<Value>>> {
-    let tips = state.use_inbox(move |inbox| inbox.read_tips(&[sequence.into()])).await?;
-    Ok(Json(tips.first().map(|tip| describe_tip(tip, &SearchQuery::parse(&text)))))
+    let describe = move |inbox| describe_tips(&inbox, &[sequence.into()], &text);
+    Ok(Json(state.use_inbox(describe).await?.pop()))
+}
+
+/// Describes those of `sequences` that exist, with the matches of `search_text`.
+pub fn describe_tips(
+    inbox: &Inbox,
+    sequences: &[u64],
+    search_text: &str,
+) -> Result<Vec<Value>, NewsroomError> {
+    let query = SearchQuery::parse(search_text);
+    let describe =
+        |tip: &StoredTip| Ok(describe_tip(tip, inbox.get_thread_position(tip.sequence)?, &query));
+    inbox.read_tips(sequences)?.iter().map(describe).collect()
 }
 
 /// `highlights` has the start and the end of each match in `text`, in UTF-16 code units.
-fn describe_tip(tip: &StoredTip, query: &SearchQuery) -> Value {
+fn describe_tip(tip: &StoredTip, position: ThreadPosition, query: &SearchQuery) -> Value {
     let (mut byte_offset, mut text_offset) = (0, 0);
     let mut convert_offset = |offset| {
         text_offset += decode_text(&tip.body[byte_offset..offset]).encode_utf16().count();
@@ -114,6 +134,8 @@ fn describe_tip(tip: &StoredTip, query: &SearchQuery) -> Value {
         "is_read": tip.is_read,
         "is_damaged": tip.is_damaged,
         "missing_part_count": tip.missing_part_count,
+        "is_follow_up": position.is_follow_up,
+        "is_answered": position.is_answered,
         "byte_count": tip.body.len(),
         "text": decode_text(&tip.body),
         "highlights": Vec::from_iter(ranges.map(|item| [item.start, item.end].map(&mut convert_offset))),

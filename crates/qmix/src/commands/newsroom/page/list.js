@@ -13,7 +13,7 @@ const list = getElement("tips");
 const selectAll = getElement("select-all");
 
 /** The filter and the range of the rows: the first `limit` matches whose sequence is below `before`. */
-export let view = { filter: { text: "", is_unread_only: false }, before: 0, limit: PAGE_SIZE };
+export let view = { filter: { text: "", is_unread_only: false, is_conversation_only: false }, before: 0, limit: PAGE_SIZE };
 let [matchCount, newerCount] = [0, 0];
 /** Exceeds every sequence in the last status. */
 let endSequence = 1;
@@ -57,7 +57,7 @@ function showResult(result) {
 }
 
 function isFiltered() {
-  return Boolean(view.filter.text.trim()) || view.filter.is_unread_only;
+  return Boolean(view.filter.text.trim()) || view.filter.is_unread_only || view.filter.is_conversation_only;
 }
 
 /** Returns the query for the selected tips, and their number. */

@@ -3,16 +3,22 @@
 import { requestApi, switchSession } from "./api.js";
 import * as list from "./list.js";
 import { openTip, refreshReader, showTip } from "./reader.js";
+import { submitReply } from "./reply_form.js";
 import { verifyServer } from "./request.js";
 import { findRow, rows, updateTabStop } from "./rows.js";
 import { dismissNotices, refreshStatus } from "./status.js";
 import { formatCount, getElement, setOptionalText } from "./text.js";
+import { findMessage, scrollToLastMessage } from "./thread.js";
 
 const POLL_INTERVAL_MS = 1000;
 const SEARCH_DELAY_MS = 200;
+const TIP_DELETION_TEXT =
+  "Deleted tips are erased from this inbox and do not arrive again. The last tip of a thread takes your replies with it, " +
+  "even those that have not been posted. Earlier backups and exports keep their copies.";
+const REPLY_DELETION_TEXT =
+  "The reply is erased from this inbox and is not posted again. If it has been posted already, the source can still read it.";
 
 const search = getElement("search");
-const unreadOnly = getElement("unread-only");
 const deleteDialog = getElement("delete-dialog");
 
 /** The revision of the inbox that the list shows. */
@@ -32,12 +38,15 @@ async function refreshTips(status) {
     listedRevision = null;
   }
   if (status.revision === listedRevision) return;
+  const focusedElement = document.activeElement;
   const removedTip = await refreshReader(list.view.filter.text);
   await list.refreshList(status.last_sequence);
   if (removedTip?.missing_part_count && !openTip) {
     // Each further part of a long tip gives it a new sequence.
     const successor = [...rows.values()].find(({ tip }) => tip.tip_id === removedTip.tip_id);
     if (successor) await readTip(successor.tip);
+    await refreshReader(list.view.filter.text);
+    focusedElement.focus();
   }
   listedRevision = status.revision;
 }
@@ -61,15 +70,16 @@ async function markUnread() {
   await requestApi(`tips/${sequence}`, { method: "PUT", body: { is_read: false } });
 }
 
-function confirmDeletion(description, deletion) {
+function confirmDeletion(description, explanation, deletion) {
   pendingDeletion = deletion;
   getElement("delete-title").textContent = `Delete ${description}?`;
+  getElement("delete-explanation").textContent = explanation;
   deleteDialog.showModal();
 }
 
 function deleteOpenTip() {
   const { sequence } = openTip;
-  confirmDeletion(`tip ${sequence}`, async () => {
+  confirmDeletion(`tip ${sequence}`, TIP_DELETION_TEXT, async () => {
     const item = rows.get(sequence)?.item;
     closeReader(item?.nextElementSibling ?? item?.previousElementSibling ?? null);
     await requestApi(`tips/${sequence}`, { method: "DELETE" });
@@ -78,11 +88,24 @@ function deleteOpenTip() {
 
 function deleteSelectedTips() {
   const { query, count } = list.getSelectedTips();
-  confirmDeletion(formatCount(count, "tip"), async () => {
+  confirmDeletion(formatCount(count, "tip"), TIP_DELETION_TEXT, async () => {
     list.clearSelection();
     getElement("select-all").focus();
     await requestApi("tips", { method: "DELETE", query });
   });
+}
+
+function deleteReply({ reply_id }) {
+  confirmDeletion("this reply", REPLY_DELETION_TEXT, async () => {
+    getElement("messages").focus();
+    await requestApi(`replies/${reply_id}`, { method: "DELETE" });
+  });
+}
+
+async function sendReply() {
+  if (!(await submitReply(openTip.sequence))) return;
+  await refreshReader(list.view.filter.text);
+  scrollToLastMessage();
 }
 
 async function runPendingDeletion() {
@@ -96,7 +119,11 @@ async function downloadExport(href) {
 }
 
 async function applyFilter() {
-  await list.showNewestTips({ text: search.value, is_unread_only: unreadOnly.checked });
+  await list.showNewestTips({
+    text: search.value,
+    is_unread_only: getElement("unread-only").checked,
+    is_conversation_only: getElement("conversation-only").checked,
+  });
   await refreshReader(list.view.filter.text);
 }
 
@@ -119,6 +146,9 @@ function handlePageKey(event) {
   if (event.target === search) {
     if (event.key !== "ArrowDown") return;
     focusFirstRow();
+  } else if (event.target.id === "reply-text") {
+    if (event.key !== "Escape" || event.isComposing) return;
+    getElement("messages").focus();
   } else if (event.key === "/") {
     if (openTip && !search.checkVisibility()) closeReader();
     search.focus();
@@ -142,6 +172,7 @@ async function pollStatus() {
 
 const clickActions = {
   "unread-only": applyFilter,
+  "conversation-only": applyFilter,
   "select-all": list.toggleSelectAll,
   "show-newer": () => list.showNewestTips().then(focusFirstRow),
   "show-older": list.showOlderTips,
@@ -164,6 +195,14 @@ for (const link of document.querySelectorAll("a[download]")) {
 }
 getElement("tips").addEventListener("click", ({ target }) => {
   if (target.closest("button")) runAction(() => readTip(findRow(target).tip));
+});
+getElement("thread").addEventListener("click", ({ target }) => {
+  if (target.matches(".open-tip")) runAction(() => readTip(findMessage(target)));
+  if (target.matches(".delete-reply")) runAction(() => deleteReply(findMessage(target)));
+});
+getElement("reply-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  runAction(sendReply);
 });
 search.addEventListener("input", () => {
   clearTimeout(searchTimer);

@@ -2,6 +2,7 @@
 
 import { requestApi } from "./api.js";
 import { formatCount, formatHour, formatTitle, getElement, setHighlightedText } from "./text.js";
+import { clearThread, refreshThread } from "./thread.js";
 
 export let openTip = null;
 
@@ -12,23 +13,29 @@ export function showTip(tip) {
   getElement("reader").hidden = !tip;
   getElement("no-selection").hidden = Boolean(tip);
   getElement("reader-text").replaceChildren();
+  clearThread();
   if (!tip) return;
   setHighlightedText(getElement("reader-text"), tip);
   getElement("reader-title").textContent = formatTitle(tip);
+  getElement("open-message-title").textContent = formatTitle(tip);
   getElement("damage-notice").hidden = !tip.is_damaged;
   getElement("reader-time").textContent = `Received ${formatHour(tip.received_at, "long")}`;
   getElement("reader-details").textContent = `ID ${tip.tip_id} · ${formatCount(tip.byte_count, "byte")}`;
-  getElement("reader-text").scrollTop = 0;
+  getElement("messages").scrollTop = 0;
   getElement("reader-title").focus();
 }
 
-/** Marks the matches of `text`. Closes and returns a tip that no longer exists. */
+/** Updates the thread and marks the matches of `text`. Closes and returns a tip that no longer exists. */
 export async function refreshReader(text) {
   const requestedTip = openTip;
   if (!requestedTip) return null;
   const tip = await (await requestApi(`tips/${openTip.sequence}`, { query: { text } })).json();
   if (openTip !== requestedTip) return null;
-  if (tip) setHighlightedText(getElement("reader-text"), tip);
-  else showTip(null);
-  return tip ? null : requestedTip;
+  if (!tip) {
+    showTip(null);
+    return requestedTip;
+  }
+  setHighlightedText(getElement("reader-text"), tip);
+  await refreshThread(tip.sequence, text);
+  return null;
 }

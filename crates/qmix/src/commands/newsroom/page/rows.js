@@ -49,6 +49,7 @@ export function renderRows(tips) {
     row.tip = tip;
     row.button.classList.toggle("unread", !tip.is_read);
     setText(row.item.querySelector(".read-state"), tip.is_read ? "" : "Unread.");
+    setText(row.item.querySelector(".thread-state"), tip.is_answered ? "Answered" : tip.is_follow_up ? "Follow-up" : "");
     setHighlightedText(row.item.querySelector(".preview"), tip, findPreviewStart(tip));
   }
   if (anchor) scrollArea.scrollTop = anchor.offsetTop - anchorOffset;

@@ -2,6 +2,7 @@
 
 import { requestApi } from "./api.js";
 import { formatCount, getElement, setOptionalText, setText } from "./text.js";
+import { setRoundDelay } from "./thread.js";
 
 // A suspended program accepts connections and never answers.
 const STATUS_TIMEOUT_MS = 4000;
@@ -32,6 +33,7 @@ function* listConditions(status) {
   for (const { label, message } of status.key_problems) yield [label, "danger", message];
   if (!status.is_reachable) yield ["Reconnecting", "warning", "some relays are unreachable, so new tips may be late"];
   for (const message of status.outages) yield ["Network problem", "warning", message];
+  if (status.reply_error) yield [null, "warning", `replies are delayed, and the program keeps trying: ${status.reply_error}`];
   if (status.remaining_batch_count > MAX_CURRENT_BATCH_COUNT) {
     yield [`${status.remaining_batch_count.toLocaleString("en")} batches to go`, "warning"];
   }
@@ -63,6 +65,7 @@ export async function refreshStatus() {
   setText(getElement("mailbox"), status.mailbox);
   const unreadText = `${status.unread_count.toLocaleString("en")} unread`;
   setText(getElement("counts"), `${formatCount(status.total_count, "tip")}, ${unreadText}`);
+  setRoundDelay(status.reply_round_delay_seconds);
   return status;
 }
 

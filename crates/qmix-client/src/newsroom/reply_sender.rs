@@ -1,0 +1,203 @@
+//! Posts an inbox's replies until each is in a certified file.
+//!
+//! The number of a newsroom's replies in each epoch is public. Rounds at fixed times keep the moment
+//! at which a reply was written out of the network.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::join_all;
+use qmix_crypto::SealedReply;
+use qmix_protocol::directory::Directory;
+use qmix_protocol::replies::{QUOTA_EPOCH_COUNT, REPLY_QUOTA};
+use qmix_protocol::{CascadeId, Epoch};
+
+use super::{Inbox, KeyRing, NewsroomError, ReplySlot, ReplyState, StoredReply};
+use crate::config::ClientConfig;
+use crate::replies::{PostedReply, Publication, check_reply, post_reply};
+use crate::source::Source;
+use crate::threads::run_blocking;
+
+const POST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The network operations of [`run_reply_round`].
+pub trait ReplyChannel {
+    /// Returns the slot that a post would get now.
+    fn fetch_slot(&self) -> impl Future<Output = Result<ReplySlot, NewsroomError>>;
+
+    fn post_reply(
+        &self,
+        reply: &SealedReply,
+    ) -> impl Future<Output = Result<ReplySlot, NewsroomError>>;
+
+    fn check_reply(
+        &self,
+        reply: &SealedReply,
+        slot: ReplySlot,
+    ) -> impl Future<Output = Result<Publication, NewsroomError>>;
+}
+
+struct NetworkChannel<'a> {
+    source: Source,
+    keys: &'a KeyRing,
+}
+
+impl ReplyChannel for NetworkChannel<'_> {
+    async fn fetch_slot(&self) -> Result<ReplySlot, NewsroomError> {
+        let directory = self.source.refresh_directory().await;
+        let key_version = self.keys.find_signing_key(&directory)?.0.added_version;
+        let cascade = directory.get_reply_cascade().ok_or(NewsroomError::NoReplyCascade)?.id;
+        let epoch = self.source.check_cascade(cascade).await?.epoch;
+        Ok(ReplySlot { cascade: cascade.0, epoch: epoch.0, key_version })
+    }
+
+    async fn post_reply(&self, reply: &SealedReply) -> Result<ReplySlot, NewsroomError> {
+        let directory = self.source.get_directory();
+        let (mailbox, key) = self.keys.find_signing_key(&directory)?;
+        let PostedReply { cascade, epoch } =
+            post_reply(&self.source, key.acknowledgement_secret(), reply, POST_TIMEOUT).await?;
+        Ok(ReplySlot { cascade: cascade.0, epoch: epoch.0, key_version: mailbox.added_version })
+    }
+
+    async fn check_reply(
+        &self,
+        reply: &SealedReply,
+        slot: ReplySlot,
+    ) -> Result<Publication, NewsroomError> {
+        let posted = PostedReply { cascade: CascadeId(slot.cascade), epoch: Epoch(slot.epoch) };
+        Ok(check_reply(&self.source, posted, reply).await?)
+    }
+}
+
+/// Returns the first time after `now` at which the mailbox posts replies. It has one time per epoch,
+/// whose phase spreads the newsrooms and does not depend on when the program started.
+pub fn compute_next_round_time(
+    directory: &Directory,
+    keys: &KeyRing,
+    now: SystemTime,
+) -> SystemTime {
+    let parameters = directory.get_reply_cascade().map(|cascade| cascade.parameters.clone());
+    let interval_ms = u128::from(parameters.unwrap_or_default().epoch_seconds) * 1000;
+    let key = keys.get_newest_key().get_public().acknowledgement_key;
+    let phase_ms = u128::from(u64::from_le_bytes(key.as_chunks().0[0]));
+    let now_ms = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+    let next_ms = now_ms + interval_ms - (now_ms + phase_ms) % interval_ms;
+    SystemTime::UNIX_EPOCH + Duration::from_millis(next_ms as u64)
+}
+
+/// Runs [`run_reply_round`] on the network of `config`. Without an unpublished reply, it sends nothing.
+pub async fn send_replies(
+    config: &ClientConfig,
+    keys: &KeyRing,
+    inbox: &Inbox,
+) -> Result<(), NewsroomError> {
+    if !load_replies(inbox).await?.iter().any(is_unfinished) {
+        return Ok(());
+    }
+    run_reply_round(&NetworkChannel { source: Source::open(config).await?, keys }, inbox).await
+}
+
+/// Checks the posted replies, and posts the oldest others that the quota allows. A reply whose
+/// request fails delays only its own thread, and the next round repeats the request.
+pub async fn run_reply_round(
+    channel: &impl ReplyChannel,
+    inbox: &Inbox,
+) -> Result<(), NewsroomError> {
+    let replies = load_replies(inbox).await?;
+    let checks =
+        join_all(replies.iter().map(|reply| check_publication(channel, inbox, reply))).await;
+    post_replies(channel, inbox).await?;
+    checks.into_iter().collect()
+}
+
+async fn check_publication(
+    channel: &impl ReplyChannel,
+    inbox: &Inbox,
+    reply: &StoredReply,
+) -> Result<(), NewsroomError> {
+    let (ReplyState::Posted(slot), Some(sealed)) = (reply.state, &reply.sealed) else {
+        return Ok(());
+    };
+    let state = match channel.check_reply(sealed, slot).await? {
+        Publication::Pending => return Ok(()),
+        Publication::Published => ReplyState::Published(slot),
+        Publication::OverQuota => ReplyState::OverQuota(slot),
+        Publication::Missing => ReplyState::Posting,
+    };
+    store_state(inbox, reply, state).await.map(drop)
+}
+
+async fn post_replies(channel: &impl ReplyChannel, inbox: &Inbox) -> Result<(), NewsroomError> {
+    let replies = load_replies(inbox).await?;
+    let needs_post =
+        |reply: &StoredReply| is_unfinished(reply) && !matches!(reply.state, ReplyState::Posted(_));
+    if !replies.iter().any(needs_post) {
+        return Ok(());
+    }
+    let slot = channel.fetch_slot().await?;
+    let mut remaining_quota = compute_remaining_quota(&replies, slot);
+    let (mut seen_threads, mut posts) = (BTreeSet::new(), Vec::new());
+    for reply in replies.iter().filter(|reply| is_unfinished(reply)) {
+        // A file does not keep the order of posts, so a reply waits for the earlier ones of its thread.
+        let is_first_of_thread = seen_threads.insert(reply.thread_id);
+        if !needs_post(reply) {
+            continue;
+        }
+        let has_quota = remaining_quota > 0;
+        remaining_quota -= usize::from(has_quota);
+        if has_quota && is_first_of_thread {
+            posts.push(post_stored_reply(channel, inbox, reply));
+        } else if has_quota && reply.state == ReplyState::WaitingForQuota {
+            store_state(inbox, reply, ReplyState::Queued).await?;
+        } else if !has_quota && reply.state == ReplyState::Queued {
+            store_state(inbox, reply, ReplyState::WaitingForQuota).await?;
+        }
+    }
+    join_all(posts).await.into_iter().collect()
+}
+
+async fn post_stored_reply(
+    channel: &impl ReplyChannel,
+    inbox: &Inbox,
+    reply: &StoredReply,
+) -> Result<(), NewsroomError> {
+    if let Some(sealed) = &reply.sealed
+        && store_state(inbox, reply, ReplyState::Posting).await?
+    {
+        store_state(inbox, reply, ReplyState::Posted(channel.post_reply(sealed).await?)).await?;
+    }
+    Ok(())
+}
+
+/// The exits also count deleted replies and those of another inbox. They then reject one post, after
+/// which the result is 0.
+fn compute_remaining_quota(replies: &[StoredReply], current_slot: ReplySlot) -> usize {
+    let get_period =
+        |slot: ReplySlot| (slot.cascade, slot.key_version, slot.epoch / QUOTA_EPOCH_COUNT);
+    let is_current = |slot| get_period(slot) == get_period(current_slot);
+    let used_counts = replies.iter().map(|reply| match reply.state {
+        ReplyState::Posted(slot) | ReplyState::Published(slot) if is_current(slot) => 1,
+        ReplyState::OverQuota(slot) if is_current(slot) => REPLY_QUOTA,
+        _ => 0,
+    });
+    REPLY_QUOTA.saturating_sub(used_counts.sum())
+}
+
+fn is_unfinished(reply: &StoredReply) -> bool {
+    !matches!(reply.state, ReplyState::Published(_) | ReplyState::Damaged)
+}
+
+async fn load_replies(inbox: &Inbox) -> Result<Vec<StoredReply>, NewsroomError> {
+    let inbox = inbox.clone();
+    run_blocking(move || inbox.list_replies()).await
+}
+
+/// Returns false if the reply was deleted.
+async fn store_state(
+    inbox: &Inbox,
+    reply: &StoredReply,
+    state: ReplyState,
+) -> Result<bool, NewsroomError> {
+    let (inbox, reply_id) = (inbox.clone(), reply.reply_id);
+    run_blocking(move || inbox.set_reply_state(reply_id, state)).await
+}

@@ -1,0 +1,80 @@
+// The form for a reply. Drafts stay in this tab's memory, because browser storage is not encrypted.
+
+import { requestApi } from "./api.js";
+import { formatCount, getElement, setOptionalText, setText } from "./text.js";
+
+// A suspended program accepts connections and never answers.
+const SUBMIT_TIMEOUT_MS = 40_000;
+
+const input = getElement("reply-text");
+const counter = getElement("reply-byte-counter");
+
+/** The unsent texts, by the digest of their thread. */
+const drafts = new Map();
+let thread = null;
+let isSubmitting = false;
+
+const countBytes = () => new TextEncoder().encode(input.value.trim()).length;
+
+function renderByteCounter() {
+  const excess = countBytes() - thread.max_reply_bytes;
+  const count = `${countBytes().toLocaleString("en")} of ${thread.max_reply_bytes} bytes`;
+  setText(counter, excess > 0 ? `${count}, ${excess.toLocaleString("en")} too many` : count);
+  counter.classList.toggle("exceeded", excess > 0);
+  input.ariaInvalid = String(excess > 0);
+}
+
+function showDraft() {
+  input.value = drafts.get(thread.digest) ?? "";
+  setOptionalText("reply-error", "");
+  renderByteCounter();
+}
+
+/** Shows the draft for `newThread`, or hides the form for null. */
+export function showReplyForm(newThread) {
+  const isChanged = newThread?.digest !== thread?.digest;
+  thread = newThread;
+  getElement("reply-form").hidden = !thread;
+  if (thread && isChanged) showDraft();
+}
+
+function findInputError() {
+  const excess = countBytes() - thread.max_reply_bytes;
+  if (excess > 0) return `The reply was not sent: it is ${formatCount(excess, "byte")} too long. Shorten it, or split it into several replies.`;
+  return countBytes() ? "" : "Write a reply first.";
+}
+
+/** Queues the draft as a reply to tip `sequence`. Returns whether the inbox has stored it. */
+export async function submitReply(sequence) {
+  if (isSubmitting) return false;
+  input.focus();
+  setOptionalText("reply-error", findInputError());
+  if (findInputError()) return false;
+  const [{ digest }, text] = [thread, input.value];
+  isSubmitting = true;
+  try {
+    await requestApi(`threads/${sequence}`, { method: "POST", body: { text }, signal: AbortSignal.timeout(SUBMIT_TIMEOUT_MS) });
+  } catch (error) {
+    const message = error.cause
+      ? `The reply was not sent: ${error.message}.`
+      : "The program did not answer. Your text is still here. Send it again unless it appears in the thread.";
+    if (thread?.digest !== digest) throw new Error(`the reply to tip ${sequence} is still a draft`, { cause: error });
+    setOptionalText("reply-error", message);
+    return false;
+  } finally {
+    isSubmitting = false;
+  }
+  if (drafts.get(digest) === text) drafts.delete(digest);
+  if (thread?.digest === digest) showDraft();
+  return true;
+}
+
+input.addEventListener("input", () => {
+  if (input.value) drafts.set(thread.digest, input.value);
+  else drafts.delete(thread.digest);
+  setOptionalText("reply-error", "");
+  renderByteCounter();
+});
+// The second click of a double click would submit the emptied form.
+getElement("send-reply").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
+addEventListener("beforeunload", (event) => drafts.size && event.preventDefault());

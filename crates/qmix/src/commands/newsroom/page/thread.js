@@ -1,0 +1,113 @@
+// The other tips of the open tip's source, and the replies to them.
+
+import { requestApi } from "./api.js";
+import { showReplyForm } from "./reply_form.js";
+import { formatCount, formatHour, formatTitle, getElement, setHighlightedText, setOptionalText, setText } from "./text.js";
+
+/** For each state of a reply: the badge's label and class, and a function that returns the explanation. */
+const REPLY_STATES = {
+  queued: ["Queued", "warning", (reply) =>
+    `Stored, not posted yet. It is posted ${hasUnpublishedPredecessor(reply) ? "after your previous reply" : describeRoundDelay()}, if the program runs.`],
+  waiting_for_quota: ["Waiting for the daily quota", "warning", () =>
+    `The network publishes ${thread.reply_quota} replies a day for each newsroom. This one is posted when the quota renews.`],
+  posting: ["Posting", "warning", () => "The network has not confirmed it yet. The program keeps trying."],
+  posted: ["Posted", "", () => "The network has accepted it. Keep the program running until it is published."],
+  published: ["Published", "success", () => "The source can read it for about 14 days. Nobody can tell whether they have."],
+  damaged: ["Damaged", "danger", () => "This reply has changed on the disk, so it cannot be shown or posted."],
+};
+
+const list = getElement("thread");
+const scrollArea = getElement("messages");
+const openItem = getElement("open-message");
+
+/** The items of `list` other than `openItem`, with their tip or reply, by key. */
+const messages = new Map();
+let thread = null;
+/** A response is shown only if its request started after that of the shown one. */
+let [requestCount, shownRequestIndex] = [0, 0];
+let roundDelaySeconds = 0;
+
+function hasUnpublishedPredecessor({ reply_id }) {
+  return thread.replies.some((other) => other.reply_id < reply_id && !["published", "damaged"].includes(other.state));
+}
+
+function describeRoundDelay() {
+  return `within ${formatCount(Math.floor(roundDelaySeconds / 60) + 1, "minute")}`;
+}
+
+/** Returns the tip or reply whose item contains `element`. */
+export function findMessage(element) {
+  return [...messages.values()].find(({ item }) => item.contains(element)).message;
+}
+
+function renderTip(item, tip) {
+  setText(item.querySelector("button"), formatTitle(tip));
+  setText(item.querySelector("time"), formatHour(tip.received_at, "medium"));
+  setText(item.querySelector(".badge"), tip.is_read ? "" : "Unread");
+  setHighlightedText(item.querySelector(".tip-text"), tip);
+}
+
+function renderReply(item, reply) {
+  const [label, className, explain] = REPLY_STATES[reply.state];
+  setText(item.querySelector("time"), reply.written_at ? formatHour(reply.written_at, "medium") : "");
+  setText(item.querySelector(".badge"), label);
+  item.querySelector(".badge").className = `badge ${className}`;
+  setText(item.querySelector(".tip-text"), reply.text);
+  setText(item.querySelector(".explanation"), explain(reply));
+}
+
+/** Returns the item for a tip or a reply. */
+function renderMessage(message) {
+  const [kind, render] = message.reply_id ? ["reply", renderReply] : ["tip", renderTip];
+  const key = `${kind} ${message.reply_id ?? message.sequence}`;
+  const item = messages.get(key)?.item ?? getElement(`${kind}-message-template`).content.firstElementChild.cloneNode(true);
+  messages.set(key, { item, message });
+  render(item, message);
+  return item;
+}
+
+/** Reuses the existing items and keeps them in position, so that focus and selected text survive. */
+function renderThread() {
+  const getPosition = (message) => message.sequence ?? message.after_sequence + 0.5;
+  const ordered = thread ? [...thread.tips, ...thread.replies].sort((left, right) => getPosition(left) - getPosition(right)) : [];
+  const items = ordered.map((message) => (message.sequence === thread.openSequence ? openItem : renderMessage(message)));
+  for (const [key, { item }] of messages) {
+    if (items.includes(item)) continue;
+    item.remove();
+    messages.delete(key);
+  }
+  items.forEach((item, index) => list.children[index] === item || list.insertBefore(item, list.children[index]));
+  const omittedText = `This thread has ${formatCount(thread?.tip_count ?? 0, "tip")}. Open its first or last tip here to see further ones.`;
+  setOptionalText("omitted-tips", thread?.tip_count > thread?.tips.length ? omittedText : "");
+  getElement("earlier-key-notice").hidden = !thread?.is_key_replaced;
+  showReplyForm(thread);
+}
+
+/** Leaves only the open tip, and discards the responses to earlier requests. */
+export function clearThread() {
+  [thread, shownRequestIndex] = [null, ++requestCount];
+  getElement("no-replies").hidden = true;
+  renderThread();
+}
+
+/** Shows the thread of the open tip `sequence`, with the matches of `text` marked. */
+export async function refreshThread(sequence, text) {
+  const requestIndex = ++requestCount;
+  const response = await (await requestApi(`threads/${sequence}`, { query: { text } })).json();
+  if (requestIndex < shownRequestIndex) return;
+  const isFirstResponse = !thread;
+  [thread, shownRequestIndex] = [response && { ...response, openSequence: sequence }, requestIndex];
+  getElement("no-replies").hidden = Boolean(thread);
+  renderThread();
+  if (isFirstResponse && openItem.previousElementSibling) scrollArea.scrollTop = openItem.offsetTop - scrollArea.clientHeight / 3;
+}
+
+export function scrollToLastMessage() {
+  scrollArea.scrollTop = scrollArea.scrollHeight;
+}
+
+/** Sets the time until the program next posts replies. */
+export function setRoundDelay(seconds) {
+  roundDelaySeconds = seconds;
+  thread?.replies.forEach(renderMessage);
+}

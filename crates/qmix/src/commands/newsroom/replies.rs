@@ -1,0 +1,86 @@
+//! `qmix newsroom reply` and `thread`.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use qmix_client::files::read_text;
+use qmix_client::newsroom::{NewsroomError, ReplyRefusal};
+
+use super::files::StoreArguments;
+use super::format::{TipFormat, TipWriter};
+use super::passphrase::Unlocker;
+use crate::console::check_output;
+use crate::errln;
+use crate::exit::{ExitStatus, WithExitStatus};
+
+#[derive(Debug, clap::Args)]
+struct TipArguments {
+    #[command(flatten)]
+    store: StoreArguments,
+    /// The tip's number, as in the page and in `list`
+    #[arg(long, value_name = "NUMBER")]
+    tip: u32,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ReplyArguments {
+    #[command(flatten)]
+    target: TipArguments,
+    /// The text of the reply, at most 870 bytes [default: standard input]
+    file: Option<PathBuf>,
+}
+
+impl ReplyArguments {
+    pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
+        let TipArguments { store, tip } = self.target;
+        let inbox = store.open_inbox(unlocker)?;
+        if self.file.is_none() && io::stdin().is_terminal() {
+            errln!("Type the reply, and end it with Ctrl-D on a new line.");
+        }
+        let path = self.file.unwrap_or("/dev/stdin".into());
+        let text = read_text(&path).with_exit_status(ExitStatus::BadInput)?;
+        let reply = match inbox.queue_reply(tip.into(), &text) {
+            result @ Err(NewsroomError::ReplyRefused(_)) => {
+                result.with_exit_status(ExitStatus::BadInput)?
+            }
+            result => result?,
+        };
+        errln!(
+            "Queued reply {} to tip {tip}. `serve` or the next `fetch` posts it, and \
+             `qmix newsroom thread` shows its state.",
+            reply.reply_id
+        );
+        Ok(())
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ThreadArguments {
+    #[command(flatten)]
+    target: TipArguments,
+    /// Print one JSON object per tip and reply
+    #[arg(long)]
+    json: bool,
+}
+
+impl ThreadArguments {
+    pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
+        let (inbox, sequence) = (self.target.store.open_inbox(unlocker)?, self.target.tip.into());
+        (inbox.read_tips(&[sequence])?.pop().context(ReplyRefusal::UnknownTip(sequence)))
+            .with_exit_status(ExitStatus::BadInput)?;
+        let thread = inbox.read_thread(sequence)?.map(|thread| (thread.sequences, thread.replies));
+        let (sequences, replies) = thread.unwrap_or((vec![sequence], Vec::new()));
+        let mut replies = replies.iter().peekable();
+        let format = if self.json { TipFormat::Json } else { TipFormat::Text };
+        let mut writer = TipWriter::new(format, io::stdout().lock())?;
+        let tip_result = inbox.visit_selected_tips(&sequences, |tip| {
+            while let Some(reply) = replies.next_if(|reply| reply.after_sequence < tip.sequence) {
+                check_output(writer.write_reply(reply))?;
+            }
+            check_output(writer.write_tip(tip))
+        });
+        check_output(replies.try_for_each(|reply| writer.write_reply(reply)))?;
+        check_output(writer.flush()).and(tip_result)
+    }
+}
