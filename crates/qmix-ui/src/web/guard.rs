@@ -1,7 +1,7 @@
 //! Protection of a loopback page from other web sites and other local users.
 
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use qmix_crypto::hash_bytes;
@@ -29,13 +29,12 @@ pub async fn guard_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let result =
-        check_origin(address.port, request.method(), request.headers()).and_then(
-            |()| match request.headers().get("qmix-challenge") {
-                Some(challenge) => Ok(Some(address.sign_challenge(challenge.as_bytes()))),
-                None => check_token(&address, request.uri().path()).map(|()| None),
-            },
-        );
+    let result = check_origin(address.port, &request).and_then(|()| {
+        match request.headers().get("qmix-challenge") {
+            Some(challenge) => Ok(Some(address.answer_challenge(challenge.as_bytes()))),
+            None => check_token(&address, request.uri().path()).map(|()| None),
+        }
+    });
     let mut response = match result {
         Ok(Some(proof)) => proof.into_response(),
         Ok(None) => next.run(request).await,
@@ -59,7 +58,8 @@ fn check_token(address: &PageAddress, path: &str) -> Result<(), String> {
     Ok(())
 }
 
-fn check_origin(port: u16, method: &Method, headers: &HeaderMap) -> Result<(), String> {
+fn check_origin(port: u16, request: &Request) -> Result<(), String> {
+    let (method, headers) = (request.method(), request.headers());
     let get_header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     // A site that points its own name at 127.0.0.1 has the same origin as its requests.
     let host = get_header("host").unwrap_or_default();
@@ -69,8 +69,11 @@ fn check_origin(port: u16, method: &Method, headers: &HeaderMap) -> Result<(), S
     }
     let origin = format!("http://{host}");
     let is_allowed_origin = get_header("origin").map_or(method.is_safe(), |value| value == origin);
-    let is_allowed_site =
-        matches!(get_header("sec-fetch-site"), None | Some("none" | "same-origin"));
+    // `qmix-source` opens `/TOKEN/` from a local file, which counts as another site.
+    let is_page_navigation =
+        get_header("sec-fetch-dest") == Some("document") && request.uri().path().ends_with('/');
+    let is_allowed_site = is_page_navigation
+        || matches!(get_header("sec-fetch-site"), None | Some("none" | "same-origin"));
     if !is_allowed_origin || !is_allowed_site {
         return Err(format!("the request must come from {origin}; enter that address directly"));
     }

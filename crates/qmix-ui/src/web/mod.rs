@@ -10,17 +10,18 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
-use tokio::net::TcpListener;
+use futures_util::future::try_join_all;
 
 use crate::exit::{ExitStatus, WithExitStatus};
 pub use address::PageAddress;
+use address::{PageListener, bind_listeners};
 
 /// A response, or a status with a message.
 pub type ApiResult<T> = Result<T, (StatusCode, String)>;
 
 #[derive(Debug, clap::Args)]
 pub struct PageArguments {
-    /// The port on 127.0.0.1 [default: the port of the last run, or any free port]
+    /// The port on 127.0.0.1 [default: a new one at each start, which is safer on a shared computer]
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     pub port: u16,
 }
@@ -35,20 +36,18 @@ pub struct Page {
 }
 
 pub struct PageServer {
-    listener: TcpListener,
-    address: PageAddress,
+    listeners: Vec<PageListener>,
 }
 
 impl PageServer {
-    /// Listens on 127.0.0.1. The file at `address_path` keeps the URL for the next run.
+    /// Listens on 127.0.0.1. The file at `address_path` lets open tabs continue in the next run.
     pub async fn bind(arguments: &PageArguments, address_path: &Path) -> anyhow::Result<Self> {
-        let result = PageAddress::bind(arguments.port, address_path).await;
-        let (address, listener) = result.with_exit_status(ExitStatus::BadInput)?;
-        Ok(Self { listener, address })
+        let result = bind_listeners(arguments.port, address_path).await;
+        Ok(Self { listeners: result.with_exit_status(ExitStatus::BadInput)? })
     }
 
     pub fn get_url(&self) -> String {
-        self.address.get_url()
+        self.listeners[0].address.get_url()
     }
 
     /// Prints `ready URL`, then serves `page` and `api` until the future is dropped. `api` must
@@ -57,7 +56,6 @@ impl PageServer {
         let assets = [
             ("/", "text/html; charset=utf-8", page.html),
             ("/page.js", "text/javascript; charset=utf-8", page.script),
-            ("/request.js", "text/javascript; charset=utf-8", include_str!("request.js")),
             ("/page.css", "text/css; charset=utf-8", page.stylesheet),
             ("/style.css", "text/css; charset=utf-8", include_str!("style.css")),
             ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
@@ -65,11 +63,22 @@ impl PageServer {
         let router = assets.into_iter().fold(api, |router, (path, content_type, content)| {
             router.route(path, get(([(CONTENT_TYPE, content_type)], content)))
         });
-        // As a fallback service, the routes are matched only after the guard has checked the token.
-        let router = Router::new()
-            .fallback_service(Router::new().nest(&self.address.get_path_prefix(), router))
-            .layer(from_fn_with_state(self.address, guard::guard_request));
-        crate::outln!("ready {}", self.address.get_url());
-        Ok(axum::serve(self.listener, router).await?)
+        crate::outln!("ready {}", self.get_url());
+        let serve = |listener| serve_listener(listener, router.clone());
+        Ok(try_join_all(self.listeners.into_iter().map(serve)).await.map(drop)?)
     }
+}
+
+/// Serves `router` and `request.js` below the token of `listener`.
+async fn serve_listener(listener: PageListener, router: Router) -> std::io::Result<()> {
+    let PageListener { address, socket } = listener;
+    let script =
+        include_str!("request.js").replace("[/* PAGE_KEY */]", &format!("{:?}", address.key));
+    let content_type = [(CONTENT_TYPE, "text/javascript; charset=utf-8")];
+    let router = router.route("/request.js", get((content_type, script)));
+    // As a fallback service, the routes are matched only after the guard has checked the token.
+    let router = Router::new()
+        .fallback_service(Router::new().nest(&address.get_path_prefix(), router))
+        .layer(from_fn_with_state(address, guard::guard_request));
+    axum::serve(socket, router).await
 }
