@@ -1,10 +1,12 @@
 //! One download of the directory from a web server or a relay.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use qmix_protocol::directory::{Directory, DirectoryError, MAX_DIRECTORY_BYTES, SignedDirectory};
 use reqwest::redirect::Policy;
-use reqwest::{Proxy, Url};
+use reqwest::{Certificate, Proxy, Url};
+use rustls::RootCertStore;
 
 use super::RELAY_FILE_PATH;
 use crate::config::RELAY_SCHEME;
@@ -15,11 +17,25 @@ const DIRECT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const PROXY_STALL_TIMEOUT: Duration = Duration::from_secs(45);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The roots that the system has stored, and Mozilla's, since Windows stores a root only after its
+/// first use.
+static ROOT_CERTIFICATES: LazyLock<Vec<Certificate>> = LazyLock::new(|| {
+    let mut roots = rustls_native_certs::load_native_certs().certs;
+    // One root that rustls cannot parse would fail every download.
+    roots.retain(|root| RootCertStore::empty().add(root.clone()).is_ok());
+    let roots = roots.iter().chain(webpki_root_certs::TLS_SERVER_ROOT_CERTS);
+    roots.flat_map(|root| Certificate::from_der(root)).collect()
+});
+
 /// Returns a client for the server of `url`, without cookies or validators that could identify its
 /// user. Proxy settings in the environment are ignored.
 pub(crate) fn build_client(url: &Url, proxy: Option<&str>) -> Result<reqwest::Client, String> {
     let stall_timeout = if proxy.is_some() { PROXY_STALL_TIMEOUT } else { DIRECT_STALL_TIMEOUT };
+    let roots = if url.scheme() == "https" { ROOT_CERTIFICATES.clone() } else { Vec::new() };
     let mut builder = reqwest::Client::builder()
+        // This selects the verifier of rustls, which performs no I/O. Those of Windows and macOS
+        // fetch the OCSP, CRL and issuer URLs in a certificate, and not through `proxy`.
+        .tls_certs_only(roots)
         .no_proxy()
         .redirect(Policy::none())
         .connect_timeout(stall_timeout)
@@ -31,10 +47,6 @@ pub(crate) fn build_client(url: &Url, proxy: Option<&str>) -> Result<reqwest::Cl
         let address = proxy.trim_start_matches("socks5h://");
         let proxy = Proxy::all(format!("socks5h://{username:x}:qmix@{address}"));
         builder = builder.proxy(proxy.map_err(describe_error)?);
-    }
-    if url.scheme() == "http" {
-        // An onion service or a local mirror must work on a system without root certificates.
-        builder = builder.tls_certs_only([]);
     }
     // A relay's certificate is self-signed. The authorities' signatures authenticate the file.
     builder
