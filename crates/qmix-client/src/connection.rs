@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +17,7 @@ use qmix_protocol::api::Health;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
 use rustls::{AlertDescription, CertificateError};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
@@ -186,12 +186,12 @@ pub fn decode_body<T: BorshDeserialize>(body: &[u8]) -> Result<T, ConnectionErro
 ///
 /// The option turns off the kernel's automatic sizing. Where `net.core.rmem_max` would cap it below
 /// `RECEIVE_BUFFER_BYTES`, automatic sizing is better and stays on.
-pub fn enlarge_receive_buffer(socket: &impl AsFd) -> io::Result<()> {
+pub fn enlarge_receive_buffer<'a>(socket: impl Into<SockRef<'a>>) -> io::Result<()> {
     let probe = TcpSocket::new_v4()?;
     if probe.set_recv_buffer_size(RECEIVE_BUFFER_BYTES).is_ok()
         && probe.recv_buffer_size()? >= RECEIVE_BUFFER_BYTES
     {
-        socket2::SockRef::from(socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES as usize)?;
+        socket.into().set_recv_buffer_size(RECEIVE_BUFFER_BYTES as usize)?;
     }
     Ok(())
 }
@@ -234,7 +234,7 @@ async fn connect_socket(
     stream.set_nodelay(true).map_err(build_error)?;
     // Closing with a reset leaves no TIME_WAIT entry, which would record the connection for a
     // minute and limit a host to about 470 connections per second to one relay.
-    socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).map_err(build_error)?;
+    SockRef::from(&stream).set_linger(Some(Duration::ZERO)).map_err(build_error)?;
     Ok(stream)
 }
 

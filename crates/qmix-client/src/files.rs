@@ -1,10 +1,15 @@
 //! Reading configuration files and writing files atomically.
+//!
+//! Windows has no modes. A file there inherits the access list of its directory, which is private in
+//! a user's profile.
 
-use std::fs::{DirBuilder, File, Permissions};
+use std::fs::{DirBuilder, File};
 use std::io::{self, Read, Write};
+#[cfg(unix)]
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use same_file::Handle;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
@@ -74,8 +79,26 @@ pub fn get_parent_directory(path: &Path) -> &Path {
 }
 
 /// Makes the entries of `directory` durable.
+#[cfg(unix)]
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
+}
+
+/// Makes the entries of `directory` durable.
+#[cfg(windows)]
+pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    use std::os::windows::fs::OpenOptionsExt;
+    /// Windows opens a directory only with this flag.
+    const FILE_FLAG_BACKUP_SEMANTICS: u32 = 0x0200_0000;
+    File::options().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(directory)?.sync_all()
+}
+
+/// Returns whether `path` still names the open `file`.
+pub fn is_file_at_path(file: &File, path: &Path) -> io::Result<bool> {
+    match Handle::from_path(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        handle => Ok(handle? == Handle::from_file(file.try_clone()?)?),
+    }
 }
 
 /// Durably creates `directory` and its missing parents, with `mode` minus the umask.
@@ -83,7 +106,10 @@ pub fn create_directory(directory: &Path, mode: u32) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
     let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
     create_directory(parent, mode)?;
-    DirBuilder::new().recursive(true).mode(mode).create(&directory)?;
+    let mut builder = DirBuilder::new();
+    #[cfg(unix)]
+    builder.mode(mode);
+    builder.recursive(true).create(&directory)?;
     sync_directory(parent)
 }
 
@@ -116,11 +142,13 @@ pub fn persist_new_file(file: NamedTempFile, path: &Path) -> Result<(), FileErro
     persist_durably(file, path, |file| file.persist_noclobber(path))
 }
 
+#[cfg_attr(windows, expect(unused_variables))]
 fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
     let parent = get_parent_directory(path);
     create_directory(parent, 0o777)?;
     let file = NamedTempFile::new_in(parent)?;
-    file.as_file().set_permissions(Permissions::from_mode(mode))?;
+    #[cfg(unix)]
+    file.as_file().set_permissions(std::fs::Permissions::from_mode(mode))?;
     Ok(file)
 }
 

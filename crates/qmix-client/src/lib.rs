@@ -7,7 +7,9 @@ pub mod buckets;
 pub mod config;
 pub mod connection;
 pub mod directory;
+pub mod embedded;
 pub mod files;
+#[cfg(unix)]
 pub mod newsroom;
 pub mod replies;
 pub mod shutdown;

@@ -20,7 +20,8 @@ use super::sealed::Fingerprint;
 use super::submission::Submission;
 use super::{ContentKind, Packet, Tip};
 use crate::files::{
-    FileError, create_directory, get_parent_directory, replace_secret_file, sync_directory,
+    FileError, create_directory, get_parent_directory, is_file_at_path, replace_secret_file,
+    sync_directory,
 };
 use crate::threads::run_blocking;
 
@@ -151,11 +152,10 @@ struct EntryLock {
 
 impl EntryLock {
     fn acquire(path: &Path, is_resumed: bool) -> io::Result<Option<Self>> {
-        use std::os::unix::fs::MetadataExt;
         let file = File::options().create(true).write(true).truncate(false).open(path)?;
         match file.try_lock() {
             // The previous holder may have deleted the file between `create` and `try_lock`.
-            Ok(()) if file.metadata()?.nlink() == 0 => Ok(None),
+            Ok(()) if !is_file_at_path(&file, path)? => Ok(None),
             Ok(()) => {
                 file.set_len(is_resumed.into())?;
                 Ok(Some(Self { path: path.into(), _file: file }))

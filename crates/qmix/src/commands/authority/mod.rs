@@ -1,6 +1,7 @@
 //! `qmix authority`.
 
 mod edit;
+mod embed;
 mod keys;
 mod mailbox;
 
@@ -73,6 +74,8 @@ enum Command {
         #[arg(long)]
         relays_only: bool,
     },
+    /// Create the program that sources download, from qmix-source and a client.toml
+    EmbedConfig(embed::Arguments),
     /// Delete the draft
     Discard,
 }
@@ -142,6 +145,7 @@ impl Command {
                     );
                 }
             }
+            Self::EmbedConfig(arguments) => arguments.run()?,
             Self::Discard => Workspace::open(path)?.discard_draft()?,
         }
         Ok(())
