@@ -142,3 +142,30 @@ fn part_opens_with_its_header_unless_that_is_invalid() {
         assert!(seal(&[1; MAX_PART_BYTES + 1]).is_err());
     }
 }
+
+#[test]
+fn hpke_crate_opens_a_reply_with_the_specified_secret() {
+    // Argon2id of "passphrase" with 64 MiB, 3 passes and 1 lane, from the reference implementation.
+    let seed_bytes =
+        hex::decode("bc7859962cce652514a82f36126cfe7592606f69e7cc765be548e3699204264d").unwrap();
+    let (rng, network) = (&mut ChaCha20Rng::seed_from_u64(9), CONTEXT.network);
+    let (seed, sealing_key) = (ReplySeed::derive("passphrase", network), MailboxPublicKey([5; 32]));
+    let (reply_key, text) = (seed.derive_key(&sealing_key), [b'r'; MAX_REPLY_TEXT_BYTES]);
+    let sealed = SealedReply::seal(rng, network, &reply_key, &text).unwrap();
+    let secret = hash_bytes("qmix v2 reply", &[&seed_bytes[..], &sealing_key.0].concat());
+    let plaintext = hpke::single_shot_open::<AesGcm128, HkdfSha256, X25519HkdfSha256>(
+        &OpModeR::Base,
+        &Deserializable::from_bytes(&secret.0).unwrap(),
+        &Deserializable::from_bytes(&sealed.encapsulation).unwrap(),
+        &[&b"qmix v2 reply"[..], &network.0].concat(),
+        &sealed.ciphertext,
+        &[],
+    );
+    assert_eq!(plaintext.unwrap(), [&870_u16.to_be_bytes()[..], &text].concat());
+    assert_eq!(seed.open_replies(&sealing_key, &[&sealed]), [(0, text.to_vec().into())]);
+    assert_eq!(seed.open_replies(&MailboxPublicKey([6; 32]), &[&sealed]), []);
+
+    let too_long = SealedReply::seal(rng, network, &reply_key, &[0; 871]);
+    assert_eq!(too_long, Err(CryptoError::ReplyTooLong { length: 871 }));
+    assert_eq!(SealedReply::seal(rng, network, &[0; 32], b""), Err(CryptoError::InvalidReplyKey));
+}

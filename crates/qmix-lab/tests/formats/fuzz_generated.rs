@@ -1,19 +1,19 @@
 //! Feeds generated values to the decoders, and to the code that uses their results.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::{Digest, IdentitySecret};
+use qmix_crypto::{Digest, IdentitySecret, aggregate_bls};
 use qmix_lab::fuzz::{generate_value, mutate_bytes, mutate_value};
 use qmix_lab::simulator::fuzz_seed;
 use qmix_protocol::api::{Health, InclusionQuery, InclusionResponse, Receipt, SubmitResponse};
-use qmix_protocol::committee::Committee;
+use qmix_protocol::committee::{Certificate, Committee, MultiSignature};
 use qmix_protocol::directory::{Directory, SignedDirectory};
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::keys::SecretsFile;
 use qmix_protocol::mailbox::{
     Acknowledgement, CertificateQuery, Page, ReadQuery, ReadReply, SyncReply, SyncRequest,
 };
-use qmix_protocol::replies::{ReplyFile, ReplyLog, ReplyStatus};
-use qmix_protocol::{CascadeId, Epoch, GroupIndex, Message};
+use qmix_protocol::replies::{REPLY_BYTES, ReplyFile, ReplyHeader, ReplyLog, ReplyStatus};
+use qmix_protocol::{BatchNumber, CascadeId, Epoch, GroupIndex, Message};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rayon::prelude::*;
@@ -75,6 +75,33 @@ fn generated_requests_and_replies_never_verify() {
     fuzz_type(drop::<ReplyStatus>);
     let log = ReplyLog::new(committee.into());
     fuzz_type(|file: ReplyFile| assert!(log.clone().insert_file(file.into()).is_err()));
+}
+
+#[test]
+fn no_mutant_of_a_reply_file_is_accepted() {
+    let secrets = [0, 1, 2, 3].map(|seed| IdentitySecret::from_seed([seed; 32]));
+    let identities = secrets.iter().map(IdentitySecret::get_public).collect();
+    let committee =
+        Committee::new(Digest::default(), CascadeId(0), GroupIndex(0), identities).unwrap();
+    let replies = vec![borsh::from_slice(&[7; REPLY_BYTES]).unwrap()];
+    let statement = ReplyHeader {
+        epoch: Epoch(5),
+        first_epoch: Epoch(2),
+        last_batch: BatchNumber(90),
+        previous_digest: Digest([1; 32]),
+        replies_digest: ReplyHeader::hash_replies(&replies),
+    };
+    let shares = secrets.map(|secret| secret.sign_bls(&committee.hash_statement(&statement)));
+    let signature =
+        MultiSignature { signers: committee.members(), signature: aggregate_bls(&shares).unwrap() };
+    let sample = ReplyFile { certificate: Certificate { statement, signature }, replies }.encode();
+    let (log, mut mutator) = (ReplyLog::new(committee.into()), Mutator::new(0));
+    let load = |bytes: &[u8]| log.clone().insert_file(ReplyFile::decode(bytes)?.into());
+    assert_eq!(load(&sample), Ok(()));
+    for round in scale_rounds(1000) {
+        let mutant = mutator.mutate_bytes(&sample);
+        assert!(mutant == sample || load(&mutant).is_err(), "round {round}");
+    }
 }
 
 #[test]

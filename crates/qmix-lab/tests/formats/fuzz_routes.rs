@@ -70,13 +70,14 @@ async fn relays_survive_mutated_requests_and_clients_accept_no_mutated_proof() {
     let key = build_spec().derive_newsroom_key(0).get_public().acknowledgement_key;
     let forgery = vec![Acknowledgement { key, batch, signature: Signature([1; 64]) }];
     let packet_route = format!("epochs/{epoch}/packets");
-    let (_, inclusion, pages, certificate, sync_reply, acknowledgement) = tokio::join!(
+    let (_, inclusion, pages, certificate, sync_reply, acknowledgement, _) = tokio::join!(
         fuzz_route(entry, &packet_route, packet.to_vec()),
         fuzz_route(entry, "inclusion", encode(&query)),
         fuzz_route(exit, "buckets/read", encode(&read_query)),
         fuzz_route(exit, "buckets/certificate", encode(&certificate_query)),
         fuzz_route(exit, "buckets/sync", encode(&sync)),
         fuzz_route(exit, "buckets/acknowledge", encode(&forgery)),
+        fuzz_route(exit, "buckets/reply-files", encode(&(epoch, epoch.next()))),
     );
     assert_eq!(acknowledgement, None);
     send_tip().await.unwrap();

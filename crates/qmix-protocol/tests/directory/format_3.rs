@@ -129,7 +129,7 @@ fn parameter_of_a_later_release_is_verified_and_forwarded_but_not_signed() {
 fn successor_keeps_replaced_keys_seal_versions_and_removed_cascades() {
     let known = build_extended_directory();
     assert_eq!(build_directory().validate_successor(&known), Ok(()));
-    let cases: [Case; 7] = [
+    let cases: [Case; 10] = [
         (|new| new.mailboxes[0].state = MailboxState::Open, "listed twice"),
         (|new| new.mailboxes[2].bucket = BucketIndex(1), "bucket of mailbox"),
         (|new| new.mailboxes[2].seal_version = 1, "decreased"),
@@ -137,6 +137,9 @@ fn successor_keeps_replaced_keys_seal_versions_and_removed_cascades() {
         (|new| new.removed_cascades[0].exit_identities.swap(0, 1), "members of cascade 2"),
         (|new| new.removed_cascades[0].custodian = CascadeId(9), "custodian 9"),
         (|new| new.removed_cascades[0].id = CascadeId(3), "listed twice"),
+        (|new| new.reply_cascades[0].added_version = 7, "reply cascade 3 changed"),
+        (|new| new.reply_cascades[0].id = CascadeId(9), "reply cascade 9 is not a cascade"),
+        (|new| new.reply_cascades.extend_from_within(..), "reply cascade 3 is listed twice"),
     ];
     for (change, expected) in cases {
         let mut changed = Directory { version: 7, ..known.clone() };
@@ -160,4 +163,27 @@ fn typed_name_matches_or_suggests_the_newest_key() {
         );
     }
     assert_eq!(directory.suggest_mailbox("Valley Gazette"), None);
+}
+
+#[test]
+fn replies_follow_the_active_cascade_and_keep_their_first_version() {
+    let mut directory = build_directory();
+    directory.update_reply_cascades();
+    assert_eq!(directory.get_format_version(), 1, "no mailbox has seal version 2");
+
+    let mut directory = build_extended_directory();
+    directory.cascades.push(Cascade { id: CascadeId(4), ..directory.cascades[0].clone() });
+    for (active_index, expected) in [(1, [(3, 6), (4, 7)]), (0, [(4, 7), (3, 6)])] {
+        let mut successor = Directory { version: directory.version + 1, ..directory.clone() };
+        successor.cascades[active_index].state = CascadeState::Active;
+        successor.cascades[1 - active_index].state = CascadeState::Draining;
+        successor.update_reply_cascades();
+        assert_eq!(successor.validate().and(directory.validate_successor(&successor)), Ok(()));
+        let entries = successor.reply_cascades.iter().map(|item| (item.id.0, item.added_version));
+        assert_eq!(Vec::from_iter(entries), expected);
+        directory = successor;
+    }
+    directory.cascades.pop();
+    directory.update_reply_cascades();
+    assert_eq!(directory.reply_cascades, build_extended_directory().reply_cascades);
 }

@@ -3,6 +3,7 @@
 pub mod authority;
 pub mod demo;
 pub mod devnet;
+pub mod mirror_replies;
 pub mod newsroom;
 pub mod relay;
 pub mod status;
@@ -20,6 +21,8 @@ pub enum Command {
     Relay(relay::Arguments),
     /// Build and sign the directory
     Authority(authority::Arguments),
+    /// Keep copying the reply files to a static web mirror
+    MirrorReplies(mirror_replies::Arguments),
     /// Show the health of every group and member
     Status(status::Arguments),
     /// Run a development network on this machine
@@ -35,6 +38,7 @@ impl Command {
             Self::Newsroom(arguments) => run_async(arguments.run()),
             Self::Relay(arguments) => arguments.run(),
             Self::Authority(arguments) => run_async(arguments.run()),
+            Self::MirrorReplies(arguments) => run_async(arguments.run()),
             Self::Status(arguments) => run_async(arguments.run()),
             Self::Devnet(arguments) => run_async(arguments.run()),
             Self::Demo(arguments) => run_async(arguments.run()),

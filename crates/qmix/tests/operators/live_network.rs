@@ -51,6 +51,7 @@ fn every_operation_under_load_refuses_and_loses_no_tip() {
 
         network.stop_relay(1, Signal::KILL);
         network.wait_for_more_tips();
+        network.publish_reply(0, "before the replacements");
         network.replace_member(0, 1, 12);
         network.wait_for_more_tips();
         network.replace_member(1, 10, 13);
@@ -68,6 +69,8 @@ fn every_operation_under_load_refuses_and_loses_no_tip() {
             network.start_relay(index);
             network.wait_until_up(2);
         }
+        network.publish_reply(2, "after the restarts");
+        assert_eq!(network.read_replies(1), ["before the replacements", "after the restarts"]);
         network.wait_for_more_tips();
     });
     network.assert_delivered(&[0, 1, 3]);

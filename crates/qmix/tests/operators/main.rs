@@ -14,6 +14,7 @@ mod output_streams;
 mod relay_check;
 mod relay_setup;
 mod removal;
+mod replies;
 mod source;
 mod succession;
 #[path = "../support/mod.rs"]

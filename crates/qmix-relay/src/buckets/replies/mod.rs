@@ -67,8 +67,12 @@ impl Replies {
         files
     }
 
-    /// Like [`Self::list_files`], within `CLIENT_BYTES_PER_SECOND`.
+    /// Like [`Self::list_files`], within `CLIENT_BYTES_PER_SECOND`. A request for one epoch is exempt,
+    /// so that a full queue does not stop the mirrors.
     pub async fn list_files_for_client(&self, epochs: (Epoch, Epoch)) -> Vec<Arc<ReplyFile>> {
+        if epochs.0 == epochs.1 {
+            return self.list_files(epochs);
+        }
         let _guard = self.client_queue.lock().await;
         let files = self.list_files(epochs);
         let byte_count = borsh::object_length(&files).expect("the lists are short") as f64;

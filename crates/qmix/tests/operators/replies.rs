@@ -1,0 +1,62 @@
+//! Posts and reads replies on a running network.
+
+use qmix_client::config::ClientConfig;
+use qmix_client::newsroom::NewsroomKey;
+use qmix_client::replies::{Publication, ReplyFeed, check_reply, post_reply};
+use qmix_client::source::Source;
+use qmix_crypto::{ReplySeed, SealedReply};
+use qmix_protocol::replies::ReplyFile;
+use tokio::runtime::Runtime;
+
+use crate::network::{CONFIG, Network};
+use crate::support::{Process, TIMEOUT, wait_until};
+
+const PASSPHRASE: &str = "passphrase";
+
+impl Network {
+    /// Returns a configuration whose only directory location is `directory_path`.
+    fn build_client_config(&self, directory_path: &str) -> ClientConfig {
+        let config = ClientConfig::load(&self.operators.get_path("authority/client.toml")).unwrap();
+        let location = self.operators.get_path(directory_path).to_str().unwrap().parse().unwrap();
+        ClientConfig::new(location, config.authorities)
+    }
+
+    /// Posts `text` as newsroom 0, and waits until a mirror has it in a file of `cascade`.
+    pub fn publish_reply(&self, cascade: u32, text: &str) {
+        let line = format!("mirror-replies {CONFIG} --output www");
+        let _mirror = Process(self.operators.create_command(&line).spawn().unwrap());
+        let (runtime, config) =
+            (Runtime::new().unwrap(), self.build_client_config("www/directory.bin"));
+        let (source, network) =
+            (runtime.block_on(Source::open(&config)).unwrap(), config.authorities.network);
+        let key = NewsroomKey::load(&self.operators.get_path("newsroom-0/secret.key")).unwrap();
+        let reply_key =
+            ReplySeed::derive(PASSPHRASE, network).derive_key(&key.get_public().sealing_key);
+        let sealed =
+            SealedReply::seal(&mut rand::rng(), network, &reply_key, text.as_bytes()).unwrap();
+        let mut posted = None;
+        wait_until(|| {
+            let post = post_reply(&source, key.acknowledgement_secret(), &sealed, TIMEOUT);
+            posted = runtime.block_on(post).ok();
+            posted.is_some()
+        });
+        let posted = posted.unwrap();
+        let check = || runtime.block_on(check_reply(&source, posted, &sealed)).ok();
+        wait_until(|| check() == Some(Publication::Published));
+        let path = self.operators.get_path(&format!("www/replies/{cascade}/{}.bin", posted.epoch));
+        wait_until(|| path.exists());
+        let file = ReplyFile::decode(&std::fs::read(path).unwrap()).unwrap();
+        assert_eq!(file.replies[0].sealed, sealed);
+    }
+
+    /// Reads from the exits, as a source whose mirror withholds the versions after `version`.
+    pub fn read_replies(&self, version: u64) -> Vec<String> {
+        let config = self.build_client_config(&format!("authority/versions/{version}.bin"));
+        let runtime = Runtime::new().unwrap();
+        let start_feed = async { ReplyFeed::start(&Source::open(&config).await.unwrap(), &config) };
+        let feed = runtime.block_on(start_feed);
+        wait_until(|| feed.get_status().is_complete);
+        let replies = feed.open_replies(&ReplySeed::derive(PASSPHRASE, config.authorities.network));
+        replies.iter().map(|reply| String::from_utf8(reply.text.to_vec()).unwrap()).collect()
+    }
+}
