@@ -1,6 +1,5 @@
 """The page of qmix source serve."""
 
-import http.client
 import shutil
 import signal
 import socket
@@ -8,26 +7,19 @@ import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import pytest
 from playwright.sync_api import BrowserContext, Page, expect
 
-from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet, StartServer, run_until_ready
-
-# No slot occurs during a test.
-LONG_INTERVAL = "30000000"
-
-
-def start_source(start_server: StartServer, config: Path, outbox: Path, *arguments: str) -> str:
-    return start_server("source", "serve", "--config", config, "--outbox", outbox, *arguments)
-
-
-def fill_form(page: Page, mailbox: str, text: str) -> None:
-    expect(page.locator("#mailbox-hint")).to_contain_text("newsroom")
-    page.get_by_role("combobox").fill(mailbox)
-    page.get_by_role("option", name=mailbox, exact=True).click()
-    page.get_by_label("Your tip", exact=True).fill(text)
+from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet, StartServer
+from .source_page import (
+    LONG_INTERVAL,
+    enter_passphrase,
+    fill_form,
+    record_passphrase,
+    set_fake_time,
+    start_source,
+)
 
 
 def test_tip_typed_by_keyboard_reaches_the_inbox_page(
@@ -41,7 +33,8 @@ def test_tip_typed_by_keyboard_reaches_the_inbox_page(
     expect(page.locator("#mailbox-hint")).to_contain_text("4,000 newsrooms")
     expect(page.get_by_text("Cover traffic on")).to_be_visible()
 
-    page.keyboard.press("Tab")
+    for _ in range(3):
+        page.keyboard.press("Tab")
     page.keyboard.type("321")
     expect(page.get_by_role("option")).to_have_count(14)
     page.keyboard.type("7")
@@ -114,23 +107,29 @@ def test_waiting_tips_are_sealed_and_survive_a_crash_with_the_tab_open(
     page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:
     texts, badges = ["first text", "second text"], page.locator("#tips .badge")
+    advice = page.locator("#closing-advice")
     with run_source_until_killed(page, "--config", devnet.config, "--outbox", tmp_path) as process:
         for text in [*texts, "discarded text"]:
             send_from_page(page, "newsroom-3218", text)
+            expect(advice).to_contain_text("Keep this tab open")
+            record_passphrase(page)
         expect(badges).to_have_text(["Waiting"] * 3)
         page.get_by_role("button", name="Discard").first.dblclick(delay=200)
-        expect(page.locator("#closing-advice")).to_contain_text("keep the program running")
+        expect(advice).to_contain_text("keep the program running")
         expect(badges).to_have_text(["Waiting"] * 2)
         process.send_signal(signal.SIGSTOP)
         expect(badges).to_have_text(["Unknown"] * 2)
         process.send_signal(signal.SIGCONT)
         expect(badges).to_have_text(["Waiting"] * 2)
     expect(badges).to_have_text(["Unknown"] * 2)
+    expect(advice).to_contain_text("your tips stay encrypted on this computer")
     disk = b"".join(path.name.encode() + path.read_bytes() for path in tmp_path.iterdir())
 
     start_source(start_server, devnet.config, tmp_path, "--no-cover")
     expect(badges).to_have_text(["Saved"] * 2)
-    expect(page.locator("#closing-advice")).to_contain_text("close this tab and the program")
+    expect(advice).to_have_text(
+        "You can close this tab. Nothing is being sent, so you can close the program."
+    )
     tips = devnet.wait_for_tips("newsroom-3218", 2)
     assert sorted(body.decode() for _, body in tips) == texts
     for secret in (field for tip in tips for field in tip):
@@ -180,10 +179,7 @@ def test_wrong_clock_is_reported(
     tmp_path: Path,
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    # The faketime command would not pass SIGTERM on to qmix.
-    library = subprocess.check_output(["faketime", "-m", "now", "printenv", "LD_PRELOAD"])
-    monkeypatch.setenv("LD_PRELOAD", library.decode().strip())
-    monkeypatch.setenv("FAKETIME", offset)
+    set_fake_time(monkeypatch, offset)
     monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
     page.goto(start_source(start_server, devnet.config, tmp_path, "--cover-interval", "0.5"))
     expect(page.locator("#network-notice")).to_contain_text(f"clock is about 5 h {direction}")
@@ -206,79 +202,39 @@ def test_refusal_is_explained(
     expect(page.locator("#tips .badge")).to_have_text("Refused")
     expect(page.locator("#tips p")).to_contain_text("Not sent")
     expect(page.locator("#tips p")).to_contain_text("SOCKS5 proxy")
+    enter_passphrase(page, record_passphrase(page))
+    expect(page.locator("#replies-summary")).to_contain_text("one for you may be missing")
 
 
-@pytest.mark.parametrize(
-    ("method", "headers", "expected_status"),
-    [
-        ("GET", {}, 200),
-        ("GET", {"Host": "localhost:{port}"}, 200),
-        ("GET", {"Host": "example.invalid:{port}"}, 403),
-        ("GET", {"Host": "127.0.0.1:1"}, 403),
-        ("GET", {"Origin": "http://example.invalid"}, 403),
-        ("GET", {"Sec-Fetch-Site": "same-site"}, 403),
-        ("POST", {}, 403),
-        ("POST", {"Origin": "null"}, 403),
-        ("POST", {"Origin": "http://127.0.0.1:1"}, 403),
-        ("POST", {"Origin": "http://127.0.0.1:{port}", "Content-Type": "application/json"}, 400),
-    ],
-)
-def test_other_hosts_and_origins_are_refused(
-    method: str,
-    headers: dict[str, str],
-    expected_status: int,
-    devnet: Devnet,
-    start_server: StartServer,
-    tmp_path: Path,
+def test_passphrase_is_checked_and_each_view_keeps_its_draft(
+    page: Page, devnet: Devnet, tmp_path: Path
 ) -> None:
-    url = urlsplit(start_source(start_server, devnet.config, tmp_path, "--no-cover"))
-    connection = http.client.HTTPConnection(url.netloc)
-    headers = {name: value.format(port=url.port) for name, value in headers.items()}
-    body = '{"mailbox": "newsroom-0", "text": ""}'
-    connection.request(method, f"{url.path}api/tips", body, headers)
-    response = connection.getresponse()
-    assert response.status == expected_status
-    assert "default-src 'none'" in response.headers["Content-Security-Policy"]
+    with run_source_until_killed(page, "--config", devnet.config, "--outbox", tmp_path) as process:
+        # Only the reply key makes this text too long for one packet.
+        fill_form(page, "newsroom-6", "a" * 2048)
+        expect(page.locator("#long-tip-notice")).to_contain_text("2 parts")
+        page.get_by_label("Let the newsroom answer me").uncheck()
+        expect(page.locator("#long-tip-notice")).to_be_hidden()
+        send_from_page(page, "newsroom-6", "No answer, please.")
+        expect(page.locator("#passphrases li")).to_have_count(0)
 
+        page.get_by_label("Let the newsroom answer me").check()
+        send_from_page(page, "newsroom-6", "A tip.")
+        words = record_passphrase(page).split()
+        fill_form(page, "newsroom-6", "A tip.")
+        page.get_by_role("button", name="Send tip").click()
+        expect(page.get_by_role("alert")).to_contain_text("the same tip is already waiting")
 
-def answer_request(listener: socket.socket) -> bytes:
-    """Answers the next request with status 200 and 32 zero bytes, and returns the request."""
-    while True:
-        with listener.accept()[0] as connection:
-            connection.settimeout(TIMEOUT_SECONDS)
-            if request := connection.recv(65536):
-                connection.sendall(b"HTTP/1.0 200 OK\r\n\r\n" + bytes(32))
-                return request
+        enter_passphrase(page, " ".join([*words[:2], "voilet", *words[3:]]))
+        expect(page.get_by_role("alert")).to_contain_text('word 3, "voilet"')
+        enter_passphrase(page, "  ".join(words).upper())
+        expect(page.locator("#replies-summary")).to_contain_text("No answer yet")
+        expect(page.get_by_label("Your follow-up")).to_have_value("")
+        page.get_by_role("button", name="Write a tip").click()
+        expect(page.get_by_label("Your tip", exact=True)).to_have_value("A tip.")
+        expect(page.locator("#closing-advice")).to_contain_text("discards the text")
 
-
-@pytest.mark.parametrize("role", ["source", "newsroom"])
-def test_url_has_a_secret_token_and_survives_a_restart(
-    role: str, page: Page, devnet: Devnet, tmp_path: Path
-) -> None:
-    arguments: list[str | Path] = [role, "serve", "--config", devnet.config]
-    if role == "source":
-        arguments += ["--outbox", tmp_path]
-    else:
-        arguments += ["--key", devnet.path / "mailboxes/newsroom-7.key", "--store", tmp_path / "a"]
-    with run_until_ready(*arguments) as url:
-        parts = urlsplit(url)
-        assert len(parts.path.strip("/")) == 32
-        for path in ["", "page.js", "api/tips" if role == "source" else "api/status"]:
-            assert page.request.get(url + path).status == 200
-            for prefix in ["/", f"/{'0' * 32}/", f"{parts.path[:-2]}/"]:
-                assert page.request.get(f"http://{parts.netloc}{prefix}{path}").status == 403
-        page.goto(url)
-        # No request is in flight when the program stops.
-        page.context.set_offline(True)
-    with socket.create_server(("127.0.0.1", parts.port)) as listener:
-        listener.settimeout(TIMEOUT_SECONDS)
-        page.context.set_offline(False)
-        for _ in range(3):
-            assert parts.path.strip("/").encode() not in answer_request(listener)
-    assert [path.stat().st_mode & 0o777 for path in tmp_path.glob("*page.toml")] == [0o600]
-    with run_until_ready(*arguments) as second_url:
-        assert second_url == url
-        expect(page.locator("#network-notice")).to_be_hidden()
-    # The process that holds the port may have received the token from a reloaded tab.
-    with socket.create_server(("127.0.0.1", parts.port)), run_until_ready(*arguments) as third_url:
-        assert urlsplit(third_url).path != parts.path
+        page.once("dialog", lambda dialog: dialog.accept())
+        page.get_by_role("button", name="Close the program").click()
+        expect(page.locator("#tips .badge")).to_have_text(["Unknown"] * 2)
+        assert process.wait(TIMEOUT_SECONDS) == 0

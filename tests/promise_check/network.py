@@ -120,9 +120,9 @@ class Network:
 
 
 @contextmanager
-def start_network(binary: Path, path: Path, delay_ms: str) -> Iterator[Network]:
+def start_network(binary: Path, path: Path, delay_ms: str, *options: str) -> Iterator[Network]:
     arguments: list[str | Path] = [binary, "devnet", "up", "--dir", path]
-    arguments += ["--mailboxes", str(MAILBOX_COUNT), "--delay-ms", delay_ms]
+    arguments += ["--mailboxes", str(MAILBOX_COUNT), "--delay-ms", delay_ms, *options]
     with (
         (path.parent / "devnet.log").open("wb") as log,
         subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=log, text=True) as process,

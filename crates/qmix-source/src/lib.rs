@@ -3,6 +3,8 @@
 // These macros panic on a full or closed stream.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod api;
+mod replies;
 mod send;
 pub mod serve;
 
@@ -27,7 +29,9 @@ enum Command {
     Send(send::SendArguments),
     /// Wait for the receipts of the tips in the outbox
     Resume(send::ResumeArguments),
-    /// Serve a page on this machine for writing tips, and send cover while it runs
+    /// Download everyone's replies, and print those for one passphrase
+    Replies(replies::RepliesArguments),
+    /// Serve a page on this machine for tips and replies, and send cover while it runs
     Serve(serve::ServeArguments),
 }
 
@@ -36,16 +40,29 @@ impl Arguments {
         match self.command {
             Command::Send(arguments) => arguments.run().await,
             Command::Resume(arguments) => arguments.run().await,
+            Command::Replies(arguments) => arguments.run().await,
             Command::Serve(arguments) => arguments.run(drop).await,
         }
     }
 }
 
 #[derive(Debug, clap::Args)]
-struct ClientArguments {
+struct ConfigArgument {
     /// The network's client.toml
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    #[arg(id = "config", long, value_name = "FILE")]
+    path: PathBuf,
+}
+
+impl ConfigArgument {
+    fn load_config(&self) -> anyhow::Result<ClientConfig> {
+        ClientConfig::load(&self.path).with_exit_status(ExitStatus::BadInput)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+struct ClientArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
     /// Directory for tips without a receipt [default: "outbox" next to the configuration]
     #[arg(long, value_name = "DIR")]
     outbox: Option<PathBuf>,
@@ -55,22 +72,22 @@ struct ClientArguments {
 }
 
 impl ClientArguments {
-    /// `timeout` is given by a command that posts at once.
-    async fn open_client(&self, timeout: Option<Duration>) -> anyhow::Result<(Source, Outbox)> {
-        let config = ClientConfig::load(&self.config).with_exit_status(ExitStatus::BadInput)?;
-        let default_path = get_parent_directory(&self.config).join("outbox");
+    fn open_outbox(&self) -> anyhow::Result<Outbox> {
+        let default_path = get_parent_directory(&self.config.path).join("outbox");
         let outbox = Outbox::open(self.outbox.as_ref().unwrap_or(&default_path));
         let outbox = outbox.with_exit_status(ExitStatus::BadInput)?;
-        let result = match timeout {
-            Some(timeout) => Source::open_in_fixed_time(&config, timeout).await,
-            None => Source::open(&config).await,
-        };
-        let source = match result {
-            result @ Err(LoadError::Download { .. }) => {
-                result.with_exit_status(ExitStatus::Refused)
-            }
-            result => result.with_exit_status(ExitStatus::BadInput),
-        }?;
-        Ok((source, if self.no_stored_text { outbox.without_text() } else { outbox }))
+        Ok(if self.no_stored_text { outbox.without_text() } else { outbox })
+    }
+}
+
+/// `timeout` is given by a command that posts at once.
+async fn open_source(config: &ClientConfig, timeout: Option<Duration>) -> anyhow::Result<Source> {
+    let result = match timeout {
+        Some(timeout) => Source::open_in_fixed_time(config, timeout).await,
+        None => Source::open(config).await,
+    };
+    match result {
+        result @ Err(LoadError::Download { .. }) => result.with_exit_status(ExitStatus::Refused),
+        result => result.with_exit_status(ExitStatus::BadInput),
     }
 }

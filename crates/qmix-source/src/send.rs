@@ -11,7 +11,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_client::shutdown::wait_for_shutdown;
 use qmix_client::source::{
-    ClaimedEntry, ContentKind, InputError, Outbox, Saved, SendError, Source, Tip, TipClaim,
+    ClaimedEntry, ContentKind, InputError, Outbox, Passphrase, Saved, SendError, Source, Thread,
+    Tip, TipClaim,
 };
 use qmix_crypto::{MAX_TIP_BYTES, TipId};
 use qmix_protocol::api::Receipt;
@@ -22,13 +23,17 @@ use qmix_ui::{errln, outln};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
-use crate::ClientArguments;
+use crate::replies::read_passphrase;
+use crate::{ClientArguments, open_source};
 
 /// Time that earlier tips get after the new one is saved.
 const RESUME_GRACE_PERIOD: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// Input beyond this length is not counted, so that an endless stream gets its error too.
 const MAX_COUNTED_BYTES: u64 = 1 << 30;
+const FOLLOW_UP_WARNING: &str = "warning: the newsroom links a follow-up to your earlier tips. If it \
+    works with an observer of the network, about three linked packets identify you. Use Tor, and do \
+    not write right after a reply appears";
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Exit codes: 0 saved; 2 bad input; 3 refused, nothing was posted; \
@@ -39,7 +44,16 @@ pub struct SendArguments {
     /// The newsroom's mailbox
     #[arg(long, value_name = "NAME")]
     to: String,
-    /// The tip, 1 to 2048 bytes [default: standard input]
+    /// Let the newsroom reply, and print the passphrase for `qmix source replies`
+    #[arg(long, conflicts_with = "follow_up")]
+    allow_replies: bool,
+    /// Ask for the passphrase of an earlier tip, and continue its thread
+    #[arg(long)]
+    follow_up: bool,
+    /// Read that passphrase from this file or pipe instead of the terminal
+    #[arg(long, value_name = "FILE", requires = "follow_up", conflicts_with = "allow_replies")]
+    passphrase_file: Option<PathBuf>,
+    /// The tip, 1 to 2048 bytes, or to 2014 with a passphrase [default: standard input]
     file: Option<PathBuf>,
 }
 
@@ -66,9 +80,24 @@ struct CommonArguments {
 
 impl SendArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let tip =
+        let mut tip =
             read_tip(&self.to, self.file.as_deref()).with_exit_status(ExitStatus::BadInput)?;
-        let (source, outbox) = self.common.client.open_client(Some(self.common.timeout)).await?;
+        let config = self.common.client.config.load_config()?;
+        let mut new_passphrase = self.allow_replies.then(Passphrase::generate);
+        let passphrase = if self.follow_up {
+            errln!("{FOLLOW_UP_WARNING}");
+            Some(read_passphrase(self.passphrase_file.as_deref())?)
+        } else {
+            new_passphrase.clone()
+        };
+        // Argon2id runs before the first request, so that its duration does not show in the traffic.
+        if let Some(passphrase) = passphrase {
+            let network = config.authorities.network;
+            tip = (tip.with_thread(Thread::derive(passphrase, network, self.follow_up).await))
+                .with_exit_status(ExitStatus::BadInput)?;
+        }
+        let outbox = self.common.client.open_outbox()?;
+        let source = open_source(&config, Some(self.common.timeout)).await?;
         let stop = create_stop_token(self.common.timeout);
         let directory = source.get_directory();
         let name = directory.match_mailbox(&self.to).map_or(&self.to, |mailbox| &mailbox.name);
@@ -76,10 +105,13 @@ impl SendArguments {
         // A user who repeats one pending tip will repeat the others, which must then still be found.
         let is_new = matches!(claim, TipClaim::New(_));
         let earlier_claims = if is_new { claim_entries(&source, &outbox)? } else { Vec::new() };
+        if new_passphrase.take_if(|_| !is_new).is_some() {
+            errln!("this tip is already pending, so it gets no new passphrase");
+        }
         let id = Some(claim.tip_id());
         let send = async {
             let result = show_progress(source.send_claim(claim, stop.cancelled())).await;
-            self.common.print_outcome(id, ContentKind::Tip, &result);
+            self.common.print_outcome(id, ContentKind::Tip, &result, new_passphrase.as_ref());
             if let Err(SendError::Refused(_)) = result {
                 stop.run_until_cancelled(source.wait_for_mirror()).await;
             }
@@ -96,7 +128,8 @@ impl SendArguments {
 impl ResumeArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self { common, not_to } = self;
-        let (source, outbox) = common.client.open_client(Some(common.timeout)).await?;
+        let (config, outbox) = (common.client.config.load_config()?, common.client.open_outbox()?);
+        let source = open_source(&config, Some(common.timeout)).await?;
         let stop = create_stop_token(common.timeout);
         let mut claims = claim_entries(&source, &outbox)?;
         claims
@@ -105,7 +138,7 @@ impl ResumeArguments {
         let tip_count = claims.iter().filter(|claim| claim.kind() != ContentKind::Cover).count();
         errln!("tips to resume from {}: {tip_count}", outbox.path().display());
         let report_outcome = |outcome: &ResumeOutcome| {
-            common.print_outcome(outcome.id, outcome.kind, &outcome.result);
+            common.print_outcome(outcome.id, outcome.kind, &outcome.result, None);
             if outcome.result.is_err() {
                 errln!("{outcome}");
             }
@@ -136,21 +169,34 @@ impl CommonArguments {
         id: Option<TipId>,
         kind: ContentKind,
         result: &Result<Saved, SendError>,
+        new_passphrase: Option<&Passphrase>,
     ) {
-        match result {
-            Ok(saved) if self.json => {
-                outln!("{}", json!({"tip_id": id, "receipt": describe_receipt(saved)}));
+        let saved = match result {
+            Ok(saved) => Some(saved),
+            Err(SendError::Pending { .. }) => None,
+            Err(_) => return,
+        };
+        if self.json {
+            let mut object = json!({"tip_id": id, "receipt": saved.map(describe_receipt)});
+            if let Some(passphrase) = new_passphrase {
+                object["passphrase"] = passphrase.expose_text().into();
             }
-            Err(SendError::Pending { .. }) if self.json => {
-                outln!("{}", json!({"tip_id": id, "receipt": null}));
-            }
-            Ok(saved) => outln!(
+            return outln!("{object}");
+        }
+        if let Some(saved) = saved {
+            outln!(
                 "saved: the {} has a receipt from {} members of cascade {}",
                 describe_kind(kind),
                 saved.receipt.get_signers().len(),
                 saved.packet.cascade
-            ),
-            Err(_) => {}
+            );
+        }
+        if let Some(passphrase) = new_passphrase {
+            outln!("passphrase: {}", passphrase.expose_text());
+            errln!(
+                "Write the passphrase down, hide it, and clear this terminal. It is shown only \
+                 once, and whoever has it can read your replies and write as you."
+            );
         }
     }
 }

@@ -7,4 +7,5 @@ pub mod arguments;
 pub mod console;
 pub mod exit;
 pub mod program;
+pub mod text;
 pub mod web;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use qmix_crypto::{MailboxPublicKey, seal_cover, seal_tip, wrap_packets};
+use qmix_crypto::{MailboxPublicKey, TipPart, seal_cover, seal_part, seal_tip, wrap_packets};
 use qmix_protocol::directory::Mailbox;
 use tokio::sync::oneshot;
 
@@ -20,6 +20,7 @@ pub(super) enum Payload {
         tip: Tip,
         bucket: u32,
         key: MailboxPublicKey,
+        reply_key: Option<[u8; 32]>,
     },
     /// A bucket entry that is sealed already.
     Entry(Vec<u8>),
@@ -93,9 +94,15 @@ impl VerifiedEpoch {
         let (mut entries, mut responses) = (Vec::new(), Vec::new());
         for BuildRequest { payload, response } in requests {
             let entry = match payload {
-                Payload::Tip { tip, bucket, key } => {
-                    seal_tip(rng, &self.seal_context, bucket, &key, tip.id, &tip.body)
-                        .map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })
+                Payload::Tip { tip, bucket, key, reply_key } => {
+                    let (context, body) = (&self.seal_context, &tip.body);
+                    match reply_key.map(|reply_key| TipPart { index: 0, count: 1, reply_key }) {
+                        Some(part) => {
+                            seal_part(rng, context.network, bucket, &key, tip.id, part, body)
+                        }
+                        None => seal_tip(rng, context, bucket, &key, tip.id, body),
+                    }
+                    .map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })
                 }
                 Payload::Entry(entry) => Ok(entry),
                 Payload::Cover { bucket } => Ok(seal_cover(rng, &self.seal_context, bucket)),

@@ -1,6 +1,6 @@
 //! The reasons for which a tip has no receipt.
 
-use qmix_crypto::MAX_TIP_BYTES;
+use qmix_crypto::{MAX_PART_BYTES, MAX_TIP_BYTES};
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::RefusalReason;
 
@@ -45,6 +45,17 @@ pub enum InputError {
     RetiredMailbox { name: String },
     #[error("the directory lists an invalid key for mailbox {name:?}")]
     InvalidMailboxKey { name: String },
+    #[error("the tip has {length} bytes; expected 1 to {MAX_PART_BYTES} with a passphrase")]
+    ThreadTipLength { length: usize },
+    #[error(
+        "mailbox {name:?} cannot reply or receive follow-ups; send the tip without a passphrase"
+    )]
+    RepliesUnsupported { name: String },
+    #[error(
+        "the same tip is already waiting, and its passphrase cannot change; to get a new \
+         passphrase, discard that tip first"
+    )]
+    RepeatedTip,
 }
 
 /// Why no cascade takes a packet now.

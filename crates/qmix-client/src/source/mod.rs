@@ -48,6 +48,7 @@ mod sealed;
 mod selection;
 mod settlement;
 mod submission;
+mod thread;
 mod timing;
 mod tip;
 
@@ -67,6 +68,7 @@ pub use outbox::{ClaimedEntry, Outbox, TipClaim};
 pub use passphrase::{Passphrase, PassphraseError};
 pub use scheduler::{DEFAULT_SLOT_INTERVAL, Scheduler};
 pub use submission::{ContentKind, Packet, Saved};
+pub use thread::Thread;
 pub use timing::Timing;
 pub use tip::{MAX_TEXT_BYTES, Tip};
 

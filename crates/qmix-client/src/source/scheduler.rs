@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use qmix_crypto::{MAX_TIP_BYTES, TipId};
+use qmix_crypto::{MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
 use qmix_protocol::directory::{Mailbox, MailboxState};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -22,8 +22,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::jobs::{Job, JobQueues, SchedulerStatus, TipState, take_job};
 use super::sealed::{Fingerprint, MAX_V1_CASCADE_COUNT, needs_v1_seal};
 use super::submission::Submission;
+use super::thread::check_replies;
 use super::{
-    ClaimedEntry, ContentKind, InputError, MAX_TEXT_BYTES, Outbox, SendError, Source, Tip,
+    ClaimedEntry, ContentKind, InputError, MAX_TEXT_BYTES, Outbox, SendError, Source, Thread, Tip,
 };
 use crate::files::FileError;
 
@@ -38,8 +39,8 @@ pub struct Scheduler {
     outbox: Outbox,
     slot_interval: Option<Duration>,
     state: Mutex<JobQueues>,
-    /// One for each tip of this run. Locked while a tip is added.
-    fingerprints: tokio::sync::Mutex<Vec<Fingerprint>>,
+    /// One for each tip of this run, with the identifier of its thread. Locked while a tip is added.
+    fingerprints: tokio::sync::Mutex<Vec<(Fingerprint, Option<[u8; 32]>)>>,
     epoch_probe: OnceCell<()>,
     tip_added: Notify,
 }
@@ -82,12 +83,14 @@ impl Scheduler {
                     )
             })
         };
-        if let Some(id) =
-            fingerprints.iter().filter_map(|item| item.recover_id(&tip)).find(is_active)
-        {
-            return Ok(id);
+        let thread_id = tip.thread.as_ref().map(|thread| thread.id);
+        for (fingerprint, earlier_thread_id) in fingerprints.iter() {
+            if let Some(id) = fingerprint.recover_id(&tip).filter(is_active) {
+                let is_same_thread = *earlier_thread_id == thread_id;
+                return is_same_thread.then_some(id).ok_or(InputError::RepeatedTip.into());
+            }
         }
-        fingerprints.push(Fingerprint::new(&tip));
+        fingerprints.push((Fingerprint::new(&tip), thread_id));
         let (id, entry) = (tip.id, self.outbox.create_entry(view.directory.network)?);
         let mut claim = ClaimedEntry { entry, submission: Submission::from_tip(tip) };
         if let Err(error) = self.store_tip(&mut claim).await {
@@ -104,21 +107,33 @@ impl Scheduler {
     }
 
     /// Like [`Self::enqueue_tip`], for up to [`Self::get_text_limit`] bytes. Each part takes one slot.
-    pub async fn enqueue_text(&self, mailbox: String, text: String) -> Result<TipId, SendError> {
-        let limit = self.get_text_limit(self.source.network.get_view().find_mailbox(&mailbox)?);
+    pub async fn enqueue_text(
+        &self,
+        mailbox: String,
+        text: String,
+        thread: Option<Thread>,
+    ) -> Result<TipId, SendError> {
+        let view = self.source.network.get_view();
+        let limit = self.get_text_limit(view.find_mailbox(&mailbox)?, thread.is_some())?;
         if !(1..=limit).contains(&text.len()) {
             return Err(InputError::TextLength { length: text.len(), limit }.into());
         }
-        self.enqueue_tip(Tip::new_unchecked(mailbox, text.into())).await
+        let mut tip = Tip::new_unchecked(mailbox, text.into());
+        tip.thread = thread;
+        self.enqueue_tip(tip).await
     }
 
-    /// Parts need the version 2 seal, and an outbox that stores them.
-    pub fn get_text_limit(&self, mailbox: &Mailbox) -> usize {
-        if needs_v1_seal(mailbox) || !self.outbox.keeps_text() {
-            MAX_TIP_BYTES
-        } else {
-            MAX_TEXT_BYTES
+    /// Parts need the version 2 seal, and an outbox that stores them. With `has_thread`, it fails
+    /// unless `mailbox` can reply.
+    pub fn get_text_limit(&self, mailbox: &Mailbox, has_thread: bool) -> Result<usize, InputError> {
+        if has_thread {
+            check_replies(&self.source.get_directory(), mailbox)?;
         }
+        Ok(match (!needs_v1_seal(mailbox) && self.outbox.keeps_text(), has_thread) {
+            (true, _) => MAX_TEXT_BYTES,
+            (false, true) => MAX_PART_BYTES,
+            (false, false) => MAX_TIP_BYTES,
+        })
     }
 
     /// Discards a tip that is queued or waits for the user. Returns `false` if `id` is no such tip.

@@ -38,12 +38,16 @@ impl SealedTip {
         let mailbox = view.find_mailbox(&tip.mailbox)?;
         let (network, key) = (view.directory.network, &mailbox.sealing_key);
         let (rng, bucket) = (&mut rand::rng(), mailbox.bucket.0);
-        let v2_entries = if tip.body.len() <= MAX_TIP_BYTES {
+        let reply_key = match &tip.thread {
+            Some(thread) => thread.derive_reply_key(&view.directory, mailbox)?,
+            None => [0; 32],
+        };
+        let v2_entries = if tip.body.len() <= MAX_TIP_BYTES && tip.thread.is_none() {
             seal_tip_v2(rng, network, bucket, key, tip.id, &tip.body)
         } else {
             let bodies = tip.split_body();
             let entries = (0..).zip(&bodies).map(|(index, body)| {
-                let part = TipPart { index, count: bodies.len() as u8, reply_key: [0; 32] };
+                let part = TipPart { index, count: bodies.len() as u8, reply_key };
                 seal_part(rng, network, bucket, key, tip.id, part, body)
             });
             entries.collect::<Result<Vec<_>, _>>().map(|entries| entries.concat())
@@ -159,7 +163,8 @@ pub(super) fn build_v1_table(
     Ok(table)
 }
 
-/// Recognises a tip that is sent again. It also confirms a guess of the recipient and the whole text.
+/// Recognises a tip that is sent again. It also confirms a guess of the recipient, the whole text
+/// and, for a follow-up, the passphrase.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Fingerprint {
     salt: Digest,
@@ -180,10 +185,16 @@ impl Fingerprint {
 }
 
 fn hash_tip(salt: Digest, tip: &Tip) -> Digest {
-    hash_value("qmix/outbox-fingerprint", &(salt, &tip.mailbox, &tip.body))
+    hash_value("qmix/outbox-fingerprint", &build_hash_input(salt, tip))
+}
+
+/// Equal follow-ups in two threads are different tips.
+fn build_hash_input(salt: Digest, tip: &Tip) -> impl borsh::BorshSerialize {
+    let thread = tip.thread.as_ref().filter(|thread| thread.is_follow_up);
+    (salt, &tip.mailbox, &tip.body, thread.map(|thread| thread.id))
 }
 
 fn mask_id(salt: Digest, tip: &Tip, id: TipId) -> TipId {
-    let mask = hash_value("qmix/outbox-id-mask", &(salt, &tip.mailbox, &tip.body));
+    let mask = hash_value("qmix/outbox-id-mask", &build_hash_input(salt, tip));
     TipId(std::array::from_fn(|index| id.0[index] ^ mask.0[index]))
 }

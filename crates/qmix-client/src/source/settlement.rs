@@ -284,7 +284,11 @@ async fn build_packet(
         (Some(tip), _) => {
             let mailbox = view.find_mailbox(&tip.mailbox)?;
             epoch.check_mailbox(mailbox)?;
-            Payload::Tip { tip: tip.clone(), bucket: mailbox.bucket.0, key: mailbox.sealing_key }
+            let reply_key = (tip.thread.as_ref())
+                .map(|thread| thread.derive_reply_key(&view.directory, mailbox))
+                .transpose()?;
+            let (bucket, key) = (mailbox.bucket.0, mailbox.sealing_key);
+            Payload::Tip { tip: tip.clone(), bucket, key, reply_key }
         }
         (None, Some((sealed, entry))) => Payload::Entry(sealed.select_entry(view, epoch, entry)?),
         (None, None) if submission.kind == ContentKind::Cover => epoch.draw_cover(view),

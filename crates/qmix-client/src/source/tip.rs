@@ -6,7 +6,7 @@ use qmix_crypto::{MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-use super::InputError;
+use super::{InputError, Thread};
 
 /// The longest text, which travels in several parts.
 pub const MAX_TEXT_BYTES: usize = 16 << 10;
@@ -18,6 +18,8 @@ pub struct Tip {
     pub(super) mailbox: String,
     #[serde(with = "hex")]
     pub(super) body: Vec<u8>,
+    #[serde(skip)]
+    pub(super) thread: Option<Thread>,
 }
 
 impl Tip {
@@ -38,7 +40,7 @@ impl Tip {
     }
 
     pub(super) fn new_unchecked(mailbox: String, body: Vec<u8>) -> Self {
-        Self { id: TipId(rand::random()), mailbox, body }
+        Self { id: TipId(rand::random()), mailbox, body, thread: None }
     }
 
     /// Splits the body between UTF-8 characters, so that each part is readable if another is missing.
@@ -59,6 +61,15 @@ impl Tip {
     pub fn with_id(mut self, id: TipId) -> Self {
         self.id = id;
         self
+    }
+
+    /// Lets the newsroom reply. That leaves 2,014 bytes for the body.
+    pub fn with_thread(mut self, thread: Thread) -> Result<Self, InputError> {
+        if self.body.len() > MAX_PART_BYTES {
+            return Err(InputError::ThreadTipLength { length: self.body.len() });
+        }
+        self.thread = Some(thread);
+        Ok(self)
     }
 
     pub fn with_mailbox(mut self, mailbox: &str) -> Self {

@@ -8,5 +8,7 @@ mod mirror;
 mod mock;
 mod outbox;
 mod proxy;
+mod reply_benchmark;
 mod scheduler;
 mod sealed;
+mod threads;

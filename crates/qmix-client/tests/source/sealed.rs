@@ -112,9 +112,9 @@ async fn long_tip_continues_after_a_restart_with_one_packet_per_part() {
     let network = MockNetwork::start(&[]).await;
     publish_mailboxes(&network, 2, |mailboxes| mailboxes[1].seal_version = 1);
     let (scheduler, text) = (create_scheduler(&network, None).await, "😀".repeat(4096));
-    scheduler.enqueue_text("neighbor".into(), text.clone()).await.unwrap_err();
-    scheduler.enqueue_text(MAILBOX.into(), text.clone() + "x").await.unwrap_err();
-    let id = scheduler.enqueue_text(MAILBOX.into(), text.clone()).await.unwrap();
+    scheduler.enqueue_text("neighbor".into(), text.clone(), None).await.unwrap_err();
+    scheduler.enqueue_text(MAILBOX.into(), text.clone() + "x", None).await.unwrap_err();
+    let id = scheduler.enqueue_text(MAILBOX.into(), text.clone(), None).await.unwrap();
     scheduler.run(network.wait_until(|state| state.included.len() >= 3)).await;
     assert_ne!(list_states(&scheduler), [TipState::Saved]);
     drop(scheduler);

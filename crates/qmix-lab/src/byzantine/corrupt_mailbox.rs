@@ -1,4 +1,4 @@
-//! Serves omitted, repeated, altered and stale bucket data.
+//! Serves omitted, repeated, altered and stale bucket data and reply files.
 
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::context::encode;
 use qmix_protocol::mailbox::{Page, ReadReply};
+use qmix_protocol::replies::{ReplyFile, ReplyHeader, ReplyStatus};
 
 use super::Controller;
 use super::forgery::alter_bytes;
@@ -31,12 +32,26 @@ pub(super) async fn corrupt_reply(
         controller.count_action(FaultKind::CorruptMailbox);
         return encode(&None::<BatchCertificate>).into_response();
     }
-    if !path.ends_with("/buckets/read") {
+    let Some((_, operation @ ("read" | "reply-status" | "reply-files"))) =
+        path.split_once("/buckets/")
+    else {
         return response;
-    }
+    };
     let Ok(body) = to_bytes(response.into_body(), usize::MAX).await else {
         return StatusCode::INTERNAL_SERVER_ERROR.into_response();
     };
+    if operation == "reply-status" {
+        let status = borsh::from_slice(&body).expect("this relay encoded it");
+        let action_index = controller.count_action(FaultKind::CorruptMailbox);
+        return encode(&corrupt_reply_status(status, action_index)).into_response();
+    }
+    if operation == "reply-files" {
+        let mut files: Vec<ReplyFile> = borsh::from_slice(&body).expect("this relay encoded them");
+        for file in &mut files {
+            corrupt_reply_file(file, controller.count_action(FaultKind::CorruptMailbox));
+        }
+        return encode(&files).into_response();
+    }
     match borsh::from_slice(&body) {
         Ok(ReadReply::Pages(pages)) if !pages.is_empty() => {
             match corrupt_pages(pages, controller.count_action(FaultKind::CorruptMailbox)) {
@@ -45,6 +60,31 @@ pub(super) async fn corrupt_reply(
             }
         }
         _ => Response::new(Body::from(body)),
+    }
+}
+
+/// Hides the newest file or relabels it, and offers no share or one with another statement's signature.
+fn corrupt_reply_status(mut status: ReplyStatus, action_index: u64) -> ReplyStatus {
+    match (&mut status.head, &mut status.share, action_index % 3) {
+        (Some(head), _, 0) => {
+            head.statement.epoch = head.statement.epoch.next();
+            ReplyStatus { share: None, ..status }
+        }
+        (Some(head), Some((header, _)), 1) => {
+            ReplyStatus { share: Some((*header, head.signature.signature)), ..Default::default() }
+        }
+        _ => ReplyStatus::default(),
+    }
+}
+
+/// Omits or alters a reply, with or without a matching header.
+fn corrupt_reply_file(file: &mut ReplyFile, action_index: u64) {
+    if let Some(mut reply) = file.replies.pop().filter(|_| action_index & 1 == 0) {
+        reply.sealed.ciphertext[2] ^= 1;
+        file.replies.push(reply);
+    }
+    if action_index & 2 == 0 {
+        file.certificate.statement.replies_digest = ReplyHeader::hash_replies(&file.replies);
     }
 }
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::source::{Outbox, Packet, Source, Timing, Tip};
 use qmix_crypto::{
-    Digest, IdentitySecret, LayerContext, LayerSecret, LayerSeed, MailboxSecret, SealContext,
-    TipId, aggregate_bls, open_entries, peel_packet,
+    Digest, IdentitySecret, LayerContext, LayerSecret, LayerSeed, MailboxSecret, OpenedTip,
+    SealContext, TipId, aggregate_bls, open_entries, open_parts, peel_packet,
 };
 use qmix_protocol::api::EpochKeys;
 use qmix_protocol::certificate::EpochKeysStatement;
@@ -311,12 +311,17 @@ impl MockNetwork {
         })
     }
 
-    /// Peels the included packets, and returns the tips among them for [`MAILBOX`].
+    /// Like [`Self::deliver_parts`], without the headers.
     pub fn deliver_tips(&self) -> Vec<(TipId, Vec<u8>)> {
+        self.deliver_parts().into_iter().map(|tip| (tip.id, tip.body)).collect()
+    }
+
+    /// Peels the included packets, and returns the tips among them for [`MAILBOX`].
+    pub fn deliver_parts(&self) -> Vec<OpenedTip> {
         let deliver = |packet: Packet| {
             let entry = self.peel_all_layers(&packet);
             let context = SealContext { network: NETWORK, cascade: 0, epoch: packet.epoch.0 };
-            open_entries(&self.mailbox_secret, &context, &entry)
+            open_parts(&self.mailbox_secret, &context, &entry)
         };
         let included = self.lock_state().included.clone();
         included.into_iter().flat_map(deliver).collect()
@@ -339,7 +344,7 @@ impl MockNetwork {
         (0..layout.layer_count()).map(derive).collect()
     }
 
-    fn certify<S: Statement>(
+    pub fn certify<S: Statement>(
         &self,
         group: usize,
         signer_count: usize,

@@ -1,0 +1,53 @@
+//! The conversation to which a tip belongs.
+
+use std::sync::Arc;
+
+use qmix_crypto::{Digest, MailboxPublicKey, ReplySeed};
+use qmix_protocol::directory::{Directory, Mailbox};
+
+use super::InputError;
+use super::passphrase::Passphrase;
+use super::sealed::needs_v1_seal;
+use crate::threads::run_blocking;
+
+/// Lets a newsroom reply to a tip, and link it to its other tips with the same passphrase.
+#[derive(Clone)]
+pub struct Thread {
+    /// The reply key is derived when the tip is sealed, since the mailbox's key may change until then.
+    seed: Arc<ReplySeed>,
+    /// Equal for equal passphrases. It is never sent or stored.
+    pub(super) id: [u8; 32],
+    /// The passphrase is not new, so a repetition of the tip has the same one.
+    pub(super) is_follow_up: bool,
+}
+
+impl Thread {
+    pub async fn derive(passphrase: Passphrase, network: Digest, is_follow_up: bool) -> Self {
+        let seed = run_blocking(move || passphrase.derive_seed(network)).await;
+        Self { id: seed.derive_key(&MailboxPublicKey([0; 32])), seed: seed.into(), is_follow_up }
+    }
+
+    pub(super) fn derive_reply_key(
+        &self,
+        directory: &Directory,
+        mailbox: &Mailbox,
+    ) -> Result<[u8; 32], InputError> {
+        check_replies(directory, mailbox).map(|()| self.seed.derive_key(&mailbox.sealing_key))
+    }
+}
+
+impl PartialEq for Thread {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Eq for Thread {}
+
+/// Fails unless `mailbox` can reply.
+pub(super) fn check_replies(directory: &Directory, mailbox: &Mailbox) -> Result<(), InputError> {
+    if needs_v1_seal(mailbox) || directory.get_reply_cascade().is_none() {
+        return Err(InputError::RepliesUnsupported { name: mailbox.name.clone() });
+    }
+    Ok(())
+}

@@ -1,0 +1,21 @@
+// Requests to `qmix source serve`.
+
+import { fetchVerified } from "./request.js";
+
+/** A suspended program accepts connections and never answers. */
+const TIMEOUTS_MS = { GET: 3000, POST: 120_000, DELETE: 120_000 };
+
+/** The program has refused the request. After any other error, its outcome is unknown. */
+export class RefusalError extends Error {}
+
+export async function requestApi(method, path, body) {
+  const options = { method, headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
+  const response = await fetchVerified(`api/${path}`, { ...options, signal: AbortSignal.timeout(TIMEOUTS_MS[method]) });
+  if (!response.ok) throw new RefusalError(await response.text());
+  return response.status === 204 ? null : response.json();
+}
+
+/** Returns the end of a sentence that explains an error of `requestApi`. */
+export function describeError(error) {
+  return error instanceof RefusalError ? error.message.replace(/[^?]$/, "$&.") : "the program did not answer.";
+}

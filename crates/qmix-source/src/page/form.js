@@ -1,0 +1,140 @@
+// The form for a new tip or a follow-up.
+
+import { describeError, RefusalError, requestApi } from "./api.js";
+import { getElement, setOptionalText, setText } from "./dom.js";
+import { chooseMailbox, findChosenMailbox, listMailboxes } from "./mailboxes.js";
+import { showPassphrase } from "./passphrases.js";
+import { addStatusListener, latestStatus, refreshStatus } from "./status.js";
+import { formatDuration, formatNumber } from "./text.js";
+import { revealTip } from "./tips.js";
+
+const MAX_PACKET_BYTES = 2048;
+/** The capacity of a packet that also has a part number or a reply key. */
+const MAX_PART_BYTES = 2014;
+const NO_ANSWER_TEXT =
+  "The program did not answer. Your text is still here. Start the program, and send the tip again only if it is not listed under “Your tips”.";
+
+const mailboxInput = getElement("mailbox", HTMLInputElement);
+const textInput = getElement("text", HTMLTextAreaElement);
+const repliesInput = getElement("allow-replies", HTMLInputElement);
+const countTipBytes = () => new TextEncoder().encode(textInput.value).length;
+
+/** The passphrase of the conversation that the form continues, or null while it holds a new tip. */
+let followUpPassphrase = null;
+/** A repeated submission uses the same passphrase, since the first one may have been accepted. */
+let newPassphrase = null;
+/** The form has one draft for a new tip and one for a follow-up, so that neither is sent as the other. */
+let hiddenDraft = { mailbox: "", text: "" };
+let isSubmitting = false;
+/** The form is empty because its tip was accepted, so a repeated submission is no error. */
+let isAccepted = false;
+
+export const hasDraft = () => textInput.value !== "" || hiddenDraft.text !== "";
+
+/** Makes the form continue the conversation of `passphrase`, or hold a new tip if that is null. */
+export function setFollowUpPassphrase(passphrase) {
+  if (passphrase === followUpPassphrase) return;
+  followUpPassphrase = passphrase;
+  const draft = hiddenDraft;
+  hiddenDraft = { mailbox: mailboxInput.value, text: textInput.value };
+  textInput.value = draft.text;
+  getElement("follow-up-warning").hidden = !passphrase;
+  getElement("replies-field").hidden = Boolean(passphrase);
+  setText(getElement("text-label"), passphrase ? "Your follow-up" : "Your tip");
+  setText(getElement("send"), passphrase ? "Send follow-up" : "Send tip");
+  chooseMailbox(draft.mailbox);
+}
+
+/** Returns the chosen mailbox, or all of them. */
+function listCandidates() {
+  return findChosenMailbox() ? [findChosenMailbox()] : listMailboxes();
+}
+
+const canReply = () => listCandidates().some(({ threadByteLimit }) => threadByteLimit);
+const usesPassphrase = () => followUpPassphrase !== null || (repliesInput.checked && canReply());
+
+function getByteLimit() {
+  const hasThread = usesPassphrase();
+  const limits = listCandidates().map(({ byteLimit, threadByteLimit }) => (hasThread && threadByteLimit) || byteLimit);
+  return Math.max(MAX_PART_BYTES, ...new Set(limits));
+}
+
+function describeLongTip(byteCount, packetLimit) {
+  const partCount = Math.ceil(byteCount / MAX_PART_BYTES);
+  return `This tip leaves in about ${partCount} parts, over ${formatDuration(partCount * latestStatus.slot_interval_seconds)}. ` +
+    "Each further part makes it easier for a newsroom that works with someone who watches the internet to identify you. " +
+    `Use Tor, or stay within ${formatNumber(packetLimit)} bytes.`;
+}
+
+function renderForm() {
+  const [byteCount, byteLimit] = [countTipBytes(), getByteLimit()];
+  const excess = byteCount - byteLimit;
+  const counter = getElement("byte-counter");
+  const count = `${formatNumber(byteCount)} of ${formatNumber(byteLimit)} bytes`;
+  setText(counter, excess > 0 ? `${count}, ${formatNumber(excess)} too many` : count);
+  counter.classList.toggle("exceeded", excess > 0);
+  const packetLimit = usesPassphrase() ? MAX_PART_BYTES : MAX_PACKET_BYTES;
+  setOptionalText("long-tip-notice", byteCount > packetLimit && excess <= 0 ? describeLongTip(byteCount, packetLimit) : "");
+  getElement("replies-choice").hidden = !canReply();
+  getElement("no-replies").hidden = canReply();
+}
+
+/** @returns {[HTMLElement, string] | null} The first invalid field with its error message. */
+function findFormError() {
+  const byteCount = countTipBytes();
+  if (!findChosenMailbox()) return [mailboxInput, "Choose a newsroom from the list."];
+  if (byteCount === 0) return [textInput, "Write your tip first."];
+  if (byteCount <= getByteLimit()) return null;
+  return [textInput, `The tip has ${formatNumber(byteCount)} bytes and the limit is ${formatNumber(getByteLimit())}. Shorten it.`];
+}
+
+async function enqueueTip() {
+  const tip = { mailbox: findChosenMailbox().name, text: textInput.value };
+  const isNewThread = !followUpPassphrase && usesPassphrase();
+  if (followUpPassphrase) tip.thread = { passphrase: followUpPassphrase, is_follow_up: true };
+  if (isNewThread) tip.thread = { passphrase: (newPassphrase ??= await requestApi("POST", "passphrases")), is_follow_up: false };
+  const showNewPassphrase = () => isNewThread && showPassphrase(tip.thread.passphrase, tip.mailbox);
+  const { tip_id } = await requestApi("POST", "tips", tip).catch((error) => {
+    if (!(error instanceof RefusalError)) showNewPassphrase();
+    throw error;
+  });
+  // The source may have switched the drafts meanwhile.
+  if (textInput.value === tip.text) textInput.value = "";
+  else if (hiddenDraft.text === tip.text) hiddenDraft.text = "";
+  [isAccepted, newPassphrase] = [true, null];
+  showNewPassphrase();
+  await refreshStatus();
+  if (!isNewThread) revealTip(tip_id);
+}
+
+async function submitForm(event) {
+  event.preventDefault();
+  if (isSubmitting || isAccepted) return;
+  const [invalidField, message] = findFormError() ?? [null, ""];
+  setOptionalText("form-error", message);
+  if (invalidField) {
+    invalidField.ariaInvalid = "true";
+    invalidField.focus();
+    return;
+  }
+  isSubmitting = true;
+  setText(getElement("form-progress"), "Encrypting…");
+  try {
+    await enqueueTip();
+  } catch (error) {
+    setOptionalText("form-error", error instanceof RefusalError ? `The tip was not sent: ${describeError(error)}` : NO_ANSWER_TEXT);
+  }
+  isSubmitting = false;
+  setText(getElement("form-progress"), "");
+}
+
+function handleInput() {
+  [isAccepted, newPassphrase] = [false, null];
+  setOptionalText("form-error", "");
+  textInput.ariaInvalid = String(countTipBytes() > getByteLimit());
+  renderForm();
+}
+
+getElement("tip-form").addEventListener("input", handleInput);
+getElement("tip-form").addEventListener("submit", submitForm);
+addStatusListener(renderForm);

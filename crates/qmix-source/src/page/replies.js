@@ -1,0 +1,80 @@
+// The conversation of one passphrase. Only this module's variables and the document hold it.
+
+import { describeError, requestApi } from "./api.js";
+import { cloneTemplate, formatCount, getElement, selectElement, setOptionalText, setText } from "./dom.js";
+import { addStatusListener, isStopped, latestStatus } from "./status.js";
+import { formatDuration } from "./text.js";
+
+/** @type {{ passphrase: string, replies: any[], feed: any, isOutdated?: boolean, isRefreshing?: boolean } | null} */
+export let conversation = null;
+
+export async function openConversation() {
+  const [input, button] = [getElement("passphrase", HTMLInputElement), getElement("open-replies", HTMLButtonElement)];
+  const passphrase = input.value;
+  button.disabled = true;
+  setText(getElement("open-progress"), "Searching on this computer. That takes a few seconds…");
+  setOptionalText("passphrase-error", "");
+  try {
+    conversation = { passphrase, ...(await requestApi("POST", "replies", { passphrase })) };
+    input.value = "";
+    renderConversation();
+  } catch (error) {
+    setOptionalText("passphrase-error", `Cannot show the answers: ${describeError(error)}`);
+    input.focus();
+  }
+  button.disabled = false;
+  setText(getElement("open-progress"), "");
+}
+
+export function closeConversation() {
+  conversation = null;
+  getElement("replies").replaceChildren();
+  setText(getElement("replies-summary"), "");
+}
+
+/** Says “no answer” only if the program has searched a complete and current download. */
+function describeConversation({ replies, feed }) {
+  const { round_seconds, retention_seconds } = feed;
+  if (isStopped) return "Cannot check for new answers until the program runs again.";
+  if (round_seconds === null) return "This tip line does not carry answers.";
+  if (feed.round_count === 0) {
+    return "Still downloading. That can take several minutes, and longer through Tor. Answers for you appear here by themselves.";
+  }
+  if (!feed.is_complete) {
+    return "Could not download all answers, so one for you may be missing. Check your internet connection. " +
+      `The program tries again in ${formatDuration(round_seconds)}.`;
+  }
+  return `${replies.length === 0 ? "No answer yet" : formatCount(replies.length, "answer")}. A newsroom may take days to write, ` +
+    `and its answer then takes ${formatDuration(3 * round_seconds)} to appear here. ` +
+    `Look again within ${formatDuration(retention_seconds)}, because older answers can expire.`;
+}
+
+function renderConversation() {
+  if (!conversation) return;
+  const list = getElement("replies");
+  conversation.replies.forEach(({ mailbox, text, age_seconds, is_signer_current }, index) => {
+    const item = list.children[index] ?? list.appendChild(cloneTemplate("reply-template"));
+    setText(selectElement(item, "strong"), mailbox);
+    setText(selectElement(item, ".muted"), `${formatDuration(age_seconds)} ago`);
+    setText(selectElement(item, ".tip-text"), text);
+    selectElement(item, ".notice").hidden = is_signer_current;
+  });
+  while (list.children.length > conversation.replies.length) list.lastChild?.remove();
+  setText(getElement("replies-summary"), describeConversation(conversation));
+  getElement("replies-summary").classList.toggle("warning", isStopped || !conversation.feed.is_complete);
+}
+
+/** Searches again after each of the program's downloads. */
+async function refreshConversation() {
+  const current = conversation;
+  if (!current) return;
+  renderConversation();
+  current.isOutdated ||= isStopped || latestStatus.reply_feed.round_count > current.feed.round_count;
+  if (isStopped || current.isRefreshing || !current.isOutdated) return;
+  current.isRefreshing = true;
+  // After a failure, the next poll tries again.
+  const answer = await requestApi("POST", "replies", { passphrase: current.passphrase }).catch(() => null);
+  Object.assign(current, answer, { isRefreshing: false, isOutdated: answer === null });
+}
+
+addStatusListener(refreshConversation);

@@ -1,0 +1,63 @@
+// Polling of the program, and the display of its problems and its cover traffic.
+
+import { requestApi } from "./api.js";
+import { getElement, setOptionalText, setText } from "./dom.js";
+import { setMailboxes } from "./mailboxes.js";
+import { formatNumber } from "./text.js";
+
+const POLL_INTERVAL_MS = 700;
+const STOPPED_TEXT =
+  "The program has stopped or does not answer, so nothing is being sent. Start it again, and this page continues. " +
+  "If the program shows another address, open that one.";
+const COVER_ON_TEXT =
+  "The program sends packets at random times, and a tip takes the next one. Someone who watches " +
+  "your connection can see that you run it, but not whether you sent a tip or read an answer. Leave it running before and after.";
+const COVER_OFF_TEXT = "Cover is off. Someone who watches your connection can see when you send a tip.";
+
+/** @type {any} The JSON of the program's last status, or null before the first. */
+export let latestStatus = null;
+export let isStopped = false;
+const listeners = [];
+
+/** Calls `listener` after each poll, whether or not it succeeded. */
+export const addStatusListener = (listener) => listeners.push(listener);
+
+export async function refreshStatus() {
+  try {
+    const status = await requestApi("GET", "tips");
+    if (status.directory_version !== latestStatus?.directory_version || status.keeps_text !== latestStatus.keeps_text) {
+      setMailboxes(await requestApi("GET", "mailboxes"));
+    }
+    [latestStatus, isStopped] = [status, false];
+  } catch {
+    isStopped = true;
+  }
+  setOptionalText("network-notice", isStopped ? STOPPED_TEXT : describeProblems(latestStatus));
+  if (latestStatus) renderCover(latestStatus);
+  for (const listener of listeners) listener();
+}
+
+export async function pollStatus() {
+  await refreshStatus();
+  setTimeout(pollStatus, POLL_INTERVAL_MS);
+}
+
+function describeProblems({ refusal, clock_error_minutes }) {
+  const hours = Math.round(Math.abs(clock_error_minutes) / 60);
+  return [
+    refusal && `Tips cannot leave right now: ${refusal}.`,
+    hours > 0 && `This computer’s clock is about ${formatNumber(hours)} h ${clock_error_minutes > 0 ? "ahead" : "behind"}, ` +
+      "which can make you recognisable. Correct its time and time zone.",
+  ].filter(Boolean).join(" ");
+}
+
+function renderCover({ next_slot_seconds, saved_cover_count }) {
+  const hasCover = next_slot_seconds !== null;
+  setOptionalText("cover-badge", isStopped ? "" : `Cover traffic ${hasCover ? "on" : "off"}`);
+  getElement("cover-badge").classList.toggle("warning", !hasCover);
+  setText(getElement("cover-text"), hasCover ? COVER_ON_TEXT : COVER_OFF_TEXT);
+  getElement("cover-figures").hidden = isStopped || !hasCover;
+  const seconds = Math.ceil(next_slot_seconds ?? 0);
+  setText(getElement("next-slot"), `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`);
+  setText(getElement("cover-count"), formatNumber(saved_cover_count));
+}

@@ -1,0 +1,124 @@
+// The list of this run's tips.
+
+import { describeError, requestApi } from "./api.js";
+import { cloneTemplate, getElement, selectElement, setOptionalText, setText } from "./dom.js";
+import { addStatusListener, isStopped, latestStatus, refreshStatus } from "./status.js";
+import { formatDuration } from "./text.js";
+
+/** For each tip state: the badge's text and style, the explanation, and the labels of its buttons. */
+const TIP_STATES = {
+  queued: {
+    label: "Waiting", style: "warning", discard: "Discard",
+    explain: (tip) => `Not sent yet. It leaves ${describeWait(tip)}.`,
+  },
+  pending: {
+    label: "Pending", style: "warning",
+    explain: () => "On its way, but not confirmed yet. That usually takes seconds, and the program keeps trying. Do not send it again.",
+  },
+  refused: {
+    label: "Refused", style: "danger", discard: "Discard",
+    explain: (tip) => `Not sent: ${tip.reason}. The program tries again ${describeWait(tip)}.`,
+  },
+  saved: {
+    label: "Saved", style: "success",
+    explain: () => "The network has confirmed it and will deliver it once, usually within a minute. It is no longer on this computer.",
+  },
+  failed: {
+    label: "Not sent", style: "danger", discard: "Dismiss",
+    explain: (tip) => `This tip will not be delivered: ${tip.reason}.`,
+  },
+  uncertain_recipient: {
+    label: "Needs a decision", style: "danger", discard: "Discard", confirm: "No, send it",
+    explain: (tip) => `Not sent yet. Is this tip for ${tip.reason.join(" or ")}? Since you wrote it, that newsroom has ` +
+      "closed or changed its key. If it is, discard it and write it again.",
+  },
+  expired: {
+    label: "Unconfirmed", style: "danger", discard: "Discard", confirm: "Send again",
+    explain: () => "It is too late to find out whether this tip arrived. Sending it twice could help the newsroom to identify you.",
+  },
+  unknown: {
+    label: "Unknown", style: "danger",
+    explain: () => "This page cannot tell what has happened to this tip until the program runs again.",
+  },
+};
+
+const tipElements = new Map();
+const isWaiting = ({ state }) => state === "queued" || state === "refused";
+const countUnsavedParts = ({ progress: [partIndex, partCount] }) => partCount - partIndex;
+
+export const listActiveTips = () => latestStatus?.tips.filter((tip) => isWaiting(tip) || tip.state === "pending") ?? [];
+export const revealTip = (id) => tipElements.get(id)?.scrollIntoView({ block: "nearest" });
+
+/** Estimates the time of a future slot. The next one has `slotIndex` 0. */
+function describeSlotTime(slotIndex) {
+  const { next_slot_seconds, slot_interval_seconds } = latestStatus;
+  return next_slot_seconds === null ? "within a minute" : `in ${formatDuration(next_slot_seconds + slotIndex * slot_interval_seconds)}`;
+}
+
+function describeWait(tip) {
+  return describeSlotTime(latestStatus.tips.filter(isWaiting).indexOf(tip));
+}
+
+function describeTip(tip) {
+  const [partIndex, partCount] = tip.progress;
+  const explanation = TIP_STATES[tip.state].explain(tip);
+  if (partCount === 1 || tip.state === "saved") return explanation;
+  // The active tips take the slots in rotation.
+  const [activeTips, unsavedCount] = [listActiveTips(), countUnsavedParts(tip)];
+  const slotCount = activeTips.reduce((sum, other) => sum + Math.min(countUnsavedParts(other), unsavedCount), 0);
+  return [
+    partIndex > 0 && "The earlier parts are saved and cannot be taken back.",
+    `Part ${partIndex + 1} of ${partCount}: ${explanation}`,
+    unsavedCount > 1 && activeTips.includes(tip) && `The last part leaves ${describeSlotTime(slotCount - 1)}.`,
+  ].filter(Boolean).join(" ");
+}
+
+async function changeTip(event, method, id, body) {
+  // After the first click of a double click, another tip's button may be under the pointer.
+  if (event.detail > 1) return;
+  try {
+    await requestApi(method, `tips/${id}`, body);
+    setOptionalText("tips-error", "");
+    getElement("tips-heading").focus({ preventScroll: true });
+  } catch (error) {
+    setOptionalText("tips-error", `The tip was not changed: ${describeError(error)}`);
+  }
+  await refreshStatus();
+}
+
+function renderButton(button, label, handleClick) {
+  setText(button, label ?? "");
+  button.hidden = !label;
+  button.onclick = handleClick;
+}
+
+function renderTip(tip) {
+  if (!tipElements.has(tip.id)) {
+    const element = cloneTemplate("tip-template");
+    const earlierTitle = tip.kind === "tip" ? "Tip from an earlier run" : "Tip or cover from an earlier run";
+    selectElement(element, "strong").textContent = tip.mailbox ?? earlierTitle;
+    getElement("tips").prepend(element);
+    tipElements.set(tip.id, element);
+  }
+  const element = tipElements.get(tip.id);
+  const { label, style, discard, confirm } = TIP_STATES[tip.state];
+  const badge = selectElement(element, ".badge");
+  setText(badge, label);
+  badge.className = `badge ${style}`;
+  setText(selectElement(element, "p"), describeTip(tip));
+  renderButton(selectElement(element, ".confirm"), confirm, (event) => changeTip(event, "POST", tip.id, tip.reason ?? []));
+  renderButton(selectElement(element, ".discard"), discard, (event) => changeTip(event, "DELETE", tip.id));
+}
+
+function renderTips() {
+  const tips = latestStatus?.tips ?? [];
+  for (const tip of tips) renderTip(isStopped && tip.state !== "saved" ? { ...tip, state: "unknown" } : tip);
+  for (const [id, element] of tipElements) {
+    if (tips.some((tip) => tip.id === id)) continue;
+    element.remove();
+    tipElements.delete(id);
+  }
+  getElement("no-tips").hidden = tips.length > 0;
+}
+
+addStatusListener(renderTips);
