@@ -165,6 +165,10 @@ impl DirectoryLoader {
     }
 
     fn verify_file(&self, bytes: &[u8]) -> Result<DirectoryFile, DirectoryError> {
+        // Nearly every poll finds the known file, whose verification time grows with the network.
+        if let Some(known) = self.newest.borrow().as_ref().filter(|known| known.bytes == bytes) {
+            return Ok(known.clone());
+        }
         let mut signed = SignedDirectory::decode(bytes)?;
         signed.remove_foreign_signatures(&self.config.authorities);
         let bytes = signed.encode().into();
@@ -176,6 +180,9 @@ impl DirectoryLoader {
         let mut result = Ok(());
         self.newest.send_if_modified(|newest| {
             if let Some(DirectoryFile { directory: known, .. }) = newest {
+                if Arc::ptr_eq(known, &file.directory) {
+                    return false;
+                }
                 result = known.validate_successor(&file.directory);
                 if result.is_err() || known.version == file.directory.version {
                     return false;
