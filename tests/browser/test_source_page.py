@@ -85,10 +85,14 @@ def test_invalid_form_keeps_the_text_on_a_narrow_screen(
 
 def send_from_page(page: Page, mailbox: str, text: str) -> None:
     fill_form(page, mailbox, text)
-    page.get_by_role("button", name="Send tip").dblclick(delay=100)
+    # One repeated click precedes the program's response, and one follows it.
+    page.get_by_role("button", name="Send tip").evaluate(
+        "button => { button.click(); button.click(); }"
+    )
     expect(page.get_by_label("Your tip", exact=True)).to_have_value("")
+    expect(page.locator("#form-progress")).to_be_empty()
     page.get_by_role("button", name="Send tip").click()
-    expect(page.get_by_role("alert")).to_be_hidden(timeout=1000)
+    assert not page.get_by_role("alert").is_visible()
 
 
 @contextmanager
@@ -114,7 +118,11 @@ def test_waiting_tips_are_sealed_and_survive_a_crash_with_the_tab_open(
             expect(advice).to_contain_text("Keep this tab open")
             record_passphrase(page)
         expect(badges).to_have_text(["Waiting"] * 3)
-        page.get_by_role("button", name="Discard").first.dblclick(delay=200)
+        discard_button = page.get_by_role("button", name="Discard").first
+        discard_button.click()
+        expect(badges).to_have_count(2)
+        # The second click of a double click reaches the next tip's button.
+        discard_button.dispatch_event("click", {"detail": 2})
         expect(advice).to_contain_text("keep the program running")
         expect(badges).to_have_text(["Waiting"] * 2)
         process.send_signal(signal.SIGSTOP)

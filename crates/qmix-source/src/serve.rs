@@ -17,20 +17,20 @@ use crate::{ClientArguments, open_source};
 const MIN_SLOT_INTERVAL: Duration = Duration::from_millis(100);
 const PAGE: Page = Page {
     html: include_str!("page/index.html"),
-    script: include_str!("page/page.js"),
     stylesheet: include_str!("page/page.css"),
+    scripts: &[
+        ("/page.js", include_str!("page/page.js")),
+        ("/dom.js", include_str!("../../qmix-ui/src/web/dom.js")),
+        ("/api.js", include_str!("page/api.js")),
+        ("/form.js", include_str!("page/form.js")),
+        ("/mailboxes.js", include_str!("page/mailboxes.js")),
+        ("/passphrases.js", include_str!("page/passphrases.js")),
+        ("/replies.js", include_str!("page/replies.js")),
+        ("/status.js", include_str!("page/status.js")),
+        ("/text.js", include_str!("page/text.js")),
+        ("/tips.js", include_str!("page/tips.js")),
+    ],
 };
-const SCRIPT_MODULES: [(&str, &str); 9] = [
-    ("/dom.js", include_str!("../../qmix-ui/src/web/dom.js")),
-    ("/api.js", include_str!("page/api.js")),
-    ("/form.js", include_str!("page/form.js")),
-    ("/mailboxes.js", include_str!("page/mailboxes.js")),
-    ("/passphrases.js", include_str!("page/passphrases.js")),
-    ("/replies.js", include_str!("page/replies.js")),
-    ("/status.js", include_str!("page/status.js")),
-    ("/text.js", include_str!("page/text.js")),
-    ("/tips.js", include_str!("page/tips.js")),
-];
 
 #[derive(Debug, clap::Args)]
 pub struct ServeArguments {
@@ -71,18 +71,7 @@ impl ServeArguments {
             keeps_text: outbox.keeps_text(),
             quit_request: Default::default(),
         });
-        let api = SCRIPT_MODULES.into_iter().fold(
-            build_router(state.clone()),
-            |router, (path, script)| {
-                router.route(
-                    path,
-                    axum::routing::get((
-                        [("content-type", "text/javascript; charset=utf-8")],
-                        script,
-                    )),
-                )
-            },
-        );
+        let api = build_router(state.clone());
         let shutdown = wait_for_shutdown();
         handle_url(server.get_url());
         let mut server_result = Ok(());

@@ -16,6 +16,8 @@ use crate::exit::{ExitStatus, WithExitStatus};
 pub use address::PageAddress;
 use address::{PageListener, bind_listeners};
 
+const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
+
 /// A response, or a status with a message.
 pub type ApiResult<T> = Result<T, (StatusCode, String)>;
 
@@ -26,13 +28,14 @@ pub struct PageArguments {
     pub port: u16,
 }
 
-/// The files of one page, served as `/TOKEN/`, and `page.js` and `page.css` below it, next to the
-/// shared `style.css`. The content security policy forbids inline scripts and styles, and `innerHTML`.
+/// The files of one page, served as `/TOKEN/`, and `page.css` and the scripts below it, next to the
+/// shared files. The content security policy forbids inline scripts and styles, and `innerHTML`.
 #[derive(Clone, Copy, Debug)]
 pub struct Page {
     pub html: &'static str,
-    pub script: &'static str,
     pub stylesheet: &'static str,
+    /// The path and content of each module.
+    pub scripts: &'static [(&'static str, &'static str)],
 }
 
 pub struct PageServer {
@@ -55,12 +58,14 @@ impl PageServer {
     pub async fn serve(self, page: Page, api: Router) -> anyhow::Result<()> {
         let assets = [
             ("/", "text/html; charset=utf-8", page.html),
-            ("/page.js", "text/javascript; charset=utf-8", page.script),
+            ("/dom.js", SCRIPT_TYPE, include_str!("dom.js")),
             ("/page.css", "text/css; charset=utf-8", page.stylesheet),
             ("/style.css", "text/css; charset=utf-8", include_str!("style.css")),
             ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
         ];
-        let router = assets.into_iter().fold(api, |router, (path, content_type, content)| {
+        let scripts = page.scripts.iter().map(|&(path, script)| (path, SCRIPT_TYPE, script));
+        let assets = assets.into_iter().chain(scripts);
+        let router = assets.fold(api, |router, (path, content_type, content)| {
             router.route(path, get(([(CONTENT_TYPE, content_type)], content)))
         });
         crate::outln!("ready {}", self.get_url());
@@ -74,8 +79,7 @@ async fn serve_listener(listener: PageListener, router: Router) -> std::io::Resu
     let PageListener { address, socket } = listener;
     let script =
         include_str!("request.js").replace("[/* PAGE_KEY */]", &format!("{:?}", address.key));
-    let content_type = [(CONTENT_TYPE, "text/javascript; charset=utf-8")];
-    let router = router.route("/request.js", get((content_type, script)));
+    let router = router.route("/request.js", get(([(CONTENT_TYPE, SCRIPT_TYPE)], script)));
     // As a fallback service, the routes are matched only after the guard has checked the token.
     let router = Router::new()
         .fallback_service(Router::new().nest(&address.get_path_prefix(), router))

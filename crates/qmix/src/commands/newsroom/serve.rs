@@ -8,7 +8,6 @@ use anyhow::Result;
 use axum::Json;
 use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
 use axum::middleware::map_request_with_state;
 use axum::routing::{delete, get};
 use qmix_client::newsroom::{
@@ -33,21 +32,19 @@ const RESTART_DELAY: Duration = Duration::from_secs(5);
 const RELEASE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const PAGE: Page = Page {
     html: include_str!("page/index.html"),
-    script: include_str!("page/page.js"),
     stylesheet: include_str!("page/page.css"),
+    scripts: &[
+        ("/page.js", include_str!("page/page.js")),
+        ("/api.js", include_str!("page/api.js")),
+        ("/list.js", include_str!("page/list.js")),
+        ("/reader.js", include_str!("page/reader.js")),
+        ("/reply_form.js", include_str!("page/reply_form.js")),
+        ("/rows.js", include_str!("page/rows.js")),
+        ("/status.js", include_str!("page/status.js")),
+        ("/text.js", include_str!("page/text.js")),
+        ("/thread.js", include_str!("page/thread.js")),
+    ],
 };
-
-/// The modules that the script of `PAGE` imports.
-const SCRIPT_MODULES: [(&str, &str); 8] = [
-    ("/api.js", include_str!("page/api.js")),
-    ("/list.js", include_str!("page/list.js")),
-    ("/reader.js", include_str!("page/reader.js")),
-    ("/reply_form.js", include_str!("page/reply_form.js")),
-    ("/rows.js", include_str!("page/rows.js")),
-    ("/status.js", include_str!("page/status.js")),
-    ("/text.js", include_str!("page/text.js")),
-    ("/thread.js", include_str!("page/thread.js")),
-];
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -96,9 +93,6 @@ impl Arguments {
             .route_layer(map_request_with_state(state.clone(), check_session))
             .route("/api/status", get(get_status))
             .with_state(state.clone());
-        let api = SCRIPT_MODULES.into_iter().fold(api, |router, (path, script)| {
-            router.route(path, get(([(CONTENT_TYPE, "text/javascript; charset=utf-8")], script)))
-        });
         tokio::select! {
             biased;
             () = wait_for_shutdown() => Ok(()),
