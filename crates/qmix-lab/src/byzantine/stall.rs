@@ -1,23 +1,48 @@
 //! Delays the same batches in every group, in agreement, mixing and handoff at once.
 //!
 //! The colluders' reports and lanes stay prompt, so each batch has blocks that f honest members must
-//! fetch. Their heartbeats ask for an early end of the epoch, whose last batch waits longest.
+//! fetch. A report names as many blocks as it can, even if its member has frozen it with fewer.
+//! Their heartbeats ask for an early end of the epoch, whose last batch waits longest.
 
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qmix_protocol::agreement::{self, ViewMessage};
+use qmix_protocol::entry::{self, BlockCertificate};
+use qmix_protocol::report::{Report, ReportBody};
 use qmix_protocol::transfer::{self, ObjectId};
-use qmix_protocol::{BatchNumber, Message, Peer, handoff};
+use qmix_protocol::{BatchNumber, Input, Message, Peer, handoff};
 
 use super::adversary::{Adversary, Attack};
+use super::forgery::alter_report;
 use super::withhold::is_hidden_block;
 
 /// A late message arrives after honest ones have replaced it, and before it is requested again.
 const LATE_DELAY: Duration = Duration::from_millis(1500);
 /// The timing repeats after this many batches. It is coprime to the length of the leader rotation.
 const CYCLE_BATCH_COUNT: u64 = 13;
+const MAX_CERTIFICATE_COUNT: usize = 256;
 
-pub(super) struct Stall;
+#[derive(Default)]
+pub(super) struct Stall {
+    /// The recent certificates of the other members' lanes, newest first.
+    certificates: VecDeque<BlockCertificate>,
+}
+
+impl Stall {
+    fn enlarge_report(&self, report: &mut Report) {
+        let ReportBody::Entry(body) = &mut report.body else { return };
+        let epoch = body.cover.statement.slot.epoch;
+        let is_valid = |item: &&BlockCertificate| {
+            item.header.epoch == epoch && item.header.after_batch < report.batch
+        };
+        body.certificates.extend(self.certificates.iter().filter(is_valid).cloned());
+        body.certificates.sort_by_key(|item| (item.header.lane, Reverse(item.header.height)));
+        body.certificates.dedup_by_key(|item| item.header.lane);
+    }
+}
 
 /// Returns the batch that `message` takes through a view, a layer or a handoff.
 fn get_advanced_batch(message: &Message) -> Option<BatchNumber> {
@@ -45,6 +70,16 @@ fn get_advanced_batch(message: &Message) -> Option<BatchNumber> {
 }
 
 impl Attack for Stall {
+    fn intercept_input(&mut self, _: &mut Adversary, input: Input) -> Option<Input> {
+        if let Input::Message { message: Message::Entry(message), .. } = &input
+            && let entry::Message::RequestReceipts { certificate, .. } = message
+        {
+            self.certificates.truncate(MAX_CERTIFICATE_COUNT - 1);
+            self.certificates.push_front(certificate.clone());
+        }
+        Some(input)
+    }
+
     fn intercept_message(
         &mut self,
         adversary: &mut Adversary,
@@ -54,6 +89,11 @@ impl Attack for Stall {
         let cycle_index = get_advanced_batch(&message).map(|batch| batch.0 % CYCLE_BATCH_COUNT);
         let is_first_colluder = adversary.colluders.iter().next() == Some(adversary.own_index());
         match (message, cycle_index) {
+            (Message::Agreement(agreement::Message::Report(signed)), _) => {
+                let enlarge = |report: &mut Report| self.enlarge_report(report);
+                let signed = alter_report(adversary.signer(), &signed.report, enlarge);
+                Some(agreement::Message::Report(Arc::new(signed)).into())
+            }
             (message, _) if adversary.is_colluder(to) => Some(message),
             (Message::Heartbeat(mut heartbeat), _) => {
                 heartbeat.state.is_abstaining = true;

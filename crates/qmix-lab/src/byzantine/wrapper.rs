@@ -49,7 +49,7 @@ fn build_attack(kind: FaultKind, controller: &Arc<Controller>) -> Option<Box<dyn
         FaultKind::Tamper => Box::new(tamper::Tamper),
         FaultKind::Withhold => Box::<withhold::Withhold>::default(),
         FaultKind::Silent => Box::new(silent::Silent),
-        FaultKind::Stall => Box::new(stall::Stall),
+        FaultKind::Stall => Box::new(stall::Stall::default()),
         FaultKind::Replay => Box::<replay::Replay>::default(),
         FaultKind::Flood => Box::<flood::Flood>::default(),
         _ => return None,

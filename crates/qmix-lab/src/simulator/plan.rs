@@ -169,6 +169,12 @@ impl Plan {
                 plan.add_transient_fault(rng);
             }
         }
+        // Only full batches freeze reports, and end an epoch in several stages.
+        if rng.random_ratio(1, 4) {
+            let source_times: Vec<_> = (0..60).map(|_| plan.draw_time(rng)).collect();
+            plan.source_times.extend(source_times);
+            plan.parameters.max_lane_backlog = Parameters::default().max_lane_backlog;
+        }
         plan
     }
 

@@ -129,6 +129,11 @@ impl Sources {
         }
     }
 
+    /// Builds the source's packet for the epoch that `gateway` advertises, unless it has one.
+    pub fn prepare_packet(&mut self, world: &mut World, source_index: usize, gateway: NodeIndex) {
+        self.sources[source_index].prepare_packet(world, gateway);
+    }
+
     /// Posts the source's packet, and queries its inclusion if posting may not be enough.
     pub fn post_packet(&mut self, world: &mut World, source_index: usize, gateway: NodeIndex) {
         let source = &mut self.sources[source_index];

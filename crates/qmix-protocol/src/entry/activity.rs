@@ -86,7 +86,7 @@ impl Activity {
     pub fn is_epoch_active(&self, epoch: Epoch) -> bool {
         self.is_in_service()
             && ((epoch == self.epoch && self.stage.is_active())
-                || (epoch == self.epoch.next() && self.stage == EpochStage::LastBatch))
+                || (epoch == self.epoch.next() && self.stage.is_successor_active()))
     }
 
     /// Returns whether the group must decide a batch before it takes packets.

@@ -120,14 +120,16 @@ impl Entry {
         self.update_activity(context, |activity, context| activity.poll(context, view));
         while let Some(member) = self.resends.pop_due_receiver(context) {
             self.lanes.iter_epochs_mut().for_each(|lanes| lanes.resend(context, member));
+            self.lanes.freezes.resend(context, member);
             self.covers.resend(context, member);
         }
+        self.poll_collecting_batch(context, view);
         self.admission.poll(context, view, |lane| self.lanes.count_unbatched_packets(lane));
         let peers = view.reachable_members.intersection(context.other_members());
-        for lanes in self.lanes.iter_epochs_mut() {
+        for lanes in self.lanes.epochs.values_mut() {
             lanes.adopt_fetched_blocks(context);
             if self.activity.is_epoch_active(lanes.epoch) {
-                lanes.poll_blocks(context, peers, |lane, count| {
+                lanes.poll_blocks(context, peers, &self.lanes.freezes, |lane, count| {
                     self.admission.try_admit_block(lane, count)
                 });
             }
@@ -142,7 +144,7 @@ impl Entry {
             self.lanes.get_or_create_epoch(context, self.open.epoch).forward_certificates(context);
         }
         self.batch_timer.update_waiting(context.now, self.lanes.has_waiting_packets());
-        self.covers.poll(context, view, self.open);
+        self.covers.poll(context, view, self.open, self.activity.stage);
         self.archive_downloader.poll(context, view.filter, peers);
         self.archive_uploader.poll(context);
     }
@@ -195,13 +197,13 @@ impl Entry {
             }
             Message::RequestReceipts { certificate, ancestors } => {
                 if certificate.header.lane == from
-                    && let Some(lanes) = self.lanes.find_epoch(certificate.header.epoch)?
+                    && let Some(lanes) = self.lanes.prepare_adoption(context, &certificate)?
                 {
                     lanes.handle_receipt_request(context, &certificate, &ancestors)?;
                 }
             }
             Message::Certificate(certificate) => {
-                if let Some(lanes) = self.lanes.find_epoch(certificate.header.epoch)? {
+                if let Some(lanes) = self.lanes.prepare_adoption(context, &certificate)? {
                     lanes.adopt_certificate(context, &certificate);
                 }
             }
@@ -218,6 +220,7 @@ impl Entry {
                 let slot = CoverSlot { batch, epoch, owner: context.own_index() };
                 self.covers.handle_acknowledgement(context, from, slot, signature);
             }
+            Message::Frozen(batch) => self.lanes.freezes.handle_announcement(from, batch),
             Message::RequestResend => self.resends.receivers.insert(from),
             Message::FetchArchive { epoch, request } => {
                 self.archive_uploader.handle_request(from, epoch, request);
@@ -349,38 +352,67 @@ impl Entry {
         view: &View,
         other_report_count: usize,
     ) -> Option<EntryReport> {
-        let (open, activity, admission) = (self.open, &self.activity, &self.admission);
-        let lanes = self.lanes.get_or_create_epoch(context, open.epoch);
+        let Self { open, activity, admission, lanes, batch_timer, .. } = self;
+        let packet_count = lanes.get_open_epoch().count_certified_packets();
         // Without the next epoch's keys, sources could build no packets after the last batch.
-        let is_flagged = !open.is_last_of_epoch
+        let is_flagged = !activity.stage.is_ending()
             && view.epoch_keys.contains_key(&open.epoch.next())
-            && self.epoch_timer.is_end_due(
-                context,
-                view,
-                activity,
-                lanes.count_certified_packets(),
-            );
+            && self.epoch_timer.is_end_due(context, view, activity, packet_count);
         let demand = Demand {
             stage: activity.stage,
+            is_full: &|count| admission.interval.is_batch_full(count),
             min_interval: admission.interval.get_minimum(view.undecided_batch_count),
-            is_full: admission.interval.is_batch_full(lanes.count_waiting_packets())
-                || activity.is_activating(),
-            is_required: open.is_last_of_epoch
+            packet_count: lanes.get_open_epoch().count_waiting_packets(),
+            is_activating: activity.is_activating(),
+            is_required: activity.stage.is_ending()
                 || is_flagged
                 || (view.is_batch_requested && !admission.is_congested())
                 || (activity.is_active() && admission.needs_probe_batch()),
         };
         let is_due = other_report_count > context.committee().fault_count()
-            || (!admission.is_pipeline_full() && self.batch_timer.is_report_due(context, &demand));
-        let cover = is_due.then(|| self.covers.reveal_cover(context, open))??;
-        let vote = EpochVote::new(activity.is_active(), is_flagged);
-        let report = EntryReport { certificates: lanes.report_certificates(), cover, vote };
-        self.batch_timer.handle_report(context.now);
+            || (!admission.is_pipeline_full()
+                && (lanes.get_frozen_certificates(*open).is_some()
+                    || batch_timer.is_report_due(context, &demand)));
+        let cover = is_due.then(|| self.covers.reveal_cover(context, *open))??;
+        let is_full = admission.interval.is_batch_full(demand.packet_count);
+        let vote = EpochVote::new(activity.is_active(), is_flagged, is_full);
+        let report = EntryReport { certificates: lanes.report_certificates(*open), cover, vote };
+        batch_timer.start_wait(context.now, open.number.next());
         self.reporters.insert(context.own_index());
         if open.is_last_of_epoch {
-            self.lanes.seal_open_epoch(context);
+            lanes.seal_open_epoch(context);
+            batch_timer.handle_last_report(context.now);
         }
         Some(report)
+    }
+
+    /// Times the batch that collects packets while the open one is in its agreement.
+    fn poll_collecting_batch(&mut self, context: &mut Context, view: &View) {
+        let Self { open, activity, admission, lanes, batch_timer, .. } = self;
+        let fault_count = context.committee().fault_count();
+        lanes.freeze_reports(context, lanes.freezes.find_announced_batch(fault_count + 1));
+        batch_timer.start_wait(context.now, lanes.freezes.last_batch.next());
+
+        let batch = batch_timer.collecting_batch;
+        let stage = match batch.0 - open.number.0 {
+            1 => activity.stage.predict_next(),
+            2 if activity.stage == EpochStage::ThirdLastBatch => EpochStage::LastBatch,
+            _ => return,
+        };
+        let epoch = if open.is_last_of_epoch { open.epoch.next() } else { open.epoch };
+        let demand = Demand {
+            stage,
+            is_full: &|count| admission.interval.is_batch_full(count),
+            min_interval: admission.interval.get_minimum(view.undecided_batch_count),
+            packet_count: lanes.count_unreported_packets(epoch),
+            is_activating: false,
+            is_required: stage.is_ending(),
+        };
+        if stage.is_last_batch() {
+            batch_timer.poll_last_batch(context, &demand);
+        } else if batch_timer.is_freeze_due(context, &demand) {
+            lanes.freeze_reports(context, batch);
+        }
     }
 
     /// Adopts the certificates of a valid report for the open batch.
@@ -389,7 +421,7 @@ impl Entry {
         self.reporters.insert(report.member);
         self.covers.require_block(&body.cover.statement);
         for certificate in &body.certificates {
-            if let Ok(Some(lanes)) = self.lanes.find_epoch(certificate.header.epoch) {
+            if let Ok(Some(lanes)) = self.lanes.prepare_adoption(context, certificate) {
                 lanes.handle_reported_certificate(context, certificate);
             }
         }
@@ -420,8 +452,9 @@ impl Entry {
     }
 
     fn open_batch(&mut self, context: &mut Context, batch: BatchNumber, ledger: &EntryLedger) {
-        self.batch_timer.handle_batch_opened(context.now);
-        self.epoch_timer.handle_batch_opened(context, ledger.epoch != self.open.epoch);
+        let is_new_epoch = ledger.epoch != self.open.epoch;
+        self.batch_timer.handle_batch_opened(context.now, batch, is_new_epoch);
+        self.epoch_timer.handle_batch_opened(context, is_new_epoch);
         self.open = ledger.get_position(batch);
         self.reporters = MemberSet::EMPTY;
         self.update_activity(context, |activity, _| activity.handle_batch_opened(ledger));

@@ -7,7 +7,7 @@ use super::cover::{CoverKey, CoverSlot};
 use super::lanes::{BlockCertificate, LaneTip};
 use crate::context::Context;
 use crate::driver::Table;
-use crate::ids::{Epoch, MemberIndex};
+use crate::ids::{BatchNumber, Epoch, MemberIndex};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum Key {
@@ -15,6 +15,7 @@ pub(super) enum Key {
     Sealed(Epoch),
     Cover(CoverSlot),
     ActiveVersion,
+    Frozen(BatchNumber),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -27,6 +28,8 @@ pub(super) enum Record {
     Cover { digest: Digest, key: Option<CoverKey> },
     /// The member is in service, and this directory version listed its cascade as active.
     ActiveVersion(u64),
+    /// The member's reports up to this batch name these certificates.
+    Frozen(Vec<BlockCertificate>),
 }
 
 impl Key {

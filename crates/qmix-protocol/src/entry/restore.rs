@@ -32,6 +32,9 @@ pub(super) fn restore_state(
             (Key::ActiveVersion, Record::ActiveVersion(version)) => {
                 activity.active_version = Some(version)
             }
+            (Key::Frozen(batch), Record::Frozen(certificates)) => {
+                lanes.freezes.insert(batch, certificates)
+            }
             (key, _) => {
                 let source = std::io::Error::other(format!("{key:?} has a value of another kind"));
                 return Err(RecordError { table: Table::Entry, source });

@@ -43,16 +43,21 @@ impl SubmissionPolicy<'_> {
         epoch: Epoch,
         check: Check,
     ) -> Option<RefusalReason> {
-        let Some(lanes) = self.lanes.get_epoch(epoch).filter(|lanes| lanes.phase > Phase::Upcoming)
-        else {
+        // The next epoch's packets wait in the gateway's queue until its lanes open.
+        let is_known = |phase| phase > Phase::Upcoming || self.batch_timer.is_epoch_closing();
+        let Some(lanes) = self.lanes.get_epoch(epoch).filter(|lanes| is_known(lanes.phase)) else {
             return Some(RefusalReason::UnknownEpoch { epoch });
         };
         let is_active = self.activity.is_epoch_active(epoch);
+        let is_ready = match lanes.phase {
+            Phase::Upcoming => self.lanes.get_open_epoch().is_acknowledging(),
+            _ => lanes.is_acknowledging(),
+        };
         if !is_active && self.activity.is_draining() {
             Some(RefusalReason::Inactive)
         } else if view.unavailable.is_some() {
             view.unavailable.clone()
-        } else if !lanes.is_acknowledging() || !view.epoch_keys.contains_key(&epoch) {
+        } else if !is_ready || !view.epoch_keys.contains_key(&epoch) {
             Some(RefusalReason::NotReady)
         } else if !is_active {
             // The reasons above tell the authority that a standby cascade cannot be activated yet.

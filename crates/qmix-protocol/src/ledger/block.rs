@@ -1,5 +1,7 @@
 //! Blocks of packets and their availability certificates.
 
+use std::io;
+use std::num::NonZeroU64;
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,14 +12,14 @@ use crate::api::ReceiptStatement;
 use crate::blob::{Blob, BlobId};
 use crate::committee::{Committee, SignatureSet, Statement};
 use crate::encoding::encode;
-use crate::ids::{Epoch, MemberIndex};
+use crate::ids::{BatchNumber, Epoch, MemberIndex};
 
 /// Upper bound on the packets of one block: about 1 MB in a cascade of 3 groups.
 pub const MAX_BLOCK_PACKET_COUNT: usize = 320;
 
 /// A signature on a header states that the signer has fsynced the block, and that it has
 /// acknowledged the parent or knows that the parent is certified.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockHeader {
     pub epoch: Epoch,
     pub lane: MemberIndex,
@@ -29,6 +31,35 @@ pub struct BlockHeader {
     pub total_packet_count: u64,
     /// Merkle root of the hashes of the block's packets.
     pub root: Digest,
+    /// No report up to this batch may name the block, except one for the epoch's last batch.
+    pub after_batch: BatchNumber,
+}
+
+/// Set in the encoded height if a nonzero `after_batch` follows the root. Stored headers without that
+/// field thus keep their digests and signatures.
+const AFTER_BATCH_FLAG: u64 = 1 << 63;
+
+impl BorshSerialize for BlockHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { epoch, lane, height, parent, total_packet_count, root, after_batch } = *self;
+        let after_batch = NonZeroU64::new(after_batch.0);
+        let height = after_batch.map_or(height, |_| height | AFTER_BATCH_FLAG);
+        (epoch, lane, height, parent, total_packet_count, root).serialize(writer)?;
+        after_batch.iter().try_for_each(|batch| batch.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for BlockHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, lane, height, parent, total_packet_count, root): (_, _, u64, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let after_batch = match height & AFTER_BATCH_FLAG {
+            0 => BatchNumber::CEREMONY,
+            _ => BatchNumber(NonZeroU64::deserialize_reader(reader)?.get()),
+        };
+        let height = height & !AFTER_BATCH_FLAG;
+        Ok(Self { epoch, lane, height, parent, total_packet_count, root, after_batch })
+    }
 }
 
 impl Statement for BlockHeader {
@@ -94,6 +125,7 @@ impl Block {
             parent: parent.digest,
             total_packet_count: parent.total_packet_count + tree.leaves().len() as u64,
             root: tree.root(),
+            after_batch: BatchNumber::CEREMONY,
         };
         Self { header, packets: Chunk::new(packets) }
     }
@@ -132,11 +164,14 @@ impl VerifiedBlock {
         epoch: Epoch,
         lane: MemberIndex,
         parent: LaneTip,
+        after_batch: BatchNumber,
         packets: Vec<(Digest, Bytes)>,
     ) -> (Self, MerkleTree) {
         let (hashes, packets): (Vec<_>, Vec<_>) = packets.into_iter().unzip();
         let tree = MerkleTree::new(hashes);
-        (Self(Block::new(epoch, lane, parent, &tree, packets.concat().into())), tree)
+        let mut block = Block::new(epoch, lane, parent, &tree, packets.concat().into());
+        block.header.after_batch = after_batch;
+        (Self(block), tree)
     }
 
     pub(crate) fn header(&self) -> BlockHeader {

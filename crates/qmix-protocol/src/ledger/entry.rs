@@ -26,12 +26,15 @@ pub enum EpochVote {
     ActiveFlagged,
     Inactive,
     InactiveFlagged,
+    /// Like `ActiveFlagged`, in a report for a full batch.
+    FullFlagged,
 }
 
 impl EpochVote {
-    pub fn new(is_active: bool, is_flagged: bool) -> Self {
+    pub fn new(is_active: bool, is_flagged: bool, is_full: bool) -> Self {
         match (is_active, is_flagged) {
             (true, false) => Self::Active,
+            (true, true) if is_full => Self::FullFlagged,
             (true, true) => Self::ActiveFlagged,
             (false, false) => Self::Inactive,
             (false, true) => Self::InactiveFlagged,
@@ -39,11 +42,11 @@ impl EpochVote {
     }
 
     fn is_active(self) -> bool {
-        matches!(self, Self::Active | Self::ActiveFlagged)
+        !matches!(self, Self::Inactive | Self::InactiveFlagged)
     }
 
     fn is_flagged(self) -> bool {
-        matches!(self, Self::ActiveFlagged | Self::InactiveFlagged)
+        !matches!(self, Self::Active | Self::Inactive)
     }
 }
 
@@ -58,15 +61,35 @@ pub enum EpochStage {
     Inactive,
     /// Neither the epoch nor its successor takes packets.
     LastInactiveBatch,
+    /// Under load, these two precede `LastBatch`. Members then know which batch is the last before it
+    /// collects packets, so a slow agreement does not prolong its wait.
+    ThirdLastBatch,
+    SecondLastBatch,
 }
 
 impl EpochStage {
     pub fn is_active(self) -> bool {
-        matches!(self, Self::Active | Self::LastBatch | Self::LastActiveBatch)
+        !matches!(self, Self::Inactive | Self::LastInactiveBatch)
+    }
+
+    /// Returns whether the epoch's last batch is determined.
+    pub fn is_ending(self) -> bool {
+        !matches!(self, Self::Active | Self::Inactive)
     }
 
     pub fn is_last_batch(self) -> bool {
-        !matches!(self, Self::Active | Self::Inactive)
+        matches!(self, Self::LastBatch | Self::LastActiveBatch | Self::LastInactiveBatch)
+    }
+
+    /// Returns whether the epoch is ending, and its successor takes packets.
+    pub fn is_successor_active(self) -> bool {
+        matches!(self, Self::ThirdLastBatch | Self::SecondLastBatch | Self::LastBatch)
+    }
+
+    /// Returns the stage of the next batch, if the votes of this one change nothing.
+    pub fn predict_next(self) -> Self {
+        let is_active = self == Self::Active;
+        self.apply_vote(if is_active { EpochVote::Active } else { EpochVote::Inactive })
     }
 
     /// Returns the stage after a batch whose majorities are `vote`. An epoch that takes packets does
@@ -74,11 +97,18 @@ impl EpochStage {
     fn apply_vote(self, vote: EpochVote) -> Self {
         use EpochVote as Vote;
         match (self, vote) {
+            (Self::Active, Vote::FullFlagged) => Self::ThirdLastBatch,
+            (Self::ThirdLastBatch, _) => Self::SecondLastBatch,
+            (Self::SecondLastBatch, _) => Self::LastBatch,
             (Self::LastBatch, _) => Self::Active,
-            (Self::Active | Self::Inactive, Vote::ActiveFlagged) => Self::LastBatch,
+            (Self::Active | Self::Inactive, Vote::ActiveFlagged | Vote::FullFlagged) => {
+                Self::LastBatch
+            }
             (Self::Active, Vote::InactiveFlagged) => Self::LastActiveBatch,
             (Self::Inactive, Vote::InactiveFlagged) => Self::LastInactiveBatch,
-            (Self::Active, _) | (_, Vote::Active | Vote::ActiveFlagged) => Self::Active,
+            (Self::Active, _) | (_, Vote::Active | Vote::ActiveFlagged | Vote::FullFlagged) => {
+                Self::Active
+            }
             (_, Vote::Inactive | Vote::InactiveFlagged) => Self::Inactive,
         }
     }
@@ -132,8 +162,11 @@ impl EntryLedger {
         (slot.epoch, slot.batch, slot.owner) == (self.epoch, report.batch, report.member)
             && certificates.is_sorted_by(|left, right| left.header.lane < right.header.lane)
             && committee.verify_quorum(&cover.statement, &cover.signatures)
-            && (certificates.iter())
-                .all(|item| item.header.epoch == self.epoch && item.verify(committee).is_some())
+            && certificates.iter().all(|item| {
+                item.header.epoch == self.epoch
+                    && (item.header.after_batch < report.batch || self.stage.is_last_batch())
+                    && item.verify(committee).is_some()
+            })
     }
 
     /// Advances past the open batch, whose reports must be valid. The key ceremony changes nothing.
@@ -158,8 +191,11 @@ impl EntryLedger {
         let has_majority = |predicate: fn(EpochVote) -> bool| {
             reports.clone().filter(|body| predicate(body.vote)).count() > committee.fault_count()
         };
-        let vote =
-            EpochVote::new(has_majority(EpochVote::is_active), has_majority(EpochVote::is_flagged));
+        let vote = EpochVote::new(
+            has_majority(EpochVote::is_active),
+            has_majority(EpochVote::is_flagged),
+            reports.clone().any(|body| body.vote == EpochVote::FullFlagged),
+        );
         if self.stage.is_last_batch() {
             (self.epoch, self.first_batch) = (self.epoch.next(), batch.next());
             self.tips.fill(LaneTip::default());

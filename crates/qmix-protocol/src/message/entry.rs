@@ -54,6 +54,8 @@ pub enum Message {
         epoch: Epoch,
         response: ArchiveResponse,
     },
+    /// The sender has fixed the certificates of its reports up to this batch.
+    Frozen(BatchNumber),
 }
 
 impl Message {

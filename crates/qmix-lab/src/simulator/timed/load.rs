@@ -46,6 +46,7 @@ pub struct Load<'a> {
     link_delay: Duration,
     sources: Sources,
     submissions: Vec<Submission>,
+    prepared_count: usize,
     unfinished: BTreeSet<usize>,
 }
 
@@ -53,9 +54,18 @@ impl<'a> Load<'a> {
     pub fn new(scenario: &'a Scenario, scale: u64) -> Self {
         let [min_delay, max_delay] = scenario.network.delay_ms.map(u64::from);
         let link_delay = Duration::from_millis(min_delay.midpoint(max_delay));
-        let (sources, submissions, unfinished) = Default::default();
+        let (sources, submissions, prepared_count, unfinished) = Default::default();
         let workload = Workload::new(scenario);
-        Self { scenario, workload, scale, link_delay, sources, submissions, unfinished }
+        Self {
+            scenario,
+            workload,
+            scale,
+            link_delay,
+            sources,
+            submissions,
+            prepared_count,
+            unfinished,
+        }
     }
 
     fn get_start_time(&self, index: usize) -> Option<Time> {
@@ -78,6 +88,13 @@ impl<'a> Load<'a> {
             let next_attempt = time + self.link_delay * (HEALTH_DELAY_COUNT + 1);
             self.submissions.push(Submission { gateway, next_attempt, ..Submission::default() });
             self.unfinished.insert(index);
+        }
+        // The first gateway names the epoch one round trip before the packet reaches it.
+        while let Some(submission) = self.submissions.get(self.prepared_count)
+            && submission.next_attempt <= world.now + self.link_delay * 2
+        {
+            self.sources.prepare_packet(world, self.prepared_count, submission.gateway);
+            self.prepared_count += 1;
         }
         for index in self.unfinished.clone() {
             if self.submissions[index].next_attempt <= world.now

@@ -22,6 +22,7 @@ use crate::committee::SignatureSet;
 use crate::context::Context;
 use crate::driver::{self, Action, Job, Work};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet};
+use crate::ledger::entry::EpochStage;
 use crate::transfer::ObjectId;
 
 /// Cover is certified for the open batch and for this many later ones.
@@ -205,8 +206,14 @@ impl Covers {
     }
 
     /// Builds, acknowledges and pushes the cover blocks that are due.
-    pub fn poll(&mut self, context: &mut Context, view: &View, open: BatchPosition) {
-        self.start_next_build(context, view, open);
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        open: BatchPosition,
+        stage: EpochStage,
+    ) {
+        self.start_next_build(context, view, open, stage);
         let peers = view.reachable_members.intersection(context.other_members());
         let batches = self.first_signing_batch.0..=open.number.0 + COVER_LOOKAHEAD;
         for (&slot, offer) in &mut self.offers {
@@ -236,12 +243,19 @@ impl Covers {
     }
 
     /// The epoch of the last slot is a guess. If the guess is wrong, the block is never revealed.
-    fn start_next_build(&mut self, context: &mut Context, view: &View, open: BatchPosition) {
-        let later_epoch = if open.is_last_of_epoch { open.epoch.next() } else { open.epoch };
-        let mut slots = (0..=COVER_LOOKAHEAD).map(|offset| CoverSlot {
-            batch: BatchNumber(open.number.0 + offset),
-            epoch: if offset == 0 { open.epoch } else { later_epoch },
-            owner: context.own_index(),
+    fn start_next_build(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        open: BatchPosition,
+        mut stage: EpochStage,
+    ) {
+        let (mut epoch, owner) = (open.epoch, context.own_index());
+        let mut slots = (0..=COVER_LOOKAHEAD).map(|offset| {
+            let slot = CoverSlot { batch: BatchNumber(open.number.0 + offset), epoch, owner };
+            epoch = if stage.is_last_batch() { epoch.next() } else { epoch };
+            stage = stage.predict_next();
+            slot
         });
         let is_missing = |slot: &CoverSlot| {
             slot.batch >= self.first_signing_batch && !self.offers.contains_key(slot)

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use qmix_crypto::Signature;
 
+use super::freezes::Freezes;
 use super::gateway::Gateway;
 use super::lane::{BUFFER_FACTOR, Lane, MAX_UNBATCHED_BLOCK_COUNT};
 use crate::context::Context;
@@ -102,6 +103,16 @@ impl EpochLanes {
     /// Returns the number of certified packets that are in no batch.
     pub fn count_waiting_packets(&self) -> u64 {
         self.lanes.iter().map(|lane| lane.count_unbatched_packets(lane.get_certified_tip())).sum()
+    }
+
+    /// Returns the number of certified packets that are in no batch and above all `certificates`.
+    pub fn count_packets_above(&self, certificates: &[BlockCertificate]) -> u64 {
+        let headers = certificates.iter().map(|item| item.header);
+        let covered_counts = (headers.filter(|header| header.epoch == self.epoch)).map(|header| {
+            let decided = self.lanes.get(header.lane.index()).map(|lane| lane.decided);
+            header.total_packet_count.saturating_sub(decided.unwrap_or_default().total_packet_count)
+        });
+        covered_counts.fold(self.count_waiting_packets(), u64::saturating_sub)
     }
 
     /// Returns the highest certificate of each lane that has one outside the decided batches.
@@ -230,20 +241,23 @@ impl EpochLanes {
         &mut self,
         context: &mut Context,
         peers: MemberSet,
+        freezes: &Freezes,
         mut try_admit: impl FnMut(MemberIndex, u64) -> bool,
     ) {
         if !self.is_acknowledging() {
             return;
         }
         let (gateway, lane) = self.borrow_gateway();
-        gateway.cut_blocks(context, lane);
-        while lane.acknowledge_next_block(context, |_| true).is_some() {}
+        let last_batch = freezes.last_batch;
+        let after_batch = freezes.find_announced_batch(context.committee().quorum_size() - 1);
+        gateway.cut_blocks(context, lane, after_batch.min(last_batch));
+        while lane.acknowledge_next_block(context, last_batch, |_| true).is_some() {}
         gateway.push_blocks(context, lane, peers);
 
         for owner in context.other_members().iter() {
             let lane = &mut self.lanes[owner.index()];
             while let Some(header) =
-                lane.acknowledge_next_block(context, |count| try_admit(owner, count))
+                lane.acknowledge_next_block(context, last_batch, |count| try_admit(owner, count))
             {
                 send_acknowledgement(context, &header);
             }

@@ -13,7 +13,7 @@ use crate::committee::{CertificateCollector, SignatureSet};
 use crate::context::Context;
 use crate::driver::{Action, RequestId};
 use crate::entry::Message;
-use crate::ids::{MemberIndex, MemberSet, Time};
+use crate::ids::{BatchNumber, MemberIndex, MemberSet, Time};
 use crate::ledger::block::{BlockCertificate, LaneTip, MAX_BLOCK_PACKET_COUNT, VerifiedBlock};
 
 /// Minimum time between two blocks, unless the second one is full. Each block costs every member
@@ -101,7 +101,7 @@ impl Gateway {
 
     /// Cuts the blocks that are due. A block is sent only once it is fsynced and logged, so a
     /// restart never produces a second block for a height that a peer has seen.
-    pub fn cut_blocks(&mut self, context: &mut Context, lane: &mut Lane) {
+    pub fn cut_blocks(&mut self, context: &mut Context, lane: &mut Lane, after_batch: BatchNumber) {
         while self.is_block_due(context) {
             let (packets, requests): (Vec<_>, Vec<_>) =
                 std::iter::from_fn(|| self.queue.pop_first())
@@ -109,8 +109,9 @@ impl Gateway {
                     .map(|(hash, (packet, ids))| ((hash, packet), ids))
                     .unzip();
             self.queued_request_count -= requests.iter().map(|ids| ids.len() as u64).sum::<u64>();
+            let parent = self.get_head(lane);
             let (block, tree) =
-                VerifiedBlock::build(lane.epoch, lane.owner, self.get_head(lane), packets);
+                VerifiedBlock::build(lane.epoch, lane.owner, parent, after_batch, packets);
             let statement = block.header().to_receipt_statement();
             let (shares, cut_at) = (CertificateCollector::default(), context.now);
             let waiting_block = WaitingBlock { statement, tree, requests, shares, cut_at };

@@ -10,7 +10,7 @@ use qmix_crypto::Digest;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::entry::record::{Key, Record};
-use crate::ids::{Epoch, MemberIndex};
+use crate::ids::{BatchNumber, Epoch, MemberIndex};
 use crate::ledger::block::{
     Block, BlockCertificate, BlockHeader, LaneTip, VerifiedBlock, VerifiedCertificate,
 };
@@ -242,11 +242,12 @@ impl Lane {
             .cloned()
     }
 
-    /// Logs and returns the fsynced child of the head, if it is well-formed and `try_admit` accepts
-    /// its number of packets.
+    /// Logs and returns the fsynced child of the head, if it is well-formed, excludes no batch
+    /// after `last_frozen_batch`, and `try_admit` accepts its number of packets.
     pub fn acknowledge_next_block(
         &mut self,
         context: &mut Context,
+        last_frozen_batch: BatchNumber,
         try_admit: impl FnOnce(u64) -> bool,
     ) -> Option<BlockHeader> {
         let head = self.get_head();
@@ -256,7 +257,8 @@ impl Lane {
         let is_child = header.parent == head.digest
             && header.total_packet_count == head.total_packet_count + packet_count;
         let is_within_cap = header.height <= self.decided.height + MAX_UNBATCHED_BLOCK_COUNT;
-        (is_child && is_within_cap && try_admit(packet_count)).then(|| {
+        let is_due = header.after_batch <= last_frozen_batch;
+        (is_child && is_within_cap && is_due && try_admit(packet_count)).then(|| {
             self.acknowledged = header.to_tip();
             self.write_record(context);
             header

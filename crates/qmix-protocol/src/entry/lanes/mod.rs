@@ -6,6 +6,7 @@
 //! 2f+1 reporters of a batch share an honest member, so no leader can leave a saved packet out.
 
 mod epoch;
+mod freezes;
 mod gateway;
 mod lane;
 
@@ -18,6 +19,7 @@ pub(super) use epoch::{EpochLanes, Phase};
 pub(super) use gateway::{build_refusal, respond_to_submit};
 pub use lane::MAX_UNBATCHED_BLOCK_COUNT;
 
+use self::freezes::Freezes;
 use self::lane::Lane;
 use super::resends::TooFarAhead;
 use crate::certificate::BatchPosition;
@@ -25,18 +27,21 @@ use crate::context::Context;
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
 use crate::transfer::ObjectId;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Lanes {
     pub packet_length: usize,
     first_voting_batch: BatchNumber,
     pub open_epoch: Epoch,
     /// Every epoch from that of the first unretired batch to the successor of `open_epoch`.
-    epochs: BTreeMap<Epoch, EpochLanes>,
+    pub epochs: BTreeMap<Epoch, EpochLanes>,
+    pub freezes: Freezes,
+    /// The certificates of the latest report that the member has signed or frozen since its start.
+    reported_certificates: Vec<BlockCertificate>,
 }
 
 impl Lanes {
     pub fn new(packet_length: usize, first_voting_batch: BatchNumber) -> Self {
-        Self { packet_length, first_voting_batch, open_epoch: Epoch(0), epochs: BTreeMap::new() }
+        Self { packet_length, first_voting_batch, ..Self::default() }
     }
 
     pub fn get_or_create_epoch(&mut self, context: &Context, epoch: Epoch) -> &mut EpochLanes {
@@ -59,6 +64,54 @@ impl Lanes {
         } else {
             Ok(self.epochs.get_mut(&epoch))
         }
+    }
+
+    /// Like `find_epoch`, for a certificate that the member is about to adopt. If it is valid, honest
+    /// members have frozen its `after_batch`. This member does so too, as it could not name it there.
+    pub fn prepare_adoption(
+        &mut self,
+        context: &mut Context,
+        certificate: &BlockCertificate,
+    ) -> Result<Option<&mut EpochLanes>, TooFarAhead> {
+        let BlockHeader { epoch, after_batch, .. } = certificate.header;
+        if after_batch > self.freezes.last_batch {
+            if certificate.verify(context.committee()).is_none() {
+                return Ok(None);
+            }
+            self.freeze_reports(context, after_batch);
+        }
+        self.find_epoch(epoch)
+    }
+
+    /// Fixes the certificates of the member's reports up to `batch`, where they are not fixed yet.
+    pub fn freeze_reports(&mut self, context: &mut Context, batch: BatchNumber) {
+        if batch > self.freezes.last_batch {
+            let lanes = self.epochs.range(self.open_epoch..).flat_map(|(_, epoch)| &epoch.lanes);
+            self.reported_certificates =
+                lanes.filter_map(|lane| lane.certificate.clone()).collect();
+            self.freezes.freeze(context, batch, self.reported_certificates.clone());
+        }
+    }
+
+    /// Returns the frozen certificates for the `open` batch. The last batch of an epoch has no
+    /// successor that could take later blocks, so its report names them in any case.
+    pub fn get_frozen_certificates(&self, open: BatchPosition) -> Option<&[BlockCertificate]> {
+        self.freezes.get_certificates(open.number).filter(|_| !open.is_last_of_epoch)
+    }
+
+    /// Returns the certificates for the member's report for the `open` batch.
+    pub fn report_certificates(&mut self, open: BatchPosition) -> Vec<BlockCertificate> {
+        if let Some(frozen) = self.get_frozen_certificates(open) {
+            return frozen.iter().filter(|item| item.header.epoch == open.epoch).cloned().collect();
+        }
+        let lanes = self.epochs.get_mut(&open.epoch).expect("the open epoch has lanes");
+        self.reported_certificates = lanes.report_certificates();
+        self.reported_certificates.clone()
+    }
+
+    /// Returns the number of certified packets of `epoch` that wait for the member's next report.
+    pub fn count_unreported_packets(&self, epoch: Epoch) -> u64 {
+        self.epochs[&epoch].count_packets_above(&self.reported_certificates)
     }
 
     pub fn iter_epochs_mut(&mut self) -> impl Iterator<Item = &mut EpochLanes> {
@@ -93,10 +146,11 @@ impl Lanes {
     /// opened no batch from `first_voting_batch` on, so it signed nothing in lanes that open then.
     pub fn handle_batch_opened(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         open: BatchPosition,
         first_batch: BatchNumber,
     ) {
+        self.freezes.handle_batch_opened(context, open.number);
         self.open_epoch = open.epoch;
         let first_voting_batch = self.first_voting_batch;
         let lanes = self.get_or_create_epoch(context, open.epoch);

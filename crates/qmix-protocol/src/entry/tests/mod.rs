@@ -3,6 +3,7 @@ mod batch_wait;
 mod drain;
 mod epochs;
 mod faults;
+mod freezes;
 mod group;
 mod latency;
 mod receipts;
