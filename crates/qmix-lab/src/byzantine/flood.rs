@@ -143,7 +143,10 @@ impl Flood {
         let length = adversary.config.parameters.min_batch_size as usize * JUNK_BYTES_PER_PACKET;
         let bytes = self.junk.get_or_insert_with(|| vec![0; length].into()).clone();
         let peer = Peer { group: committee.group, member };
-        adversary.send_message(peer, transfer::Message::Shard { object, index, bytes });
+        adversary.send_message(
+            peer,
+            transfer::Message::Shard { object, index, bytes, is_repeat: false },
+        );
     }
 }
 

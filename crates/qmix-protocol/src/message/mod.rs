@@ -6,6 +6,7 @@ pub mod entry;
 pub mod handoff;
 pub mod heartbeat;
 pub mod keys;
+pub mod queue;
 pub mod recovery;
 pub mod transfer;
 
@@ -54,6 +55,11 @@ impl Message {
             Self::Transfer(transfer::Message::Shard { object, .. }) => Some(*object),
             _ => None,
         }
+    }
+
+    /// A cheater can request any number of repeats, so they yield to the messages for other peers.
+    pub fn is_repeat(&self) -> bool {
+        matches!(self, Self::Transfer(transfer::Message::Shard { is_repeat: true, .. }))
     }
 }
 

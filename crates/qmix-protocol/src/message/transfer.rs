@@ -81,6 +81,9 @@ pub enum Message {
         index: u32,
         #[debug("{} bytes", bytes.len())]
         bytes: Bytes,
+        /// It answers a request for a fragment that was sent before. Only the sender's queue reads it.
+        #[borsh(skip)]
+        is_repeat: bool,
     },
     /// Asks for the header and for all shards but those of the chunks in `received`, which ascend.
     Request {

@@ -82,7 +82,7 @@ impl Transfers {
                     assembly.insert_header(from.member, header);
                 }
             }
-            Message::Shard { object, index, bytes } => {
+            Message::Shard { object, index, bytes, .. } => {
                 if let Some(assembly) =
                     downloads.admit_message(context, retired_batch, from, object, bytes.len())
                 {

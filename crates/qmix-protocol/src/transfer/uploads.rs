@@ -1,7 +1,6 @@
 //! The sending side: keeps this member's fragments, pushes them, and answers requests.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use super::route::{is_pushed, may_send};
 use super::{Fragment, JobOutput, Message, ObjectId, Part};
@@ -9,62 +8,61 @@ use crate::blob::Blob;
 use crate::context::Context;
 use crate::driver::{Action, Job, Work};
 use crate::ids::{BatchNumber, Peer, Time};
-use crate::rate_limit::RateLimit;
 use crate::window::{RETRY_INTERVAL, is_in_window};
-
-/// The rate at which one peer gets what it was sent before, and the duration of a burst at that rate.
-const REPEATED_BYTES_PER_SECOND: f64 = 2e6;
-const REPEAT_BURST: Duration = Duration::from_secs(16);
 
 #[derive(Debug, Default)]
 struct Upload {
     fragment: Option<Fragment>,
     /// The peers whose requests wait for the job that encodes the fragment, while that job runs.
     waiting_peers: Option<BTreeSet<Peer>>,
-    /// The peers that were sent the fragment or are done, with the time before which a request may
-    /// have crossed the fragment in flight.
-    served_peers: BTreeMap<Peer, Time>,
+    /// The peers that were sent the fragment, with the time before which a request may have crossed
+    /// it in flight.
+    repeat_times: BTreeMap<Peer, Time>,
+    /// The peers that need no push.
+    done_peers: BTreeSet<Peer>,
 }
 
-/// Sends the header and all shards but those of the chunks in `received`. Returns their size.
+/// Sends the header and all shards but those of the chunks in `received`.
 fn send_fragment(
     context: &mut Context,
     to: Peer,
     object: ObjectId,
-    fragment: &Fragment,
+    Fragment { header, shards }: &Fragment,
     received: &[u32],
-) -> usize {
-    let Fragment { header, shards } = fragment;
+    is_repeat: bool,
+) {
     context.send(to, Message::Header { object, header: header.clone() });
-    let mut byte_count = header.count_own_bytes();
     // A chunk needs any f+1 senders, so more senders finish sooner if each starts elsewhere.
     let start = shards.len() * context.own_index().index() / context.committee().member_count();
     for index in (start..shards.len()).chain(0..start) {
         let (index, bytes) = (index as u32, shards[index].clone());
         if received.binary_search(&index).is_err() {
-            byte_count += bytes.len();
-            context.send(to, Message::Shard { object, index, bytes });
+            context.send(to, Message::Shard { object, index, bytes, is_repeat });
         }
     }
-    byte_count
+}
+
+/// Returns the peers to which this member sends `object` without a request.
+fn list_push_receivers(context: &Context, object: ObjectId) -> Vec<Peer> {
+    let mut peers = context.list_linked_peers();
+    peers.retain(|&peer| may_send(context, object, peer) && is_pushed(context, object, peer));
+    peers
 }
 
 #[derive(Debug, Default)]
 pub struct Uploads {
     uploads: BTreeMap<ObjectId, Upload>,
-    repeat_limits: BTreeMap<Peer, RateLimit>,
 }
 
 impl Uploads {
     /// Keeps `fragment`, and sends it to the peers that get `object` without a request.
     pub fn push_fragment(&mut self, context: &mut Context, object: ObjectId, fragment: Fragment) {
         let upload = self.uploads.entry(object).or_default();
-        for peer in context.list_linked_peers() {
-            if !may_send(context, object, peer) || !is_pushed(context, object, peer) {
-                continue;
-            }
-            if upload.served_peers.insert(peer, context.now + RETRY_INTERVAL).is_none() {
-                send_fragment(context, peer, object, &fragment, &[]);
+        for peer in list_push_receivers(context, object) {
+            if !upload.done_peers.contains(&peer)
+                && upload.repeat_times.insert(peer, context.now + RETRY_INTERVAL).is_none()
+            {
+                send_fragment(context, peer, object, &fragment, &[], false);
             } else {
                 // It shows the peer that this member takes part.
                 context.send(peer, Message::Header { object, header: fragment.header.clone() });
@@ -87,22 +85,14 @@ impl Uploads {
         }
         let (now, blob) = (context.now, get_blob(object));
         // The certified block may have replaced a fork since the fragment was encoded.
-        if let Some(Upload { fragment: Some(fragment), served_peers, .. }) =
+        if let Some(Upload { fragment: Some(fragment), repeat_times, .. }) =
             self.uploads.get_mut(&object)
             && blob.as_ref().is_none_or(|blob| fragment.header.describes_blob(blob))
         {
-            let limit = self.repeat_limits.entry(from).or_default();
-            match served_peers.get(&from) {
-                None => drop(send_fragment(context, from, object, fragment, received)),
-                Some(&time) if time <= now && limit.is_available(now, REPEAT_BURST) => {
-                    context.actions.push(Action::CancelShards { to: from, object });
-                    let byte_count = send_fragment(context, from, object, fragment, received);
-                    let seconds = byte_count as f64 / REPEATED_BYTES_PER_SECOND;
-                    limit.consume(now, Duration::from_secs_f64(seconds));
-                }
-                Some(_) => return,
+            if repeat_times.get(&from).is_none_or(|&time| time <= now) {
+                let is_repeat = repeat_times.insert(from, now + RETRY_INTERVAL / 2).is_some();
+                send_fragment(context, from, object, fragment, received, is_repeat);
             }
-            served_peers.insert(from, now + RETRY_INTERVAL / 2);
         } else if let Some(blob) = blob {
             let waiting_peers = &mut self.uploads.entry(object).or_default().waiting_peers;
             if waiting_peers.is_none() {
@@ -116,7 +106,7 @@ impl Uploads {
             waiting_peers.get_or_insert_default().insert(from);
         } else if let Some(upload) = self.uploads.get_mut(&object) {
             // The peer was done and has restarted, so it needs the coming push after all.
-            upload.served_peers.remove(&from);
+            upload.done_peers.remove(&from);
         }
     }
 
@@ -145,7 +135,7 @@ impl Uploads {
             if let Some(waiting_peers) = &mut upload.waiting_peers {
                 waiting_peers.remove(&from);
             }
-            upload.served_peers.entry(from).or_insert(context.now);
+            upload.done_peers.insert(from);
             if upload.fragment.is_some() {
                 context.actions.push(Action::CancelShards { to: from, object });
             }
@@ -157,7 +147,7 @@ impl Uploads {
             if let (ObjectId::Batch(_, Part::Step { .. }), Some(fragment)) =
                 (object, &upload.fragment)
             {
-                for &peer in upload.served_peers.keys() {
+                for peer in list_push_receivers(context, object) {
                     context.send(peer, Message::Header { object, header: fragment.header.clone() });
                 }
             }
@@ -167,7 +157,7 @@ impl Uploads {
     /// What was in flight to `peer` may be lost, so its next requests are answered.
     pub fn handle_connected(&mut self, now: Time, peer: Peer) {
         for upload in self.uploads.values_mut() {
-            upload.served_peers.entry(peer).and_modify(|time| *time = now);
+            upload.repeat_times.entry(peer).and_modify(|time| *time = now);
         }
     }
 
@@ -178,7 +168,7 @@ impl Uploads {
         is_retained: impl Fn(ObjectId) -> bool,
     ) {
         for (object, upload) in self.uploads.extract_if(.., |&object, _| !is_retained(object)) {
-            let peers = upload.served_peers.into_keys();
+            let peers = upload.repeat_times.into_keys();
             context.actions.extend(peers.map(|to| Action::CancelShards { to, object }));
         }
     }

@@ -71,7 +71,11 @@ fn late_shard_of_a_replaced_fork_does_not_make_its_sender_a_liar() {
     let header = encode_fragment(&block, 2).header;
     group.deliver_message(2, 0, Message::Header { object: BLOCK, header });
     let bytes = encode_fragment(&fork, 2).shards.remove(0);
-    group.deliver_message(2, 0, Message::Shard { object: BLOCK, index: 0, bytes });
+    group.deliver_message(
+        2,
+        0,
+        Message::Shard { object: BLOCK, index: 0, bytes, is_repeat: false },
+    );
     store_object(&mut group, &[4, 5, 6], BLOCK, &block);
     group.run_for(ONE_FETCH);
     assert_eq!(group.get_node(0).decoded, [block]);

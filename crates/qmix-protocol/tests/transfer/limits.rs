@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use qmix_protocol::Message::Transfer;
 use qmix_protocol::transfer::{Message, Missing, ObjectId, Part};
 use qmix_protocol::window::RETRY_INTERVAL;
 use qmix_protocol::{Action, BatchNumber};
 
-use crate::group::{Group, JOINER, STEP, build_blob, build_step};
+use crate::group::{Group, JOINER, STEP, build_blob, build_step, encode_fragment};
 
 const INPUT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Input);
 
@@ -29,18 +30,38 @@ fn overflow_is_dropped_and_requested_later_while_a_known_batch_keeps_its_slot() 
 }
 
 #[test]
-fn flood_of_requests_gets_two_megabytes_per_second() {
-    let (mut group, blob) = (Group::new(), build_blob(1, 30_000_000, 600_000));
+fn flood_of_requests_gets_one_first_send_and_a_repeat_per_second() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 1920, 1920));
+    // The peer declines the push, so its first request gets the first send.
+    group.deliver_message(JOINER, 0, Message::Done { object: STEP });
     group.push_blob(&[0], STEP, &blob);
-    let mut flood_for_a_minute = || {
-        for _ in 0..600 {
-            group.deliver_message(JOINER, 0, Message::Request { object: STEP, received: vec![] });
-            group.run_for(Duration::from_millis(100));
+    let mut repeat_flags = Vec::new();
+    for _ in 0..30 {
+        group.deliver_message(JOINER, 0, Message::Request { object: STEP, received: vec![] });
+        group.deliver_message(JOINER, 0, Message::Done { object: STEP });
+        for action in group.get_node(0).context.take_actions().0 {
+            if let Action::Send { message: Transfer(Message::Shard { is_repeat, .. }), .. } = action
+            {
+                repeat_flags.push(is_repeat);
+            }
         }
-        std::mem::take(&mut group.get_node(JOINER).received_shard_bytes)
-    };
-    flood_for_a_minute();
-    assert!((110_000_000..=130_000_000).contains(&flood_for_a_minute()));
+        group.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(repeat_flags, [false, true, true]);
+}
+
+#[test]
+fn restarted_joiner_gets_large_steps_again_without_a_timer() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 60_000_000, 600_000));
+    for holder in [0, 1, 3] {
+        let fragment = encode_fragment(&blob, holder);
+        (1..=3).for_each(|batch| group.push_fragment(holder, build_step(batch), fragment.clone()));
+    }
+    for batch in 1..=3 {
+        group.restart_member(JOINER);
+        group.expect_object(JOINER, Missing::pushed(build_step(batch), blob.byte_count()), &blob);
+        assert_eq!(group.get_node(JOINER).decoded, std::slice::from_ref(&blob));
+    }
 }
 
 #[test]
@@ -60,7 +81,12 @@ fn overflow_of_later_batches_does_not_block_a_fetch() {
     let (mut group, input) = (Group::new(), build_blob(1, 900, 900));
     // Shards of falling size fill what member 0 may store.
     for (index, length) in (0..).zip((0..26).rev().flat_map(|exponent| [1 << exponent; 2])) {
-        let shard = Message::Shard { object: build_step(2), index, bytes: vec![0; length].into() };
+        let shard = Message::Shard {
+            object: build_step(2),
+            index,
+            bytes: vec![0; length].into(),
+            is_repeat: false,
+        };
         group.deliver_message(0, JOINER, shard);
     }
     for member in [0, 1, 3] {

@@ -50,7 +50,11 @@ fn wrong_shard_ahead_of_the_headers_is_blamed_on_its_sender() {
         (Group::new(), build_blob(1, 900, 900), build_blob(2, 900, 900));
     for (holder, blob) in [(0, &blob), (1, &forged), (3, &blob), (4, &blob)] {
         let bytes = encode_fragment(blob, holder).shards.remove(0);
-        group.deliver_message(holder, JOINER, Message::Shard { object: STEP, index: 0, bytes });
+        group.deliver_message(
+            holder,
+            JOINER,
+            Message::Shard { object: STEP, index: 0, bytes, is_repeat: false },
+        );
     }
     for holder in HOLDERS {
         let header = encode_fragment(&blob, holder).header;
@@ -76,7 +80,8 @@ fn member_that_holds_neither_layer_can_neither_attest_nor_request_the_step() {
     group.push_blob(&[0, 1], STEP, &blob);
     let Fragment { header, mut shards } = encode_fragment(&blob, OUTSIDER);
     group.deliver_message(OUTSIDER, JOINER, Message::Header { object: STEP, header });
-    let shard = Message::Shard { object: STEP, index: 0, bytes: shards.remove(0) };
+    let shard =
+        Message::Shard { object: STEP, index: 0, bytes: shards.remove(0), is_repeat: false };
     group.deliver_message(OUTSIDER, JOINER, shard);
     group.deliver_message(OUTSIDER, 0, Message::Request { object: STEP, received: vec![] });
     group.run_until_idle();

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use qmix_crypto::OneTimePublicKey;
 use qmix_netem::LinkSettings;
-use qmix_protocol::transfer::{ObjectId, Part};
-use qmix_protocol::{Action, BatchNumber, CascadeId, Input};
+use qmix_protocol::transfer::{self, ObjectId, Part};
+use qmix_protocol::{Action, BatchNumber, CascadeId, Input, Message};
 
 use super::fixture::{
     Network, Probe, build_message, get_peer, send_to, start_probed_relay, stop_relay, wait_until,
@@ -129,6 +129,29 @@ async fn oldest_batch_gets_the_uplink_whichever_peers_it_is_for() {
     // An equal share would be 20.
     assert!(count_messages(new_probe) <= 8, "{}", count_messages(new_probe));
     assert!(start.elapsed() > Duration::from_millis(2300), "12 MB take 2.4 s at 40 Mbit/s");
+}
+
+fn send_repeats(peer_index: usize, batch: u64, shard_count: u32) -> impl Iterator<Item = Action> {
+    let (object, bytes) = (ObjectId::Batch(BatchNumber(batch), Part::Hashes), &[0; 100_000][..]);
+    (0..shard_count).map(move |index| {
+        let shard =
+            transfer::Message::Shard { object, index, bytes: bytes.into(), is_repeat: true };
+        send_to(peer_index, Message::Transfer(shard))
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_of_an_old_batch_starve_neither_first_sends_nor_the_repeats_of_another_peer() {
+    let network = Network::new();
+    let (_cheater, cheater_probe) = network.start_relay(1).await;
+    let (_receiver, probe) = network.start_relay(2).await;
+    let (_sender, sender_probe) = start_sender(&network, 40, LinkSettings::default()).await;
+    wait_until("the second link", || sender_probe.count_connections(2) > 0).await;
+    // The cheater's repeats take over 3 minutes.
+    let actions = send_repeats(1, 1, 5000).chain(send_repeats(2, 2, 5));
+    sender_probe.queue_poll(actions.chain(send_shards(2, 3, 10)));
+    wait_until("the other peer's shards", || count_messages(&probe) == 15).await;
+    assert!(count_messages(&cheater_probe) < 2500);
 }
 
 #[tokio::test(flavor = "multi_thread")]

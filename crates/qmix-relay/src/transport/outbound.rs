@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use qmix_crypto::OneTimePublicKey;
 use qmix_protocol::context::encode;
+use qmix_protocol::message::queue::QueuedMessage;
 use qmix_protocol::transfer::ObjectId;
 use qmix_protocol::{Input, Message};
 use quinn::{Connection, RecvStream, SendStream};
@@ -15,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Link;
-use super::send_queue::{Priority, QueuedMessage};
+use super::send_queue::Priority;
 use super::sequencer::{FrameCopy, MAX_COPY_BYTES};
 use super::wire::{Class, FrameHeader, FrameKind, encode_frame, read_array};
 
@@ -90,12 +91,13 @@ impl Link {
         is_ready.then(|| self.queues[Class::Bulk as usize].get_first_priority())?
     }
 
-    /// Lets the connection send the next bulk message. Returns its length.
+    /// Lets the connection send the next bulk message. Returns the bytes to charge to the uplink.
     pub(super) fn release_bulk_message(&self) -> usize {
-        self.queues[Class::Bulk as usize].pop_message().map_or(0, |message| {
-            let length = message.encoded_length;
-            self.released.push_message(message);
-            length
+        self.queues[Class::Bulk as usize].pop_message().map_or(0, |queued| {
+            // Clients share the machine's link, so repeats leave them half of what is idle.
+            let byte_count = queued.encoded_length * if queued.message.is_repeat() { 2 } else { 1 };
+            self.released.push_message(queued);
+            byte_count
         })
     }
 

@@ -1,25 +1,23 @@
 //! A bounded priority queue of outgoing messages, with one consumer.
 
-use std::collections::BTreeMap;
-
 use parking_lot::Mutex;
-use qmix_protocol::Message;
+use qmix_protocol::message::queue::{MessageQueue, QueuedMessage};
 use qmix_protocol::transfer::ObjectId;
 use tokio::sync::Notify;
 
-pub struct QueuedMessage {
-    pub message: Message,
-    pub encoded_length: usize,
+/// Repeats must not displace other messages. The member's fragments bound their number.
+fn count_bytes(queued: &QueuedMessage) -> usize {
+    if queued.message.is_repeat() { 0 } else { queued.encoded_length + size_of_val(queued) }
 }
 
-impl QueuedMessage {
-    fn count_bytes(&self) -> usize {
-        self.encoded_length + size_of::<Self>()
-    }
+/// The queue whose first message has the lowest value gets the uplink.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// Holds the object of a shard, so all other messages precede shards.
+    FirstSend(Option<ObjectId>),
+    /// Equal for all objects, so that requests for old ones starve no other peer.
+    Repeat,
 }
-
-/// The object of a shard. Messages leave in ascending order, so all others precede shards.
-pub type Priority = Option<ObjectId>;
 
 pub struct SendQueue {
     max_bytes: usize,
@@ -29,8 +27,7 @@ pub struct SendQueue {
 
 #[derive(Default)]
 struct State {
-    messages: BTreeMap<(Priority, u64), QueuedMessage>,
-    next_sequence_number: u64,
+    messages: MessageQueue,
     byte_count: usize,
 }
 
@@ -42,13 +39,11 @@ impl SendQueue {
     /// Returns `false`, and drops `message`, if the queue is full.
     pub fn push_message(&self, message: QueuedMessage) -> bool {
         let mut state = self.state.lock();
-        let byte_count = state.byte_count + message.count_bytes();
+        let byte_count = state.byte_count + count_bytes(&message);
         if byte_count > self.max_bytes {
             return false;
         }
-        let key = (message.message.get_shard_object(), state.next_sequence_number);
-        state.next_sequence_number += 1;
-        state.messages.insert(key, message);
+        state.messages.push_message(message);
         state.byte_count = byte_count;
         drop(state);
         self.available.notify_one();
@@ -57,20 +52,22 @@ impl SendQueue {
 
     pub fn remove_shards(&self, object: ObjectId) {
         let mut state = self.state.lock();
-        let range = (Some(object), 0)..=(Some(object), u64::MAX);
-        let removed = state.messages.extract_if(range, |_, _| true);
-        let removed_bytes: usize = removed.map(|(_, message)| message.count_bytes()).sum();
+        let removed = state.messages.remove_shards(object);
+        let removed_bytes: usize = removed.iter().map(count_bytes).sum();
         state.byte_count -= removed_bytes;
     }
 
     pub fn get_first_priority(&self) -> Option<Priority> {
-        self.state.lock().messages.first_key_value().map(|(&(priority, _), _)| priority)
+        self.state.lock().messages.get_first().map(|queued| match &queued.message {
+            message if message.is_repeat() => Priority::Repeat,
+            message => Priority::FirstSend(message.get_shard_object()),
+        })
     }
 
     pub fn pop_message(&self) -> Option<QueuedMessage> {
         let mut state = self.state.lock();
-        let (_, message) = state.messages.pop_first()?;
-        state.byte_count -= message.count_bytes();
+        let message = state.messages.pop_first()?;
+        state.byte_count -= count_bytes(&message);
         Some(message)
     }
 
@@ -91,8 +88,8 @@ impl SendQueue {
 
 #[cfg(test)]
 mod tests {
-    use qmix_protocol::BatchNumber;
     use qmix_protocol::transfer::{self, Part};
+    use qmix_protocol::{BatchNumber, Message};
 
     use super::*;
 
@@ -101,8 +98,16 @@ mod tests {
     }
 
     fn build_shard(batch: u64, index: u32) -> QueuedMessage {
+        build_message(batch, index, false)
+    }
+
+    fn build_repeat(batch: u64, index: u32) -> QueuedMessage {
+        build_message(batch, index, true)
+    }
+
+    fn build_message(batch: u64, index: u32, is_repeat: bool) -> QueuedMessage {
         let (object, bytes) = (build_object(batch), vec![0].into());
-        let message = transfer::Message::Shard { object, index, bytes }.into();
+        let message = transfer::Message::Shard { object, index, bytes, is_repeat }.into();
         QueuedMessage { message, encoded_length: 100 }
     }
 
@@ -129,8 +134,19 @@ mod tests {
     }
 
     #[test]
+    fn repeats_are_queued_once_and_take_no_capacity() {
+        let queue = SendQueue::new(count_bytes(&build_shard(0, 0)));
+        for (batch, index) in [(1, 0), (1, 1), (2, 0), (1, 0), (1, 1)] {
+            assert!(queue.push_message(build_repeat(batch, index)));
+        }
+        assert!(queue.push_message(build_shard(3, 0)) && queue.push_message(build_repeat(3, 0)));
+        queue.remove_shards(build_object(2));
+        assert_eq!(drain_shards(&queue), [Some((1, 0)), Some((1, 1)), Some((3, 0))]);
+    }
+
+    #[test]
     fn removed_shards_take_no_capacity() {
-        let queue = SendQueue::new(3 * build_shard(0, 0).count_bytes());
+        let queue = SendQueue::new(3 * count_bytes(&build_shard(0, 0)));
         assert!(queue.push_message(build_shard(1, 0)));
         assert!(queue.push_message(build_shard(2, 0)) && queue.push_message(build_shard(2, 1)));
         assert!(!queue.push_message(build_shard(3, 0)));

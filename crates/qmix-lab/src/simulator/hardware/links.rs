@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use qmix_protocol::Message;
-use qmix_protocol::transfer::{self, ObjectId};
+use qmix_protocol::message::queue::{MessageQueue, QueuedMessage};
+use qmix_protocol::transfer::ObjectId;
 
 use crate::simulator::node::NodeIndex;
 
@@ -13,62 +14,33 @@ const SHARING_ROUND_COUNT: usize = 2;
 /// The sender and the receiver.
 pub type Path = (NodeIndex, NodeIndex);
 
-/// The unsent bytes of each message, in the relay's order.
-type Queue = BTreeMap<(Option<ObjectId>, u64), (f64, Message)>;
-
 pub struct Links {
     node_count: usize,
     machine_bytes_per_tick: f64,
     path_bytes_per_tick: f64,
-    queues: BTreeMap<Path, Queue>,
-    message_count: u64,
-    /// The bytes that a cancellation has left unsent, for each shard that was ever queued.
-    unsent_bytes: BTreeMap<(Path, ObjectId, u32), f64>,
-}
-
-fn get_shard_key(path: Path, message: &Message) -> Option<(Path, ObjectId, u32)> {
-    let &Message::Transfer(transfer::Message::Shard { object, index, .. }) = message else {
-        return None;
-    };
-    Some((path, object, index))
+    /// The `encoded_length` of a message counts its unsent bytes.
+    queues: BTreeMap<Path, MessageQueue>,
 }
 
 impl Links {
     pub fn new(node_count: usize, machine_bytes_per_tick: f64, path_bytes_per_tick: f64) -> Self {
-        let (queues, message_count, unsent_bytes) = Default::default();
-        Self {
-            node_count,
-            machine_bytes_per_tick,
-            path_bytes_per_tick,
-            queues,
-            message_count,
-            unsent_bytes,
-        }
+        Self { node_count, machine_bytes_per_tick, path_bytes_per_tick, queues: BTreeMap::new() }
     }
 
-    /// A shard stands for `scale` real ones, of which a repeated request skips those that have arrived.
-    /// So a shard that is queued again resumes.
     pub fn queue_message(&mut self, path: Path, length: f64, scale: f64, message: Message) {
-        let unsent_bytes =
-            get_shard_key(path, &message).and_then(|key| self.unsent_bytes.insert(key, 0.0));
-        let byte_count = unsent_bytes.map_or(length * scale, |byte_count| byte_count.max(length));
-        self.message_count += 1;
-        let key = (message.get_shard_object(), self.message_count);
-        self.queues.entry(path).or_default().insert(key, (byte_count, message));
+        let queued = QueuedMessage { message, encoded_length: (length * scale) as usize };
+        self.queues.entry(path).or_default().push_message(queued);
     }
 
     pub fn cancel_shards(&mut self, path: Path, object: ObjectId) {
-        let Some(queue) = self.queues.get_mut(&path) else { return };
-        let keys = (Some(object), 0)..=(Some(object), u64::MAX);
-        for (_, (byte_count, message)) in queue.extract_if(keys, |_, _| true) {
-            self.unsent_bytes.extend(get_shard_key(path, &message).map(|key| (key, byte_count)));
+        if let Some(queue) = self.queues.get_mut(&path) {
+            queue.remove_shards(object);
         }
     }
 
-    /// Drops what `node` has queued, and forgets what it has received.
+    /// Drops what `node` has queued.
     pub fn clear_node(&mut self, node: NodeIndex) {
         self.queues.retain(|&(from, _), _| from != node);
-        self.unsent_bytes.retain(|&((_, to), ..), _| to != node);
     }
 
     /// Returns the messages whose last byte has left. `count_bytes` sees all bytes that were sent.
@@ -77,40 +49,48 @@ impl Links {
         // Each machine's egress, then its ingress.
         let mut budgets = vec![self.machine_bytes_per_tick; 2 * self.node_count];
         let get_ports = |(from, to): Path| [2 * from, 2 * to + 1];
-        let mut flows: Vec<_> = self
-            .queues
-            .iter_mut()
+        let mut paths: Vec<_> = (self.queues.iter_mut())
             .map(|(&path, queue)| (path, queue, self.path_bytes_per_tick))
             .collect();
-        for _ in 0..SHARING_ROUND_COUNT {
-            flows.retain(|(_, queue, path_budget)| !queue.is_empty() && *path_budget > 0.0);
-            let mut flow_counts = vec![0.0; budgets.len()];
-            flows
-                .iter()
-                .flat_map(|flow| get_ports(flow.0))
-                .for_each(|port| flow_counts[port] += 1.0);
-            let round_budgets = budgets.clone();
-            for (path, queue, path_budget) in &mut flows {
-                let shares = get_ports(*path).map(|port| round_budgets[port] / flow_counts[port]);
-                let granted_bytes = shares.into_iter().fold(*path_budget, f64::min);
-                let mut unused_bytes = granted_bytes;
-                while unused_bytes > 0.0
-                    && let Some(mut head) = queue.first_entry()
-                {
-                    let byte_count = unused_bytes.min(head.get().0);
-                    unused_bytes -= byte_count;
-                    head.get_mut().0 -= byte_count;
-                    if head.get().0 <= 0.0 {
-                        sent_messages.push((*path, head.remove().1));
+        for allows_repeats in [false, true] {
+            let is_allowed = |head: &QueuedMessage| allows_repeats || !head.message.is_repeat();
+            if allows_repeats {
+                // A relay gives them half of its idle egress.
+                budgets.iter_mut().step_by(2).for_each(|budget| *budget /= 2.0);
+            }
+            let mut flows: Vec<_> = paths.iter_mut().collect();
+            for _ in 0..SHARING_ROUND_COUNT {
+                flows.retain_mut(|(_, queue, path_budget)| {
+                    *path_budget > 0.0 && queue.get_first().is_some_and(|head| is_allowed(head))
+                });
+                let mut flow_counts = vec![0.0; budgets.len()];
+                let ports = flows.iter().flat_map(|flow| get_ports(flow.0));
+                ports.for_each(|port| flow_counts[port] += 1.0);
+                let round_budgets = budgets.clone();
+                for (path, queue, path_budget) in &mut flows {
+                    let shares =
+                        get_ports(*path).map(|port| round_budgets[port] / flow_counts[port]);
+                    let granted_bytes = shares.into_iter().fold(*path_budget, f64::min);
+                    let mut unused_bytes = granted_bytes as usize;
+                    while unused_bytes > 0
+                        && let Some(head) = queue.get_first().filter(|head| is_allowed(head))
+                    {
+                        let byte_count = unused_bytes.min(head.encoded_length);
+                        unused_bytes -= byte_count;
+                        head.encoded_length -= byte_count;
+                        if head.encoded_length == 0 {
+                            sent_messages
+                                .extend(queue.pop_first().map(|sent| (*path, sent.message)));
+                        }
                     }
+                    let byte_count = (granted_bytes as usize - unused_bytes) as f64;
+                    *path_budget -= byte_count;
+                    get_ports(*path).into_iter().for_each(|port| budgets[port] -= byte_count);
+                    count_bytes(*path, byte_count);
                 }
-                let byte_count = granted_bytes - unused_bytes;
-                *path_budget -= byte_count;
-                get_ports(*path).into_iter().for_each(|port| budgets[port] -= byte_count);
-                count_bytes(*path, byte_count);
             }
         }
-        self.queues.retain(|_, queue| !queue.is_empty());
+        self.queues.retain(|_, queue| queue.get_first().is_some());
         sent_messages
     }
 }
@@ -134,6 +114,7 @@ mod tests {
                 object: build_object(batch),
                 index: 0,
                 bytes: "".into(),
+                is_repeat: false,
             };
             links.queue_message((0, to), 60.0, 10.0, shard.into());
         }
