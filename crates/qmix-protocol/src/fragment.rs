@@ -1,15 +1,13 @@
 //! The erasure code: each member has one shard of a chunk, and any f+1 shards give the chunk.
-
-use std::borrow::Cow;
-use std::cell::RefCell;
-use std::collections::BTreeMap;
+//!
+//! It is a Reed-Solomon code over GF(2^16). The shard of member i is a polynomial of degree f at
+//! point i, and those of members 0 to f are the chunk itself. So one interpolation both encodes and
+//! decodes, and computes only the shards that are needed.
 
 use bytes::Bytes;
 use qmix_crypto::{Chunk, LayerLayout};
 use rayon::prelude::*;
-use reed_solomon_simd::ReedSolomonEncoder;
-use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_ORDER, GfElement, ShardsRefMut};
-use reed_solomon_simd::rate::{DefaultRateDecoder, RateDecoder};
+use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, GfElement, tables, utils};
 
 use crate::blob::Blob;
 use crate::ids::{MemberIndex, MemberSet};
@@ -17,7 +15,12 @@ use crate::message::transfer::{ChunkSummary, Header};
 
 /// The block size of the Reed-Solomon library.
 const SHARD_ALIGNMENT_BYTES: usize = 64;
-const CODE_INVARIANT: &str = "the shards have distinct indexes and one aligned length";
+/// An interpolation takes this many blocks at a time, so that they stay in the L1 cache.
+const TILE_BLOCK_COUNT: usize = 64;
+
+type Block = [u8; SHARD_ALIGNMENT_BYTES];
+/// A member's index and its shard, whose trailing zeros may be left out.
+type Point<'a> = (usize, &'a [u8]);
 
 /// One member's shards of all chunks of a blob.
 #[derive(Clone, derive_more::Debug)]
@@ -46,100 +49,66 @@ impl Fragment {
     }
 }
 
-/// Returns the numbers of original and of recovery shards.
-fn count_shards(layout: LayerLayout) -> (usize, usize) {
-    (layout.fault_count() + 1, 2 * layout.fault_count())
+fn count_required_shards(layout: LayerLayout) -> usize {
+    layout.fault_count() + 1
 }
 
 fn get_shard_length(layout: LayerLayout, chunk_length: usize) -> usize {
-    chunk_length.div_ceil(count_shards(layout).0).max(1).next_multiple_of(SHARD_ALIGNMENT_BYTES)
+    let length = chunk_length.div_ceil(count_required_shards(layout));
+    length.max(1).next_multiple_of(SHARD_ALIGNMENT_BYTES)
+}
+
+/// Returns the logarithm of the Lagrange coefficient of `index` at `target`, which is not in `points`.
+fn compute_coefficient(points: &[Point], index: usize, target: usize) -> GfElement {
+    let get_logarithm = |element: usize| i32::from(tables::get_exp_log().log[element]);
+    let factors = (points.iter().filter(|&&(other, _)| other != index))
+        .map(|(other, _)| get_logarithm(target ^ other) - get_logarithm(index ^ other));
+    factors.sum::<i32>().rem_euclid(GF_MODULUS.into()) as GfElement
+}
+
+/// Appends the shard of member `target` to `output`, given f+1 `points`.
+fn append_shard(points: &[Point], target: usize, shard_length: usize, output: &mut Vec<u8>) {
+    if let Some((_, shard)) = points.iter().find(|(index, _)| *index == target) {
+        output.extend_from_slice(shard);
+        return output.resize(output.len() + shard_length - shard.len(), 0);
+    }
+    const ZERO_TILE: [Block; TILE_BLOCK_COUNT] = [[0; _]; _];
+    let (engine, mut term) = (DefaultEngine::new(), ZERO_TILE);
+    for offset in (0..shard_length).step_by(size_of_val(&ZERO_TILE)) {
+        let block_count = TILE_BLOCK_COUNT.min((shard_length - offset) / SHARD_ALIGNMENT_BYTES);
+        let (sum, term) = (&mut { ZERO_TILE }[..block_count], &mut term[..block_count]);
+        for &(index, shard) in points {
+            let source = &shard[offset.min(shard.len())..];
+            let length = source.len().min(size_of_val(term));
+            let (bytes, padding) = term.as_flattened_mut().split_at_mut(length);
+            bytes.copy_from_slice(&source[..length]);
+            padding.fill(0);
+            engine.mul(term, compute_coefficient(points, index, target));
+            utils::xor(sum, term);
+        }
+        output.extend_from_slice(sum.as_flattened());
+    }
 }
 
 fn encode_shard(layout: LayerLayout, chunk: &[u8], sender: MemberIndex) -> Bytes {
-    let (original_count, recovery_count) = count_shards(layout);
-    let length = get_shard_length(layout, chunk.len());
-    let get_original = |index: usize| {
-        let mut shard = Cow::from(chunk.chunks(length).nth(index).unwrap_or_default());
-        if shard.len() < length {
-            let mut padded = vec![0; length];
-            padded[..shard.len()].copy_from_slice(&shard);
-            shard = padded.into();
-        }
-        shard
-    };
-    let Some(recovery_index) = sender.index().checked_sub(original_count) else {
-        return get_original(sender.index()).into_owned().into();
-    };
-    let mut encoder =
-        ReedSolomonEncoder::new(original_count, recovery_count, length).expect(CODE_INVARIANT);
-    for index in 0..original_count {
-        encoder.add_original_shard(get_original(index)).expect(CODE_INVARIANT);
-    }
-    let result = encoder.encode().expect(CODE_INVARIANT);
-    Bytes::copy_from_slice(result.recovery(recovery_index).expect("the sender is a member"))
-}
-
-/// One field element for each position of the code: 3f+1, rounded up to a power of two.
-type PositionValues = [GfElement; 8];
-
-thread_local! {
-    /// The erasure locator of each erasure pattern, of which there are 35 for f = 2.
-    static LOCATORS: RefCell<BTreeMap<(PositionValues, usize), PositionValues>> = RefCell::default();
-}
-
-/// Caches the erasure locator, which the library evaluates at all 65,536 points for each decoding.
-struct CachingEngine(DefaultEngine);
-
-impl Engine for CachingEngine {
-    fn fft(&self, data: &mut ShardsRefMut, start: usize, size: usize, limit: usize, skew: usize) {
-        self.0.fft(data, start, size, limit, skew);
-    }
-
-    fn ifft(&self, data: &mut ShardsRefMut, start: usize, size: usize, limit: usize, skew: usize) {
-        self.0.ifft(data, start, size, limit, skew);
-    }
-
-    fn mul(&self, blocks: &mut [[u8; SHARD_ALIGNMENT_BYTES]], logarithm: GfElement) {
-        self.0.mul(blocks, logarithm);
-    }
-
-    fn eval_poly(erasures: &mut [GfElement; GF_ORDER], position_count: usize) {
-        let read_positions = |values: &[GfElement]| std::array::from_fn(|index| values[index]);
-        let locator = LOCATORS.with_borrow_mut(|locators| {
-            *locators.entry((read_positions(erasures), position_count)).or_insert_with(|| {
-                DefaultEngine::eval_poly(erasures, position_count);
-                read_positions(erasures)
-            })
-        });
-        erasures[..locator.len()].copy_from_slice(&locator);
-    }
+    let shard_length = get_shard_length(layout, chunk.len());
+    let parts = chunk.chunks(shard_length).chain(std::iter::repeat(&[][..]));
+    let points: Vec<_> = (0..count_required_shards(layout)).zip(parts).collect();
+    let mut shard = Vec::with_capacity(shard_length);
+    append_shard(&points, sender.index(), shard_length, &mut shard);
+    shard.into()
 }
 
 /// Combines exactly f+1 `shards` of the right length.
-fn combine_shards(
+fn combine_shards<'a>(
     layout: LayerLayout,
     chunk_length: usize,
-    shards: &[&(MemberIndex, Bytes)],
+    shards: impl Iterator<Item = &'a (MemberIndex, Bytes)>,
 ) -> Chunk {
-    let (original_count, recovery_count) = count_shards(layout);
-    let length = get_shard_length(layout, chunk_length);
-    let engine = CachingEngine(DefaultEngine::new());
-    let mut decoder = DefaultRateDecoder::new(original_count, recovery_count, length, engine, None)
-        .expect(CODE_INVARIANT);
-    for (sender, shard) in shards {
-        match sender.index().checked_sub(original_count) {
-            None => decoder.add_original_shard(sender.index(), shard),
-            Some(recovery_index) => decoder.add_recovery_shard(recovery_index, shard),
-        }
-        .expect(CODE_INVARIANT);
-    }
-    let result = decoder.decode().expect(CODE_INVARIANT);
-    let mut bytes = Vec::with_capacity(original_count * length);
-    for index in 0..original_count {
-        let received = shards.iter().find(|(sender, _)| sender.index() == index);
-        let original = received.map(|(_, shard)| &shard[..]).or(result.restored_original(index));
-        bytes.extend_from_slice(original.expect("the decoder restores every missing shard"));
-    }
+    let shard_length = get_shard_length(layout, chunk_length);
+    let points: Vec<_> = shards.map(|(sender, shard)| (sender.index(), &shard[..])).collect();
+    let mut bytes = Vec::with_capacity(points.len() * shard_length);
+    (0..points.len()).for_each(|target| append_shard(&points, target, shard_length, &mut bytes));
     bytes.truncate(chunk_length);
     Chunk::new(bytes.into())
 }
@@ -156,10 +125,12 @@ pub fn decode_chunk(
     let usable = shards.iter().filter(|(_, shard)| shard.len() == shard_length);
     let senders: MemberSet = usable.map(|(sender, _)| *sender).collect();
     let mut suspects = MemberSet::EMPTY;
-    for subset in senders.iter_subsets().filter(|subset| subset.len() == count_shards(layout).0) {
+    for subset in
+        senders.iter_subsets().filter(|subset| subset.len() == count_required_shards(layout))
+    {
         let select =
             |members: MemberSet| shards.iter().filter(move |(sender, _)| members.contains(*sender));
-        let chunk = combine_shards(layout, chunk_length, &select(subset).collect::<Vec<_>>());
+        let chunk = combine_shards(layout, chunk_length, select(subset));
         if chunk.digest() == summary.digest {
             let wrong = select(suspects.difference(subset))
                 .filter(|(sender, shard)| *shard != encode_shard(layout, chunk.bytes(), *sender));
