@@ -3,11 +3,13 @@
 //! `docs/agreement.md` states the rules. The owner must drain [`Agreement::pop_output`] after
 //! `new`, `handle_message`, `submit_report` and `poll`.
 
+mod proofs;
 mod round;
 mod rules;
 mod storage;
 mod synchronization;
 mod validation;
+mod verdict;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,11 +22,12 @@ pub use crate::message::agreement::{
     TimeoutStatement, ViewCertificate, ViewChangeStatement, ViewMessage, VoteStatement,
     hash_proposal,
 };
+use proofs::VerifiedProof;
 use round::{Coin, LogEntry, Round};
 pub use storage::read_latest_proof;
 use storage::{Key, StoredDecision, StoredState};
 use synchronization::Link;
-use validation::{Rejection, Verdict};
+use verdict::{Rejection, Verdict};
 
 use crate::context::Context;
 use crate::driver::{DiskState, Event, RecordError, Table};
@@ -275,7 +278,8 @@ impl Agreement {
                 round.receive_view_message(context, &self.coin, from, view, message)
             }
             Message::Decide { decision, value } => {
-                let value = round.verify_decision(committee, &self.coin, &decision, value)?;
+                let (decision, value) =
+                    round.verify_decision(committee, &self.coin, decision, value)?;
                 round.peers.entry(from).or_default().held.insert(decision.commits.statement.digest);
                 self.record_decision(context, decision, value);
                 Ok(())
@@ -301,7 +305,13 @@ impl Agreement {
         self.outputs.extend(self.round.new_reports.drain(..).map(Output::Report));
     }
 
-    fn record_decision(&mut self, context: &mut Context, decision: Decision, value: Arc<Value>) {
+    fn record_decision(
+        &mut self,
+        context: &mut Context,
+        decision: VerifiedProof<Decision>,
+        value: Arc<Value>,
+    ) {
+        let decision = decision.into_inner();
         let VoteStatement { batch, view, digest, .. } = decision.commits.statement;
         let stored = (decision.clone(), value.clone());
         context.put_record(Table::Agreement, &Key::Decision(batch), &stored);

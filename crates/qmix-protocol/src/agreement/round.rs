@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{BlsSignature, CoinSigner, CoinVerifier, Digest, Signature, hash_value};
 
 use super::storage::Key;
+use super::verdict::{Rejection, Verdict};
 use crate::committee::{Committee, SignatureSet};
 use crate::context::Context;
 use crate::driver::Table;
@@ -22,6 +23,12 @@ use crate::report::{Report, SignedReport, Value};
 pub(super) struct Coin {
     pub signer: Option<Arc<CoinSigner>>,
     pub verifier: Option<Arc<CoinVerifier>>,
+}
+
+impl Coin {
+    pub fn get_verifier(&self) -> Verdict<&CoinVerifier> {
+        self.verifier.as_deref().ok_or(Rejection::Premature)
+    }
 }
 
 /// An outgoing message, or evidence for a later entry.

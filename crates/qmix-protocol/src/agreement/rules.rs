@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use qmix_crypto::Digest;
 
+use super::proofs::VerifiedProof;
 use super::round::{Coin, Instance, LogEntry, Round};
 use crate::committee::SignatureSet;
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex, MemberSet};
 use crate::message::agreement::{
-    CoinStatement, CommitProof, Decision, EndProof, Lock, Phase, TimeoutStatement, ViewCertificate,
+    CoinStatement, Decision, EndProof, Lock, Phase, TimeoutStatement, ViewCertificate,
     ViewChangeStatement, ViewMessage, VoteStatement, hash_proposal,
 };
 use crate::report::{SignedReport, Value};
@@ -21,7 +22,11 @@ fn get_delta(context: &Context) -> Duration {
 
 impl Round {
     /// Applies every rule that is enabled, and returns the decision once there is one.
-    pub fn apply_rules(&mut self, context: &mut Context, coin: &Coin) -> Option<Decision> {
+    pub fn apply_rules(
+        &mut self,
+        context: &mut Context,
+        coin: &Coin,
+    ) -> Option<VerifiedProof<Decision>> {
         self.choose_input(context);
         loop {
             if self.current_view().end_proof.is_none() {
@@ -74,12 +79,12 @@ impl Round {
         }
     }
 
-    /// Ends the current view with a verified `end_proof`, unless it has ended.
-    pub fn end_view(&mut self, context: &mut Context, end_proof: EndProof) {
+    /// Ends the current view, unless it has ended.
+    pub fn end_view(&mut self, context: &mut Context, end_proof: VerifiedProof<EndProof>) {
         if self.current_view().end_proof.is_some() {
             return;
         }
-        let (batch, view) = (self.batch, self.view_number());
+        let (batch, view, end_proof) = (self.batch, self.view_number(), end_proof.into_inner());
         let elected = self.elect_instance(context.committee(), view, &end_proof);
         let new_lock = (self.current_view().instances.get(&elected))
             .filter(|instance| instance.commits.0.contains_key(&context.own_index()))
@@ -91,8 +96,13 @@ impl Round {
         self.send_view_message(context, ViewMessage::ViewChange { end_proof, lock, signature });
     }
 
-    /// Leaves the current view, which has ended, with its verified `certificate`.
-    pub fn enter_next_view(&mut self, context: &mut Context, certificate: ViewCertificate) {
+    /// Leaves the current view, which has ended.
+    pub fn enter_next_view(
+        &mut self,
+        context: &mut Context,
+        certificate: VerifiedProof<ViewCertificate>,
+    ) {
+        let certificate = certificate.into_inner();
         let end_proof = self.current_view().end_proof.clone().expect("the view has ended");
         self.send_view_message(context, ViewMessage::NewView { end_proof, certificate });
     }
@@ -171,7 +181,7 @@ impl Round {
     }
 
     /// Returns the commit quorum of `instance`, if this member holds its value.
-    fn find_commits(
+    pub fn find_commits(
         &self,
         context: &Context,
         instance: &Instance,
@@ -211,40 +221,5 @@ impl Round {
             self.append_entry(context, LogEntry::Quorum(statement, commits));
         }
         self.send_view_message(context, message);
-    }
-
-    fn assemble_end_proof(&self, context: &Context, coin: &Coin) -> Option<EndProof> {
-        let (committee, state) = (context.committee(), self.current_view());
-        if state.timeouts.0.len() >= committee.quorum_size() {
-            Some(EndProof::Timeouts(state.timeouts.clone()))
-        } else if state.ceremony_shares.0.len() > committee.fault_count() {
-            Some(EndProof::CeremonyShares(state.ceremony_shares.clone()))
-        } else {
-            let shares = state.coin_shares.iter().map(|(member, share)| (member.index(), *share));
-            coin.verifier.as_ref()?.combine_shares(&shares.collect::<Vec<_>>()).map(EndProof::Coin)
-        }
-    }
-
-    fn assemble_view_certificate(&self, context: &Context) -> Option<ViewCertificate> {
-        let received = &self.current_view().view_changes;
-        (received.len() >= context.committee().quorum_size()).then(|| {
-            let view_changes = received.iter().map(|(&member, (lock, signature))| {
-                (member, (lock.as_ref().map(|lock| lock.view), *signature))
-            });
-            let locks = received.values().filter_map(|(lock, _)| lock.as_ref());
-            let highest_lock = locks.max_by_key(|lock| lock.view).cloned();
-            ViewCertificate { view_changes: view_changes.collect(), highest_lock }
-        })
-    }
-
-    fn find_decision(&self, context: &Context) -> Option<Decision> {
-        (0..).zip(&self.views).find_map(|(view, state)| {
-            let elected = state.elected?;
-            let (digest, signatures) =
-                self.find_commits(context, state.instances.get(&elected)?)?;
-            let statement = self.build_vote(view, Phase::Commit, elected, digest);
-            let end_proof = state.end_proof.clone().filter(|_| self.get_leader(view).is_none());
-            Some(Decision { commits: CommitProof { statement, signatures }, end_proof })
-        })
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Agreement;
-use super::validation::{Verdict, require_valid};
+use super::verdict::{Rejection, Verdict};
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex, Time};
 use crate::message::agreement::{CommitProof, Message};
@@ -65,8 +65,9 @@ impl Agreement {
             && let Some(proof) = latest_proof
             && proof.statement.batch.next() >= self.round.batch
         {
-            require_valid(proof.verify(context.committee()), "commit proof")?;
-            self.store_latest_proof(context, proof);
+            let proof =
+                proof.verify(context.committee()).ok_or(Rejection::Invalid("commit proof"))?;
+            self.store_latest_proof(context, CommitProof::clone(&proof));
             // The messages that arrived without this proof were dropped.
             self.schedule_status_to_all();
         }

@@ -2,39 +2,21 @@
 
 use std::sync::Arc;
 
-use qmix_crypto::{CoinVerifier, Digest, Signature};
+use qmix_crypto::{Digest, Signature};
 
 use super::round::{Coin, Round};
+use super::verdict::{Rejection, Verdict, require_valid};
 use crate::committee::Committee;
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex};
 use crate::message::agreement::{
-    CoinStatement, Decision, EndProof, Lock, MAX_REPORT_BYTES, Phase, TimeoutStatement,
-    ViewCertificate, ViewChangeStatement, ViewMessage, VoteStatement, hash_proposal,
+    CoinStatement, EndProof, Lock, MAX_REPORT_BYTES, Phase, TimeoutStatement, ViewCertificate,
+    ViewChangeStatement, ViewMessage, VoteStatement, hash_proposal,
 };
 use crate::report::{Report, SignedReport, Value};
 
 /// Per view, an honest member sends at most its input, its proposal, its lock and the highest lock.
 const MAX_VALUES_PER_VIEW: u64 = 4;
-
-/// The reason for which a message was dropped.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Rejection {
-    /// It depends on something that this member lacks, so the sender has to replay its log.
-    Premature,
-    /// No honest member sends it. The text names the invalid part.
-    Invalid(&'static str),
-}
-
-pub(super) type Verdict<T = ()> = Result<T, Rejection>;
-
-pub(super) fn require_valid(is_valid: bool, part: &'static str) -> Verdict {
-    if is_valid { Ok(()) } else { Err(Rejection::Invalid(part)) }
-}
-
-fn get_verifier(coin: &Coin) -> Verdict<&CoinVerifier> {
-    coin.verifier.as_deref().ok_or(Rejection::Premature)
-}
 
 impl Round {
     pub fn receive_report(
@@ -106,23 +88,22 @@ impl Round {
                     self.receive_end_proof(context, coin, end_proof)?;
                     let lock_view = lock.as_ref().map(|lock| lock.view);
                     let statement = ViewChangeStatement { batch, view, lock_view };
-                    let is_valid = committee.verify(from, &statement, &signature)
-                        && lock.as_ref().is_none_or(|lock| self.verify_lock(committee, view, lock));
-                    require_valid(is_valid, "view change")?;
+                    require_valid(committee.verify(from, &statement, &signature), "view change")?;
+                    let lock = lock.as_ref().map(|lock| self.verify_lock(committee, view, lock));
+                    let lock = lock.transpose()?.map(|lock| Lock::clone(&lock));
                     self.current_view_mut().view_changes.insert(from, (lock, signature));
                 }
             }
             ViewMessage::NewView { end_proof, certificate } => {
                 self.receive_end_proof(context, coin, end_proof)?;
-                let is_valid = self.verify_view_certificate(committee, view, &certificate);
-                require_valid(is_valid, "view certificate")?;
+                let certificate = self.verify_view_certificate(committee, view, certificate)?;
                 self.enter_next_view(context, certificate);
             }
             _ if state.end_proof.is_some() => {}
             ViewMessage::Propose { digest, certificate } => {
                 if state.instances.get(&from).is_none_or(|instance| instance.proposal.is_none()) {
                     require_valid(leader.is_none_or(|leader| leader == from), "proposer")?;
-                    let is_justified = self.is_justified(committee, digest, certificate.as_ref());
+                    let is_justified = self.is_justified(committee, digest, certificate);
                     require_valid(is_justified, "proposal")?;
                     let instances = &mut self.current_view_mut().instances;
                     instances.entry(from).or_default().proposal = Some(digest);
@@ -150,41 +131,13 @@ impl Round {
                     let digest = committee.hash_statement(&CoinStatement { batch, view });
                     let is_valid = leader.is_none()
                         && !is_ceremony
-                        && get_verifier(coin)?.verify_share(from.index(), &digest, &share);
+                        && coin.get_verifier()?.verify_share(from.index(), &digest, &share);
                     require_valid(is_valid, "coin share")?;
                     self.current_view_mut().coin_shares.insert(from, share);
                 }
             }
         }
         Ok(())
-    }
-
-    /// Verifies a decision of this batch from any view, and returns its value.
-    pub fn verify_decision(
-        &self,
-        committee: &Committee,
-        coin: &Coin,
-        decision: &Decision,
-        attached_value: Option<Arc<Value>>,
-    ) -> Verdict<Arc<Value>> {
-        let VoteStatement { view, instance, digest, .. } = decision.commits.statement;
-        let value = match self.values.get(&digest) {
-            Some(value) => value.clone(),
-            None => {
-                let value = attached_value.ok_or(Rejection::Premature)?;
-                require_valid(hash_proposal(&value) == digest, "decided value")?;
-                value
-            }
-        };
-        let elected = match &decision.end_proof {
-            Some(end_proof) => {
-                self.verify_end_proof(committee, coin, view, end_proof)?;
-                Some(self.elect_instance(committee, view, end_proof))
-            }
-            None => self.get_leader(view),
-        };
-        require_valid(elected == Some(instance) && decision.commits.verify(committee), "decision")?;
-        Ok(value)
     }
 
     fn receive_vote(
@@ -218,7 +171,8 @@ impl Round {
         proof: EndProof,
     ) -> Verdict {
         if self.current_view().end_proof.is_none() {
-            self.verify_end_proof(context.committee(), coin, self.view_number(), &proof)?;
+            let proof =
+                self.verify_end_proof(context.committee(), coin, self.view_number(), proof)?;
             self.end_view(context, proof);
         }
         Ok(())
@@ -238,71 +192,17 @@ impl Round {
                 && is_valid(report)
     }
 
-    fn verify_end_proof(
-        &self,
-        committee: &Committee,
-        coin: &Coin,
-        view: u64,
-        end_proof: &EndProof,
-    ) -> Verdict {
-        let (batch, is_leader_view) = (self.batch, self.get_leader(view).is_some());
-        let coin_statement = CoinStatement { batch, view };
-        let is_valid = match end_proof {
-            EndProof::Timeouts(timeouts) if is_leader_view => {
-                committee.verify_quorum(&TimeoutStatement { batch, view }, timeouts)
-            }
-            EndProof::CeremonyShares(shares)
-                if !is_leader_view && batch == BatchNumber::CEREMONY =>
-            {
-                shares.0.len() > committee.fault_count()
-                    && (shares.0.iter())
-                        .all(|(&member, share)| committee.verify(member, &coin_statement, share))
-            }
-            EndProof::Coin(signature) if !is_leader_view && batch != BatchNumber::CEREMONY => {
-                get_verifier(coin)?
-                    .verify_coin(&committee.hash_statement(&coin_statement), signature)
-            }
-            _ => false,
-        };
-        require_valid(is_valid, "end proof")
-    }
-
-    /// Every view up to `max_view` must have ended, so that its elected instance is known.
-    fn verify_lock(&self, committee: &Committee, max_view: u64, lock: &Lock) -> bool {
-        lock.view <= max_view
-            && self.views[lock.view as usize].elected.is_some_and(|elected| {
-                let statement = self.build_vote(lock.view, Phase::Prepare, elected, lock.digest);
-                committee.verify_quorum(&statement, &lock.prepares)
-            })
-    }
-
-    fn verify_view_certificate(
-        &self,
-        committee: &Committee,
-        view: u64,
-        ViewCertificate { view_changes, highest_lock }: &ViewCertificate,
-    ) -> bool {
-        let highest_view = view_changes.values().filter_map(|(lock_view, _)| *lock_view).max();
-        view_changes.len() >= committee.quorum_size()
-            && highest_lock.as_ref().map(|lock| lock.view) == highest_view
-            && highest_lock.as_ref().is_none_or(|lock| self.verify_lock(committee, view, lock))
-            && view_changes.iter().all(|(&member, &(lock_view, ref signature))| {
-                let statement = ViewChangeStatement { batch: self.batch, view, lock_view };
-                committee.verify(member, &statement, signature)
-            })
-    }
-
     /// The locking rule: after view 0, a proposal repeats the highest lock of its `certificate`.
     fn is_justified(
         &self,
         committee: &Committee,
         digest: Digest,
-        certificate: Option<&ViewCertificate>,
+        certificate: Option<ViewCertificate>,
     ) -> bool {
         let Some(previous_view) = self.view_number().checked_sub(1) else { return true };
         certificate.is_some_and(|certificate| {
             certificate.highest_lock.as_ref().is_none_or(|lock| lock.digest == digest)
-                && self.verify_view_certificate(committee, previous_view, certificate)
+                && self.verify_view_certificate(committee, previous_view, certificate).is_ok()
         })
     }
 }

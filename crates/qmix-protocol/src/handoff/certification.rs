@@ -26,6 +26,7 @@ struct OpenBatch {
     collector: CertificateCollector<BatchStatement>,
     signed_result: Option<MixResult>,
     own_signature: Option<Message>,
+    certificate: Option<Verified<BatchCertificate>>,
     acceptance: Option<Verified<AcceptanceCertificate>>,
 }
 
@@ -54,8 +55,9 @@ impl Certifier {
             }
         }
         let first_open_batch = certifier.retired_batch().next();
-        for (&batch, _) in certifier.certificates.range(first_open_batch..) {
-            certifier.open.insert(batch, OpenBatch::default());
+        for (&batch, stored) in certifier.certificates.range(first_open_batch..) {
+            let certificate = context.committee().verify_certificate(stored.clone());
+            certifier.open.insert(batch, OpenBatch { certificate, ..OpenBatch::default() });
         }
         if context.downstream().is_none() {
             let newest =
@@ -137,12 +139,8 @@ impl Certifier {
         certificate.map(|certificate| self.insert_certificate(context, certificate)).is_some()
     }
 
-    fn insert_certificate(
-        &mut self,
-        context: &mut Context,
-        certificate: Verified<BatchCertificate>,
-    ) {
-        let certificate = certificate.into_inner();
+    fn insert_certificate(&mut self, context: &mut Context, verified: Verified<BatchCertificate>) {
+        let certificate = verified.clone().into_inner();
         let statement = &certificate.statement;
         let BatchPosition { number: batch, epoch, .. } = statement.position;
         Record::BatchCertificate(certificate.clone()).store(context);
@@ -153,7 +151,7 @@ impl Certifier {
         }
         if batch > self.retired_batch() {
             context.finish_stage(batch, "certificate");
-            self.open.entry(batch).or_default();
+            self.open.entry(batch).or_default().certificate = Some(verified);
             let message = Message::BatchCertificate(certificate.clone());
             if context.downstream().is_some() {
                 context.send_to_group(context.own_group().next(), message.clone());
@@ -207,14 +205,14 @@ impl Certifier {
     /// A member signs a batch or an acceptance only after the previous one is certified, so a
     /// proof for one batch covers all earlier ones.
     pub fn find_next_checkpoint(&self, context: &Context) -> Option<VerifiedCheckpoint> {
-        self.open.iter().rev().find_map(|(batch, open)| {
-            let (certificate, decision) = (self.certificates.get(batch)?, open.decision.as_ref()?);
-            if open.acceptance.is_none() && context.downstream().is_some() {
-                return None;
-            }
-            let (certificate, ledger) = (certificate.clone(), decision.ledger.clone());
-            let acceptance = open.acceptance.as_deref().cloned();
-            Checkpoint { certificate, acceptance, ledger }.verify(context)
+        self.open.values().rev().find_map(|open| {
+            let (certificate, decision) = (open.certificate.as_ref()?, open.decision.as_ref()?);
+            VerifiedCheckpoint::new(
+                context,
+                certificate,
+                open.acceptance.as_ref(),
+                &decision.ledger,
+            )
         })
     }
 

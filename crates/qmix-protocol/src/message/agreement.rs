@@ -164,10 +164,14 @@ pub struct CommitProof {
     pub signatures: SignatureSet,
 }
 
+#[derive(derive_more::Deref)]
+pub struct VerifiedCommitProof<'a>(&'a CommitProof);
+
 impl CommitProof {
-    pub fn verify(&self, committee: &Committee) -> bool {
-        self.statement.phase == Phase::Commit
-            && committee.verify_quorum(&self.statement, &self.signatures)
+    pub fn verify(&self, committee: &Committee) -> Option<VerifiedCommitProof<'_>> {
+        let is_valid = self.statement.phase == Phase::Commit
+            && committee.verify_quorum(&self.statement, &self.signatures);
+        is_valid.then_some(VerifiedCommitProof(self))
     }
 }
 

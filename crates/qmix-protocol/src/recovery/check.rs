@@ -65,7 +65,7 @@ impl RecoveryCheck {
         }
         if let Some(proof) = latest_proof
             && proof.statement.batch >= self.highest_open_batch
-            && proof.verify(committee)
+            && let Some(proof) = proof.verify(committee)
         {
             self.highest_open_batch = proof.statement.batch.next();
         }
