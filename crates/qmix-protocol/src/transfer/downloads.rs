@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::assembly::Assembly;
-use super::route::{Senders, get_senders, is_pushed};
+use super::route::{Senders, get_senders, is_push_receiver};
 use super::{Header, JobOutput, Message, Missing, ObjectId, Part};
 use crate::blob::Blob;
 use crate::context::Context;
@@ -25,7 +25,8 @@ struct Download {
     /// `None` once the object is not missing any more, so that late shards are dropped.
     assembly: Option<Assembly>,
     missing_since: Option<Time>,
-    is_pushed: bool,
+    /// The member has stopped waiting for a push, or never gets one.
+    is_fetching: bool,
     /// When each sender is asked next. A sender without an entry has neither sent nor been asked.
     request_times: BTreeMap<MemberIndex, Time>,
     /// The header of a delivered step, and the senders whose latest header since then differs.
@@ -42,7 +43,7 @@ impl Download {
             senders,
             assembly: Some(create_assembly(context, senders)),
             missing_since: None,
-            is_pushed: true,
+            is_fetching: false,
             request_times: BTreeMap::new(),
             delivered: None,
         }
@@ -57,12 +58,12 @@ impl Download {
     fn send_due_requests(&mut self, context: &mut Context, missing: &Missing) {
         let assembly = self.assembly.get_or_insert_with(|| create_assembly(context, self.senders));
         assembly.reserve_bytes(missing.byte_count);
-        if std::mem::replace(&mut self.is_pushed, missing.is_pushed) != missing.is_pushed {
+        if std::mem::replace(&mut self.is_fetching, missing.needs_fetch) != missing.needs_fetch {
             self.missing_since = None;
             self.request_times.clear();
         }
         // A push may have been lost already. Its sender ignores a request that crosses it.
-        let first_delay = if missing.is_pushed { Duration::ZERO } else { FETCH_DELAY };
+        let first_delay = if missing.needs_fetch { FETCH_DELAY } else { Duration::ZERO };
         let first_time = *self.missing_since.get_or_insert(context.now) + first_delay;
         for sender in self.senders.iter() {
             if context.is_due(*self.request_times.get(&sender.member).unwrap_or(&first_time)) {
@@ -73,9 +74,9 @@ impl Download {
         }
     }
 
-    fn finish(&mut self, context: &mut Context, object: ObjectId, is_pushed: bool) {
+    fn finish(&mut self, context: &mut Context, object: ObjectId, is_push_expected: bool) {
         for sender in self.senders.iter() {
-            if is_pushed || self.request_times.contains_key(&sender.member) {
+            if is_push_expected || self.request_times.contains_key(&sender.member) {
                 context.send(sender, Message::Done { object });
             }
         }
@@ -92,7 +93,7 @@ pub struct Downloads {
 /// Returns whether fragments of `object` may arrive without a request.
 fn is_push_expected(context: &Context, retired_batch: BatchNumber, object: ObjectId) -> bool {
     matches!(object, ObjectId::Batch(batch, _) if is_in_window(retired_batch, batch))
-        && is_pushed(context, object, context.own_position())
+        && is_push_receiver(context, object, context.own_position())
 }
 
 impl Downloads {
@@ -113,9 +114,9 @@ impl Downloads {
         if is_push_expected(context, retired_batch, object) {
             self.downloads.entry(object).or_insert_with(|| Download::new(context, senders));
         }
-        let is_pushed = |object| is_pushed(context, object, context.own_position());
+        let has_push_budget = |object| is_push_receiver(context, object, context.own_position());
         let unreserved = (self.downloads.iter())
-            .filter(|(other, _)| is_pushed(**other) == is_pushed(object))
+            .filter(|(other, _)| has_push_budget(**other) == has_push_budget(object))
             .map(|(_, download)| download.count_unreserved_bytes(from, 0));
         if self.downloads.get(&object)?.count_unreserved_bytes(from, byte_count) > 0
             && unreserved.sum::<usize>() + byte_count > UNRESERVED_BYTES_PER_PEER
@@ -126,6 +127,22 @@ impl Downloads {
         let assembly = download.assembly.as_mut()?;
         download.request_times.insert(from.member, context.now + RETRY_INTERVAL);
         Some(assembly)
+    }
+
+    /// A shard of `object` shows that the later objects from `from` may still be in its queue, where
+    /// a request would cross them.
+    pub fn postpone_requests(&mut self, context: &Context, from: Peer, object: ObjectId) {
+        if !is_push_receiver(context, object, context.own_position()) {
+            return;
+        }
+        for (_, download) in self.downloads.range_mut(object..) {
+            if download.senders.contains(from)
+                && let Some(time) = download.request_times.get_mut(&from.member)
+                && *time > context.now
+            {
+                *time = context.now + RETRY_INTERVAL;
+            }
+        }
     }
 
     /// Returns whether f+1 senders, so an honest one, now contradict the delivered step `object`.

@@ -28,20 +28,20 @@ const SILENT_BATCH_COUNT: u64 = 8;
 #[derive(Clone, Copy, Debug)]
 pub struct Missing {
     pub object: ObjectId,
-    /// Its senders send it without a request, so a request only repairs a loss.
-    pub is_pushed: bool,
+    /// It comes only on request. Otherwise it is pushed, and a request only repairs a loss.
+    pub needs_fetch: bool,
     /// An upper bound on its size, for which memory is reserved, or 0 if that is unknown.
     pub byte_count: usize,
 }
 
 impl Missing {
     pub fn pushed(object: ObjectId, byte_count: usize) -> Self {
-        Self { object, is_pushed: true, byte_count }
+        Self { object, needs_fetch: false, byte_count }
     }
 
     /// A certificate shows that f+1 honest members of this group have `object`.
     pub fn certified(object: ObjectId) -> Self {
-        Self { object, is_pushed: false, byte_count: 0 }
+        Self { object, needs_fetch: true, byte_count: 0 }
     }
 }
 
@@ -83,6 +83,7 @@ impl Transfers {
                 }
             }
             Message::Shard { object, index, bytes, .. } => {
+                downloads.postpone_requests(context, from, object);
                 if let Some(assembly) =
                     downloads.admit_message(context, retired_batch, from, object, bytes.len())
                 {

@@ -50,7 +50,7 @@ pub fn may_send(context: &Context, object: ObjectId, receiver: Peer) -> bool {
 }
 
 /// Returns whether `receiver`, if it may get `object`, gets it without a request.
-pub fn is_pushed(context: &Context, object: ObjectId, receiver: Peer) -> bool {
+pub fn is_push_receiver(context: &Context, object: ObjectId, receiver: Peer) -> bool {
     match object {
         ObjectId::Batch(_, Part::Step { .. } | Part::Handoff) => true,
         ObjectId::Batch(_, Part::Output) => {

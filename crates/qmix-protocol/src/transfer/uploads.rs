@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::route::{is_pushed, may_send};
+use super::route::{is_push_receiver, may_send};
 use super::{Fragment, JobOutput, Message, ObjectId, Part};
 use crate::blob::Blob;
 use crate::context::Context;
@@ -45,7 +45,8 @@ fn send_fragment(
 /// Returns the peers to which this member sends `object` without a request.
 fn list_push_receivers(context: &Context, object: ObjectId) -> Vec<Peer> {
     let mut peers = context.list_linked_peers();
-    peers.retain(|&peer| may_send(context, object, peer) && is_pushed(context, object, peer));
+    peers
+        .retain(|&peer| may_send(context, object, peer) && is_push_receiver(context, object, peer));
     peers
 }
 

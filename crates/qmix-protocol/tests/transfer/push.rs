@@ -4,7 +4,9 @@ use qmix_protocol::transfer::{Fragment, Message, Missing};
 use qmix_protocol::window::RETRY_INTERVAL;
 use qmix_protocol::{Action, BatchNumber, MemberIndex, MemberSet};
 
-use crate::group::{Group, HOLDERS, JOINER, OUTSIDER, STEP, build_blob, encode_fragment};
+use crate::group::{
+    Group, HOLDERS, JOINER, OUTSIDER, STEP, build_blob, build_step, encode_fragment,
+};
 
 #[test]
 fn third_fragment_completes_the_step_and_stops_the_other_holders() {
@@ -72,6 +74,24 @@ fn request_that_crosses_the_push_causes_no_repeat() {
     group.deliver_message(JOINER, 0, Message::Request { object: STEP, received: vec![] });
     group.run_until_idle();
     assert_eq!(group.get_node(JOINER).received_shard_bytes, blob.byte_count() / 3);
+}
+
+#[test]
+fn later_step_is_requested_again_only_once_the_shards_of_earlier_ones_stop() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 1920, 1920));
+    group.expect_object(JOINER, Missing::pushed(build_step(2), blob.byte_count()), &blob);
+    group.push_blob(&[1, 3], build_step(2), &blob);
+    group.get_node(JOINER).is_disconnected = true;
+    group.push_blob(&[0], build_step(2), &blob);
+    group.get_node(JOINER).is_disconnected = false;
+    for index in 0..6 {
+        let shard = Message::Shard { object: STEP, index, bytes: "".into(), is_repeat: false };
+        group.deliver_message(0, JOINER, shard);
+        group.run_for(RETRY_INTERVAL / 2);
+    }
+    assert_eq!(group.get_node(JOINER).decoded, []);
+    group.run_for(RETRY_INTERVAL / 2);
+    assert_eq!(group.get_node(JOINER).decoded, [blob]);
 }
 
 #[test]

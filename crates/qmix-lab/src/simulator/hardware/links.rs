@@ -98,7 +98,7 @@ impl Links {
 #[cfg(test)]
 mod tests {
     use qmix_protocol::BatchNumber;
-    use qmix_protocol::transfer::Part;
+    use qmix_protocol::transfer::{self, Part};
 
     use super::*;
 
