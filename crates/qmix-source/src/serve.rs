@@ -20,7 +20,6 @@ const PAGE: Page = Page {
     stylesheet: include_str!("page/page.css"),
     scripts: &[
         ("/page.js", include_str!("page/page.js")),
-        ("/dom.js", include_str!("../../qmix-ui/src/web/dom.js")),
         ("/api.js", include_str!("page/api.js")),
         ("/form.js", include_str!("page/form.js")),
         ("/mailboxes.js", include_str!("page/mailboxes.js")),
