@@ -1,5 +1,6 @@
 //! The connection that carries a member's messages to one peer. Its lifetime is a session.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -28,6 +29,9 @@ const MIN_SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
 /// Losses come in bursts, so the copies of control frames follow later, and together.
 const COPY_DELAY: Duration = Duration::from_millis(50);
 const MAX_QUEUED_COPY_COUNT: usize = 128;
+/// A lost heartbeat matters only when it blocks a later frame, so its copy waits for one. A heartbeat
+/// that precedes this many others has had the time for a retransmission.
+const MAX_DEFERRED_COPY_COUNT: usize = 4;
 /// Within a connection, streams with a higher value go first.
 const CONTROL_PRIORITY: i32 = 2;
 const BLOCK_PRIORITY: i32 = 1;
@@ -194,7 +198,7 @@ impl Link {
         mut stream: ControlStream,
         copies: mpsc::Sender<FrameCopy>,
     ) -> Result<Infallible> {
-        let mut frame_index = 0;
+        let (mut frame_index, mut deferred_copies) = (0, VecDeque::new());
         loop {
             let queued = self.queues[Class::Control as usize].wait_for_message().await;
             self.record_control_bytes(FrameHeader::BYTE_COUNT + queued.encoded_length);
@@ -204,8 +208,13 @@ impl Link {
                 let body = encode(&queued.message);
                 stream.frames.write_all(&encode(&(FrameKind::Plain, &body))).await?;
                 if body.len() <= MAX_COPY_BYTES {
+                    deferred_copies.push_back((frame_index, body));
+                }
+                if !matches!(queued.message, Message::Heartbeat(_)) {
                     // The original arrives even if the queue of copies is full.
-                    let _ = copies.try_send((frame_index, body));
+                    deferred_copies.drain(..).for_each(|copy| _ = copies.try_send(copy));
+                } else if deferred_copies.len() > MAX_DEFERRED_COPY_COUNT {
+                    deferred_copies.pop_front();
                 }
             }
             frame_index += 1;
