@@ -3,6 +3,7 @@
 
 use std::hint::black_box;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,15 @@ use qmix_crypto::{
     Digest, EnvelopeKeys, LayerContext, LayerLayout, LayerSeed, hash_bytes, peel_layers,
     wrap_packets,
 };
+use qmix_protocol::Input;
+use qmix_protocol::context::MemberConfig;
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::config::RelayConfig;
+use crate::driver::InputQueue;
+use crate::relay::services::Services;
+use crate::runtime::scope::Scope;
+use crate::transport::Transport;
 
 /// So few packets are peeled on the calling thread.
 const SAMPLE_PACKET_COUNT: usize = 64;
@@ -96,6 +105,36 @@ impl Workload {
         let link_seconds = megabits / f64::from(bandwidth_mbit.get());
         link_seconds.max(cpu_seconds / thread_count as f64).recip() as u32
     }
+}
+
+/// Gives the member its capacity at once, and again whenever the measured bandwidth rises.
+pub(super) fn declare_capacity(
+    scope: &Scope,
+    services: &Arc<Services>,
+    relay_config: &RelayConfig,
+    member_config: &MemberConfig,
+    inputs: &Arc<InputQueue>,
+    transport: &Arc<Transport>,
+) {
+    let (layout, group) =
+        (member_config.signer.committee.layout, member_config.signer.committee.group);
+    let workload = Workload::new(layout, group.index(), member_config.committees.len());
+    let costs = measure_costs(layout, workload.packet_length);
+    let (declared_mbit, thread_count) =
+        (relay_config.bandwidth_mbit, relay_config.get_thread_count());
+    let (services, inputs, transport) = (services.clone(), inputs.clone(), transport.clone());
+    let report_bandwidth = move |mbit: NonZeroU32| {
+        let capacity = workload.compute_capacity(costs, mbit.min(declared_mbit), thread_count);
+        inputs.push_local(Input::Capacity(capacity));
+    };
+    if !services.environment.has_uplink {
+        return report_bandwidth(declared_mbit);
+    }
+    report_bandwidth(NonZeroU32::MIN);
+    scope.with_runtime(&services.link_runtime).spawn_task(async move {
+        transport.verify_bandwidth(&services.uplink, group, declared_mbit, &report_bandwidth).await;
+        report_bandwidth(declared_mbit);
+    });
 }
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ use crate::gossip::Gossip;
 use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
 use crate::storage::MemberStorage;
-use crate::supervisor::capacity::Workload;
+use crate::supervisor::capacity::declare_capacity;
 use crate::supervisor::invalid_state::{check_peer_quorum, is_caused_by_invalid_state};
 use crate::transport::{Transport, list_members};
 
@@ -204,11 +204,8 @@ impl Supervisor {
             scope.spawn_task(buckets.clone().run());
         }
         let inputs = Arc::new(InputQueue::default());
-        let layout = config.signer.committee.layout;
-        let capacity = Workload::new(layout, position.group.index(), cascade.groups.len())
-            .measure_capacity(self.config.bandwidth_mbit, self.config.get_thread_count());
-        inputs.push_local(Input::Capacity(capacity));
         let transport = Arc::new(Transport::start(scope, &services, &inputs, cascade, position));
+        declare_capacity(scope, &services, &self.config, &config, &inputs, &transport);
         let parts = DriverParts {
             scope: scope.clone(),
             services,

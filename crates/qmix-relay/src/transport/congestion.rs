@@ -7,11 +7,13 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
+use super::Uplink;
 use super::backlog::Backlog;
 
 /// The first rate and the lowest, as fractions of the relay's bandwidth. A member sends a handoff
@@ -60,6 +62,7 @@ struct Round {
 #[derive(Clone)]
 pub struct RateController {
     backlog: Arc<Backlog>,
+    acknowledged_bytes: Arc<AtomicU64>,
     max_rate: f64,
     rate: f64,
     increase: f64,
@@ -74,11 +77,12 @@ pub struct RateController {
 }
 
 impl RateController {
-    pub fn new(backlog: Arc<Backlog>, max_rate: f64) -> Self {
+    pub fn new(backlog: Arc<Backlog>, uplink: &Uplink) -> Self {
         Self {
             backlog,
-            max_rate,
-            rate: INITIAL_RATE_FRACTION * max_rate,
+            acknowledged_bytes: uplink.acknowledged_bytes.clone(),
+            max_rate: uplink.rate,
+            rate: INITIAL_RATE_FRACTION * uplink.rate,
             increase: MAX_INCREASE,
             decrease_time: Instant::now(),
             round: Round::default(),
@@ -150,6 +154,7 @@ impl Controller for RateController {
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
         self.rtt = rtt.get();
+        self.acknowledged_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.record_delivery(now, sent, bytes);
     }
 
@@ -212,7 +217,9 @@ mod tests {
 
     impl Path {
         fn new(capacity: f64) -> Self {
-            let controller = RateController::new(Arc::new(Backlog::new(Arc::default())), MAX_RATE);
+            let mut uplink = Uplink::new(std::num::NonZeroU32::MIN);
+            uplink.rate = MAX_RATE;
+            let controller = RateController::new(Arc::new(Backlog::new(Arc::default())), &uplink);
             let controller = RateController { rtt: RTT, datagram_bytes: 1400, ..controller };
             let (now, random_loss) = (Instant::now(), 0.0);
             Self {

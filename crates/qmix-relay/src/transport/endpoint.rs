@@ -82,7 +82,7 @@ pub fn open_server_endpoint(
 impl Link {
     /// Each connection has its own socket, of the family of `address`.
     pub(super) fn start_handshake(&self, address: SocketAddr) -> anyhow::Result<Connecting> {
-        let controller = RateController::new(self.backlog.clone(), self.services.uplink.rate);
+        let controller = RateController::new(self.backlog.clone(), &self.services.uplink);
         let mut transport = build_transport_config();
         transport.congestion_controller_factory(Arc::new(controller));
         transport.keep_alive_interval(Some(KEEP_ALIVE_INTERVAL));

@@ -1,6 +1,7 @@
 //! Mutually authenticated links between a member and the members of its own and adjacent groups.
 
 mod backlog;
+mod bandwidth;
 mod congestion;
 mod endpoint;
 mod inbound;

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,13 +24,15 @@ const PAYLOAD_FRACTION: f64 = 0.93;
 pub struct Uplink {
     /// Bytes of messages per second.
     pub rate: f64,
+    /// The bytes of all datagrams that peers have acknowledged.
+    pub(super) acknowledged_bytes: Arc<AtomicU64>,
     busy_until: Mutex<Instant>,
 }
 
 impl Uplink {
     pub fn new(bandwidth_mbit: NonZeroU32) -> Self {
         let rate = PAYLOAD_FRACTION * f64::from(bandwidth_mbit.get()) * 1e6 / 8.0;
-        Self { rate, busy_until: Mutex::new(Instant::now()) }
+        Self { rate, acknowledged_bytes: Arc::default(), busy_until: Mutex::new(Instant::now()) }
     }
 
     pub(super) fn charge_bytes(&self, byte_count: usize) {

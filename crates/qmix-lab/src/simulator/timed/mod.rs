@@ -85,8 +85,9 @@ fn build_world(
     }
     let scale = specification.scale.get();
     let layout = LayerLayout::new(topology.fault_count())?;
-    let (declared_mbit, thread_count) =
-        (network.get_declared_bandwidth_mbit(), specification.cores.ceil() as usize);
+    // A relay declares no more than it measures. The model has the result, and not the padding.
+    let declared_mbit = network.get_declared_bandwidth_mbit().min(specification.bandwidth_mbit);
+    let thread_count = specification.cores.ceil() as usize;
     let compute_capacity = |group| {
         let workload = Workload::new(layout, group, group_count);
         (workload.compute_capacity(PACKET_COSTS, declared_mbit, thread_count) + scale / 2) / scale

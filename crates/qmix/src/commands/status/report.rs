@@ -67,8 +67,8 @@ impl ProblemKind {
             }
             Self::Behind | Self::Slow => "Check the relay's CPU, link and disk.",
             Self::LowCapacity => {
-                "Under load it counts as faulty. Raise its bandwidth_mbit or its cores, or have \
-                 the authority lower admission_rate."
+                "Under load it counts as faulty. It needs a faster link, a higher bandwidth_mbit or \
+                 more cores, or the authority must lower admission_rate."
             }
             Self::Lying => "Treat the relay as compromised: the authority replaces it.",
             Self::MissingDealing => "Start or restart the relay.",
