@@ -1,6 +1,7 @@
 //! The HTTPS routes through which sources reach an entry member. See `docs/protocol.md`.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
@@ -10,12 +11,13 @@ use axum::{Extension, Router};
 use qmix_client::connection::HealthList;
 use qmix_client::stamp::CHALLENGE_PATH;
 use qmix_crypto::hash_packet;
-use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response};
+use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response, SubmitResponse};
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
 use serde::Deserialize;
 
 use super::challenge::ChallengeSlot;
+use super::stamp_load::StampLoad;
 use crate::net::listener::EvictionLock;
 use crate::relay::handle::RETRY_AFTER_MS;
 use crate::{MemberHandle, RelayHandle};
@@ -51,6 +53,7 @@ pub fn build_router() -> Router<RelayHandle> {
         .route("/v1/cascades/{cascade}/epochs/{epoch}/keys", get(get_epoch_keys))
         .route("/v1/cascades/{cascade}/epochs/{epoch}/packets", post(submit_packet))
         .route("/v1/cascades/{cascade}/inclusion", post(query_inclusion))
+        .layer(Extension(StampLoad::new(Instant::now())))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
 }
 
@@ -82,9 +85,10 @@ async fn get_health(
 async fn get_stamped_health(
     State(relay): State<RelayHandle>,
     Path(cascade): Path<CascadeId>,
+    Extension(stamp_load): Extension<StampLoad>,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
-    Ok(encode(&build_health(&relay, &member, true)))
+    Ok(encode(&build_health(&relay, &member, !stamp_load.is_excessive(Instant::now()))))
 }
 
 async fn issue_challenge(Extension(challenge_slot): Extension<ChallengeSlot>) -> Vec<u8> {
@@ -162,6 +166,7 @@ async fn submit_packet(
     Query(SubmitParameters { stamp }): Query<SubmitParameters>,
     Extension(challenge_slot): Extension<ChallengeSlot>,
     Extension(eviction_lock): Extension<EvictionLock>,
+    Extension(stamp_load): Extension<StampLoad>,
     packet: Bytes,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
@@ -176,7 +181,22 @@ async fn submit_packet(
     let _guard = eviction_lock.acquire_guard();
     let packet_hash = hash_packet(&packet);
     let request = Request::Submit { epoch, packet, packet_hash, stamp_level };
-    Ok(encode_response(&member.send_request(request).await))
+    let response = member.send_request(request).await;
+    if let Response::Submit(SubmitResponse::Refused(refusal)) = &response
+        && refusal.reason == RefusalReason::Overloaded
+    {
+        stamp_load.record_refusal(Instant::now(), stamp_level, get_lane_rate(&relay, &member));
+    }
+    Ok(encode_response(&response))
+}
+
+/// Returns the packets per second that the member's lane takes at most.
+fn get_lane_rate(relay: &RelayHandle, member: &MemberHandle) -> u32 {
+    let (directory, committee) = (relay.get_directory(), &member.config.signer.committee);
+    let cascade = directory.get_cascade(committee.cascade);
+    let parameters = cascade.map_or(&member.config.parameters, |cascade| &cascade.parameters);
+    let capacity = member.get_status().capacity.unwrap_or(u32::MAX);
+    parameters.admission_rate.min(capacity) / committee.quorum_size() as u32
 }
 
 async fn query_inclusion(

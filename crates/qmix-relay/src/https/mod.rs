@@ -5,4 +5,5 @@ pub mod gateway;
 pub(crate) mod handshake;
 mod response_budget;
 pub(crate) mod server;
+mod stamp_load;
 pub(crate) mod timestamps;
