@@ -112,7 +112,8 @@ fn each_slower_component_delays_tips_and_equal_hardware_replays_exactly() {
     assert_eq!(measure(default), default_seconds);
     for slower in [
         Specification { cores: 0.15, ..default },
-        Specification { bandwidth_mbit: mbit, ..default },
+        // On a slower link the cascade refuses all tips.
+        Specification { bandwidth_mbit: 80.try_into().unwrap(), ..default },
         Specification { path_mbit: mbit, ..default },
     ] {
         let seconds = measure(slower);

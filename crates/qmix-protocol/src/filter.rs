@@ -57,6 +57,8 @@ struct HashLists {
     /// Maps the first 4 bytes of each hash to an index in `lists`; the list has the whole hash.
     index: HashTable<(u32, u32)>,
     hasher: RandomState,
+    /// Of the batch that was filtered last.
+    duplicate_fractions: Option<(BatchNumber, Vec<f64>)>,
 }
 
 impl HashLists {
@@ -89,10 +91,19 @@ fn build_list(sorted_hashes: Vec<Hash>) -> Blob {
     Blob::split(sorted_hashes.into_flattened().into(), HASH_CHUNK_BYTES)
 }
 
+/// The copies of a packet that passed the filter share it equally.
+fn compute_duplicate_fractions(input_hashes: &[Hash], sorted_output_hashes: &[Hash]) -> Vec<f64> {
+    let indexes: Vec<_> =
+        input_hashes.iter().map(|hash| sorted_output_hashes.binary_search(hash).ok()).collect();
+    let mut copy_counts = vec![0.0; sorted_output_hashes.len()];
+    indexes.iter().flatten().for_each(|&index| copy_counts[index] += 1.0);
+    indexes.iter().map(|index| index.map_or(1.0, |index| 1.0 - 1.0 / copy_counts[index])).collect()
+}
+
 impl ReplayFilter {
     /// Adds the hash list of `batch`, unless it is present.
     pub fn insert(&self, batch: BatchNumber, list: Blob) {
-        let HashLists { lists, index, hasher } = &mut *self.0.write().expect(LOCK_INVARIANT);
+        let HashLists { lists, index, hasher, .. } = &mut *self.0.write().expect(LOCK_INVARIANT);
         if lists.iter().any(|(number, _)| *number == batch) {
             return;
         }
@@ -115,16 +126,26 @@ impl ReplayFilter {
             .flat_map(|bytes| bytes.chunks_exact(packet_length).map(|item| bytes.slice_ref(item)));
         let packets = packets.collect::<Vec<_>>().into_par_iter().with_min_len(256);
         let mut entries: Vec<_> = packets.map(|packet| (hash_packet(&packet).0, packet)).collect();
+        let input_hashes: Vec<_> = entries.iter().map(|entry| entry.0).collect();
         entries.sort_unstable_by_key(|entry| entry.0);
         entries.dedup_by_key(|entry| entry.0);
         let lists = self.0.read().expect(LOCK_INVARIANT);
         entries.retain(|(hash, _)| !lists.contains(hash, batch));
         drop(lists);
 
-        let (hashes, packets) = entries.into_iter().unzip();
+        let (hashes, packets): (Vec<_>, _) = entries.into_iter().unzip();
+        let fractions = compute_duplicate_fractions(&input_hashes, &hashes);
+        self.0.write().expect(LOCK_INVARIANT).duplicate_fractions = Some((batch, fractions));
         let hashes = build_list(hashes);
         self.insert(batch, hashes.clone());
         FilteredBatch { packets, hashes }
+    }
+
+    /// Returns, for each input packet of `batch`, the fraction of its copies that the filter dropped.
+    /// The list is empty unless `batch` was filtered last.
+    pub fn take_duplicate_fractions(&self, batch: BatchNumber) -> Vec<f64> {
+        let fractions = &mut self.0.write().expect(LOCK_INVARIANT).duplicate_fractions;
+        fractions.take_if(|item| item.0 == batch).unwrap_or_default().1
     }
 
     /// Merges all lists into one sorted blob, for [`search_archive`].
@@ -180,6 +201,10 @@ pub struct OpenEpoch {
 }
 
 impl OpenEpoch {
+    pub fn get_last_filtered_batch(&self) -> Option<BatchNumber> {
+        self.first_missing_batch.previous().filter(|&batch| batch >= self.first_batch)
+    }
+
     pub fn is_complete(&self) -> bool {
         self.last_batch.is_some_and(|last_batch| self.first_missing_batch > last_batch)
     }

@@ -1,7 +1,7 @@
 //! Admission control: how many packets each lane may take.
 //!
 //! - **Rate.** Any 2f+1 lanes together may take the directory's `admission_rate`. All lanes
-//!   together may take no more than the capacity that the members declare.
+//!   together may take no more than the capacity that the members declare. Duplicates do not count.
 //! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
 //! - **No hoarding.** A lane has only a few seconds of packets that are in no batch.
 //! - **Window.** After a late batch, the backlog is limited to what the cascade delivers in time.
@@ -20,10 +20,13 @@ use self::window::Window;
 use super::view::View;
 use crate::committee::select_vouched;
 use crate::context::Context;
+use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, MemberIndex, Time};
 
 /// The part of the declared capacity that is admitted. Queues grow too long above it.
 const MAX_UTILIZATION: f64 = 0.9;
+/// The cascade is saturated while its lanes take this part of what they may take together.
+const SATURATION: f64 = 0.9;
 /// If the cover of a quiet cascade takes more of the capacity, even its smallest batches are late
 /// under faults.
 const MAX_COVER_UTILIZATION: f64 = 0.4;
@@ -32,6 +35,8 @@ const MAX_COVER_UTILIZATION: f64 = 0.4;
 const MIN_COVER_MARGIN: f64 = 1.5;
 /// A lane's recent rate is an exponential average with this time constant.
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(3);
+/// A duplicate still costs a ninth of a packet's bytes, so at most this part of a lane is refunded.
+const MAX_DUPLICATE_FRACTION: f64 = 1.0 / 3.0;
 /// The longest time from a report to its decision, with f faulty leaders.
 const MAX_AGREEMENT_TIME: Duration = Duration::from_secs(5);
 /// A lane's backlog may be this multiple of that of the (f+1)-th busiest lane, plus the reserve.
@@ -96,6 +101,12 @@ impl LaneUsage {
         self.unbatched_count += packet_count;
     }
 
+    fn refund_packets(&mut self, packet_count: f64) {
+        self.burst_count = (self.burst_count - packet_count).max(0.0);
+        self.recent_rate =
+            (self.recent_rate - packet_count / RATE_TIME_CONSTANT.as_secs_f64()).max(0.0);
+    }
+
     /// Counts the packets that were certified without this member. A gateway could otherwise exceed
     /// its rate by turning to different members. A member that catches up sees the packets of a long
     /// time at once, so these overfill the bucket by at most a second.
@@ -136,6 +147,8 @@ pub(super) struct Admission {
     lanes: Vec<LaneUsage>,
     limits: Limits,
     max_lane_backlog: u64,
+    /// The last batch whose duplicates were refunded.
+    refunded_batch: BatchNumber,
     updated_at: Time,
 }
 
@@ -152,6 +165,7 @@ impl Admission {
             lanes: vec![LaneUsage::default(); lane_count],
             limits: Limits { reserve, ..Limits::default() },
             max_lane_backlog: parameters.max_lane_backlog.into(),
+            refunded_batch: BatchNumber::default(),
             updated_at: context.now,
         }
     }
@@ -182,26 +196,57 @@ impl Admission {
             usage.raise_unbatched_count(unbatched_count, &self.limits);
             usage.unbatched_count = unbatched_count;
         }
+        self.refund_duplicates(view.filter);
         // Neither an outage nor a pause of this process says anything about the capacity.
         let is_measurable = view.unavailable.is_none() && elapsed < RATE_TIME_CONSTANT;
         self.window.advance_clock(elapsed * is_measurable.into(), view.delivered_batch);
-        self.limits.rate = self.compute_rate_limit(context, view.capacity);
+        let total_rate = self.compute_total_rate(view.capacity);
+        let recent_rate: f64 = self.lanes.iter().map(|usage| usage.recent_rate).sum();
+        self.interval
+            .set_saturated(total_rate.is_some_and(|total| recent_rate > SATURATION * total));
+        self.limits.rate = self.compute_rate_limit(context, total_rate);
         self.update_count_limits(context);
+    }
+
+    /// A source whose gateway is silent posts its packet to f others, and only one copy is mixed. All
+    /// members filter the same batches, so a gateway and its peers refund the same amount.
+    fn refund_duplicates(&mut self, hashes: &EpochHashes) {
+        for epoch in hashes.open.values() {
+            let Some(number) =
+                epoch.get_last_filtered_batch().filter(|&number| number > self.refunded_batch)
+            else {
+                continue;
+            };
+            self.refunded_batch = number;
+            // A batch's input has the lanes in order, and then the cover.
+            let mut fractions = epoch.filter.take_duplicate_fractions(number).into_iter();
+            for (usage, &packet_count) in
+                self.lanes.iter_mut().zip(self.window.get_lane_packet_counts(number))
+            {
+                let duplicate_count: f64 = fractions.by_ref().take(packet_count as usize).sum();
+                usage.refund_packets(
+                    duplicate_count.min(MAX_DUPLICATE_FRACTION * packet_count as f64),
+                );
+            }
+        }
+    }
+
+    /// Returns the packets per second that the cascade can carry for all lanes together.
+    fn compute_total_rate(&self, capacity: Option<u32>) -> Option<f64> {
+        let declared_rate = capacity.map(|capacity| self.get_usable_rate(capacity.into()));
+        let paced_rate =
+            self.window.get_pacing_rate().map(|rate| self.interval.subtract_cover_rate(rate));
+        declared_rate.into_iter().chain(paced_rate).reduce(f64::min)
     }
 
     /// f flooding lanes look like f busy ones. So the others keep `admission_rate` only if no lane's
     /// part of it depends on what the rest take.
-    fn compute_rate_limit(&self, context: &Context, capacity: Option<u32>) -> f64 {
+    fn compute_rate_limit(&self, context: &Context, total_rate: Option<f64>) -> f64 {
         let (config, committee) = (&context.config, context.committee());
         let cascade = config.directory.get_cascade(committee.cascade);
         let parameters = cascade.map_or(&config.parameters, |cascade| &cascade.parameters);
         let rate = f64::from(parameters.admission_rate) / committee.quorum_size() as f64;
-        let declared_rate = capacity.map(|capacity| self.get_usable_rate(capacity.into()));
-        let paced_rate =
-            self.window.get_pacing_rate().map(|rate| self.interval.subtract_cover_rate(rate));
-        let Some(total) = declared_rate.into_iter().chain(paced_rate).reduce(f64::min) else {
-            return rate;
-        };
+        let Some(total) = total_rate else { return rate };
         let recent_rates = self.lanes.iter().map(|usage| usage.recent_rate);
         rate.min(compute_fair_share(total, committee.fault_count(), recent_rates))
     }

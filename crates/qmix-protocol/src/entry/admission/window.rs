@@ -65,6 +65,12 @@ impl Window {
         self.lane_packet_counts[lane]
     }
 
+    /// Returns an empty list unless the batch is decided and undelivered.
+    pub fn get_lane_packet_counts(&self, number: BatchNumber) -> &[u64] {
+        let batch = self.batches.iter().find(|batch| batch.number == number);
+        batch.map_or(&[], |batch| &batch.lane_packet_counts)
+    }
+
     pub fn handle_decision(&mut self, number: BatchNumber, lane_packet_counts: Vec<u64>) {
         (self.lane_packet_counts.iter_mut().zip(&lane_packet_counts))
             .for_each(|(total, count)| *total += count);
