@@ -86,6 +86,12 @@ def test_draft_survives_arrivals_and_an_oversized_one_is_refused(
     page.locator("#confirm-delete").click()
     expect(page.locator("#thread > li")).to_have_count(3)
 
+    for _ in range(30):
+        insert_thread_tip(store, 1, "more")
+    expect(page.locator("#omitted-tips")).to_contain_text("This thread has 33 tips")
+    page.locator(".open-tip").last.click()
+    expect(page.locator(".open-tip").last).to_have_text("Tip 637")
+
 
 def test_replies_survive_a_kill_and_are_published_within_the_quota(
     page: Page, tmp_path: Path
@@ -131,7 +137,7 @@ def test_replies_survive_a_kill_and_are_published_within_the_quota(
         for sequence in range(3, 18):
             run_command("reply", f"--tip={sequence}", text="When was that?").check_returncode()
 
-        with run_until_ready("newsroom", "serve", *arguments):
+        with run_until_ready("newsroom", "serve", *arguments) as url:
             expect(page.locator("#reader")).to_be_hidden()
             for sequence in [2, 16, 1]:
                 get_row(page, sequence).click()

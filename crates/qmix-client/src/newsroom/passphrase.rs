@@ -5,7 +5,8 @@
 //!   of the passphrase in NFKC.
 //! - A key file is `qmix-newsroom-encrypted-v1-` and `protect(plain key file)` in hexadecimal.
 //! - An inbox or backup stores `protect(data_key)`, `encrypt(data_key, tip_id || body)` for each
-//!   tip, and `H("qmix/blinded-digest", data_key || hash)` for each hash. A backup also stores
+//!   tip, `encrypt(data_key, record)` for each thread and reply, and
+//!   `H("qmix/blinded-digest", data_key || hash)` for each hash. A backup also stores
 //!   `encrypt(data_key, seed)` for each key.
 
 use std::fmt;

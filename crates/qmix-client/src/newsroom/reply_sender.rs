@@ -14,8 +14,8 @@ use qmix_protocol::{CascadeId, Epoch};
 
 use super::{Inbox, KeyRing, NewsroomError, ReplySlot, ReplyState, StoredReply};
 use crate::config::ClientConfig;
-use crate::replies::{PostedReply, Publication, check_reply, post_reply};
-use crate::source::Source;
+use crate::replies::{PostedReply, Publication, ReplyError, check_reply, post_reply};
+use crate::source::{SendError, Source};
 use crate::threads::run_blocking;
 
 const POST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,8 +54,12 @@ impl ReplyChannel for NetworkChannel<'_> {
     async fn post_reply(&self, reply: &SealedReply) -> Result<ReplySlot, NewsroomError> {
         let directory = self.source.get_directory();
         let (mailbox, key) = self.keys.find_signing_key(&directory)?;
-        let PostedReply { cascade, epoch } =
-            post_reply(&self.source, key.acknowledgement_secret(), reply, POST_TIMEOUT).await?;
+        let post = || post_reply(&self.source, key.acknowledgement_secret(), reply, POST_TIMEOUT);
+        let PostedReply { cascade, epoch } = match post().await {
+            // The epoch ended first. Rounds are one epoch apart, so the next could fail in the same way.
+            Err(ReplyError::Send(SendError::Excluded)) => post().await,
+            result => result,
+        }?;
         Ok(ReplySlot { cascade: cascade.0, epoch: epoch.0, key_version: mailbox.added_version })
     }
 

@@ -11,7 +11,7 @@ use qmix_protocol::{BatchNumber, CascadeId};
 use rustix::process::Signal;
 
 use crate::network::{CONFIG, Network, request_page};
-use crate::support::{Process, assert_exit_code, wait_until};
+use crate::support::{Process, assert_exit_code, parse_json_lines, wait_until};
 
 const KEY: &str = "newsroom-0/secret.key";
 const OTHER_INBOX: &str = "another inbox has acknowledged";
@@ -320,6 +320,42 @@ fn key_replacement_loses_no_tip_and_the_page_shows_the_retirement() {
     network.publish(&["mailbox close newsroom-0"]);
     retire_mailbox("");
     wait_until(|| request_page(&ready_line, "GET /api/status", "").contains("\"Retired\""));
+}
+
+#[test]
+fn reply_that_was_queued_before_a_key_replacement_is_signed_by_the_new_key() {
+    let network = start_network("");
+    let (operators, newsroom) = (&network.operators, Newsroom::new(&network, KEY, "inbox"));
+    let write_file = |name, text: &str| fs::write(operators.get_path(name), text).unwrap();
+    let send_tip = |text, option| {
+        write_file("tip", text);
+        let line =
+            format!("source send {CONFIG} --to newsroom-0 --timeout 120 --json {option} tip");
+        let mut output = None;
+        wait_until(|| output.insert(operators.get_output(&line)).status.code() != Some(3));
+        newsroom.expect_tips(&[text]);
+        parse_json_lines(&output.unwrap()).remove(0)
+    };
+    write_file("words", send_tip("first", "--allow-replies")["passphrase"].as_str().unwrap());
+    write_file("reply", "question");
+    newsroom.run_offline("reply --tip 1 reply");
+    fs::copy(operators.get_path(KEY), operators.get_path("old.key")).unwrap();
+    let added_key = operators.run(&format!("newsroom add-key --key {KEY}"));
+    network.publish(&[&format!("mailbox replace newsroom-0 {added_key}")]);
+    Newsroom { key: "old.key", ..newsroom }.expect_report(1, "a reply stays unconfirmed", &[]);
+    wait_until(|| {
+        newsroom.run_fetch();
+        newsroom.run_offline("thread --tip 1").contains("published")
+    });
+    let line = format!("source replies {CONFIG} --passphrase-file words --json");
+    wait_until(|| {
+        let text = String::from_utf8(operators.get_output(&line).stdout).unwrap();
+        text.contains(r#""text":"question""#) && text.contains(r#""is_signer_current":true"#)
+    });
+    send_tip("second", "--follow-up --passphrase-file words");
+    let read_thread =
+        |tip| parse_bodies(newsroom.run_offline(&format!("thread --tip {tip}")).as_bytes());
+    assert_eq!([1, 2].map(read_thread), [&["first", "question"][..], &["second"]]);
 }
 
 #[test]

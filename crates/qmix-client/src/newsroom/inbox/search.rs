@@ -124,13 +124,13 @@ impl Inbox {
             };
             (block.find_matches(&query, filter.is_unread_only), block)
         };
-        let (mut sequences, mut text_bytes) = (Vec::new(), 0);
+        let (mut block_matches, mut text_bytes) = (Vec::new(), 0);
         for versions in versions.chunks(PARALLEL_BLOCK_COUNT) {
             let sources = versions.iter().map(|&version| self.load_block(version, needs_text));
             let sources = sources.collect::<Result<Vec<_>, _>>()?;
             let results: Vec<_> = sources.into_par_iter().map(search_block).collect();
             for (&version, (matches, mut block)) in versions.iter().zip(results) {
-                sequences.extend(matches);
+                block_matches.push(matches);
                 text_bytes += block.text.as_ref().map_or(0, |text| text.len());
                 if text_bytes > MAX_CACHED_TEXT_BYTES {
                     block = Arc::new(Block { entries: block.entries.clone(), text: None });
@@ -138,7 +138,7 @@ impl Inbox {
                 self.search_cache.lock_blocks().insert(version, block);
             }
         }
-        Ok(sequences)
+        Ok(block_matches.concat())
     }
 
     /// Returns a number that grows whenever a tip or a reply is added, updated or deleted.

@@ -64,16 +64,24 @@ impl Selection {
         let filter = TipFilter { text: self.text.clone(), is_unread_only: self.is_unread_only };
         let mut matches = inbox.find_tips(&filter)?;
         if let Some(SequenceList(sequences)) = &self.sequences {
-            matches.retain(|sequence| sequences.binary_search(sequence).is_ok());
+            retain_listed(&mut matches, sequences);
         }
         if self.is_conversation_only {
-            let sequences = inbox.list_conversation_tips()?;
-            matches.retain(|sequence| sequences.binary_search(sequence).is_ok());
+            retain_listed(&mut matches, &inbox.list_conversation_tips()?);
         }
         let newer_count = matches.partition_point(|&item| item >= self.before.unwrap_or(u64::MAX));
         matches.drain(..newer_count);
         Ok((matches, newer_count))
     }
+}
+
+/// Keeps those of the descending `matches` that are among the ascending `sequences`.
+fn retain_listed(matches: &mut Vec<u64>, sequences: &[u64]) {
+    let mut listed = sequences.iter().rev().peekable();
+    matches.retain(|sequence| {
+        while listed.next_if(|&item| item > sequence).is_some() {}
+        listed.peek() == Some(&sequence)
+    });
 }
 
 #[derive(Deserialize)]

@@ -1,23 +1,26 @@
 // The range of matching tips that the list shows, and the tips that bulk actions apply to.
 
 import { buildUrl, requestApi } from "./api.js";
+import { formatCount, getElement, setOptionalText, setText } from "./dom.js";
 import { openTip } from "./reader.js";
 import { findRow, isListInUse, listCheckedSequences, renderRows, rows } from "./rows.js";
-import { formatCount, getElement, setOptionalText, setText } from "./text.js";
 
 const PAGE_SIZE = 50;
 /** A longer range drops rows at its other end. */
 const MAX_ROW_COUNT = 500;
 
 const list = getElement("tips");
-const selectAll = getElement("select-all");
+const selectAll = getElement("select-all", HTMLInputElement);
 
 /** The filter and the range of the rows: the first `limit` matches whose sequence is below `before`. */
 export let view = { filter: { text: "", is_unread_only: false, is_conversation_only: false }, before: 0, limit: PAGE_SIZE };
 let [matchCount, newerCount] = [0, 0];
 /** Exceeds every sequence in the last status. */
 let endSequence = 1;
-/** If set, every match below its `before` is selected, listed or not, and `count` is their number. */
+/**
+ * If set, every match below its `before` is selected, listed or not, and `count` is their number.
+ * @type {{ before: number, count: number } | null}
+ */
 let selectedRange = null;
 /** Changes of the view run in order, because each starts from the result of the previous one. */
 let lastChange = Promise.resolve();
@@ -45,8 +48,8 @@ function showResult(result) {
   const olderCount = matchCount - newerCount - tips.length;
   const isInRange = (sequence) => sequence < view.before && (!olderCount || sequence > tips.at(-1)?.sequence);
   // Opening a tip marks it as read, which must not remove it from under the reader.
-  if (openRow && view.filter.is_unread_only && isInRange(openTip.sequence)) {
-    if (!tips.some((tip) => tip.sequence === openTip.sequence)) tips.push({ ...openRow.tip, is_read: true });
+  if (openRow && view.filter.is_unread_only && isInRange(openRow.tip.sequence)) {
+    if (!tips.some((tip) => tip.sequence === openRow.tip.sequence)) tips.push({ ...openRow.tip, is_read: true });
   }
   renderRows(tips.sort((left, right) => right.sequence - left.sequence));
   setOptionalText("show-newer", newerCount ? `↑ ${formatCount(newerCount, "newer tip")}` : "");
@@ -82,7 +85,7 @@ function showSelection() {
   getElement("delete-selected").hidden = !count;
   setText(getElement("export-scope"), count ? `${count.toLocaleString("en")} selected:` : `${summary}:`);
   for (const format of ["csv", "json"]) {
-    getElement(`export-${format}`).href = buildUrl(`export/${format}`, count ? query : view.filter);
+    getElement(`export-${format}`, HTMLAnchorElement).href = buildUrl(`export/${format}`, count ? query : view.filter);
   }
 }
 
@@ -119,7 +122,7 @@ export function showNewestTips(filter) {
     const result = await fetchView({ filter: filter ?? view.filter, before: endSequence, limit: PAGE_SIZE });
     clearSelection();
     showResult(result);
-    list.parentElement.scrollTop = 0;
+    getElement("list-area").scrollTop = 0;
   });
 }
 

@@ -1,13 +1,13 @@
 // The inbox page's actions, and the poll that keeps it current.
 
 import { requestApi, switchSession } from "./api.js";
+import { formatCount, getElement, setOptionalText } from "./dom.js";
 import * as list from "./list.js";
 import { openTip, refreshReader, showTip } from "./reader.js";
 import { submitReply } from "./reply_form.js";
 import { verifyServer } from "./request.js";
 import { findRow, rows, updateTabStop } from "./rows.js";
 import { dismissNotices, refreshStatus } from "./status.js";
-import { formatCount, getElement, setOptionalText } from "./text.js";
 import { findMessage, scrollToLastMessage } from "./thread.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -18,15 +18,15 @@ const TIP_DELETION_TEXT =
 const REPLY_DELETION_TEXT =
   "The reply is erased from this inbox and is not posted again. If it has been posted already, the source can still read it.";
 
-const search = getElement("search");
-const deleteDialog = getElement("delete-dialog");
+const search = getElement("search", HTMLInputElement);
+const deleteDialog = getElement("delete-dialog", HTMLDialogElement);
 
 /** The revision of the inbox that the list shows. */
 let listedRevision = null;
 /** The action that the open dialog confirms. */
 let pendingDeletion;
 let searchTimer;
-/** The unfinished `refreshTips` call of an earlier poll. */
+/** @type {Promise<void> | null} The unfinished `refreshTips` call of an earlier poll. */
 let pendingRefresh = null;
 
 async function refreshTips(status) {
@@ -46,7 +46,7 @@ async function refreshTips(status) {
     const successor = [...rows.values()].find(({ tip }) => tip.tip_id === removedTip.tip_id);
     if (successor) await readTip(successor.tip);
     await refreshReader(list.view.filter.text);
-    focusedElement.focus();
+    if (focusedElement instanceof HTMLElement) focusedElement.focus();
   }
   listedRevision = status.revision;
 }
@@ -64,8 +64,7 @@ function closeReader(item = rows.get(openTip?.sequence)?.item) {
   updateTabStop();
 }
 
-async function markUnread() {
-  const { sequence } = openTip;
+async function markUnread({ sequence }) {
   closeReader();
   await requestApi(`tips/${sequence}`, { method: "PUT", body: { is_read: false } });
 }
@@ -77,8 +76,7 @@ function confirmDeletion(description, explanation, deletion) {
   deleteDialog.showModal();
 }
 
-function deleteOpenTip() {
-  const { sequence } = openTip;
+function deleteOpenTip({ sequence }) {
   confirmDeletion(`tip ${sequence}`, TIP_DELETION_TEXT, async () => {
     const item = rows.get(sequence)?.item;
     closeReader(item?.nextElementSibling ?? item?.previousElementSibling ?? null);
@@ -102,8 +100,8 @@ function deleteReply({ reply_id }) {
   });
 }
 
-async function sendReply() {
-  if (!(await submitReply(openTip.sequence))) return;
+async function sendReply({ sequence }) {
+  if (!(await submitReply(sequence))) return;
   await refreshReader(list.view.filter.text);
   scrollToLastMessage();
 }
@@ -121,8 +119,8 @@ async function downloadExport(href) {
 async function applyFilter() {
   await list.showNewestTips({
     text: search.value,
-    is_unread_only: getElement("unread-only").checked,
-    is_conversation_only: getElement("conversation-only").checked,
+    is_unread_only: getElement("unread-only", HTMLInputElement).checked,
+    is_conversation_only: getElement("conversation-only", HTMLInputElement).checked,
   });
   await refreshReader(list.view.filter.text);
 }
@@ -137,7 +135,7 @@ async function runAction(action) {
     setOptionalText("error-notice", "");
     await refreshTips(await refreshStatus());
   } catch (error) {
-    setOptionalText("error-notice", `The last action failed: ${error.message}`);
+    setOptionalText("error-notice", `The last action failed: ${/** @type {Error} */ (error).message}`);
   }
 }
 
@@ -178,8 +176,8 @@ const clickActions = {
   "show-older": list.showOlderTips,
   "delete-selected": deleteSelectedTips,
   "close": closeReader,
-  "mark-unread": markUnread,
-  "delete": deleteOpenTip,
+  "mark-unread": () => openTip && markUnread(openTip),
+  "delete": () => openTip && deleteOpenTip(openTip),
   "cancel-delete": () => deleteDialog.close(),
   "confirm-delete": runPendingDeletion,
   "dismiss": dismissNotices,
@@ -187,22 +185,23 @@ const clickActions = {
 for (const [id, action] of Object.entries(clickActions)) {
   getElement(id).addEventListener("click", () => runAction(action));
 }
-for (const link of document.querySelectorAll("a[download]")) {
+for (const link of document.querySelectorAll("a")) {
   link.addEventListener("click", (event) => {
     event.preventDefault();
     runAction(() => downloadExport(link.href));
   });
 }
 getElement("tips").addEventListener("click", ({ target }) => {
-  if (target.closest("button")) runAction(() => readTip(findRow(target).tip));
+  if (target instanceof Element && target.closest("button")) runAction(() => readTip(findRow(target).tip));
 });
 getElement("thread").addEventListener("click", ({ target }) => {
+  if (!(target instanceof Element)) return;
   if (target.matches(".open-tip")) runAction(() => readTip(findMessage(target)));
   if (target.matches(".delete-reply")) runAction(() => deleteReply(findMessage(target)));
 });
 getElement("reply-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  runAction(sendReply);
+  runAction(() => openTip && sendReply(openTip));
 });
 search.addEventListener("input", () => {
   clearTimeout(searchTimer);

@@ -1,9 +1,11 @@
 // The pane that shows one tip.
 
 import { requestApi } from "./api.js";
-import { formatCount, formatHour, formatTitle, getElement, setHighlightedText } from "./text.js";
+import { formatCount, getElement } from "./dom.js";
+import { formatHour, formatTitle, setHighlightedText } from "./text.js";
 import { clearThread, refreshThread } from "./thread.js";
 
+/** @type {import("./api.js").Tip | null} */
 export let openTip = null;
 
 /** Shows `tip`, or empties the reader for null. */
@@ -29,7 +31,7 @@ export function showTip(tip) {
 export async function refreshReader(text) {
   const requestedTip = openTip;
   if (!requestedTip) return null;
-  const tip = await (await requestApi(`tips/${openTip.sequence}`, { query: { text } })).json();
+  const tip = await (await requestApi(`tips/${requestedTip.sequence}`, { query: { text } })).json();
   if (openTip !== requestedTip) return null;
   if (!tip) {
     showTip(null);

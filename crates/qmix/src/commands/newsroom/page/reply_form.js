@@ -1,45 +1,47 @@
 // The form for a reply. Drafts stay in this tab's memory, because browser storage is not encrypted.
 
 import { requestApi } from "./api.js";
-import { formatCount, getElement, setOptionalText, setText } from "./text.js";
+import { formatCount, getElement, setOptionalText, setText } from "./dom.js";
 
 // A suspended program accepts connections and never answers.
 const SUBMIT_TIMEOUT_MS = 40_000;
 
-const input = getElement("reply-text");
+const input = getElement("reply-text", HTMLTextAreaElement);
 const counter = getElement("reply-byte-counter");
 
 /** The unsent texts, by the digest of their thread. */
 const drafts = new Map();
-let thread = null;
+/** The digest of the shown thread. */
+let draftKey = "";
+let byteLimit = 0;
 let isSubmitting = false;
 
 const countBytes = () => new TextEncoder().encode(input.value.trim()).length;
 
 function renderByteCounter() {
-  const excess = countBytes() - thread.max_reply_bytes;
-  const count = `${countBytes().toLocaleString("en")} of ${thread.max_reply_bytes} bytes`;
+  const excess = countBytes() - byteLimit;
+  const count = `${countBytes().toLocaleString("en")} of ${byteLimit} bytes`;
   setText(counter, excess > 0 ? `${count}, ${excess.toLocaleString("en")} too many` : count);
   counter.classList.toggle("exceeded", excess > 0);
   input.ariaInvalid = String(excess > 0);
 }
 
 function showDraft() {
-  input.value = drafts.get(thread.digest) ?? "";
+  input.value = drafts.get(draftKey) ?? "";
   setOptionalText("reply-error", "");
   renderByteCounter();
 }
 
-/** Shows the draft for `newThread`, or hides the form for null. */
-export function showReplyForm(newThread) {
-  const isChanged = newThread?.digest !== thread?.digest;
-  thread = newThread;
+/** Shows the draft for `thread`, or hides the form for null. */
+export function showReplyForm(thread) {
   getElement("reply-form").hidden = !thread;
-  if (thread && isChanged) showDraft();
+  const previousKey = draftKey;
+  [draftKey, byteLimit] = thread ? [thread.digest, thread.max_reply_bytes] : ["", 0];
+  if (draftKey !== previousKey) showDraft();
 }
 
 function findInputError() {
-  const excess = countBytes() - thread.max_reply_bytes;
+  const excess = countBytes() - byteLimit;
   if (excess > 0) return `The reply was not sent: it is ${formatCount(excess, "byte")} too long. Shorten it, or split it into several replies.`;
   return countBytes() ? "" : "Write a reply first.";
 }
@@ -50,28 +52,28 @@ export async function submitReply(sequence) {
   input.focus();
   setOptionalText("reply-error", findInputError());
   if (findInputError()) return false;
-  const [{ digest }, text] = [thread, input.value];
+  const [key, text] = [draftKey, input.value];
   isSubmitting = true;
   try {
     await requestApi(`threads/${sequence}`, { method: "POST", body: { text }, signal: AbortSignal.timeout(SUBMIT_TIMEOUT_MS) });
   } catch (error) {
-    const message = error.cause
+    const message = error instanceof Error && error.cause
       ? `The reply was not sent: ${error.message}.`
       : "The program did not answer. Your text is still here. Send it again unless it appears in the thread.";
-    if (thread?.digest !== digest) throw new Error(`the reply to tip ${sequence} is still a draft`, { cause: error });
+    if (draftKey !== key) throw new Error(`the reply to tip ${sequence} is still a draft`, { cause: error });
     setOptionalText("reply-error", message);
     return false;
   } finally {
     isSubmitting = false;
   }
-  if (drafts.get(digest) === text) drafts.delete(digest);
-  if (thread?.digest === digest) showDraft();
+  if (drafts.get(key) === text) drafts.delete(key);
+  if (draftKey === key) showDraft();
   return true;
 }
 
 input.addEventListener("input", () => {
-  if (input.value) drafts.set(thread.digest, input.value);
-  else drafts.delete(thread.digest);
+  if (input.value) drafts.set(draftKey, input.value);
+  else drafts.delete(draftKey);
   setOptionalText("reply-error", "");
   renderByteCounter();
 });

@@ -1,13 +1,14 @@
 // The items of the tip list, their check boxes and their keyboard navigation.
 
+import { cloneTemplate, getElement, selectElement, setText } from "./dom.js";
 import { openTip } from "./reader.js";
-import { formatHour, formatTitle, getElement, setHighlightedText, setText } from "./text.js";
+import { formatHour, formatTitle, setHighlightedText } from "./text.js";
 
 /** A preview starts at most this many characters before the first match. */
 const PREVIEW_CONTEXT_LENGTH = 40;
 
 const list = getElement("tips");
-const scrollArea = list.parentElement;
+const scrollArea = getElement("list-area");
 
 /** The listed tips with their elements, by sequence. */
 export const rows = new Map();
@@ -33,8 +34,8 @@ export function isListInUse() {
 export function renderRows(tips) {
   const sequences = new Set(tips.map((tip) => tip.sequence));
   const isAnchor = (item) => item.offsetTop >= scrollArea.scrollTop && sequences.has(findRow(item).tip.sequence);
-  const anchor = isListInUse() ? [...list.children].find(isAnchor) : null;
-  const anchorOffset = anchor && anchor.offsetTop - scrollArea.scrollTop;
+  const anchor = isListInUse() ? [...list.querySelectorAll("li")].find(isAnchor) : null;
+  const anchorOffset = (anchor?.offsetTop ?? 0) - scrollArea.scrollTop;
   for (const [sequence, row] of rows) {
     if (!sequences.has(sequence)) {
       row.item.remove();
@@ -44,7 +45,7 @@ export function renderRows(tips) {
   let nextItem = list.firstElementChild;
   for (const tip of tips) {
     const row = rows.get(tip.sequence) ?? createRow(tip);
-    if (row.item === nextItem) nextItem = nextItem.nextElementSibling;
+    if (row.item === nextItem) nextItem = row.item.nextElementSibling;
     else list.insertBefore(row.item, nextItem);
     row.tip = tip;
     row.button.classList.toggle("unread", !tip.is_read);
@@ -65,11 +66,11 @@ function findPreviewStart({ text, highlights }) {
 }
 
 function createRow(tip) {
-  const item = getElement("row-template").content.firstElementChild.cloneNode(true);
-  const row = { item, button: item.querySelector("button"), checkbox: item.querySelector("input") };
+  const item = cloneTemplate("row-template");
+  const row = { item, button: selectElement(item, "button"), checkbox: selectElement(item, "input") };
   item.dataset.sequence = tip.sequence;
-  item.querySelector(".tip-title").textContent = formatTitle(tip);
-  item.querySelector("time").textContent = formatHour(tip.received_at, "medium");
+  selectElement(item, ".tip-title").textContent = formatTitle(tip);
+  selectElement(item, "time").textContent = formatHour(tip.received_at, "medium");
   row.checkbox.ariaLabel = `Select tip ${tip.sequence}`;
   rows.set(tip.sequence, row);
   return row;
@@ -88,7 +89,7 @@ export function updateTabStop() {
 list.addEventListener("focusin", updateTabStop);
 
 list.addEventListener("click", ({ target, shiftKey }) => {
-  if (target.type !== "checkbox") return;
+  if (!(target instanceof HTMLInputElement)) return;
   const { sequence } = findRow(target).tip;
   if (shiftKey && rows.has(lastCheckedSequence)) {
     const ends = [sequence, lastCheckedSequence];

@@ -1,7 +1,7 @@
 // The badge and the notices that say whether tips can arrive.
 
 import { requestApi } from "./api.js";
-import { formatCount, getElement, setOptionalText, setText } from "./text.js";
+import { formatCount, getElement, setOptionalText, setText } from "./dom.js";
 import { setRoundDelay } from "./thread.js";
 
 // A suspended program accepts connections and never answers.

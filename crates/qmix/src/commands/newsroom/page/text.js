@@ -1,22 +1,11 @@
 // Formatting. Tips reach the document only as text nodes.
 
+import { formatCount } from "./dom.js";
+
 const HOUR_FORMATS = {
   medium: new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" }),
   long: new Intl.DateTimeFormat([], { dateStyle: "long", timeStyle: "short" }),
 };
-
-export const getElement = (id) => document.getElementById(id);
-
-/** Avoids rewriting equal text, which would clear a selection and repeat an announcement. */
-export function setText(element, text) {
-  if (element.textContent !== text) element.textContent = text;
-}
-
-/** Hides the element if `text` is empty. */
-export function setOptionalText(id, text) {
-  setText(getElement(id), text);
-  getElement(id).hidden = !text;
-}
 
 /** Shows the text of `tip` from offset `start` on, with its search matches marked. */
 export function setHighlightedText(element, { text, highlights }, start = 0) {
@@ -32,10 +21,6 @@ export function setHighlightedText(element, { text, highlights }, start = 0) {
     offset = matchEnd;
   }
   element.append(text.slice(offset));
-}
-
-export function formatCount(count, noun) {
-  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 }
 
 export function formatTitle(tip) {

@@ -1,15 +1,16 @@
 // The other tips of the open tip's source, and the replies to them.
 
 import { requestApi } from "./api.js";
+import { cloneTemplate, formatCount, getElement, setOptionalText, setText } from "./dom.js";
 import { showReplyForm } from "./reply_form.js";
-import { formatCount, formatHour, formatTitle, getElement, setHighlightedText, setOptionalText, setText } from "./text.js";
+import { formatHour, formatTitle, setHighlightedText } from "./text.js";
 
 /** For each state of a reply: the badge's label and class, and a function that returns the explanation. */
 const REPLY_STATES = {
   queued: ["Queued", "warning", (reply) =>
     `Stored, not posted yet. It is posted ${hasUnpublishedPredecessor(reply) ? "after your previous reply" : describeRoundDelay()}, if the program runs.`],
   waiting_for_quota: ["Waiting for the daily quota", "warning", () =>
-    `The network publishes ${thread.reply_quota} replies a day for each newsroom. This one is posted when the quota renews.`],
+    `The network publishes ${thread?.reply_quota} replies a day for each newsroom. This one is posted when the quota renews.`],
   posting: ["Posting", "warning", () => "The network has not confirmed it yet. The program keeps trying."],
   posted: ["Posted", "", () => "The network has accepted it. Keep the program running until it is published."],
   published: ["Published", "success", () => "The source can read it for about 14 days. Nobody can tell whether they have."],
@@ -17,18 +18,18 @@ const REPLY_STATES = {
 };
 
 const list = getElement("thread");
-const scrollArea = getElement("messages");
 const openItem = getElement("open-message");
 
 /** The items of `list` other than `openItem`, with their tip or reply, by key. */
 const messages = new Map();
+/** @type {import("./api.js").Thread | null} */
 let thread = null;
 /** A response is shown only if its request started after that of the shown one. */
 let [requestCount, shownRequestIndex] = [0, 0];
 let roundDelaySeconds = 0;
 
 function hasUnpublishedPredecessor({ reply_id }) {
-  return thread.replies.some((other) => other.reply_id < reply_id && !["published", "damaged"].includes(other.state));
+  return thread?.replies.some((other) => other.reply_id < reply_id && !["published", "damaged"].includes(other.state));
 }
 
 function describeRoundDelay() {
@@ -60,17 +61,17 @@ function renderReply(item, reply) {
 function renderMessage(message) {
   const [kind, render] = message.reply_id ? ["reply", renderReply] : ["tip", renderTip];
   const key = `${kind} ${message.reply_id ?? message.sequence}`;
-  const item = messages.get(key)?.item ?? getElement(`${kind}-message-template`).content.firstElementChild.cloneNode(true);
+  const item = messages.get(key)?.item ?? cloneTemplate(`${kind}-message-template`);
   messages.set(key, { item, message });
   render(item, message);
   return item;
 }
 
 /** Reuses the existing items and keeps them in position, so that focus and selected text survive. */
-function renderThread() {
+function renderThread(openSequence) {
   const getPosition = (message) => message.sequence ?? message.after_sequence + 0.5;
   const ordered = thread ? [...thread.tips, ...thread.replies].sort((left, right) => getPosition(left) - getPosition(right)) : [];
-  const items = ordered.map((message) => (message.sequence === thread.openSequence ? openItem : renderMessage(message)));
+  const items = ordered.map((message) => (getPosition(message) === openSequence ? openItem : renderMessage(message)));
   for (const [key, { item }] of messages) {
     if (items.includes(item)) continue;
     item.remove();
@@ -78,7 +79,7 @@ function renderThread() {
   }
   items.forEach((item, index) => list.children[index] === item || list.insertBefore(item, list.children[index]));
   const omittedText = `This thread has ${formatCount(thread?.tip_count ?? 0, "tip")}. Open its first or last tip here to see further ones.`;
-  setOptionalText("omitted-tips", thread?.tip_count > thread?.tips.length ? omittedText : "");
+  setOptionalText("omitted-tips", thread && thread.tip_count > thread.tips.length ? omittedText : "");
   getElement("earlier-key-notice").hidden = !thread?.is_key_replaced;
   showReplyForm(thread);
 }
@@ -96,14 +97,14 @@ export async function refreshThread(sequence, text) {
   const response = await (await requestApi(`threads/${sequence}`, { query: { text } })).json();
   if (requestIndex < shownRequestIndex) return;
   const isFirstResponse = !thread;
-  [thread, shownRequestIndex] = [response && { ...response, openSequence: sequence }, requestIndex];
+  [thread, shownRequestIndex] = [response, requestIndex];
   getElement("no-replies").hidden = Boolean(thread);
-  renderThread();
-  if (isFirstResponse && openItem.previousElementSibling) scrollArea.scrollTop = openItem.offsetTop - scrollArea.clientHeight / 3;
+  renderThread(sequence);
+  if (isFirstResponse && openItem.previousElementSibling) openItem.scrollIntoView();
 }
 
 export function scrollToLastMessage() {
-  scrollArea.scrollTop = scrollArea.scrollHeight;
+  list.lastElementChild?.scrollIntoView({ block: "nearest" });
 }
 
 /** Sets the time until the program next posts replies. */
