@@ -1,0 +1,107 @@
+"""The program that sources download."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from playwright.sync_api import Page, expect
+from qmix_source import load_directory
+
+from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet
+from .source_page import fill_form
+
+EMPTY_PROGRAM = Path(BINARY).with_name("qmix-source")
+
+
+def embed_config(config: Path, program: Path, output: Path) -> subprocess.CompletedProcess[str]:
+    command = [BINARY, "authority", "embed-config", f"--config={config}", f"--output={output}"]
+    return subprocess.run([*command, program], capture_output=True, text=True)
+
+
+def create_program(devnet: Devnet, home: Path) -> Path:
+    address = load_directory(devnet.config).cascades[0].groups[0].members[0].public_address
+    config = home / "client.toml"
+    config.write_text(devnet.config.read_text().replace("directory.bin", f"relay://{address}"))
+    embed_config(config, EMPTY_PROGRAM, home / "tips").check_returncode()
+    config.unlink()
+    return home / "tips"
+
+
+@contextmanager
+def run_program(
+    program: Path, home: Path, *arguments: str
+) -> Iterator[tuple[subprocess.Popen[str], str]]:
+    """Yields the process, and the arguments with which it has started the browser."""
+    script, pipe = home / "browser", home / "browser-arguments"
+    if not pipe.exists():
+        os.mkfifo(pipe)
+        script.write_text(f'echo "$@" > {pipe}\n')
+    environment = {"HOME": str(home), "BROWSER": f"/bin/sh {script} %s"}
+    with subprocess.Popen(
+        [program, *arguments], env=environment, stderr=subprocess.PIPE, text=True
+    ) as process:
+        try:
+            output = subprocess.check_output(["cat", pipe], text=True, timeout=TIMEOUT_SECONDS)
+            yield process, output.strip()
+        finally:
+            process.kill()
+
+
+def open_page(page: Page, file_url: str) -> str:
+    """Returns the URL to which the file leads."""
+    page.goto(file_url, wait_until="commit")
+    expect(page.locator("#mailbox-hint")).to_contain_text("4,000 newsrooms")
+    return str(page.evaluate("location.href"))
+
+
+def test_program_opens_its_page_and_sends_a_tip_after_a_crash(
+    page: Page, devnet: Devnet, tmp_path: Path
+) -> None:
+    program = create_program(devnet, tmp_path)
+    with run_program(program, tmp_path, "--cover-interval", "30000000") as (_, file_url):
+        url = open_page(page, file_url)
+        assert urlsplit(url).path.strip("/") not in file_url
+        assert Path(urlsplit(file_url).path).stat().st_mode & 0o777 == 0o600
+        fill_form(page, "newsroom-3300", "from one file")
+        page.get_by_role("button", name="Send tip").click()
+        expect(page.locator("#tips .badge")).to_have_text("Waiting")
+
+        with run_program(program, tmp_path) as (second_process, file_url):
+            assert open_page(page.context.new_page(), file_url) == url
+            second_process.terminate()
+            assert second_process.wait() == 0
+            assert not Path(urlsplit(file_url).path).exists()
+    (data_directory,) = (tmp_path / ".local/share/qmix").iterdir()
+    assert data_directory.stat().st_mode & 0o777 == 0o700
+
+    with run_program(program, tmp_path, "--no-cover") as (_, file_url):
+        assert open_page(page.context.new_page(), file_url) != url
+        assert [body for _, body in devnet.wait_for_tips("newsroom-3300", 1)] == [b"from one file"]
+
+
+def test_program_without_a_configuration_says_so(page: Page, tmp_path: Path) -> None:
+    with run_program(EMPTY_PROGRAM, tmp_path) as (process, file_url):
+        page.goto(file_url)
+        expect(page.get_by_text("not set up for any tip line")).to_be_visible()
+        process.terminate()
+        assert "qmix authority embed-config" in process.communicate()[1]
+        assert process.returncode == 2
+
+
+def test_unusable_configuration_or_program_is_refused(devnet: Devnet, tmp_path: Path) -> None:
+    program, config = create_program(devnet, tmp_path), tmp_path / "client.toml"
+    url = "https://mirror.invalid/"
+    for location, template, output, expected in [
+        ("directory.bin", EMPTY_PROGRAM, "new", "configure a URL"),
+        (url + "a" * 70_000, EMPTY_PROGRAM, "new", "the limit is"),
+        (url, Path(BINARY), "new", "is not qmix-source"),
+        (url, program, "new", "already has a configuration"),
+        (url, EMPTY_PROGRAM, program.name, "already exists"),
+    ]:
+        config.write_text(devnet.config.read_text().replace("directory.bin", location))
+        result = embed_config(config, template, tmp_path / output)
+        assert result.returncode == 2 and expected in result.stderr
+    assert not (tmp_path / "new").exists()
