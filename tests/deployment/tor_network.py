@@ -82,12 +82,12 @@ def create_authority(path: Path, onion_port: int, directory_port: int) -> str:
     )
 
 
-def find_free_ports(count: int) -> list[int]:
-    with ExitStack() as stack:
-        servers = [
-            stack.enter_context(socket.create_server((AUTHORITY_HOST, 0))) for _ in range(count)
-        ]
-        return [server.getsockname()[1] for server in servers]
+def reserve_port(stack: ExitStack) -> int:
+    """Returns a port on which Tor can listen, and which the kernel assigns to no other socket."""
+    reservation = stack.enter_context(socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind((AUTHORITY_HOST, 0))
+    return int(reservation.getsockname()[1])
 
 
 def wait_for_text(path: Path, text: str, count: int = 1) -> None:
@@ -116,8 +116,8 @@ def run_tor_network(root: Path) -> Iterator[TorClient]:
         resolver = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         resolver.bind(("127.0.0.1", 0))
         (root / "resolv.conf").write_text(f"nameserver 127.0.0.1:{resolver.getsockname()[1]}\n")
-        ports, common_options = find_free_ports(2 * AUTHORITY_COUNT), COMMON_OPTIONS
-        node_options = {}
+        ports = [reserve_port(stack) for _ in range(2 * AUTHORITY_COUNT)]
+        common_options, node_options = COMMON_OPTIONS, {}
         for index in range(AUTHORITY_COUNT):
             name, onion_port, directory_port = f"authority{index}", ports.pop(), ports.pop()
             common_options += create_authority(root / name, onion_port, directory_port)
