@@ -90,6 +90,4 @@ path through a group, against 2.2 s of propagation and up to 6 s in link queues.
   late or in every other batch keeps its priority.
 - An order of layers with at most three joins per member. Member 5 has four, which makes its links the busiest. Stored
   seeds are bound to the present order.
-- Splitting the large batch that follows a slow agreement, so that its parts pass through the groups as a pipeline. A receipt
-  promises the next batch, so this needs pipelined agreement.
 - A smaller envelope with a proof of knowledge in place of 21 tags.
