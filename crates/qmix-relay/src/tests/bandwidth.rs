@@ -43,16 +43,13 @@ async fn start_group(
 #[tokio::test(flavor = "multi_thread")]
 async fn default_configuration_declares_only_what_a_slow_link_carries() {
     let network = Network::new();
-    let [(_relay, probe), (_first_peer, peer_probe), _second_peer] =
-        start_group(&network, None).await;
+    let relays = start_group(&network, None).await;
+    let probe = &relays[0].1;
+    let count_reports = || probe.count_inputs(|input| matches!(input, Input::Capacity(_)));
+    wait_until("4 s of measurements", || count_reports() > 40).await;
     let min_capacity = compute_capacity(LINK_MBIT * 7 / 10);
-    wait_until("the measurement", || get_max_capacity(&probe) >= min_capacity).await;
-    // That takes the link over 2 s, the duration of a sample.
-    wait_until("40 shards of padding", || {
-        peer_probe.count_inputs(|input| matches!(input, Input::Message { .. })) >= 40
-    })
-    .await;
-    assert!(get_max_capacity(&probe) <= compute_capacity(2 * LINK_MBIT));
+    wait_until("70% of the bandwidth", || get_max_capacity(probe) >= min_capacity).await;
+    assert!(get_max_capacity(probe) <= compute_capacity(2 * LINK_MBIT));
 }
 
 #[tokio::test(flavor = "multi_thread")]

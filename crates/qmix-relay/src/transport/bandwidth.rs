@@ -49,10 +49,15 @@ impl RateMeter {
         let seconds = (now - start_time).max(SAMPLE_DURATION).as_secs_f64();
         self.max_mbit = self.max_mbit.max(8e-6 * (byte_count - start_count) as f64 / seconds);
     }
+
+    fn get_bandwidth_mbit(&self) -> NonZeroU32 {
+        NonZeroU32::new(self.max_mbit as u32).unwrap_or(NonZeroU32::MIN)
+    }
 }
 
 impl Transport {
-    /// Passes the measured Mbit/s to `report_bandwidth` until they confirm `declared_mbit`.
+    /// Returns once a probe has confirmed `declared_mbit`. Until then it passes the measured Mbit/s to
+    /// `report_bandwidth`, and the uplink sends no faster than that between probes.
     pub async fn verify_bandwidth(
         &self,
         uplink: &Uplink,
@@ -60,64 +65,48 @@ impl Transport {
         declared_mbit: NonZeroU32,
         report_bandwidth: impl Fn(NonZeroU32),
     ) {
-        let links = self.links.values().filter(|link| link.peer.group == group);
-        let links: Vec<_> = links.collect();
-        let measure = async {
-            let mut meter = RateMeter::default();
-            while meter.max_mbit < CONFIRMING_FRACTION * f64::from(declared_mbit.get()) {
-                sleep(TICK_INTERVAL).await;
-                let previous_mbit = meter.max_mbit;
+        let links: Vec<_> = self.links.values().filter(|link| link.peer.group == group).collect();
+        let (mut meter, mut interval) = (RateMeter::default(), MIN_PROBE_INTERVAL);
+        loop {
+            uplink.set_bandwidth(declared_mbit);
+            for _ in 0..PROBE_TICK_COUNT {
+                send_padding(&links, uplink).await;
                 meter.add_sample(Instant::now(), uplink.acknowledged_bytes.load(Ordering::Relaxed));
-                if let Some(mbit) = NonZeroU32::new(meter.max_mbit as u32)
-                    && meter.max_mbit > previous_mbit
-                {
-                    report_bandwidth(mbit);
+                if meter.max_mbit >= CONFIRMING_FRACTION * f64::from(declared_mbit.get()) {
+                    return;
                 }
+                report_bandwidth(meter.get_bandwidth_mbit());
             }
-        };
-        let probe = async {
-            let mut interval = MIN_PROBE_INTERVAL;
-            loop {
-                run_probe(&links, uplink).await;
-                tracing::warn!(
-                    "the link carries less than bandwidth_mbit = {declared_mbit}, so the relay \
-                     declares the measured rate; lower bandwidth_mbit to stop these measurements"
-                );
-                sleep(interval).await;
-                interval = (2 * interval).min(MAX_PROBE_INTERVAL);
-            }
-        };
-        tokio::select! {
-            () = measure => cancel_padding(&links),
-            () = probe => {}
+            let measured_mbit = meter.get_bandwidth_mbit();
+            uplink.set_bandwidth(measured_mbit);
+            tracing::warn!(
+                "bandwidth_mbit is {declared_mbit}, but the link carried only {measured_mbit} \
+                 Mbit/s; the relay uses that rate, and repeats the measurement until they match"
+            );
+            sleep(interval).await;
+            interval = (2 * interval).min(MAX_PROBE_INTERVAL);
         }
     }
 }
 
-async fn run_probe(links: &[&Arc<Link>], uplink: &Uplink) {
+/// Waits until 2f of the 3f `links` are connected, and fills them for one tick.
+async fn send_padding(links: &[&Arc<Link>], uplink: &Uplink) {
     let count_connected =
         || links.iter().filter(|link| link.is_connected.load(Ordering::SeqCst)).count();
-    let shard_count = (uplink.rate * TICK_INTERVAL.as_secs_f64()) as usize / PADDING.len() + 1;
+    while 3 * count_connected() < 2 * links.len() {
+        sleep(TICK_INTERVAL).await;
+    }
+    let shard_count = (uplink.max_rate * TICK_INTERVAL.as_secs_f64()) as usize / PADDING.len() + 1;
     let shard = transfer::Message::Shard {
         object: PADDING_OBJECT,
         index: 0,
         is_repeat: false,
         bytes: Bytes::from_static(&PADDING),
     };
-    for _ in 0..PROBE_TICK_COUNT {
-        // Fewer than 2f of the 3f paths need not carry the whole bandwidth.
-        while 3 * count_connected() < 2 * links.len() {
-            sleep(TICK_INTERVAL).await;
-        }
-        for link in links.iter().cycle().take(shard_count * links.len()) {
-            link.submit_command(Command::Send(shard.clone().into()));
-        }
-        sleep(TICK_INTERVAL).await;
-        cancel_padding(links);
+    for link in links.iter().cycle().take(shard_count * links.len()) {
+        link.submit_command(Command::Send(shard.clone().into()));
     }
-}
-
-fn cancel_padding(links: &[&Arc<Link>]) {
+    sleep(TICK_INTERVAL).await;
     links.iter().for_each(|link| link.submit_command(Command::CancelShards(PADDING_OBJECT)));
 }
 

@@ -81,8 +81,8 @@ impl RateController {
         Self {
             backlog,
             acknowledged_bytes: uplink.acknowledged_bytes.clone(),
-            max_rate: uplink.rate,
-            rate: INITIAL_RATE_FRACTION * uplink.rate,
+            max_rate: uplink.max_rate,
+            rate: INITIAL_RATE_FRACTION * uplink.max_rate,
             increase: MAX_INCREASE,
             decrease_time: Instant::now(),
             round: Round::default(),
@@ -218,7 +218,7 @@ mod tests {
     impl Path {
         fn new(capacity: f64) -> Self {
             let mut uplink = Uplink::new(std::num::NonZeroU32::MIN);
-            uplink.rate = MAX_RATE;
+            uplink.max_rate = MAX_RATE;
             let controller = RateController::new(Arc::new(Backlog::new(Arc::default())), &uplink);
             let controller = RateController { rtt: RTT, datagram_bytes: 1400, ..controller };
             let (now, random_loss) = (Instant::now(), 0.0);

@@ -1,13 +1,13 @@
 //! Shares the machine's bandwidth among all links.
 //!
-//! The relay sends no faster than `bandwidth_mbit`, so the queue forms here and not in a router,
+//! The relay sends no faster than its link, so the queue forms here and not in a router,
 //! which knows no priorities. Control messages never wait. Of the bulk messages, lane blocks go first
 //! and then the oldest batch, whichever peers they are for.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,21 +22,36 @@ const BURST_DURATION: Duration = Duration::from_millis(10);
 const PAYLOAD_FRACTION: f64 = 0.93;
 
 pub struct Uplink {
-    /// Bytes of messages per second.
-    pub rate: f64,
+    /// The bytes of messages per second at the configured bandwidth.
+    pub max_rate: f64,
+    /// The configured bandwidth, or the measured one if that is lower.
+    bandwidth_mbit: AtomicU32,
     /// The bytes of all datagrams that peers have acknowledged.
     pub(super) acknowledged_bytes: Arc<AtomicU64>,
     busy_until: Mutex<Instant>,
 }
 
+fn compute_payload_rate(bandwidth_mbit: u32) -> f64 {
+    PAYLOAD_FRACTION * f64::from(bandwidth_mbit) * 1e6 / 8.0
+}
+
 impl Uplink {
     pub fn new(bandwidth_mbit: NonZeroU32) -> Self {
-        let rate = PAYLOAD_FRACTION * f64::from(bandwidth_mbit.get()) * 1e6 / 8.0;
-        Self { rate, acknowledged_bytes: Arc::default(), busy_until: Mutex::new(Instant::now()) }
+        Self {
+            max_rate: compute_payload_rate(bandwidth_mbit.get()),
+            bandwidth_mbit: bandwidth_mbit.get().into(),
+            acknowledged_bytes: Arc::default(),
+            busy_until: Mutex::new(Instant::now()),
+        }
+    }
+
+    pub(super) fn set_bandwidth(&self, bandwidth_mbit: NonZeroU32) {
+        self.bandwidth_mbit.store(bandwidth_mbit.get(), Ordering::Relaxed);
     }
 
     pub(super) fn charge_bytes(&self, byte_count: usize) {
-        let cost = Duration::from_secs_f64(byte_count as f64 / self.rate);
+        let rate = compute_payload_rate(self.bandwidth_mbit.load(Ordering::Relaxed));
+        let cost = Duration::from_secs_f64(byte_count as f64 / rate);
         let mut busy_until = self.busy_until.lock();
         *busy_until = (*busy_until).max(Instant::now() - BURST_DURATION) + cost;
     }
