@@ -334,6 +334,10 @@ impl Group {
         *self.members[member].rewriter.lock().unwrap() = Some(Box::new(rewriter));
     }
 
+    pub fn clear_rewriters(&self) {
+        self.members.iter().for_each(|member| *member.rewriter.lock().unwrap() = None);
+    }
+
     /// Publishes a new directory version to the newsrooms only.
     pub fn change_client_directory(&self, change: impl FnOnce(&mut Directory)) {
         self.client_directory.send_modify(|directory| {

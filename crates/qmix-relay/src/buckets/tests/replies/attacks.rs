@@ -104,11 +104,11 @@ async fn two_exits_cannot_omit_personalize_or_forge_but_a_quorum_can_omit_and_pe
             group.serve_only(MEMBER_COUNT, &[first.clone(), file]);
             let mut reader = group.create_reply_reader("directory.bin");
             assert!(reader.download_files().await.is_err() && open_texts(&reader).is_empty());
-            group.record_file_requests();
+            group.clear_rewriters();
         }
         group.serve_only(MEMBER_COUNT, &[first.clone(), group.forge_file(&second, replies, 5)]);
         assert_eq!(open_texts(&group.download_replies().await), control_texts);
-        group.record_file_requests();
+        group.clear_rewriters();
     }
 }
 

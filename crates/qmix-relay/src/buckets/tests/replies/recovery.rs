@@ -7,6 +7,13 @@ use qmix_protocol::replies::{REPLY_BUCKET, RETAINED_FILE_COUNT, ReplyHeader};
 
 use super::*;
 
+/// Stops the store of `member`, and waits until no thread can write its files.
+async fn close_store(group: &mut Group, member: usize) {
+    let store = group.get_store(member);
+    group.stop_store(member).await;
+    wait_until("the store is unused", || Arc::strong_count(&store) == 1).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn reply_survives_the_loss_of_every_disk_within_its_epoch() {
     // No mailbox keeps a batch, and those before the first file are deleted, as after an upgrade.
@@ -24,18 +31,21 @@ async fn reply_survives_the_loss_of_every_disk_within_its_epoch() {
         group.deliver_batch(&batch, 0..3);
         for members in [0..2, 2..4, 4..6, 6..7] {
             for member in members.clone() {
-                group.stop_store(member).await;
+                close_store(&mut group, member).await;
                 fs::remove_dir_all(group.get_path(member)).unwrap();
                 group.start_store(member);
             }
             group.wait_until_settled(ALL_MEMBERS).await;
+            for earlier_epoch in 1..epoch {
+                group.wait_for_file(ALL_MEMBERS, earlier_epoch).await;
+            }
         }
         // The certificate then needs each of the other five.
         (5..7).for_each(|member| group.set_rewriter(member, |_, _, _| Vec::new()));
         group.add_epoch(epoch, &[]);
         group.wait_for_file(0..5, epoch).await;
         assert_eq!(open_texts(&group.download_replies().await).pop().unwrap(), text);
-        (5..7).for_each(|member| group.set_rewriter(member, |_, _, response| response));
+        group.clear_rewriters();
     }
     group.wait_until_settled(ALL_MEMBERS).await;
     let has_no_reply_page = |store: &crate::buckets::BucketStore| {
@@ -52,7 +62,7 @@ async fn files_survive_a_restart_of_the_group_until_they_expire() {
     let file = group.wait_for_file(ALL_MEMBERS, 1).await;
     let paths = Vec::from_iter(ALL_MEMBERS.map(|member| group.get_path(member).join("replies")));
     for member in ALL_MEMBERS {
-        group.stop_store(member).await;
+        close_store(&mut group, member).await;
     }
     paths[1..].iter().for_each(|path| flip_last_bytes(&path.join("0.bin"), 1));
     ALL_MEMBERS.for_each(|member| group.start_store(member));
