@@ -1,6 +1,7 @@
 //! Newsrooms against members that lie or stall.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use qmix_client::buckets::BucketReader;
 use qmix_client::newsroom::{Follower, NewsroomError};
@@ -32,7 +33,10 @@ async fn expect_tips_despite_member(group: &Group, mailbox: usize, member: usize
 }
 
 async fn check_delivery(behavior: Behavior) {
-    let mut group = Group::start(8);
+    let mut group = Group::prepare(8);
+    // Later inboxes read batches that the first ones may have acknowledged.
+    group.limits.retention = Duration::from_secs(3600);
+    ALL_MEMBERS.for_each(|member| group.start_store(member));
     group.set_behavior(1, behavior);
     group.set_behavior(4, behavior);
     let mut newsrooms: Vec<_> = (0..8).map(|mailbox| group.start_newsroom(mailbox)).collect();
