@@ -1,5 +1,5 @@
-//! The highest batch that any process of one inbox has acknowledged, for each key and cascade. A
-//! higher acknowledgement at the relays comes from another inbox.
+//! The highest batch that any process of one inbox has acknowledged or reported, for each key and
+//! cascade. A higher acknowledgement at the relays is a new one from another inbox.
 //!
 //! The record is a separate file, because an acknowledgement must not wait for the inbox. It needs
 //! no fsync: the cursors at the start of a follower also bound all earlier acknowledgements.

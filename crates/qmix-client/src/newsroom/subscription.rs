@@ -191,13 +191,18 @@ impl Subscription {
         Ok(self.send_acknowledgements(member, batch).await)
     }
 
-    /// Records a notice if no process of this inbox has acknowledged as much as `acknowledged_batch`.
+    /// Records a notice if no process of this inbox has acknowledged or reported as much as
+    /// `acknowledged_batch`. So only a later acknowledgement brings a dismissed notice back.
     async fn check_acknowledgement(&self, acknowledged_batch: Option<BatchNumber>) {
         let cascade = self.group.committee.cascade;
         let start_batch = self.sink.get_start_cursor(cascade).completed_batch;
+        let report_batch = |batch| async move {
+            self.sink.clone().record_notice(Notice::OtherInbox).await?;
+            self.sink.clone().raise_signed_batch(cascade, batch).await
+        };
         if let Ok(signed_batch) = self.sink.clone().raise_signed_batch(cascade, start_batch).await
-            && acknowledged_batch > Some(signed_batch)
-            && let Err(error) = self.sink.clone().record_notice(Notice::OtherInbox).await
+            && let Some(batch) = acknowledged_batch.filter(|&batch| batch > signed_batch)
+            && let Err(error) = report_batch(batch).await
         {
             tracing::warn!("{}; {error}", Notice::OtherInbox);
         }

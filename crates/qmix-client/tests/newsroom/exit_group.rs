@@ -50,12 +50,14 @@ pub struct Observations {
 struct Backlog {
     batches: Vec<Vec<Page>>,
     observations: watch::Sender<Observations>,
+    acknowledgement: watch::Sender<Option<Acknowledgement>>,
     acknowledgement_count: watch::Sender<usize>,
 }
 
 pub struct MockExitGroup {
     pub observations: watch::Receiver<Observations>,
     pub acknowledgement_count: watch::Receiver<usize>,
+    pub acknowledgement: watch::Sender<Option<Acknowledgement>>,
     directory: watch::Sender<Arc<Directory>>,
     _servers: JoinSet<()>,
 }
@@ -113,9 +115,11 @@ async fn serve_request(
             encode(&ReadReply::Pages(vec![pages[query.page_index as usize].clone()]))
         }
         "certificate" => encode(&backlog.batches.last().map(|pages| &pages[0].certificate)),
-        "acknowledged" => encode(&None::<Acknowledgement>),
+        "acknowledged" => encode(&*backlog.acknowledgement.borrow()),
         _ => {
-            let batch = borsh::from_slice::<Vec<Acknowledgement>>(&body).unwrap()[0].batch;
+            let item = borsh::from_slice::<Vec<Acknowledgement>>(&body).unwrap().remove(0);
+            let batch = item.batch;
+            backlog.acknowledgement.send_replace(Some(item));
             backlog.observations.send_modify(|item| item.acknowledged_batch = batch.0);
             backlog.acknowledgement_count.send_modify(|count| *count += 1);
             Vec::new()
@@ -149,9 +153,11 @@ impl MockExitGroup {
             .map(|(number, entries)| build_pages(&signers, BatchNumber(number), entries));
         let (sender, observations) = watch::channel(Observations::default());
         let (count_sender, acknowledgement_count) = watch::channel(0);
+        let acknowledgement = watch::Sender::default();
         let router = Router::new()
             .route("/v1/cascades/0/buckets/{operation}", post(serve_request))
             .with_state(Arc::new(Backlog {
+                acknowledgement: acknowledgement.clone(),
                 batches: batches.collect(),
                 observations: sender,
                 acknowledgement_count: count_sender,
@@ -185,6 +191,7 @@ impl MockExitGroup {
             ..Directory::default()
         };
         Self {
+            acknowledgement,
             observations,
             acknowledgement_count,
             directory: watch::Sender::new(directory.into()),

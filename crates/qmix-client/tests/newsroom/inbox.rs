@@ -1,10 +1,15 @@
 //! An inbox acknowledges only what it has stored and what survives a power loss.
 
-use qmix_client::newsroom::{Follower, Inbox};
+use std::time::Duration;
+
+use qmix_client::newsroom::{Follower, Inbox, Notice};
 use qmix_crypto::{TipId, seal_tip_v2};
 use qmix_protocol::{BatchNumber, CascadeId};
+use tokio::time::{sleep, timeout};
 
-use crate::exit_group::{CASCADE, CONTEXT, MockExitGroup, Workspace, build_entries, get_key};
+use crate::exit_group::{
+    CASCADE, CONTEXT, MockExitGroup, TIMEOUT, Workspace, build_entries, get_key,
+};
 
 #[test]
 fn opening_moves_earlier_commits_out_of_the_log() {
@@ -56,4 +61,23 @@ async fn damaged_cursor_skips_no_tip() {
         assert_eq!((workspace.count_tips(), acknowledged_batch), (6, 3), "{assignment}");
         assert_eq!(workspace.inbox.get_cursor(CASCADE).unwrap(), BatchNumber(3));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dismissed_acknowledgement_of_another_inbox_is_not_reported_again() {
+    let group = MockExitGroup::start(&[build_entries(1, 1)]).await;
+    group.run_follower(Follower::start, &Workspace::new().inbox).await;
+    let (Workspace { inbox, .. }, mut acknowledgements) =
+        (&Workspace::new(), group.acknowledgement.subscribe());
+    let _follower = group.start_follower(Follower::start, inbox);
+    let report = async {
+        while inbox.list_notices().unwrap() != [(1, Notice::OtherInbox)] {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TIMEOUT, report).await.unwrap();
+    inbox.dismiss_notices(1).unwrap();
+    // The follower reads the stored acknowledgement again before it sends its own.
+    timeout(TIMEOUT, acknowledgements.changed()).await.unwrap().unwrap();
+    assert_eq!(inbox.list_notices().unwrap(), []);
 }
