@@ -8,6 +8,8 @@ import { findRow, isListInUse, listCheckedSequences, renderRows, rows } from "./
 const PAGE_SIZE = 50;
 /** A longer range drops rows at its other end. */
 const MAX_ROW_COUNT = 500;
+/** The time for showing older tips is mostly the layout of the added rows. */
+const MAX_ADDED_ROW_COUNT = 150;
 
 const list = getElement("tips");
 const selectAll = getElement("select-all", HTMLInputElement);
@@ -130,7 +132,7 @@ export function showOlderTips() {
   return queueChange(async () => {
     const lastItem = list.lastElementChild;
     // The steps grow, so that a long list takes few clicks.
-    const limit = view.limit + Math.min(view.limit, MAX_ROW_COUNT - PAGE_SIZE);
+    const limit = view.limit + Math.min(view.limit, MAX_ADDED_ROW_COUNT);
     const before = findRow(list.children[limit - MAX_ROW_COUNT - 1])?.tip.sequence ?? view.before;
     showResult(await fetchView({ ...view, before, limit: Math.min(limit, MAX_ROW_COUNT) }));
     findRow(lastItem?.nextElementSibling)?.button.focus();

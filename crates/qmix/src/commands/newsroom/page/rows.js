@@ -6,6 +6,8 @@ import { formatHour, formatTitle, setHighlightedText } from "./text.js";
 
 /** A preview starts at most this many characters before the first match. */
 const PREVIEW_CONTEXT_LENGTH = 40;
+/** Exceeds the two visible lines. The browser also lays out the hidden ones. */
+const PREVIEW_LENGTH = 240;
 
 const list = getElement("tips");
 const scrollArea = getElement("list-area");
@@ -51,7 +53,8 @@ export function renderRows(tips) {
     row.button.classList.toggle("unread", !tip.is_read);
     setText(row.item.querySelector(".read-state"), tip.is_read ? "" : "Unread.");
     setText(row.item.querySelector(".thread-state"), tip.is_answered ? "Answered" : tip.is_follow_up ? "Follow-up" : "");
-    setHighlightedText(row.item.querySelector(".preview"), tip, findPreviewStart(tip));
+    const start = findPreviewStart(tip);
+    setHighlightedText(row.item.querySelector(".preview"), tip, start, start + PREVIEW_LENGTH);
   }
   if (anchor) scrollArea.scrollTop = anchor.offsetTop - anchorOffset;
   updateTabStop();

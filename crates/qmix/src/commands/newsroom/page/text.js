@@ -7,8 +7,9 @@ const HOUR_FORMATS = {
   long: new Intl.DateTimeFormat([], { dateStyle: "long", timeStyle: "short" }),
 };
 
-/** Shows the text of `tip` from offset `start` on, with its search matches marked. */
-export function setHighlightedText(element, { text, highlights }, start = 0) {
+/** Shows the text of `tip` from offset `start` to `end`, with its search matches marked. */
+export function setHighlightedText(element, tip, start = 0, end = Infinity) {
+  const [text, highlights] = [tip.text.slice(0, end), tip.highlights.filter(([matchStart]) => matchStart < end)];
   const [prefix, key] = [start ? "…" : "", highlights.join()];
   if (element.textContent === prefix + text.slice(start) && element.dataset.highlights === key) return;
   element.dataset.highlights = key;
