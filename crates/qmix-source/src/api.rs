@@ -88,9 +88,9 @@ async fn enqueue_tip(
     let enqueue = async move { state.scheduler.enqueue_text(mailbox, text, thread.await).await };
     match tokio::spawn(enqueue).await.expect("the task does not panic") {
         Ok(id) => Ok(Json(json!({ "tip_id": id }))),
-        Err(SendError::Input(error)) => Err((StatusCode::BAD_REQUEST, error.to_string())),
-        Err(SendError::Refused(error)) => Err((StatusCode::CONFLICT, error.to_string())),
-        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
+        Err(error @ SendError::Input(_)) => Err((StatusCode::BAD_REQUEST, error.to_plain_text())),
+        Err(error @ SendError::Refused(_)) => Err((StatusCode::CONFLICT, error.to_plain_text())),
+        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_plain_text())),
     }
 }
 

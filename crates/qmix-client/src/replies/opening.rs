@@ -1,13 +1,23 @@
 //! The search for one passphrase's replies among the downloaded ones.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::LazyLock;
 use std::time::{Duration, UNIX_EPOCH};
 
 use qmix_crypto::{ReplySeed, SealContext};
 use qmix_protocol::directory::MailboxState;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use zeroize::Zeroizing;
 
 use super::ReplyReader;
+
+/// The global pool builds packets, so a search there would delay cover and show in the traffic.
+/// This one leaves half of the cores free.
+static SEARCH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let builder = ThreadPoolBuilder::new().num_threads((rayon::current_num_threads() / 2).max(1));
+    builder.build().expect("threads can be spawned")
+});
 
 #[derive(Clone)]
 pub struct OpenedReply {
@@ -34,21 +44,23 @@ impl ReplyReader {
                 }
             }
         }
-        let (mut keys_by_name, mut matches) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        let (mut keys_by_name, mut searches) = (HashMap::<_, Vec<_>>::new(), Vec::new());
         for signer in mailboxes {
             // A newsroom answers the tips to its earlier keys too, but no other newsroom's.
             let sealing_keys = keys_by_name.entry(&signer.name).or_default();
             sealing_keys.push(signer.sealing_key);
-            let Some(replies) = replies_by_signer.get(&signer.acknowledgement_key) else {
-                continue;
-            };
-            let sealed = Vec::from_iter(replies.iter().map(|(_, reply)| &reply.sealed));
-            let opened = sealing_keys.iter().flat_map(|key| seed.open_replies(key, &sealed));
-            for (index, text) in opened {
-                let (context, reply) = replies[index];
-                matches.extend(reply.verify(&context).then_some((reply, signer, text)));
+            if let Some(replies) = replies_by_signer.get(&signer.acknowledgement_key) {
+                searches.extend(sealing_keys.iter().map(|&key| (signer, key, replies)));
             }
         }
+        let matches = searches.into_par_iter().flat_map_iter(|(signer, key, replies)| {
+            let sealed = Vec::from_iter(replies.iter().map(|(_, reply)| &reply.sealed));
+            seed.open_replies(&key, &sealed).into_iter().filter_map(move |(index, text)| {
+                let (context, reply) = replies[index];
+                reply.verify(&context).then_some((reply, signer, text))
+            })
+        });
+        let mut matches: Vec<_> = SEARCH_POOL.install(|| matches.collect());
         matches.sort_by_key(|(reply, ..)| reply.unix_seconds);
         let (mut seen, now) = (HashSet::new(), UNIX_EPOCH.elapsed().unwrap_or_default());
         (matches.into_iter().filter(|(reply, ..)| seen.insert(reply.sealed.encapsulation)))

@@ -33,6 +33,26 @@ pub enum SendError {
     Outbox(#[from] FileError),
 }
 
+impl SendError {
+    /// Returns the reason for a reader who does not know how the network works.
+    pub fn to_plain_text(&self) -> String {
+        use InputError::{RepliesUnsupported, RetiredMailbox};
+        match self {
+            Self::Refused(error) => error.to_plain_text(),
+            Self::Outbox(error) => {
+                format!("this computer cannot store the tip; check that its disk is not full ({error})")
+            }
+            Self::Input(RetiredMailbox { .. }) | Self::ClosedRecipient => {
+                "the newsroom has closed or changed its key; if it is still listed, write the tip again".into()
+            }
+            Self::Input(RepliesUnsupported { .. }) => {
+                "this newsroom cannot answer or receive follow-ups; write it a new tip instead".into()
+            }
+            _ => self.to_string(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InputError {
     #[error("the tip has {length} bytes; expected 1 to {MAX_TIP_BYTES}")]
@@ -94,7 +114,6 @@ pub enum RefusalError {
 }
 
 impl RefusalError {
-    /// Returns the reason for a reader who does not know how the network works.
     pub(super) fn to_plain_text(&self) -> String {
         let text = match self {
             Self::Refusing { reason: RefusalReason::Overloaded, .. } => "the network is busy",

@@ -97,12 +97,13 @@ impl JobQueues {
             Some(SendError::Expired) => TipState::Expired,
             _ if has_packet => TipState::Pending,
             None => TipState::Queued,
-            Some(SendError::Refused(error)) => TipState::Refused(error.to_plain_text()),
-            Some(error @ SendError::Outbox(_)) => TipState::Refused(error.to_string()),
+            Some(error @ (SendError::Refused(_) | SendError::Outbox(_))) => {
+                TipState::Refused(error.to_plain_text())
+            }
             Some(SendError::UncertainRecipient { names }) => {
                 TipState::UncertainRecipient(names.clone())
             }
-            Some(error) => TipState::Failed(error.to_string()),
+            Some(error) => TipState::Failed(error.to_plain_text()),
         };
         self.set_tip_state(&job, state.clone());
         match (state, error) {

@@ -271,7 +271,9 @@ impl Scheduler {
             Some(SendError::Refused(error)) if !error.depends_on_recipient() => {
                 state.status.refusal = Some(error.to_plain_text());
             }
-            Some(error @ SendError::Outbox(_)) => state.status.refusal = Some(error.to_string()),
+            Some(error @ SendError::Outbox(_)) => {
+                state.status.refusal = Some(error.to_plain_text())
+            }
             Some(_) => {}
         }
         if !job.claim.submission.is_finished_cover() {

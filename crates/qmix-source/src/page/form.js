@@ -29,6 +29,7 @@ let isSubmitting = false;
 /** The form is empty because its tip was accepted, so a repeated submission is no error. */
 let isAccepted = false;
 
+export const isFollowUp = () => followUpPassphrase !== null;
 export const hasDraft = () => textInput.value !== "" || hiddenDraft.text !== "";
 
 /** Makes the form continue the conversation of `passphrase`, or hold a new tip if that is null. */
@@ -51,7 +52,7 @@ function listCandidates() {
 }
 
 const canReply = () => listCandidates().some(({ threadByteLimit }) => threadByteLimit);
-const usesPassphrase = () => followUpPassphrase !== null || (repliesInput.checked && canReply());
+const usesPassphrase = () => isFollowUp() || (repliesInput.checked && canReply());
 
 function getByteLimit() {
   const hasThread = usesPassphrase();

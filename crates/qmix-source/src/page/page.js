@@ -2,7 +2,7 @@
 
 import { requestApi } from "./api.js";
 import { getElement, setText } from "./dom.js";
-import { hasDraft, setFollowUpPassphrase } from "./form.js";
+import { hasDraft, isFollowUp, setFollowUpPassphrase } from "./form.js";
 import { chooseMailbox } from "./mailboxes.js";
 import { hasVisiblePassphrase } from "./passphrases.js";
 import { closeConversation, conversation, openConversation } from "./replies.js";
@@ -27,8 +27,14 @@ async function submitPassphrase(event) {
   await openConversation();
   if (!conversation) return;
   showView("replies");
-  chooseMailbox(conversation.replies.at(-1)?.mailbox ?? "");
+  suggestMailbox();
   getElement("conversation").focus();
+}
+
+/** Addresses the follow-up to the author of the latest answer, unless the source chooses a newsroom. */
+function suggestMailbox() {
+  const [input, reply] = [getElement("mailbox", HTMLInputElement), conversation?.replies.at(-1)];
+  if (reply && isFollowUp() && input.value === "" && document.activeElement !== input) chooseMailbox(reply.mailbox);
 }
 
 function hideConversation() {
@@ -57,7 +63,7 @@ function renderClosingAdvice() {
   let tabAdvice = "You can close this tab.";
   if (hasDraft()) tabAdvice = "Closing this tab discards the text that you have not sent.";
   if (hasVisiblePassphrase()) tabAdvice = "Keep this tab open until you have written down your passphrase.";
-  setText(getElement("closing-advice"), `${tabAdvice} ${describeClosingProgram()}`);
+  setText(getElement("closing-advice"), `${tabAdvice}\n\n${describeClosingProgram()}`);
   getElement("closing-advice").classList.toggle("warning", hasDraft() || hasVisiblePassphrase() || listActiveTips().length > 0);
 }
 
@@ -70,9 +76,15 @@ async function quitProgram() {
 getElement("quit").addEventListener("click", quitProgram);
 for (const button of viewButtons) button.onclick = () => showView(button.value);
 getElement("passphrase-form").addEventListener("submit", submitPassphrase);
+getElement("passphrase").addEventListener("keydown", (event) => {
+  if (event.key !== "Enter" || event.isComposing) return;
+  event.preventDefault();
+  getElement("open-replies").click();
+});
 getElement("hide-replies").addEventListener("click", hideConversation);
 addEventListener("beforeunload", (event) => (hasDraft() || hasVisiblePassphrase()) && event.preventDefault());
 // A browser may keep a closed page in memory for its Back button.
 addEventListener("pageshow", (event) => event.persisted && location.reload());
 addStatusListener(renderClosingAdvice);
+addStatusListener(suggestMailbox);
 pollStatus();

@@ -9,10 +9,10 @@ import { formatDuration } from "./text.js";
 export let conversation = null;
 
 export async function openConversation() {
-  const [input, button] = [getElement("passphrase", HTMLInputElement), getElement("open-replies", HTMLButtonElement)];
+  const [input, button] = [getElement("passphrase", HTMLTextAreaElement), getElement("open-replies", HTMLButtonElement)];
   const passphrase = input.value;
   button.disabled = true;
-  setText(getElement("open-progress"), "Searching on this computer. That takes a few seconds…");
+  setText(getElement("open-progress"), "Searching on this computer. That usually takes a few seconds…");
   setOptionalText("passphrase-error", "");
   try {
     conversation = { passphrase, ...(await requestApi("POST", "replies", { passphrase })) };

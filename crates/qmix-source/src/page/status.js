@@ -7,8 +7,8 @@ import { formatNumber } from "./text.js";
 
 const POLL_INTERVAL_MS = 700;
 const STOPPED_TEXT =
-  "The program has stopped or does not answer, so nothing is being sent. Start it again, and this page continues. " +
-  "If the program shows another address, open that one.";
+  "The program has stopped or does not answer, so nothing is being sent. Start it again. " +
+  "If this page does not continue then, open the address that the program shows.";
 const COVER_ON_TEXT =
   "The program sends packets at random times, and a tip takes the next one. Someone who watches " +
   "your connection can see that you run it, but not whether you sent a tip or read an answer. Leave it running before and after.";

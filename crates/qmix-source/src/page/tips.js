@@ -13,7 +13,8 @@ const TIP_STATES = {
   },
   pending: {
     label: "Pending", style: "warning",
-    explain: () => "On its way, but not confirmed yet. That usually takes seconds, and the program keeps trying. Do not send it again.",
+    explain: () => "On its way, but not confirmed yet. That takes seconds, or minutes on a busy network. " +
+      "The program keeps trying. Do not send it again.",
   },
   refused: {
     label: "Refused", style: "danger", discard: "Discard",
