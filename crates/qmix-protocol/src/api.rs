@@ -6,7 +6,7 @@ use qmix_crypto::{BlsSignature, Digest, MerkleProof, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::EpochKeysCertificate;
-use crate::committee::{Certificate, Committee, Statement};
+use crate::committee::{Certificate, Committee, Statement, Verified};
 use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet};
 
 /// A request that needs the entry member's state machine.
@@ -110,8 +110,12 @@ impl Receipt {
     }
 
     /// Requires 2f+1 signatures of `entry_committee` that cover the packet in `query.epoch`.
-    pub fn verify(&self, entry_committee: &Committee, query: InclusionQuery) -> bool {
-        match self {
+    pub fn verify(
+        self,
+        entry_committee: &Committee,
+        query: InclusionQuery,
+    ) -> Option<VerifiedReceipt> {
+        let is_valid = match &self {
             Self::Lane(LaneReceipt { certificate, path }) => {
                 certificate.statement.epoch == query.epoch
                     && path.compute_root(query.packet_hash) == Some(certificate.statement.root)
@@ -121,7 +125,24 @@ impl Receipt {
                 certificate.statement.0 == query
                     && entry_committee.verify_certificate(certificate).is_some()
             }
-        }
+        };
+        is_valid.then_some(VerifiedReceipt(self))
+    }
+}
+
+/// A receipt with valid signatures of 2f+1 entry members.
+#[derive(Debug)]
+pub struct VerifiedReceipt(Receipt);
+
+impl VerifiedReceipt {
+    pub fn into_inner(self) -> Receipt {
+        self.0
+    }
+}
+
+impl From<Verified<Certificate<IncludedStatement>>> for VerifiedReceipt {
+    fn from(certificate: Verified<Certificate<IncludedStatement>>) -> Self {
+        Self(Receipt::Decided(certificate.into_inner()))
     }
 }
 

@@ -25,6 +25,12 @@ pub trait Statement: BorshSerialize {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignatureSet(pub BTreeMap<MemberIndex, Signature>);
 
+impl SignatureSet {
+    pub fn insert(&mut self, member: MemberIndex, signature: Verified<Signature>) {
+        self.0.insert(member, signature.0);
+    }
+}
+
 /// An aggregated BLS signature of distinct members on one statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MultiSignature {
@@ -39,7 +45,7 @@ pub struct Certificate<S> {
     pub signature: MultiSignature,
 }
 
-/// A certificate with valid signatures of 2f+1 members. Only a [`Committee`] creates one.
+/// A valid signature, or a value with those of 2f+1 members. Only this module creates one.
 #[derive(Clone, Debug, derive_more::Deref)]
 pub struct Verified<C>(C);
 
@@ -130,19 +136,23 @@ impl Committee {
         member: MemberIndex,
         statement: &S,
         signature: &Signature,
-    ) -> bool {
-        let digest = self.hash_statement(statement);
-        self.identities.get(member.index()).is_some_and(|identity| {
-            self.verify_cached(&(0u8, member, digest, signature), || {
-                identity.verify(&digest, signature)
-            })
-        })
+    ) -> Option<Verified<Signature>> {
+        let (identity, digest) =
+            (self.identities.get(member.index())?, self.hash_statement(statement));
+        let verify = || identity.verify(&digest, signature);
+        self.verify_cached(&(0u8, member, digest, signature), verify)
+            .then_some(Verified(*signature))
     }
 
     /// Requires at least 2f+1 signatures, all of them valid.
-    pub fn verify_quorum<S: Statement>(&self, statement: &S, signatures: &SignatureSet) -> bool {
-        signatures.0.len() >= self.quorum_size()
-            && signatures.0.iter().all(|(&member, item)| self.verify(member, statement, item))
+    pub fn verify_quorum<'a, S: Statement>(
+        &self,
+        statement: &S,
+        signatures: &'a SignatureSet,
+    ) -> Option<Verified<&'a SignatureSet>> {
+        let is_valid = |(&member, signature)| self.verify(member, statement, signature).is_some();
+        (signatures.0.len() >= self.quorum_size() && signatures.0.iter().all(is_valid))
+            .then_some(Verified(signatures))
     }
 
     /// Requires a valid aggregate of at least 2f+1 members.
@@ -156,7 +166,7 @@ impl Committee {
     }
 
     /// Verifies an aggregate of any nonzero number of members.
-    pub fn verify_aggregate<S: Statement>(&self, statement: &S, multi: &MultiSignature) -> bool {
+    fn verify_aggregate<S: Statement>(&self, statement: &S, multi: &MultiSignature) -> bool {
         let digest = self.hash_statement(statement);
         let keys: Option<Vec<_>> =
             multi.signers.iter().map(|member| self.bls_keys.get(member.index())).collect();
@@ -235,7 +245,7 @@ impl<S: Statement + Clone + PartialEq> CertificateCollector<S> {
         member: MemberIndex,
         statement: S,
         signature: BlsSignature,
-    ) -> Option<Certificate<S>> {
+    ) -> Option<Verified<Certificate<S>>> {
         if self.rejected.contains(member) || self.shares.contains_key(&member) {
             return None;
         }
@@ -262,6 +272,6 @@ impl<S: Statement + Clone + PartialEq> CertificateCollector<S> {
             });
             (shares.len() >= committee.quorum_size()).then(|| aggregate(&shares))?
         })?;
-        Some(Certificate { statement, signature })
+        Some(Verified(Certificate { statement, signature }))
     }
 }

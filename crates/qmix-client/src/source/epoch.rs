@@ -73,7 +73,7 @@ impl CascadeView {
         let is_valid = |(&member, timestamp): (_, &SignedTimestamp)| {
             let SignedTimestamp { statement, signature } = timestamp;
             let cache_key = hash_value(CACHE_DOMAIN, &(member, timestamp));
-            let verify = || committee.verify(member, statement, signature).then_some(()).ok_or(());
+            let verify = || committee.verify(member, statement, signature).map(drop).ok_or(());
             statement.epoch <= epoch
                 && self.cache.timestamps.get_or_insert_with(&cache_key, verify).is_ok()
         };

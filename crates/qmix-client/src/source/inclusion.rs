@@ -4,7 +4,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_crypto::BlsSignature;
 use qmix_protocol::MemberIndex;
-use qmix_protocol::api::{ExcludedStatement, IncludedStatement, InclusionResponse, Receipt};
+use qmix_protocol::api::{ExcludedStatement, IncludedStatement, InclusionResponse};
 use qmix_protocol::committee::CertificateCollector;
 use tokio::time::{sleep, timeout};
 
@@ -50,7 +50,7 @@ impl Exchange<'_> {
             })
             .await;
             if let Some(certificate) = certificate {
-                return Settlement::Saved(Receipt::Decided(certificate));
+                return Settlement::Saved(certificate.into());
             }
         }
         self.progress.set_reason("the entry members' answers conflict".into());
@@ -85,9 +85,10 @@ impl Exchange<'_> {
             InclusionResponse::Included(signature) => Some(Verdict::Included(signature)),
             InclusionResponse::Excluded(signature) => {
                 let statement = ExcludedStatement(self.query);
-                let is_valid =
-                    self.cascade.entry_committee().verify(member, &statement, &signature);
-                is_valid.then_some(Verdict::Excluded)
+                self.cascade
+                    .entry_committee()
+                    .verify(member, &statement, &signature)
+                    .map(|_| Verdict::Excluded)
             }
             InclusionResponse::Pending => None,
             InclusionResponse::Unknown => {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use qmix_protocol::api::{InclusionQuery, Receipt, Refusal, RefusalReason, SubmitResponse};
+use qmix_protocol::api::{
+    InclusionQuery, Receipt, Refusal, RefusalReason, SubmitResponse, VerifiedReceipt,
+};
 use qmix_protocol::{MemberIndex, MemberSet};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -46,7 +48,11 @@ pub(super) struct Exchange<'a> {
 
 impl Exchange<'_> {
     /// Runs until it has a receipt. Notifies `inclusion_trigger` when the epoch may have closed.
-    pub async fn post_until_saved(&self, route: Route, inclusion_trigger: &Notify) -> Receipt {
+    pub async fn post_until_saved(
+        &self,
+        route: Route,
+        inclusion_trigger: &Notify,
+    ) -> VerifiedReceipt {
         let (timing, committee) = (self.source.timing, self.cascade.entry_committee());
         let fault_count = committee.fault_count();
         let (gateway, mut connection) = route.gateway.unzip();
@@ -166,7 +172,7 @@ impl Exchange<'_> {
         connection: Option<Connection>,
         post_time: Instant,
         needs_stamp: bool,
-    ) -> Result<Receipt, PostFailure> {
+    ) -> Result<VerifiedReceipt, PostFailure> {
         let mut connection =
             self.source.ensure_connection(self.cascade, member, connection).await?;
         sleep_until(post_time).await;
@@ -184,10 +190,9 @@ impl Exchange<'_> {
             SubmitResponse::Saved(receipt) => {
                 // This fills the committee's cache, so `verify` computes no pairing on this thread.
                 let is_signed = self.cascade.verify_receipt_certificate(&receipt.certificate).await;
-                let receipt = Receipt::Lane(receipt);
-                let is_valid =
-                    is_signed && receipt.verify(self.cascade.entry_committee(), self.query);
-                is_valid.then_some(receipt).ok_or(PostFailure::InvalidReceipt)
+                let verify =
+                    || Receipt::Lane(receipt).verify(self.cascade.entry_committee(), self.query);
+                is_signed.then(verify).flatten().ok_or(PostFailure::InvalidReceipt)
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
-use qmix_protocol::api::Receipt;
+use qmix_protocol::api::VerifiedReceipt;
 use rand::seq::IteratorRandom;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -21,7 +21,7 @@ use crate::threads::run_blocking;
 
 /// The final answer of an entry group about a packet.
 pub(super) enum Settlement {
-    Saved(Receipt),
+    Saved(VerifiedReceipt),
     /// No batch will ever hold the packet.
     Excluded,
     /// The group no longer has the hashes of the packet's epoch.
@@ -146,6 +146,7 @@ impl Source {
             if let Some(packet) = &submission.packet {
                 match self.settle_packet(packet, route, progress).await {
                     Settlement::Saved(receipt) => {
+                        let receipt = receipt.into_inner();
                         let post_count = progress.post_count.load(Ordering::Relaxed);
                         return Ok(Saved { packet: packet.clone(), receipt, post_count });
                     }

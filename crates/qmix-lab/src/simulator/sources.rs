@@ -180,7 +180,7 @@ impl Sources {
             Response::Submit(SubmitResponse::Saved(receipt)) => {
                 let ReceiptStatement { epoch, lane, height, .. } = receipt.certificate.statement;
                 let signers = receipt.certificate.signature.signers.iter();
-                if Receipt::Lane(receipt).verify(committee, query) {
+                if Receipt::Lane(receipt).verify(committee, query).is_some() {
                     source.is_saved = true;
                     let next_batch = checker.find_next_batch((epoch, lane, height), signers);
                     checker.deliveries.observe_saved(now, tip, Some(next_batch))?;
@@ -206,7 +206,7 @@ impl Sources {
                     checker.deliveries.observe_excluded(tip)?;
                 }
                 if let Some(packet) = &mut packet
-                    && committee.verify(member, &ExcludedStatement(query), &signature)
+                    && committee.verify(member, &ExcludedStatement(query), &signature).is_some()
                 {
                     packet.excluding_members.insert(member);
                     if packet.excluding_members.len() > committee.fault_count() {

@@ -101,7 +101,7 @@ async fn relays_survive_mutated_requests_and_clients_accept_no_mutated_proof() {
         let is_accepted = [
             mutator
                 .mutate_value::<Receipt>(&saved.receipt)
-                .map(|m| m.verify(&committees[0], query)),
+                .map(|m| m.verify(&committees[0], query).is_some()),
             mutator
                 .mutate_value(&keys.certificates[0])
                 .map(|m| committees[0].verify_certificate(&m).is_some()),

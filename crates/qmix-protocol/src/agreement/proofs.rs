@@ -67,14 +67,15 @@ impl Round {
         let coin_statement = CoinStatement { batch, view };
         let is_valid = match &end_proof {
             EndProof::Timeouts(timeouts) if is_leader_view => {
-                committee.verify_quorum(&TimeoutStatement { batch, view }, timeouts)
+                committee.verify_quorum(&TimeoutStatement { batch, view }, timeouts).is_some()
             }
             EndProof::CeremonyShares(shares)
                 if !is_leader_view && batch == BatchNumber::CEREMONY =>
             {
                 shares.0.len() > committee.fault_count()
-                    && (shares.0.iter())
-                        .all(|(&member, share)| committee.verify(member, &coin_statement, share))
+                    && (shares.0.iter()).all(|(&member, share)| {
+                        committee.verify(member, &coin_statement, share).is_some()
+                    })
             }
             EndProof::Coin(signature) if !is_leader_view && batch != BatchNumber::CEREMONY => coin
                 .get_verifier()?
@@ -94,7 +95,7 @@ impl Round {
         let is_valid = lock.view <= max_view
             && self.views[lock.view as usize].elected.is_some_and(|elected| {
                 let statement = self.build_vote(lock.view, Phase::Prepare, elected, lock.digest);
-                committee.verify_quorum(&statement, &lock.prepares)
+                committee.verify_quorum(&statement, &lock.prepares).is_some()
             });
         accept_proof(lock, is_valid, "lock")
     }
@@ -115,7 +116,7 @@ impl Round {
             && highest_lock.map(|lock| lock.view) == highest_view
             && view_changes.iter().all(|(&member, &(lock_view, ref signature))| {
                 let statement = ViewChangeStatement { batch: self.batch, view, lock_view };
-                committee.verify(member, &statement, signature)
+                committee.verify(member, &statement, signature).is_some()
             });
         accept_proof(certificate, is_valid, "view certificate")
     }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use qmix_crypto::{Digest, Signature};
 
 use super::round::{Coin, Round};
-use super::verdict::{Rejection, Verdict, require_valid};
+use super::verdict::Rejection::{Invalid, Premature};
+use super::verdict::{Verdict, require_valid};
 use crate::committee::Committee;
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex};
@@ -28,7 +29,7 @@ impl Round {
     ) -> Verdict {
         if !self.reports.contains_key(&from) {
             require_valid(signed.report.member == from, "report sender")?;
-            require_valid(self.verify_report(committee, &signed, is_valid), "report")?;
+            require_valid(self.is_report_valid(committee, &signed, is_valid), "report")?;
             self.insert_report(signed);
         }
         Ok(())
@@ -51,7 +52,7 @@ impl Round {
             let is_value_valid = reports.len() == committee.quorum_size()
                 && reports.is_sorted_by(|left, right| left.report.member < right.report.member)
                 && hash_proposal(&value) == digest
-                && reports.iter().all(|signed| self.verify_report(committee, signed, is_valid));
+                && reports.iter().all(|signed| self.is_report_valid(committee, signed, is_valid));
             require_valid(is_value_valid, "value")?;
             self.insert_value(digest, value);
         }
@@ -74,7 +75,7 @@ impl Round {
             return Ok(());
         }
         if message.get_required_digest().is_some_and(|digest| !self.values.contains_key(&digest)) {
-            return Err(Rejection::Premature);
+            return Err(Premature);
         }
         let (leader, state) = (self.get_leader(view), self.current_view());
         let is_ceremony = batch == BatchNumber::CEREMONY;
@@ -88,10 +89,12 @@ impl Round {
                     self.receive_end_proof(context, coin, end_proof)?;
                     let lock_view = lock.as_ref().map(|lock| lock.view);
                     let statement = ViewChangeStatement { batch, view, lock_view };
-                    require_valid(committee.verify(from, &statement, &signature), "view change")?;
+                    let signature = committee
+                        .verify(from, &statement, &signature)
+                        .ok_or(Invalid("view change"))?;
                     let lock = lock.as_ref().map(|lock| self.verify_lock(committee, view, lock));
                     let lock = lock.transpose()?.map(|lock| Lock::clone(&lock));
-                    self.current_view_mut().view_changes.insert(from, (lock, signature));
+                    self.current_view_mut().view_changes.insert(from, (lock, *signature));
                 }
             }
             ViewMessage::NewView { end_proof, certificate } => {
@@ -111,19 +114,20 @@ impl Round {
             }
             ViewMessage::Timeout(signature) => {
                 if !state.timeouts.0.contains_key(&from) {
-                    let is_valid = leader.is_some()
-                        && committee.verify(from, &TimeoutStatement { batch, view }, &signature);
-                    require_valid(is_valid, "timeout")?;
-                    self.current_view_mut().timeouts.0.insert(from, signature);
+                    require_valid(leader.is_some(), "timeout")?;
+                    let signature = committee
+                        .verify(from, &TimeoutStatement { batch, view }, &signature)
+                        .ok_or(Invalid("timeout"))?;
+                    self.current_view_mut().timeouts.insert(from, signature);
                 }
             }
             ViewMessage::CeremonyShare(signature) => {
                 if !state.ceremony_shares.0.contains_key(&from) {
-                    let is_valid = leader.is_none()
-                        && is_ceremony
-                        && committee.verify(from, &CoinStatement { batch, view }, &signature);
-                    require_valid(is_valid, "ceremony share")?;
-                    self.current_view_mut().ceremony_shares.0.insert(from, signature);
+                    require_valid(leader.is_none() && is_ceremony, "ceremony share")?;
+                    let signature = committee
+                        .verify(from, &CoinStatement { batch, view }, &signature)
+                        .ok_or(Invalid("ceremony share"))?;
+                    self.current_view_mut().ceremony_shares.insert(from, signature);
                 }
             }
             ViewMessage::CoinShare(share) => {
@@ -158,8 +162,9 @@ impl Round {
         let instances = &mut self.views[view as usize].instances;
         let votes = instances.entry(instance).or_default().get_votes_mut(phase);
         if !votes.0.contains_key(&from) && votes.find_quorum(committee.quorum_size()).is_none() {
-            require_valid(committee.verify(from, &statement, &signature), "vote")?;
-            votes.0.insert(from, (digest, signature));
+            let signature =
+                committee.verify(from, &statement, &signature).ok_or(Invalid("vote"))?;
+            votes.0.insert(from, (digest, *signature));
         }
         Ok(())
     }
@@ -178,7 +183,7 @@ impl Round {
         Ok(())
     }
 
-    fn verify_report(
+    fn is_report_valid(
         &self,
         committee: &Committee,
         signed: &SignedReport,
@@ -188,7 +193,7 @@ impl Round {
         self.reports.get(&report.member).is_some_and(|held| **held == *signed)
             || report.batch == self.batch
                 && borsh::object_length(report).is_ok_and(|length| length <= MAX_REPORT_BYTES)
-                && committee.verify(report.member, report, &signed.signature)
+                && committee.verify(report.member, report, &signed.signature).is_some()
                 && is_valid(report)
     }
 

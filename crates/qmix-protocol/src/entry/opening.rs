@@ -62,7 +62,7 @@ impl EpochOpening {
             let collector = self.collectors.entry(epoch).or_default();
             let proof =
                 collector.insert(context.committee(), from, build_statement(epoch), signature);
-            self.proofs.extend(proof.map(|proof| (epoch, proof)));
+            self.proofs.extend(proof.map(|proof| (epoch, proof.into_inner())));
         }
     }
 

@@ -159,7 +159,7 @@ impl Acceptor {
             && let Some(certificate) =
                 incoming.collector.insert(context.committee(), from, statement, signature)
         {
-            self.handle_certificate(context, certificate);
+            self.insert_certificate(context, certificate);
         }
     }
 

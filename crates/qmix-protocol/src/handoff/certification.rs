@@ -116,7 +116,6 @@ impl Certifier {
             && let Some(open) = self.get_open_batch(batch)
             && let Some(certificate) =
                 open.collector.insert(context.committee(), from, statement, signature)
-            && let Some(certificate) = context.committee().verify_certificate(certificate)
         {
             self.insert_certificate(context, certificate);
         }

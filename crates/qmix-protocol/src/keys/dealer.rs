@@ -6,7 +6,7 @@ use qmix_crypto::BlsSignature;
 
 use super::Message;
 use super::secrets::SecretsFile;
-use crate::committee::{Certificate, CertificateCollector};
+use crate::committee::{Certificate, CertificateCollector, Verified};
 use crate::context::Context;
 use crate::ids::{MemberIndex, MemberSet};
 use crate::ledger::dealing::{Dealing, DealingStatement};
@@ -84,8 +84,10 @@ impl Dealer {
     ) {
         if self.certificate.is_none() && self.own_statement == Some(statement) {
             self.confirmed_by.insert(from);
-            self.certificate =
-                self.collector.insert(context.committee(), from, statement, signature);
+            self.certificate = self
+                .collector
+                .insert(context.committee(), from, statement, signature)
+                .map(Verified::into_inner);
         }
     }
 

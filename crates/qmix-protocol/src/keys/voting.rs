@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::KeyVote;
-use crate::committee::{Certificate, CertificateCollector, Committee, Statement};
+use crate::committee::{Certificate, CertificateCollector, Committee, Statement, Verified};
 use crate::context::Context;
 use crate::ids::MemberIndex;
 
@@ -29,7 +29,10 @@ impl<K: Copy + PartialEq, S: Statement + Clone + PartialEq> KeyVoting<K, S> {
         }
         self.claimed_keys.insert(member, vote.keys);
         if let Some((statement, signature)) = vote.signature {
-            self.certificate = self.collector.insert(committee, member, statement, signature);
+            self.certificate = self
+                .collector
+                .insert(committee, member, statement, signature)
+                .map(Verified::into_inner);
         }
     }
 

@@ -193,7 +193,7 @@ pub struct BlockCertificate {
 impl BlockCertificate {
     pub fn verify(&self, committee: &Committee) -> Option<VerifiedCertificate<'_>> {
         let is_valid = committee.members().contains(self.header.lane)
-            && committee.verify_quorum(&self.header, &self.signatures);
+            && committee.verify_quorum(&self.header, &self.signatures).is_some();
         is_valid.then_some(VerifiedCertificate(self))
     }
 }

@@ -161,7 +161,7 @@ impl EntryLedger {
         let slot = cover.statement.slot;
         (slot.epoch, slot.batch, slot.owner) == (self.epoch, report.batch, report.member)
             && certificates.is_sorted_by(|left, right| left.header.lane < right.header.lane)
-            && committee.verify_quorum(&cover.statement, &cover.signatures)
+            && committee.verify_quorum(&cover.statement, &cover.signatures).is_some()
             && certificates.iter().all(|item| {
                 item.header.epoch == self.epoch
                     && (item.header.after_batch < report.batch || self.stage.is_last_batch())

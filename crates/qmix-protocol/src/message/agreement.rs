@@ -170,7 +170,7 @@ pub struct VerifiedCommitProof<'a>(&'a CommitProof);
 impl CommitProof {
     pub fn verify(&self, committee: &Committee) -> Option<VerifiedCommitProof<'_>> {
         let is_valid = self.statement.phase == Phase::Commit
-            && committee.verify_quorum(&self.statement, &self.signatures);
+            && committee.verify_quorum(&self.statement, &self.signatures).is_some();
         is_valid.then_some(VerifiedCommitProof(self))
     }
 }

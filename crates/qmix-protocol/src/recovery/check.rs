@@ -58,7 +58,7 @@ impl RecoveryCheck {
         self.responders.insert(from);
         let committee = context.committee();
         if let Some(signed) = watermark
-            && committee.verify(context.own_index(), &signed.watermark, &signed.signature)
+            && committee.verify(context.own_index(), &signed.watermark, &signed.signature).is_some()
         {
             self.highest_log_index = self.highest_log_index.max(signed.watermark.log_index);
             self.highest_open_batch = self.highest_open_batch.max(signed.watermark.open_batch);

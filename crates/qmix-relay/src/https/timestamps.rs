@@ -104,7 +104,7 @@ impl MemberHandle {
             return self.sign_timestamp(directory).await;
         }
         let timestamp: SignedTimestamp = self.query_member(member, directory, "timestamp").await?;
-        committee.verify(member, &timestamp.statement, &timestamp.signature).then_some(timestamp)
+        committee.verify(member, &timestamp.statement, &timestamp.signature).and(Some(timestamp))
     }
 
     async fn query_member<T: BorshDeserialize>(

@@ -195,13 +195,13 @@ impl Covers {
     ) {
         if let Some(Offer { digest, signatures, .. }) = self.offers.get_mut(&slot)
             && !signatures.0.contains_key(&from)
-            && context.committee().verify(
+            && let Some(signature) = context.committee().verify(
                 from,
                 &CoverStatement { slot, digest: *digest },
                 &signature,
             )
         {
-            signatures.0.insert(from, signature);
+            signatures.insert(from, signature);
         }
     }
 

@@ -9,7 +9,7 @@ use qmix_crypto::{BlsSignature, Digest, MerkleTree, Signature};
 
 use super::lane::{Lane, MAX_UNBATCHED_BLOCK_COUNT};
 use crate::api::{LaneReceipt, ReceiptStatement, Refusal, RefusalReason, Response, SubmitResponse};
-use crate::committee::{CertificateCollector, SignatureSet};
+use crate::committee::{CertificateCollector, SignatureSet, Verified};
 use crate::context::Context;
 use crate::driver::{Action, RequestId};
 use crate::entry::Message;
@@ -152,12 +152,11 @@ impl Gateway {
         let is_awaited = height > certified_height && height <= lane.acknowledged.height;
         let Some(header) = lane.get_header(height).filter(|_| is_awaited) else { return };
         let signatures = self.acknowledgements.entry(height).or_default();
-        if signatures.0.contains_key(&from)
-            || !context.committee().verify(from, &header, &signature)
-        {
+        if signatures.0.contains_key(&from) {
             return;
         }
-        signatures.0.insert(from, signature);
+        let Some(signature) = context.committee().verify(from, &header, &signature) else { return };
+        signatures.insert(from, signature);
         if signatures.0.len() + 1 < context.committee().quorum_size() {
             return;
         }
@@ -184,7 +183,7 @@ impl Gateway {
         let Some(block) = self.waiting_blocks.get_mut(&height) else { return };
         let statement = block.statement.clone();
         let certificate = block.shares.insert(context.committee(), from, statement, signature);
-        let Some(certificate) = certificate else { return };
+        let Some(certificate) = certificate.map(Verified::into_inner) else { return };
         for (index, ids) in block.requests.iter().enumerate() {
             let (certificate, path) = (certificate.clone(), block.tree.get_proof(index));
             respond_to_all(context, ids, &SubmitResponse::Saved(LaneReceipt { certificate, path }));

@@ -570,7 +570,7 @@ impl Group {
         }
         for (index, Submission { query, response, .. }) in self.submissions.iter().enumerate() {
             if let Some((_, SubmitResponse::Saved(receipt))) = response {
-                assert!(Receipt::Lane(receipt.clone()).verify(&self.committee, *query));
+                assert!(Receipt::Lane(receipt.clone()).verify(&self.committee, *query).is_some());
                 let batch =
                     *self.find_batches(index).first().expect("a saved packet is in a batch");
                 assert_eq!(self.decisions[batch.index() - 1].position.epoch, query.epoch);

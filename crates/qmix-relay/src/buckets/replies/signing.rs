@@ -35,7 +35,8 @@ impl Candidate {
     ) -> Option<Arc<ReplyFile>> {
         let mut collector = self.collector.lock();
         if let Some(certificate) = collector.insert(committee, member, self.header, signature) {
-            let file = ReplyFile { certificate, replies: self.replies.clone() };
+            let file =
+                ReplyFile { certificate: certificate.into_inner(), replies: self.replies.clone() };
             self.certified_file.set(file.into()).ok();
         }
         self.certified_file.get().cloned()
