@@ -14,6 +14,10 @@ pub const MAX_SLICE_COUNT: u8 = 8;
 /// No batch waits for it unless a message was lost.
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A message was too far ahead of the member's decisions to be buffered.
+#[derive(Debug)]
+pub struct TooFarAhead;
+
 /// Returns whether `batch` is after `retired_batch` and within [`BATCH_WINDOW`].
 pub fn is_in_window(retired_batch: BatchNumber, batch: BatchNumber) -> bool {
     (1..=BATCH_WINDOW).contains(&batch.0.saturating_sub(retired_batch.0))

@@ -114,12 +114,11 @@ impl Flood {
             .collect();
         for peer in peers {
             let (open_batch, needs_reply, latest_proof) = (BatchNumber(0), true, None);
-            let others: [Message; 5] = [
+            let others: [Message; 4] = [
                 Message::Resynchronize,
                 agreement::Message::Status { open_batch, needs_reply, latest_proof }.into(),
                 handoff::Message::CheckpointRequest.into(),
                 handoff::Message::CertificateRequest((0..64).map(BatchNumber).collect()).into(),
-                entry::Message::RequestResend.into(),
             ];
             requests
                 .iter()

@@ -15,7 +15,6 @@ mod inclusion;
 mod lanes;
 pub mod opening;
 mod record;
-mod resends;
 mod restore;
 mod submission_policy;
 #[cfg(test)]
@@ -43,7 +42,6 @@ use self::cover::Covers;
 use self::epoch_timer::EpochTimer;
 use self::inclusion::InclusionQueries;
 use self::lanes::{Lanes, respond_to_submit};
-use self::resends::{Resends, TooFarAhead};
 use self::submission_policy::SubmissionPolicy;
 use crate::api::{MemberStatus, Request};
 use crate::blob::{Blob, BlobId};
@@ -53,6 +51,7 @@ use crate::driver::{DiskState, Event, RecordError, RequestId};
 use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Time};
 use crate::report::{Report, ReportBody};
 use crate::transfer::ObjectId;
+use crate::window::TooFarAhead;
 
 #[derive(Debug)]
 pub struct Entry {
@@ -70,7 +69,8 @@ pub struct Entry {
     inclusion_queries: InclusionQueries,
     archive_downloader: ArchiveDownloader,
     archive_uploader: ArchiveUploader,
-    resends: Resends,
+    /// Members that sent a message [`TooFarAhead`] since the last decision.
+    dropped_senders: MemberSet,
 }
 
 /// Start, timers and inputs from the driver.
@@ -99,13 +99,12 @@ impl Entry {
             inclusion_queries: InclusionQueries::default(),
             archive_downloader: ArchiveDownloader::default(),
             archive_uploader: ArchiveUploader::default(),
-            resends: Resends::default(),
+            dropped_senders: MemberSet::EMPTY,
         };
         let Self { lanes, covers, activity, .. } = &mut entry;
         restore::restore_state(context, disk, lanes, covers, activity)?;
         entry.lanes.handle_batch_opened(context, entry.open, ledger.first_batch);
         entry.install_checkpoint(context, next_batch, ledger);
-        entry.resends.receivers = context.other_members();
         Ok(entry)
     }
 
@@ -118,11 +117,6 @@ impl Entry {
 
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         self.update_activity(context, |activity, context| activity.poll(context, view));
-        while let Some(member) = self.resends.pop_due_receiver(context) {
-            self.lanes.iter_epochs_mut().for_each(|lanes| lanes.resend(context, member));
-            self.lanes.freezes.resend(context, member);
-            self.covers.resend(context, member);
-        }
         self.poll_collecting_batch(context, view);
         self.admission.poll(context, view, |lane| self.lanes.count_unbatched_packets(lane));
         let peers = view.reachable_members.intersection(context.other_members());
@@ -164,7 +158,9 @@ impl Entry {
 
     pub fn handle_connected(&mut self, context: &mut Context, member: MemberIndex) {
         if context.other_members().contains(member) {
-            self.resends.receivers.insert(member);
+            self.lanes.iter_epochs_mut().for_each(|lanes| lanes.resend(context, member));
+            self.lanes.freezes.resend(context, member);
+            self.covers.resend(context, member);
         }
     }
 
@@ -172,7 +168,7 @@ impl Entry {
         if context.other_members().contains(from)
             && let Err(TooFarAhead) = self.dispatch_message(context, from, message)
         {
-            self.resends.dropped_senders.insert(from);
+            self.dropped_senders.insert(from);
         }
     }
 
@@ -221,7 +217,6 @@ impl Entry {
                 self.covers.handle_acknowledgement(context, from, slot, signature);
             }
             Message::Frozen(batch) => self.lanes.freezes.handle_announcement(from, batch),
-            Message::RequestResend => self.resends.receivers.insert(from),
             Message::FetchArchive { epoch, request } => {
                 self.archive_uploader.handle_request(from, epoch, request);
             }
@@ -459,7 +454,9 @@ impl Entry {
         self.reporters = MemberSet::EMPTY;
         self.update_activity(context, |activity, _| activity.handle_batch_opened(ledger));
         self.lanes.handle_batch_opened(context, self.open, ledger.first_batch);
-        self.resends.request_dropped_messages(context);
+        for member in std::mem::take(&mut self.dropped_senders).iter() {
+            context.send_to_member(member, crate::Message::Resynchronize);
+        }
     }
 
     /// Returns the packets of the next decided batch once all of them are fsynced.

@@ -43,8 +43,6 @@ pub enum Message {
         batch: BatchNumber,
         signature: Signature,
     },
-    /// The sender dropped a message that was too far ahead of its decisions.
-    RequestResend,
     /// Requests a part of the packet hashes of a closed epoch.
     FetchArchive {
         epoch: Epoch,

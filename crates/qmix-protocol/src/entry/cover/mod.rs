@@ -14,7 +14,6 @@ pub use crate::ledger::cover::{CoverKey, CoverSlot, CoverStatement, RevealedCove
 use super::JobOutput;
 use super::Message;
 use super::record::{Key, Record};
-use super::resends::TooFarAhead;
 use super::view::View;
 use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
@@ -24,6 +23,7 @@ use crate::driver::{self, Action, Job, Work};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet};
 use crate::ledger::entry::EpochStage;
 use crate::transfer::ObjectId;
+use crate::window::TooFarAhead;
 
 /// Cover is certified for the open batch and for this many later ones.
 const COVER_LOOKAHEAD: u64 = 2;

@@ -9,9 +9,9 @@ use super::lane::{BUFFER_FACTOR, Lane, MAX_UNBATCHED_BLOCK_COUNT};
 use crate::context::Context;
 use crate::entry::Message;
 use crate::entry::record::{Key, Record};
-use crate::entry::resends::TooFarAhead;
 use crate::ids::{Epoch, MemberIndex, MemberSet, Time};
 use crate::ledger::block::{Block, BlockCertificate, BlockHeader, LaneRange};
+use crate::window::TooFarAhead;
 
 /// The stages of an epoch at one member, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -21,11 +21,11 @@ pub use lane::MAX_UNBATCHED_BLOCK_COUNT;
 
 use self::freezes::Freezes;
 use self::lane::Lane;
-use super::resends::TooFarAhead;
 use crate::certificate::BatchPosition;
 use crate::context::Context;
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
 use crate::transfer::ObjectId;
+use crate::window::TooFarAhead;
 
 #[derive(Debug, Default)]
 pub(super) struct Lanes {

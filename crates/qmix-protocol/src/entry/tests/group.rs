@@ -520,6 +520,10 @@ impl Group {
                         self.send_message(index, to, message);
                     }
                 }
+                Action::Send { to, message: crate::Message::Resynchronize } => {
+                    let Node { context, entry, .. } = &mut self.nodes[to.member.index()];
+                    entry.handle_connected(context, MemberIndex(index as u8));
+                }
                 Action::Respond { id, response: Response::Submit(response) } => {
                     let slot = &mut self.submissions[id.0 as usize].response;
                     assert!(slot.replace((self.now, response)).is_none(), "answered twice");
