@@ -68,12 +68,26 @@ class Devnet:
         return sorted(tips)
 
 
-@pytest.fixture(scope="session")
-def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    """One network for all tests, each of which uses its own mailbox."""
-    path = tmp_path_factory.mktemp("devnet")
+@contextmanager
+def run_devnet(path: Path) -> Iterator[Devnet]:
     with run_until_ready("devnet", "up", "--dir", path, "--mailboxes", str(MAILBOX_COUNT)):
         yield Devnet(path)
+
+
+@pytest.fixture(scope="session")
+def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
+    """One network for all tests without a browser, each of which uses its own mailbox."""
+    with run_devnet(tmp_path_factory.mktemp("devnet")) as network:
+        yield network
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """With `--dist loadgroup`, the tests that share a devnet run in one worker."""
+    for item in items:
+        if "devnet" in item.fixturenames:
+            name = item.callspec.params["browser"] if "browser" in item.fixturenames else "devnet"
+            item.add_marker(pytest.mark.xdist_group(name))
 
 
 @pytest.fixture

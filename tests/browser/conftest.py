@@ -1,24 +1,49 @@
-"""Chromium from the PATH, or from the CHROMIUM_BINARY variable."""
+"""Runs each test in Chromium and Firefox. CHROMIUM_BINARY and FIREFOX_BINARY override the PATH."""
 
 import os
+import re
 import shutil
 from collections.abc import Iterator
+from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
 from playwright.sync_api import Browser, BrowserContext, Page, expect, sync_playwright
 
-from ..conftest import TIMEOUT_SECONDS
+from ..conftest import TIMEOUT_SECONDS, Devnet, run_devnet
+
+POLICY_VIOLATION = "Content.Security.Policy|violates the following directive"
+# The hash of "body {}", an inline style that Playwright inserts before a screenshot in Firefox.
+SCREENSHOT_STYLE_HASH = "sha256-YjaKGiklmzC6wjXA513HAMmzus8VE61XCOT+SmwNZWA="
 
 expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
 
 
-@pytest.fixture(scope="session")
-def browser() -> Iterator[Browser]:
-    path = os.environ.get("CHROMIUM_BINARY") or shutil.which("chromium")
-    assert path, "install chromium, or set CHROMIUM_BINARY"
+def find_browser(variable: str, command: str) -> str:
+    path = os.environ.get(variable) or shutil.which(command)
+    assert path, f"install {command}, or set {variable}"
+    return path
+
+
+def get_launch_options(name: str) -> dict[str, Any]:
+    if name == "chromium":
+        return {"executable_path": find_browser("CHROMIUM_BINARY", "chromium")}
+    # This channel drives an unmodified Firefox through WebDriver BiDi.
+    path = find_browser("FIREFOX_BINARY", "firefox-esr")
+    return {"executable_path": path, "channel": "moz-firefox"}
+
+
+@pytest.fixture(scope="session", params=["chromium", "firefox"])
+def browser(request: pytest.FixtureRequest) -> Iterator[Browser]:
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path)
+        yield playwright[request.param].launch(**get_launch_options(request.param))
+
+
+@pytest.fixture(scope="session")
+def devnet(browser: Browser, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
+    """One network per browser, so that both runs of a test find its mailbox empty."""
+    with run_devnet(tmp_path_factory.mktemp(browser.browser_type.name)) as network:
+        yield network
 
 
 @pytest.fixture
@@ -32,8 +57,10 @@ def context(browser: Browser) -> Iterator[BrowserContext]:
         context.on("request", lambda request: hosts.add(urlsplit(request.url).hostname))
         context.on("console", lambda message: messages.append(message.text))
         yield context
-    assert errors + [text for text in messages if "Content Security Policy" in text] == []
-    assert hosts <= {"127.0.0.1", "localhost"}
+    violations = [text for text in messages if re.search(POLICY_VIOLATION, text)]
+    assert [text for text in errors + violations if SCREENSHOT_STYLE_HASH not in text] == []
+    # A file: URL has no host.
+    assert hosts <= {"127.0.0.1", "localhost", None}
 
 
 @pytest.fixture
