@@ -1,0 +1,62 @@
+"""A SOCKS5 proxy to loopback ports that counts a client's connections."""
+
+import select
+import socket
+import socketserver
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+
+class ProxyHandler(socketserver.BaseRequestHandler):
+    request: socket.socket
+
+    def read_bytes(self, length: int) -> bytes:
+        data = self.request.recv(length, socket.MSG_WAITALL)
+        if len(data) < length:
+            raise ConnectionResetError
+        return data
+
+    def skip_field(self) -> None:
+        self.read_bytes(self.read_bytes(1)[0])
+
+    def negotiate_port(self) -> int:
+        self.read_bytes(1)
+        self.skip_field()
+        self.request.sendall(b"\x05\x02")
+        self.read_bytes(1)
+        self.skip_field()
+        self.skip_field()
+        self.request.sendall(b"\x01\x00")
+        assert self.read_bytes(8) == b"\x05\x01\x00\x01" + socket.inet_aton("127.0.0.1")
+        return int.from_bytes(self.read_bytes(2))
+
+    def handle(self) -> None:
+        with (
+            suppress(OSError),
+            socket.create_connection(("127.0.0.1", self.negotiate_port())) as relay,
+        ):
+            self.request.sendall(b"\x05\x00\x00\x01" + bytes(6))
+            peers = {relay: self.request, self.request: relay}
+            while data := (sender := select.select(peers, [], [])[0][0]).recv(65536):
+                peers[sender].sendall(data)
+
+
+class CountingProxy(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+    request_queue_size = 128
+    connection_count = 0
+
+    def verify_request(self, request: object, client_address: object) -> bool:
+        self.connection_count += 1
+        return True
+
+
+@contextmanager
+def run_proxy() -> Iterator[CountingProxy]:
+    with CountingProxy(("127.0.0.1", 0), ProxyHandler) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            yield proxy
+        finally:
+            proxy.shutdown()
