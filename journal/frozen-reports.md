@@ -22,6 +22,15 @@ batches ahead, and its wait runs while the earlier ones are being decided.
 
 A freeze comes after 4/3 of the batch interval. With the plain interval, a group whose agreements take about that long would never catch up.
 
+## Review
+
+The first version (343006f) let one cheater isolate a source in two ways. `entry/tests/freezes.rs` runs both, at 50 senders/s.
+
+| Attack | Honest senders in the batch, before and after | Fix |
+|---|---|---|
+| A stalling leader's late report takes the other lanes' blocks from the frozen batch after it, or from the announced last batch. | 1 and 81; 1 and 52 | A signed report counts as a freeze, so later blocks exclude its batch too. |
+| A frozen batch becomes the epoch's last. A flood then freezes the next epoch's first batch before that epoch is advertised. | 0 and 116 | That batch freezes only after the last report. |
+
 ## Results
 
 The simulator at `--scale 175`, with members 0 and 1 of every group stalling from one of eight start times. Each cell has the slowest tip

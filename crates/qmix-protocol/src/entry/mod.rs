@@ -41,7 +41,7 @@ use self::batches::{DecidedBatch, DecidedBatches};
 use self::cover::Covers;
 use self::epoch_timer::EpochTimer;
 use self::inclusion::InclusionQueries;
-use self::lanes::{Lanes, respond_to_submit};
+use self::lanes::{Lanes, Phase, respond_to_submit};
 use self::submission_policy::SubmissionPolicy;
 use crate::api::{MemberStatus, Request};
 use crate::blob::{Blob, BlobId};
@@ -377,6 +377,8 @@ impl Entry {
         if open.is_last_of_epoch {
             lanes.seal_open_epoch(context);
             batch_timer.handle_last_report(context.now);
+        } else {
+            lanes.freeze_reports(context, open.number);
         }
         Some(report)
     }
@@ -390,6 +392,8 @@ impl Entry {
 
         let batch = batch_timer.collecting_batch;
         let stage = match batch.0 - open.number.0 {
+            // The open batch was frozen before it became the last, and still collects packets.
+            1 if open.is_last_of_epoch && lanes.get_open_epoch().phase < Phase::Sealed => return,
             1 => activity.stage.predict_next(),
             2 if activity.stage == EpochStage::ThirdLastBatch => EpochStage::LastBatch,
             _ => return,

@@ -122,6 +122,12 @@ impl Checker {
         let Peer { group, member } = node.peer;
         match *event {
             Event::Reported { batch } if group == GroupIndex(0) && node.is_following_protocol() => {
+                // A freeze counts as a report, so an early one would weaken `find_next_batch`.
+                let is_decided = |batch| self.decision_views.contains_key(&(group, batch));
+                ensure!(
+                    batch.previous().and_then(BatchNumber::previous).is_none_or(is_decided),
+                    "member {member} froze batch {batch} with two undecided batches before it"
+                );
                 let reported = self.reported_batches.entry(member).or_default();
                 *reported = batch.max(*reported);
             }

@@ -7,6 +7,9 @@
 //! Once 2f+1 members have frozen a batch, gateways name it as the `after_batch` of their blocks, so
 //! that a cheater's report cannot add those blocks to it. A member acknowledges such a block only if
 //! it has frozen the batch too, so a gateway cannot use that field to delay a packet.
+//!
+//! Signing a report freezes it too. A stalling leader's late report could otherwise take the blocks of
+//! the following, frozen batch, and leave one source alone in it.
 
 use std::collections::BTreeMap;
 
@@ -48,6 +51,10 @@ impl Freezes {
 
     pub fn get_certificates(&self, batch: BatchNumber) -> Option<&[BlockCertificate]> {
         self.certificates.range(batch..).next().map(|(_, certificates)| certificates.as_slice())
+    }
+
+    pub fn get_latest_certificates(&self) -> &[BlockCertificate] {
+        self.get_certificates(self.last_batch).unwrap_or_default()
     }
 
     pub fn handle_batch_opened(&mut self, context: &mut Context, batch: BatchNumber) {

@@ -35,8 +35,6 @@ pub(super) struct Lanes {
     /// Every epoch from that of the first unretired batch to the successor of `open_epoch`.
     pub epochs: BTreeMap<Epoch, EpochLanes>,
     pub freezes: Freezes,
-    /// The certificates of the latest report that the member has signed or frozen since its start.
-    reported_certificates: Vec<BlockCertificate>,
 }
 
 impl Lanes {
@@ -87,9 +85,8 @@ impl Lanes {
     pub fn freeze_reports(&mut self, context: &mut Context, batch: BatchNumber) {
         if batch > self.freezes.last_batch {
             let lanes = self.epochs.range(self.open_epoch..).flat_map(|(_, epoch)| &epoch.lanes);
-            self.reported_certificates =
-                lanes.filter_map(|lane| lane.certificate.clone()).collect();
-            self.freezes.freeze(context, batch, self.reported_certificates.clone());
+            let certificates = lanes.filter_map(|lane| lane.certificate.clone()).collect();
+            self.freezes.freeze(context, batch, certificates);
         }
     }
 
@@ -104,14 +101,12 @@ impl Lanes {
         if let Some(frozen) = self.get_frozen_certificates(open) {
             return frozen.iter().filter(|item| item.header.epoch == open.epoch).cloned().collect();
         }
-        let lanes = self.epochs.get_mut(&open.epoch).expect("the open epoch has lanes");
-        self.reported_certificates = lanes.report_certificates();
-        self.reported_certificates.clone()
+        self.epochs.get_mut(&open.epoch).expect("the open epoch has lanes").report_certificates()
     }
 
     /// Returns the number of certified packets of `epoch` that wait for the member's next report.
     pub fn count_unreported_packets(&self, epoch: Epoch) -> u64 {
-        self.epochs[&epoch].count_packets_above(&self.reported_certificates)
+        self.epochs[&epoch].count_packets_above(self.freezes.get_latest_certificates())
     }
 
     pub fn iter_epochs_mut(&mut self) -> impl Iterator<Item = &mut EpochLanes> {

@@ -1,5 +1,8 @@
 //! Batches keep their size while an agreement stalls.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use super::faults::{build_block, count_messages};
@@ -14,9 +17,17 @@ const SENDER_INTERVAL_MS: u64 = 20;
 const STALL_MS: u64 = 3_600;
 
 fn run_senders_until(group: &mut Group, is_done: impl Fn(&Group) -> bool) {
+    run_senders_at_gateways(group, &[0, 1, 2, 3], is_done);
+}
+
+fn run_senders_at_gateways(
+    group: &mut Group,
+    gateways: &[usize],
+    is_done: impl Fn(&Group) -> bool,
+) {
     while !is_done(group) {
         assert!(group.submissions.len() < 3_000, "the condition is false after 3,000 senders");
-        group.submit_new_packet(group.submissions.len() % MEMBER_COUNT);
+        group.submit_new_packet(gateways[group.submissions.len() % gateways.len()]);
         group.run_for_ms(SENDER_INTERVAL_MS);
     }
 }
@@ -76,7 +87,7 @@ fn stalled_agreement_delays_no_receipt() {
 fn frozen_report_survives_a_restart_and_covers_every_earlier_receipt() {
     let mut group = Group::new(2, build_parameters());
     let freeze_count =
-        count_messages(&mut group, |_, message| matches!(message, Message::Frozen(_)));
+        count_messages(&mut group, |_, message| matches!(message, Message::Frozen(BatchNumber(2))));
     group.forced_reporters = Some(MemberSet::EMPTY);
     run_senders_until(&mut group, |_| freeze_count.get() > 0);
     let saved = Vec::from_iter((0..group.submissions.len()).filter(|&index| group.is_saved(index)));
@@ -99,6 +110,71 @@ fn report_cannot_add_later_blocks_to_a_frozen_batch() {
     let ReportBody::Entry(body) = &mut report.body else { panic!("not an entry report") };
     body.certificates = vec![lane.certificate.clone().unwrap()];
     assert!(!ledger.is_report_valid(&group.committee, &parameters, &report));
+}
+
+/// Member 0 leads and stalls the open batch, and is the gateway of one victim. Its late report names
+/// every block of the other lanes that it can. Returns the number of senders in the victim's batch.
+fn isolate_victim_with_late_report(group: &mut Group) -> u64 {
+    let (open, honest_gateways) = (group.get_open_position(), [1, 2, 3]);
+    let certificates = Rc::new(RefCell::new(BTreeMap::new()));
+    let recorded_certificates = certificates.clone();
+    group.link_filter = Box::new(move |from, _, message| {
+        if let Message::RequestReceipts { certificate, .. } = message
+            && from != 0
+            && certificate.header.epoch == open.epoch
+            && certificate.header.after_batch < open.number
+        {
+            recorded_certificates.borrow_mut().insert(from, certificate.clone());
+        }
+        true
+    });
+    group.forced_reporters = Some(MemberSet::EMPTY);
+    run_senders_at_gateways(group, &honest_gateways, |group| group.reports.len() == MEMBER_COUNT);
+    let victim = group.submit_new_packet(0);
+    let end_time = group.now + Duration::from_millis(STALL_MS);
+    run_senders_at_gateways(group, &honest_gateways, |group| group.now >= end_time);
+    let report = group.reports.get_mut(&MemberIndex(0)).unwrap();
+    let ReportBody::Entry(body) = &mut report.body else { panic!("not an entry report") };
+    body.certificates = certificates.take().into_values().collect();
+    group.forced_reporters = None;
+    run_senders_at_gateways(group, &honest_gateways, |group| {
+        group.decisions.len() > open.number.index()
+    });
+    group.verify_promises();
+    count_senders(group, group.find_batches(victim).first().unwrap().0)
+}
+
+#[test]
+fn late_report_cannot_take_the_other_senders_out_of_the_next_batch() {
+    let sender_counts =
+        [(5, EpochStage::Active), (8, EpochStage::SecondLastBatch)].map(|(batch, stage)| {
+            let mut group = Group::new(batch, build_short_epoch_parameters());
+            run_senders_until(&mut group, |group| group.get_open_position().number.0 == batch);
+            assert_eq!(group.nodes[0].entry.activity.stage, stage);
+            isolate_victim_with_late_report(&mut group)
+        });
+    let min_sender_count = 800 / SENDER_INTERVAL_MS;
+    assert!(sender_counts.iter().all(|&count| count >= min_sender_count), "{sender_counts:?}");
+}
+
+#[test]
+fn first_batch_of_an_epoch_is_not_frozen_before_the_last_report() {
+    let mut group = Group::new(6, build_short_epoch_parameters());
+    // Batch 1 is empty and flagged, so batch 2 is frozen before it becomes the last.
+    group.forced_reporters = Some(MemberSet::EMPTY);
+    group.run_until(|group| group.reports.len() == MEMBER_COUNT);
+    stall_agreement(&mut group);
+    group.run_until(|group| group.get_open_position().is_last_of_epoch);
+    // Member 0 fills batch 3 before the honest gateways advertise its epoch.
+    let flood = [(); 50].map(|()| {
+        let packet = group.generate_packet();
+        group.submit_packet(0, Epoch(1), packet)
+    });
+    run_senders_at_gateways(&mut group, &[1, 2, 3], |group| group.decisions.len() == 3);
+    group.verify_promises();
+    assert!(flood.iter().all(|&index| group.find_batches(index) == [BatchNumber(3)].into()));
+    let honest_count = count_senders(&group, 3) - flood.len() as u64;
+    assert!(honest_count >= 1_500 / SENDER_INTERVAL_MS, "{honest_count} honest senders");
 }
 
 #[test]
