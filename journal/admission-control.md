@@ -108,3 +108,24 @@ cascade with 50 Mbit/s accept late tips for 200 s. Closing it while quiet batche
 
 If the rate and the declared bandwidth are both too high, the tips of the first 35 s take 42 to 52 s. The only earlier
 evidence is a rising latency, which a ramp or the start of a fault shows too.
+
+`link-measurement.md` removes the false bandwidth as a cause.
+
+## Carrying the default rate under any two faults
+
+Two flooding lanes left 2,310 tips/s of 1 Gbit/s to the honest ones, and hedged posts counted toward the rate. Simulator, `--scale 50`,
+2,500 tips/s on 1 Gbit/s at the default rate; the last row is at `--scale 175`:
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A lane gets back what the replay filter drops of it | `silent` | 98.65% saved | 99.88%; 99.91% with another pair. With a rate of 2,550: 100%; 99.97%. |
+| That, and batches wait a third longer above 90% of the capacity | `flood` | 97.15% | 100% |
+| Both | Twice the capacity of 400 Mbit/s, `silent` | 1,135 tips/s, 20.5 s | 1,205, 22.6 s |
+
+- A utilization of 96% would give the same in the simulator. A real relay sends at 93% of its link, so I rejected it.
+- The refund comes 3 to 4 s after the post. At exactly the rate, that uses up part of the burst once, when the fault starts.
+- The first version divided a batch's duplicates among the lanes by size, which gives flooding lanes a part of the refund.
+- The longer wait costs 1.4 to 2 s at saturation. Under `stall` that gave 30.4 s on 330 Mbit/s, and 200 Mbit/s gave 30.2 s even without it.
+  Slow links now reserve twice the quiet cover from their whole capacity: 27.7 to 29.1 s from 200 to 365 Mbit/s.
+- With 300 ms on every link, an overload under `stall` gives 29.1 s at the defaults. It gives 31.0 s without a rate, and 31.2 s on 430 Mbit/s
+  (29.5 s without the longer wait). The window then halves the throughput for a while.

@@ -26,8 +26,7 @@ already.
 ## The lab
 
 `overload.toml` refuses 1,750 sources per second, whose first stamps alone would take 1,100 cores. So lab sources work only if
-the scenario sets `stamp_hash_count`. An honest overload in which thousands of sources per second keep posting with stamps is
-**not measured**. It costs gateways a handshake and a hash for each waiting source every 2 s or more.
+the scenario sets `stamp_hash_count`.
 
 The first run of `outsiders.toml` saved 253 of 438 tips. The outsiders' hashing had an unbounded queue on the same few
 blocking threads on which honest sources verify keys and receipts. With their own threads and a 1 s deadline, all 438 were saved,
@@ -68,3 +67,22 @@ EPYC virtual cores, with 50 to 300 ms delays between relays and none to sources:
 | Tips saved | Time to receipt, p50 / p99 / max | Receipt to inbox, max | Junk saved |
 |---|---|---|---|
 | 438 of 438 | 3.8 / 15.8 / 21.6 s | 19.3 s | 14,590 of 86,324 |
+
+## Honest overload
+
+With stamps nobody was refused any more. The excess sources kept posting until their timeouts, each with a connection and a handshake
+every 2 s. Four relay processes that admit 80 tips/s got 160 for 120 s, with a timeout of 60 s. Sources computed 8 hashes, and a
+throwaway build lowered the counted level to match:
+
+| Sources | Waiting at the end of the load | Refused before posting | Posted without a receipt | Receipt, p50 / p99 |
+|---|---|---|---|---|
+| Without stamps | 30 | 9,568 | 0 | 0.4 / 1.2 s |
+| With stamps | 7,250 | 0 | 5,507 | 24 / 60 s |
+| And a limit on refused stamps (chosen) | 800 | 8,724 | 18 | 8 / 42 s |
+
+All three kept the throughput. Scaled to 2,500 tips/s, the second row is 32,000 connections per gateway, above its cap, and 16,000 posts/s,
+whose packets alone take 400 Mbit/s.
+
+A gateway now fails stamped health checks while it refuses stamps of level 12 at over 2.5 times its lane's rate. A limit on open challenges
+or on all refusals would let a flood lock sources out for free. This one costs 25 million hashes/s, as much as outbidding them. Above that,
+sources are now refused instead of delayed.

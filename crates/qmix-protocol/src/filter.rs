@@ -143,9 +143,9 @@ impl ReplayFilter {
 
     /// Returns, for each input packet of `batch`, the fraction of its copies that the filter dropped.
     /// The list is empty unless `batch` was filtered last.
-    pub fn take_duplicate_fractions(&self, batch: BatchNumber) -> Vec<f64> {
-        let fractions = &mut self.0.write().expect(LOCK_INVARIANT).duplicate_fractions;
-        fractions.take_if(|item| item.0 == batch).unwrap_or_default().1
+    pub fn list_duplicate_fractions(&self, batch: BatchNumber) -> Vec<f64> {
+        let fractions = &self.0.read().expect(LOCK_INVARIANT).duplicate_fractions;
+        fractions.clone().filter(|item| item.0 == batch).unwrap_or_default().1
     }
 
     /// Merges all lists into one sorted blob, for [`search_archive`].

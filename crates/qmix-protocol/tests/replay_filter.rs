@@ -34,8 +34,8 @@ fn copies_of_a_packet_share_it_and_a_replay_is_a_whole_duplicate() {
     let filter = ReplayFilter::default();
     filter_packets(&filter, 1, &[encode_packets([1])]);
     filter_packets(&filter, 2, &[encode_packets([2, 3, 1]), encode_packets([2])]);
-    assert_eq!(filter.take_duplicate_fractions(BatchNumber(1)), [0.0; 0]);
-    assert_eq!(filter.take_duplicate_fractions(BatchNumber(2)), [0.5, 0.0, 1.0, 0.5]);
+    assert_eq!(filter.list_duplicate_fractions(BatchNumber(1)), [0.0; 0]);
+    assert_eq!(filter.list_duplicate_fractions(BatchNumber(2)), [0.5, 0.0, 1.0, 0.5]);
 }
 
 #[test]

@@ -32,7 +32,7 @@ const SATURATION: f64 = 0.9;
 const MAX_COVER_UTILIZATION: f64 = 0.4;
 /// At least this multiple of a quiet cascade's cover is reserved. On slow links each batch takes
 /// seconds to send, which leaves no time for a queue.
-const MIN_COVER_MARGIN: f64 = 1.5;
+const MIN_COVER_MARGIN: f64 = 2.0;
 /// A lane's recent rate is an exponential average with this time constant.
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 /// A duplicate still costs a ninth of a packet's bytes, so at most this part of a lane is refunded.
@@ -204,6 +204,8 @@ impl Admission {
         let recent_rate: f64 = self.lanes.iter().map(|usage| usage.recent_rate).sum();
         self.interval
             .set_saturated(total_rate.is_some_and(|total| recent_rate > SATURATION * total));
+        let slow_link_rate = view.capacity.map(|capacity| self.get_slow_link_rate(capacity.into()));
+        let total_rate = total_rate.into_iter().chain(slow_link_rate).reduce(f64::min);
         self.limits.rate = self.compute_rate_limit(context, total_rate);
         self.update_count_limits(context);
     }
@@ -219,7 +221,7 @@ impl Admission {
             };
             self.refunded_batch = number;
             // A batch's input has the lanes in order, and then the cover.
-            let mut fractions = epoch.filter.take_duplicate_fractions(number).into_iter();
+            let mut fractions = epoch.filter.list_duplicate_fractions(number).into_iter();
             for (usage, &packet_count) in
                 self.lanes.iter_mut().zip(self.window.get_lane_packet_counts(number))
             {
@@ -233,10 +235,9 @@ impl Admission {
 
     /// Returns the packets per second that the cascade can carry for all lanes together.
     fn compute_total_rate(&self, capacity: Option<u32>) -> Option<f64> {
-        let declared_rate = capacity.map(|capacity| self.get_usable_rate(capacity.into()));
-        let paced_rate =
-            self.window.get_pacing_rate().map(|rate| self.interval.subtract_cover_rate(rate));
-        declared_rate.into_iter().chain(paced_rate).reduce(f64::min)
+        let declared_rate = capacity.map(|capacity| MAX_UTILIZATION * f64::from(capacity));
+        let rate = declared_rate.into_iter().chain(self.window.get_pacing_rate()).reduce(f64::min);
+        rate.map(|rate| self.interval.subtract_cover_rate(rate))
     }
 
     /// f flooding lanes look like f busy ones. So the others keep `admission_rate` only if no lane's
@@ -255,14 +256,12 @@ impl Admission {
         self.interval.get_min_cover_rate() / MAX_COVER_UTILIZATION
     }
 
-    /// Returns the packets per second that all lanes may take of the declared `capacity`.
-    fn get_usable_rate(&self, capacity: f64) -> f64 {
+    /// Returns a limit on the packets per second of all lanes that binds only for a low `capacity`.
+    fn get_slow_link_rate(&self, capacity: f64) -> f64 {
         if capacity < self.get_min_capacity() {
             return 0.0;
         }
-        let total = capacity * MAX_UTILIZATION;
-        let reserved_rate = MIN_COVER_MARGIN * self.interval.get_min_cover_rate();
-        self.interval.subtract_cover_rate(total).min(total - reserved_rate)
+        capacity - MIN_COVER_MARGIN * self.interval.get_min_cover_rate()
     }
 
     fn update_count_limits(&mut self, context: &Context) {

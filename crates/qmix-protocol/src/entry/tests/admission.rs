@@ -8,7 +8,8 @@ use super::faults::count_messages;
 use super::group::{Group, MEMBER_COUNT, build_parameters};
 use crate::api::RefusalReason;
 use crate::entry::{Block, LaneTip, Message};
-use crate::ids::{Epoch, MemberIndex};
+use crate::filter::OpenEpoch;
+use crate::ids::{BatchNumber, Epoch, MemberIndex};
 
 /// Offers 200 packets/s to each of `gateways`, and returns the packets per second that were saved.
 fn measure_saved_rate(group: &mut Group, gateways: Range<usize>, seconds: usize) -> usize {
@@ -44,6 +45,34 @@ fn any_quorum_of_gateways_admits_the_rate_of_the_current_directory() {
     group.set_admission_rate(0..MEMBER_COUNT, 150);
     group.run_for_ms(5000);
     assert!((168..=173).contains(&measure_saved_rate(&mut group, 1..4, 20)));
+}
+
+/// Two lanes of 100 packets/s get 150 each for 20 s. Returns the number of refusals.
+fn count_refusals(has_duplicates: bool) -> usize {
+    let mut group = build_group(300);
+    let (first_batch, filter) = (BatchNumber(1), Default::default());
+    let open =
+        OpenEpoch { first_batch, last_batch: None, first_missing_batch: first_batch, filter };
+    group.filter.open.insert(Epoch(0), open);
+    for index in 0..3000 {
+        let packet = group.generate_packet();
+        group.submit_packet(1, Epoch(0), packet.clone());
+        let packet =
+            if has_duplicates && index % 3 != 0 { packet } else { group.generate_packet() };
+        group.submit_packet(2, Epoch(0), packet);
+        if index % 3 != 0 {
+            group.run_step();
+        }
+    }
+    group.run_for_ms(1500);
+    (0..group.submissions.len()).filter(|&index| !group.is_saved(index)).count()
+}
+
+#[test]
+fn packet_that_is_posted_to_two_gateways_counts_once() {
+    assert_eq!(count_refusals(true), 0);
+    // The burst adds 3 s to the 20.
+    assert!((1390..=1410).contains(&count_refusals(false)));
 }
 
 #[test]

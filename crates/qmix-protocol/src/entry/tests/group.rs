@@ -81,7 +81,8 @@ pub struct Group {
     epoch_keys: BTreeMap<Epoch, Arc<EpochKeys>>,
     /// The newest directory version, and the cascade's state in it.
     published: (u64, CascadeState),
-    filter: EpochHashes,
+    /// Filters the inputs only if a test opens an epoch in it.
+    pub filter: EpochHashes,
     ledger: EntryLedger,
     proposal: Option<(Time, Value)>,
     retired_batch: BatchNumber,
@@ -478,6 +479,10 @@ impl Group {
             let packet_length = self.committee.layout.get_packet_length(1);
             let packets = buffers.iter().flat_map(|buffer| buffer.chunks(packet_length));
             inputs.insert(batch, packets.map(hash_packet).collect());
+            for open in self.filter.open.values_mut() {
+                open.filter.filter_batch(batch, &buffers, packet_length);
+                open.first_missing_batch = batch.next();
+            }
         }
         self.poll_report(index, self.reports.len());
     }
