@@ -22,6 +22,27 @@ every group faulty. Seconds from the receipt, median / slowest, each the mean of
 - **Early handoff: dropped.** No packet may leave a group without a certificate. Sending the fragments encrypted, and the key
   after the certificate, would keep that rule. It needs a second form of every handoff shard, for 0.6 to 0.9 s.
 
+## The layer order: built and reverted
+
+The commit "Try a layer order with at most three joins per member" has it, from a search by simulated annealing. It keeps 4 joins
+in sequence without faults and at most 10 with two. It gains most where single paths saturate. Over all 21 silent pairs at
+5,000 tips/s for 30 s, the slowest tip takes 22.3 s instead of 24.3.
+
+Seeds are bound to the order, so it is a cascade parameter, and a directory file without it means the old order. A devnet of
+6d2362f with groups of seven, two tips in flight and one wiped disk resumed and delivered both.
+
+It fails three admission tests, which make members 3 and 5 faulty on slow links. The slowest tip took 30.5 s, and the admission window kept
+only half to two thirds of the capacity. That pair is the easiest one in the present order, and a hard one in the new order. The window aims at
+22 s, and oscillates if a pair needs longer at full load. **The present order has that defect too.** Tips per second that were saved
+from 110 to 170 s of overload on 400 Mbit/s, before relays measured their links, where the test then required 1,197:
+
+| Silent members | 3, 5 | 0, 1 | 1, 4 | 2, 6 | 4, 6 | 0, 2 |
+|---|---|---|---|---|---|---|
+| Present order | 1,365 | 1,175 | 1,178 | 1,131 | 1,149 | 1,146 |
+| New order | 933 | 1,353 | 1,336 | 1,289 | 1,243 | 1,076 |
+
+The order is worth another try once admission holds for every pair.
+
 ## CPU
 
 `perf record -e cpu-clock` of 21 relays at 1,000 tips/s, with IFMA, on an overloaded machine. The profile is flat:

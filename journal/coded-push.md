@@ -88,6 +88,4 @@ path through a group, against 2.2 s of propagation and up to 6 s in link queues.
 
 - A lower priority for peers that send nothing. It would free 2/7 of the bytes under `silent`, but a cheater that sends
   late or in every other batch keeps its priority.
-- An order of layers with at most three joins per member. Member 5 has four, which makes its links the busiest. Stored
-  seeds are bound to the present order.
 - A smaller envelope with a proof of knowledge in place of 21 tags.

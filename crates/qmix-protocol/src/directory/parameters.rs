@@ -34,9 +34,6 @@ pub struct Parameters {
     /// directory versions.
     #[borsh(skip)]
     pub admission_rate: u32,
-    /// The version of the assignment of layers to members: 2, or 1 in the cascades of release 0.1.
-    #[borsh(skip)]
-    pub layer_order: u32,
 }
 
 impl Default for Parameters {
@@ -53,17 +50,15 @@ impl Default for Parameters {
             max_lane_backlog: 30_000,
             max_undelivered_packet_count: 500_000,
             admission_rate: 2500,
-            layer_order: 2,
         }
     }
 }
 
 impl Parameters {
     /// Returns the `#[borsh(skip)]` fields, which a directory file stores by name. A parameter that
-    /// is added here needs no new format.
+    /// is added here needs no new format: a file without it has the default.
     pub(super) fn list_named_fields(&mut self) -> impl Iterator<Item = (&'static str, &mut u32)> {
-        [("admission_rate", &mut self.admission_rate), ("layer_order", &mut self.layer_order)]
-            .into_iter()
+        [("admission_rate", &mut self.admission_rate)].into_iter()
     }
 
     /// Returns the number of packets in a cover block: f+1 blocks exceed `min_batch_size` by 5%.

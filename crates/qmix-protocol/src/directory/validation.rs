@@ -86,8 +86,6 @@ impl Parameters {
         for (name, value) in positive_values {
             require!(value > 0, "parameter {name} is 0; expected at least 1");
         }
-        let order = self.layer_order;
-        require!(matches!(order, 1 | 2), "parameter layer_order is {order}; expected 1 or 2");
         let (batch_size, backlog) = (self.min_batch_size, self.max_lane_backlog);
         require!(
             (1..=MAX_MIN_BATCH_SIZE).contains(&batch_size),

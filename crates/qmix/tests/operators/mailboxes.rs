@@ -129,18 +129,6 @@ fn working_directory_of_formats_1_and_2_keeps_its_format_until_it_needs_format_3
     assert_eq!(directory.match_mailbox("Daily Courier"), Some(&directory.mailboxes[0]));
     assert_eq!(directory.match_mailbox("daily courier"), None);
 
-    let add_cascade = |first_index: usize| {
-        let descriptors = [0, 1, 2, 3].map(|index| operators.initialize_relay(first_index + index));
-        operators.run_authority(&format!(
-            "cascade add --groups 1 --group-size 4 {}",
-            descriptors.join(" ")
-        ));
-        operators.run_authority("sign --key authority/signer.key");
-        let format_version = publish_and_read_format();
-        (format_version, operators.read_published().cascades.pop().unwrap().parameters.layer_order)
-    };
-    assert_eq!(add_cascade(100), (2, 1));
-
     fs::copy(samples.join("newsroom/sample.key"), operators.get_path("courier.key")).unwrap();
     let key = operators.run("newsroom public-key --key courier.key");
     fs::write(operators.get_path("list.csv"), format!("name,public_key\nDaily Courier,{key}"))
@@ -149,5 +137,4 @@ fn working_directory_of_formats_1_and_2_keeps_its_format_until_it_needs_format_3
     assert!(changes.contains("seal version 1 -> 2") && changes.contains("format version: 2 -> 3"));
     operators.run_authority("sign --key authority/signer.key");
     assert_eq!(publish_and_read_format(), 3);
-    assert_eq!(add_cascade(104), (3, 2));
 }

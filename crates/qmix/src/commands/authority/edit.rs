@@ -130,16 +130,8 @@ impl Command {
 
 impl CascadeArguments {
     fn add_cascades(self, draft: &mut Draft, state: CascadeState) -> Result<()> {
-        let path = self.parameters.as_deref();
-        let mut parameters: Parameters = path.map(read_toml).transpose()?.unwrap_or_default();
-        let explicit_values: toml::Table = path.map(read_toml).transpose()?.unwrap_or_default();
-        // A network adds a cascade in order to upgrade, while release 0.1 still reads its directory.
-        if !draft.directory.cascades.is_empty()
-            && draft.directory.get_format_version() < 3
-            && !explicit_values.contains_key("layer_order")
-        {
-            parameters.layer_order = 1;
-        }
+        let parameters: Parameters =
+            self.parameters.as_deref().map(read_toml).transpose()?.unwrap_or_default();
         let results: Vec<_> =
             self.descriptors.par_iter().map(|path| read_descriptor(path)).collect();
         // A parallel collection into `Result` would report an arbitrary error instead of the first.
