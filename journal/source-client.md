@@ -108,7 +108,12 @@ An open tab polls its port, so a local user who listened there got the token, wh
 |---|---|
 | A new token at each start | Rejected: the open tab could not continue. |
 | Check the user id of the connecting socket | Rejected: it is specific to Linux, and excludes a browser that runs as another user than a service. |
-| The server answers a challenge with an HMAC of the token before each request | Chosen. It costs one more loopback request. A reload still sends the token, since it is in the URL. |
+| The server answers a challenge with an HMAC of the token before each request | Not enough: a reload still sent the token, since it is in the URL. |
+| A service worker that checks the server before a reload | Rejected: the port's holder supplies its update, and it leaves a trace in the browser. |
+| A new token on the same port, which an open tab obtains with a key in its memory | Not enough: the page that a reload fetched can install a service worker, which sees the next URL. |
+| The same, with a new port in the printed URL, and the last 8 ports kept for open tabs | Chosen. A tab takes no new token if its origin has a service worker. Bookmarks stop working. |
+
+No design can keep the port's holder from answering a reload with a false page: plain HTTP on loopback authenticates no server.
 
 ## Building packets
 
