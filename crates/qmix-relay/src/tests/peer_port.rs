@@ -34,14 +34,16 @@ async fn connect_as_member(network: &Network) -> (MockPeer, OneTimePublicKey) {
     MockPeer::connect_to_relay(network, config, 0).await.unwrap()
 }
 
-/// The relay forgets a closed connection after three probe timeouts, about 80 ms on loopback. A peer
-/// that runs later than that gets a stateless reset instead.
+/// Requires a CONNECTION_CLOSE frame. The relay forgets the connection three probe timeouts later,
+/// about 80 ms on loopback, and answers a later packet with a stateless reset. If `peer` processes
+/// both at once, Quinn reports only the reset.
 async fn assert_closed_by_relay(peer: &MockPeer) {
     let error = peer.connection.closed().await;
     assert!(
         matches!(error, ConnectionError::ApplicationClosed(_) | ConnectionError::Reset),
         "{error}"
     );
+    assert_ne!(peer.connection.stats().frame_rx.connection_close, 0, "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
