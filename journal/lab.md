@@ -38,6 +38,12 @@ and the fault waits until that member leads. One machine sees all members and pi
 A wrong guess: raising the run's priority with `nice`. The kernel's autogroup scheduling divides the
 CPU between sessions first, so it had no effect.
 
+## Overloaded generator or failing network
+
+Nothing measured the client machines, so two large runs failed before anyone saw that the clients had no CPU time or files left. Each agent
+now records its machine's load once a second, with the time that an empty task needs through the sources', the newsrooms' and the computation's threads.
+An overload is reported and fails no run: latency counts from the scheduled time, so a run that passes in spite of it has passed.
+
 ## 6,000 tips/s on one machine: missed
 
 On the idle machine 5,000 tips/s passes and 6,000 does not (figures in `docs/lab.md`). At 6,000 a tip

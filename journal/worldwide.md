@@ -1,5 +1,78 @@
 # The 1,008-relay run
 
+## Sizing
+
+Every attempt below ran out of CPU time or files. The two scenarios now follow from measured costs. **Neither has run at this
+sizing**, because the budget for machines was spent. They would take about 600 and 900 core-hours.
+
+### Costs
+
+A least-squares fit to ten windows of the runs in `peak.md` and `idle.toml`, with one relay per machine. T is the relay's traffic, in and
+out, in units of 100 MB/s, and k its cascade's thousands of tips/s. Cores include the machine's single-threaded tunnel.
+
+| Member | KB per packet, in + out | Cores | Of which the tunnel |
+|---|---|---|---|
+| Entry | 18 + 24 | 0.16 + 1.25 T + 0.24 k | 0.05 + 0.20 T + 0.05 k |
+| Middle | 18 + 18 | 0.29 + 1.22 T | 0.08 + 0.19 T |
+| Exit | 17 + 14 | 0.35 + 1.58 T | 0.10 + 0.22 T |
+
+Under load the fit is within 32% of each run's median machine. The slowest machine usually took 1.2 to 1.6 times the median, which is what the
+40% margin is for. A cascade below 700 tips/s adds 350 cover packets/s, and a busier one half of its tips.
+
+| Check, not used in the fit | Predicted | Measured |
+|---|---|---|
+| `archive.toml`, three relays per machine, two runs: traffic | 71 MB/s | 69; 68 |
+| The same: cores, and the tunnel's | 1.81, 0.39 | 1.69, 0.25; 1.57, 0.24 |
+| One local cascade at 417 tips/s: an entry member's egress | 18.4 MB/s | 19.2 |
+| The same: cores of one member of each group, without a tunnel | 1.60 | 0.58 to 0.91 |
+
+So the model is too high where relays share a machine. It also predates the savings below.
+
+A source takes 7 ms per tip: 6.2 ms measured at 8 tips/s per cascade and process, and the rest for the tunnel. That is three times the
+cost at one cascade, because a client machine then shares no receipt certificate and no wrapping call between tips. Real sources never do.
+The 4,000 newsrooms take 1.2 cores per cascade (`idle.toml`) and an estimated 8 for their bytes. The busiest mailbox adds 0.7 on its machine.
+
+### Predictions at 20,000 tips/s
+
+For the busiest machine. Brackets are for one that has a member of a flooded cascade. Memory and files are from local runs, and a
+machine has 4 GiB per core and 20,000 files per process.
+
+| Machines | Cores used | Tunnel | MB/s, in + out | Memory | Files per process |
+|---|---|---|---|---|---|
+| `worldwide.toml`: 252 of 6 cores, with 4 relays each | 2.8 (3.3) | 0.57 (0.65) | 108 (148) | 0.5 GiB per relay | 700 |
+| 128 clients of 4 cores | 2.3 | 0.3 | 25 | 1 GiB | 2,200 |
+| `thousand-machines.toml`: 756 relays of 2 cores | 0.8 (1.2) | 0.16 (0.22) | 38 (73) | 0.5 GiB | 1,500 |
+| 236 clients of 2 cores, and 8 of 4 for the busiest mailboxes | 0.8, 1.5 | 0.2 | 20 | 1 GiB | 1,800 |
+
+- Relays declare 400 Mbit/s. Four of them then fit in one tunnel, and a flooded cascade stops at 1,760 packets/s.
+- With a cap of 400 Mbit/s and an epoch change at 417 tips/s, the simulator's slowest tip took 16.6 to 22.8 s from its receipt under eight kinds of fault.
+  `flood` was the worst. Under load the simulator is up to 6.3 s too low.
+- One core would be 63 to 74% busy, and overloaded under `flood`. So all 1,000 machines have two, which leaves room for 36 cascades beside the clients.
+- The predicted ceiling is 42,000 tips/s, set by the declared bandwidth. The clients reach about 52,000, so the steps end at 50,000.
+  **100,000 tips/s does not fit in 2,048 cores:** relays would need 1,750 and clients 750, with nothing free.
+
+## Fixed costs
+
+Percent of a core for an idle relay with 4,000 mailboxes, in three alternating runs on a busy machine. The second build also has unrelated changes.
+
+| Build | Entry | Middle | Exit |
+|---|---|---|---|
+| Before | 4.4 to 4.9 | 5.6 to 6.4 | 4.8 to 5.4 |
+| An unchanged heartbeat every 800 ms instead of 400, and no second check of an unchanged directory (0.2) | 2.3 to 2.9 | 3.0 to 3.7 | 3.5 to 4.0 |
+| A heartbeat's copy is sent only before another frame | 1.5 to 1.8 | 1.7 to 2.1 | 2.3 to 2.8 |
+
+Each newsroom acknowledged every cascade every 4 s, and all seven exit members verify each acknowledgement: 270,000 signatures/s at 48
+cascades. The interval is now 4 s per cascade, up to 60 s. At 417 tips/s the gains of all these changes were below the machine's noise.
+
+I expected lanes to dominate at 417 tips/s, as they did before blocks were cut every 400 ms. They no longer do. Of all CPU time, computation takes 35%, HTTPS and
+jobs 17%, links 14%, the state machines 5%, the bucket stores 5% and the clients 23%. So I left the block interval alone.
+
+Also left:
+
+- An entry relay with 13 compute threads has about 100 threads, most of them idle in Tokio's blocking pool. A cap could deadlock while writes wait for a full disk.
+- A process caches the wrapping tables of four key sets. With more cascades, the load generator pays 0.4 ms more per tip. A real source gains nothing from a larger cache.
+- A newsroom holds 7 connections per cascade, and sends three long polls per batch.
+
 ## Attempts
 
 1. 63 relay machines, 14 client machines. Refusals began at the top of the ramp. With 9 machines per
