@@ -40,7 +40,7 @@ CPU between sessions first, so it had no effect.
 
 ## Overloaded generator or failing network
 
-Nothing measured the client machines, so two large runs failed before anyone saw that the clients had no CPU time or files left. Each agent
+In two large runs the clients ran out of CPU time or files, and the report blamed the network. Each agent
 now records its machine's load once a second, with the time that an empty task needs through the sources', the newsrooms' and the computation's threads.
 An overload is reported and fails no run: latency counts from the scheduled time, so a run that passes in spite of it has passed.
 

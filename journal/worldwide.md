@@ -17,7 +17,7 @@ out, in units of 100 MB/s, and k its cascade's thousands of tips/s. Cores includ
 | Exit | 17 + 14 | 0.35 + 1.58 T | 0.10 + 0.22 T |
 
 Under load the fit is within 32% of each run's median machine. The slowest machine usually took 1.2 to 1.6 times the median, which is what the
-40% margin is for. A cascade below 700 tips/s adds 350 cover packets/s, and a busier one half of its tips.
+40% margin is for. A cascade below 700 tips/s adds 350 cover packets/s, and a busier one half of its tips, up to 1,170.
 
 | Check, not used in the fit | Predicted | Measured |
 |---|---|---|
@@ -34,7 +34,7 @@ The 4,000 newsrooms take 1.2 cores per cascade (`idle.toml`) and an estimated 8 
 
 ### Predictions at 20,000 tips/s
 
-For the busiest machine. Brackets are for one that has a member of a flooded cascade. Memory and files are from local runs, and a
+For the busiest machine. Brackets are for one that has a member of a flooded cascade. Memory is from local runs, and a
 machine has 4 GiB per core and 20,000 files per process.
 
 | Machines | Cores used | Tunnel | MB/s, in + out | Memory | Files per process |
@@ -49,7 +49,7 @@ machine has 4 GiB per core and 20,000 files per process.
   `flood` was the worst. Under load the simulator is up to 6.3 s too low.
 - One core would be 63 to 74% busy, and overloaded under `flood`. So all 1,000 machines have two, which leaves room for 36 cascades beside the clients.
 - The predicted ceiling is 42,000 tips/s, set by the declared bandwidth. The clients reach about 52,000, so the steps end at 50,000.
-  **100,000 tips/s does not fit in 2,048 cores:** relays would need 1,750 and clients 750, with nothing free.
+  **100,000 tips/s does not fit in 2,048 cores:** relays would need 1,800 and clients 750, with nothing free.
 
 ## Fixed costs
 
