@@ -101,6 +101,18 @@ machine. Median / maximum of the largest relay's use:
 | 1200 to 1500 s | 612 / 889 | 1093 / 2033 | 303 / 390 |
 | 1500 to 1800 s | 641 / 693 | 1084 / 1115 | 283 / 358 |
 
+### With coded push
+
+Two runs at 100 tips/s, with data in memory, on a machine shared with compilers. Neither lost, repeated or altered a tip, and nothing grew but the disk, by retained
+batches. Both **failed**, with 94.2 and 95.6% saved and about 7,700 tips over 30 s. The second missed only while the load average was above about 400. In both, misses also coincided
+with `partition` and `torn_log`, so only an idle machine can rule those out. The second run's medians, for each third of the load:
+
+| Group | Largest RSS, MiB | Most open files |
+|---|---|---|
+| Entry | 202, 216, 208 | 61, 57, 59 |
+| Middle | 151, 147, 160 | 39, 39, 39 |
+| Exit | 195, 207, 208 | 165, 165, 165 |
+
 ## Sharing bucket downloads
 
 With 48 cascades, 4,000 newsrooms hold 192,000 long-poll connections and download every bucket 8

@@ -39,9 +39,9 @@ machine has 4 GiB per core and 20,000 files per process.
 
 | Machines | Cores used | Tunnel | MB/s, in + out | Memory | Files per process |
 |---|---|---|---|---|---|
-| `worldwide.toml`: 252 of 6 cores, with 4 relays each | 2.8 (3.3) | 0.57 (0.65) | 108 (148) | 0.5 GiB per relay | 700 |
+| `worldwide.toml`: 252 of 6 cores, with 4 relays each | 2.8 (3.3) | 0.57 (0.65) | 108 (148) | 0.5 (0.7) GiB per relay | 700 |
 | 128 clients of 4 cores | 2.3 | 0.3 | 25 | 1 GiB | 2,200 |
-| `thousand-machines.toml`: 756 relays of 2 cores | 0.8 (1.2) | 0.16 (0.22) | 38 (73) | 0.5 GiB | 1,500 |
+| `thousand-machines.toml`: 756 relays of 2 cores | 0.8 (1.2) | 0.16 (0.22) | 38 (73) | 0.5 (0.7) GiB | 1,500 |
 | 236 clients of 2 cores, and 8 of 4 for the busiest mailboxes | 0.8, 1.5 | 0.2 | 20 | 1 GiB | 1,800 |
 
 - Relays declare 400 Mbit/s. Four of them then fit in one tunnel, and a flooded cascade stops at 1,760 packets/s.
@@ -50,6 +50,21 @@ machine has 4 GiB per core and 20,000 files per process.
 - One core would be 63 to 74% busy, and overloaded under `flood`. So all 1,000 machines have two, which leaves room for 36 cascades beside the clients.
 - The predicted ceiling is 42,000 tips/s, set by the declared bandwidth. The clients reach about 52,000, so the steps end at 50,000.
   **100,000 tips/s does not fit in 2,048 cores:** relays would need 1,800 and clients 750, with nothing free.
+
+### The flooded cascades are expected to fail
+
+Real processes contradict the simulator. These are single local runs of one cascade at 417 tips/s, with members 0 and 1 of every group under `flood`.
+Other work kept the machine's cores busy in all four.
+
+| Bandwidth, Mbit/s | `admission_rate` | Saved | Slowest from the receipt | Largest RSS |
+|---|---|---|---|---|
+| Capped at 400 | 2,500 | **26%** | **39.8 s** | 586 MiB |
+| Declared 400, as in both scenarios | 2,500 | **70%** | **36.3 s** | 679 MiB |
+| Declared 400 | 750 | 100% | 25.4 s | 657 MiB |
+| Declared 1,000, which four relays cannot have on one tunnel | 2,500 | 100% | 21.1 s | 727 MiB |
+
+None lost a tip. The likely cause: where the capacity binds before `admission_rate`, two flooding lanes fill the links to 90%, and batches are then too slow.
+I did not confirm it or try a lower limit. The scenarios keep the production rate, so this has to be fixed before they run.
 
 ## Fixed costs
 
