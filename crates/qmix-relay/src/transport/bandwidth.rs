@@ -29,7 +29,7 @@ const PROBE_TICK_COUNT: usize = 60;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(3600);
 /// A queue sends the shards of the highest batch last, and a member discards them.
-const PADDING_OBJECT: ObjectId = ObjectId::Batch(BatchNumber(u64::MAX), Part::Input);
+pub(super) const PADDING_OBJECT: ObjectId = ObjectId::Batch(BatchNumber(u64::MAX), Part::Input);
 static PADDING: [u8; 64 << 10] = [0; _];
 
 /// The highest rate of a growing byte count.
