@@ -42,6 +42,14 @@ Another model reviewed the first design and then this one, before any of it was 
 I found one more: a mirror could hide a new reply cascade by withholding the directory. A reader now fetches the version that the
 latest batch names from the exits.
 
+A second review, of the code, led to these changes:
+
+| Finding | Answer |
+|---|---|
+| Single-epoch and refill requests had no rate limit. | Each has its own queue. Refills are signed and queued per member, or an outsider's flood could stop the log. |
+| Removing a cascade dropped unread replies. | 2f+1 exits must report no reply of the last 14 days. They use the file's time on their disk, because a newsroom chooses `unix_seconds`. A refill thus prolongs the wait. |
+| A newsroom took another newsroom's copy of its rejected reply for a publication. | The check requires a key of its own mailbox. |
+
 ## Measurements
 
 One run each, in the test profile, on a 32-core machine with a load average near 200.

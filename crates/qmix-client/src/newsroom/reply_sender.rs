@@ -69,7 +69,9 @@ impl ReplyChannel for NetworkChannel<'_> {
         slot: ReplySlot,
     ) -> Result<Publication, NewsroomError> {
         let posted = PostedReply { cascade: CascadeId(slot.cascade), epoch: Epoch(slot.epoch) };
-        Ok(check_reply(&self.source, posted, reply).await?)
+        let directory = self.source.get_directory();
+        let mailbox_name = &self.keys.list_mailboxes(&directory)?[0].0.name;
+        Ok(check_reply(&self.source, mailbox_name, posted, reply).await?)
     }
 }
 

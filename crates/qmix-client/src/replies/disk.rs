@@ -29,9 +29,13 @@ pub fn load_files(directory: &Path, log: &mut ReplyLog) {
     }
 }
 
+pub fn get_file_path(directory: &Path, file: &ReplyFile) -> PathBuf {
+    directory.join(format!("{}.bin", file.header().epoch))
+}
+
 /// Writes `file` atomically and durably.
 pub fn write_file(directory: &Path, file: &ReplyFile) -> Result<(), FileError> {
-    write_public_file(&directory.join(format!("{}.bin", file.header().epoch)), &file.encode())
+    write_public_file(&get_file_path(directory, file), &file.encode())
 }
 
 /// Deletes the files of the epochs below `first_epoch`.

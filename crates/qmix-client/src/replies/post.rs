@@ -57,15 +57,21 @@ pub async fn post_reply(
     Ok(PostedReply { cascade, epoch })
 }
 
-/// Looks for `sealed` in the verified file that `posted` names.
+/// Looks for `sealed` in the verified file that `posted` names. It counts only with a signature of
+/// `mailbox_name`, since a source does not open a copy that another newsroom has signed.
 pub async fn check_reply(
     source: &Source,
+    mailbox_name: &str,
     posted: PostedReply,
     sealed: &SealedReply,
 ) -> Result<Publication, ReplyError> {
     let (PostedReply { cascade, epoch }, directory) = (posted, source.refresh_directory().await);
     let Some(mut log) = create_log(&directory, cascade) else { return Ok(Publication::Missing) };
     let exits = ExitClient::new(&directory, cascade, source.get_proxy());
+    let is_own_reply = |reply: &Reply| {
+        let mut signers = directory.mailboxes.iter().filter(|mailbox| mailbox.name == mailbox_name);
+        reply.sealed == *sealed && signers.any(|signer| signer.acknowledgement_key == reply.key)
+    };
     let check = async {
         exits.fetch_head(&mut log).await?;
         if log.get_head().is_none_or(|head| head.epoch < epoch) {
@@ -75,9 +81,7 @@ pub async fn check_reply(
             exits.fetch_files(&mut log, vec![epoch]).await?;
         }
         Ok(match log.get_file(epoch).map(|file| &file.replies) {
-            Some(replies) if replies.iter().any(|reply| reply.sealed == *sealed) => {
-                Publication::Published
-            }
+            Some(replies) if replies.iter().any(is_own_reply) => Publication::Published,
             Some(replies) if replies.len() < MAX_FILE_REPLY_COUNT => Publication::OverQuota,
             _ => Publication::Missing,
         })

@@ -5,15 +5,12 @@ use std::sync::Arc;
 
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::Directory;
-use qmix_protocol::replies::ReplyLog;
+use qmix_protocol::replies::{MAX_LAG_EPOCH_COUNT, ReplyLog};
 
 use super::ReplyError;
 use super::exits::{ExitClient, create_log};
 use super::mirrors::fetch_from_mirrors;
 use crate::config::ClientConfig;
-
-/// The open epoch has no file, and its predecessor's may not be certified yet.
-const MAX_LAG_EPOCH_COUNT: u64 = 2;
 
 /// Holds the verified files in memory. Its requests depend on no passphrase.
 #[derive(Clone)]

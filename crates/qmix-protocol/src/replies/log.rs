@@ -10,6 +10,8 @@ use crate::ids::Epoch;
 
 /// The number of newest files that are served and read: 14 days of default epochs.
 pub const RETAINED_FILE_COUNT: u64 = 2016;
+/// The open epoch has no file, and its predecessor's may not be certified yet.
+pub const MAX_LAG_EPOCH_COUNT: u64 = 2;
 
 /// Clones share the content of the files.
 #[derive(Clone, Debug)]

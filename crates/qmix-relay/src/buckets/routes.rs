@@ -74,10 +74,11 @@ impl BucketStore {
             "sync" => Ok(encode(&self.answer_sync(&decode_request(body)?))),
             "reply-status" => (self.get_reply_status().map(|status| encode(&status)))
                 .ok_or((StatusCode::NOT_FOUND, "this relay serves no replies yet".into())),
-            "reply-files" => {
-                Ok(encode(&self.replies.list_files_for_client(decode_request(body)?).await))
-            }
-            "reply-refill" => Ok(encode(&self.replies.list_files(decode_request(body)?))),
+            "reply-files" => Ok(encode(&self.replies.serve_client(decode_request(body)?).await)),
+            "reply-refill" => match self.replies.serve_member(decode_request(body)?).await {
+                Some(files) => Ok(encode(&files)),
+                None => Err((StatusCode::BAD_REQUEST, "the signature is invalid".into())),
+            },
             _ => Err((StatusCode::NOT_FOUND, format!("{operation:?} is not an operation"))),
         }
     }

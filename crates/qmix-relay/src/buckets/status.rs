@@ -33,6 +33,8 @@ pub struct BucketStatus {
     pub lagging_mailbox_count: usize,
     /// Those of them with the largest backlogs.
     pub lagging_mailboxes: Vec<LaggingMailbox>,
+    /// The time until the newest reply is 14 days old, or `None` unless reply files are loaded.
+    pub reply_expiry_seconds: Option<u64>,
     pub alarms: Vec<String>,
 }
 
@@ -86,7 +88,9 @@ impl BucketStore {
             .values()
             .map(|usage| usage.local_bytes.min(usage.count_unacknowledged_bytes()))
             .sum();
-        let mut alarms = Vec::new();
+        let latest_batch = self.group.get_latest_batch();
+        let reply_expiry_seconds = self.compute_reply_expiry_delay().map(|delay| delay.as_secs());
+        let mut alarms = Vec::from_iter(self.describe_reply_lag());
         let quota_sum = DEFAULT_QUOTA_BYTES * u64::from(directory.bucket_count.max(128));
         if self.archive.is_none() && backlog_bytes > quota_sum {
             alarms.push(format!(
@@ -105,13 +109,14 @@ impl BucketStore {
         state.status = BucketStatus {
             stored_bytes: local_bytes + files.map(|file| file.byte_count).sum::<u64>(),
             archived_bytes,
-            latest_batch: self.group.get_latest_batch(),
+            latest_batch,
             retained_bytes: local_bytes - backlog_bytes,
             retained_seconds: self.retained_files.get_oldest_age().as_secs(),
             acknowledged_batch: floors.get_lowest(),
             complete_batch: state.complete_batch,
             lagging_mailbox_count,
             lagging_mailboxes,
+            reply_expiry_seconds,
             alarms,
         };
         Ok(())

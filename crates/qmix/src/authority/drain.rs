@@ -1,4 +1,4 @@
-//! The checks that a cascade has closed, and that its removal loses no tip.
+//! The checks that a cascade has closed, and that its removal loses no tip or reply.
 //!
 //! The relays' answers are not signed, so no rule lets f of them force or block a result.
 
@@ -72,11 +72,14 @@ pub async fn remove_published_cascade(
         Some(cascade) => removal.reassign_buckets(draft, cascade),
         None => {
             let mut ended = draft.removed_cascades.extract_if(.., |removed| removed.id == id);
-            ended.try_for_each(|removed| removal.check_fetched(&removed)).map(|()| Vec::new())
+            ended.try_for_each(|removed| removal.check_unneeded(&removed)).map(|()| Vec::new())
         }
     };
     result.with_context(|| {
-        format!("cascade {id} may still hold tips; try again later, or pass --force to lose them")
+        format!(
+            "cascade {id} may still hold tips or replies; try again later, or pass --force to lose \
+             them"
+        )
     })
 }
 
@@ -103,7 +106,7 @@ impl Removal<'_> {
         let mut advice = Vec::new();
         for removed in unassigned {
             let Some(custodian) = self.find_custodian(draft, cascade, &removed) else {
-                self.check_fetched(&removed).with_context(|| {
+                self.check_unneeded(&removed).with_context(|| {
                     format!(
                         "too few exit members of any other cascade have the batches of cascade {}",
                         removed.id
@@ -113,7 +116,8 @@ impl Removal<'_> {
             };
             advice.push(format!(
                 "The exit group of cascade {custodian} keeps serving the tips of cascade {0}. End that \
-                 with `qmix authority cascade remove {0}`, a week after every newsroom has fetched them.",
+                 with `qmix authority cascade remove {0}`, a week after every newsroom has fetched them \
+                 and 14 days after its last reply.",
                 removed.id
             ));
             draft.removed_cascades.push(RemovedCascade { custodian, ..removed });
@@ -164,21 +168,51 @@ impl Removal<'_> {
         best.map(|cascade| cascade.id)
     }
 
-    /// Requires f+1 stores to report that every mailbox has acknowledged the last batch.
-    fn check_fetched(&self, &RemovedCascade { id, last_batch, .. }: &RemovedCascade) -> Result<()> {
+    fn check_unneeded(&self, removed: &RemovedCascade) -> Result<()> {
+        if self.is_forced {
+            return Ok(());
+        }
+        let id = removed.id;
         let relays = self.published.get_bucket_group(id).map_or(&[][..], |group| group.relays);
-        let stores = self.list_stores(id, relays);
-        let fetched_count =
-            stores.iter().filter(|store| store.acknowledged_batch >= last_batch).count();
-        let lagging = stores.iter().max_by_key(|store| store.lagging_mailbox_count).into_iter();
-        let names = lagging.flat_map(|store| &store.lagging_mailboxes).map(|mailbox| &mailbox.name);
-        let names: Vec<_> = names.take(MAX_LISTED_MAILBOX_COUNT).collect();
-        let examples =
-            if names.is_empty() { String::new() } else { format!(", among them {names:?}") };
-        ensure!(
-            self.is_forced || fetched_count > relays.len() / 3,
-            "some newsrooms have not fetched batch {last_batch}{examples}"
-        );
-        Ok(())
+        let (stores, fault_count) = (self.list_stores(id, relays), relays.len() / 3);
+        check_fetched(&stores, fault_count, removed.last_batch)?;
+        match self.published.find_reply_cascade(id) {
+            Some(_) => check_replies_expired(&stores, fault_count),
+            None => Ok(()),
+        }
     }
+}
+
+/// Requires f+1 `stores` to report that every mailbox has acknowledged `last_batch`.
+fn check_fetched(
+    stores: &[&BucketStatus],
+    fault_count: usize,
+    last_batch: BatchNumber,
+) -> Result<()> {
+    let fetched_count =
+        stores.iter().filter(|store| store.acknowledged_batch >= last_batch).count();
+    let lagging = stores.iter().max_by_key(|store| store.lagging_mailbox_count).into_iter();
+    let names = lagging.flat_map(|store| &store.lagging_mailboxes).map(|mailbox| &mailbox.name);
+    let names: Vec<_> = names.take(MAX_LISTED_MAILBOX_COUNT).collect();
+    let examples = if names.is_empty() { String::new() } else { format!(", among them {names:?}") };
+    ensure!(
+        fetched_count > fault_count,
+        "some newsrooms have not fetched batch {last_batch}{examples}"
+    );
+    Ok(())
+}
+
+/// Requires 2f+1 `stores` to report no reply of the last 14 days. Nobody knows which ones were read.
+fn check_replies_expired(stores: &[&BucketStatus], fault_count: usize) -> Result<()> {
+    let mut delays: Vec<_> = stores.iter().filter_map(|store| store.reply_expiry_seconds).collect();
+    delays.sort();
+    let seconds = delays
+        .get(2 * fault_count)
+        .context("its tips are fetched, but fewer than 2f+1 exit members report on its replies")?;
+    ensure!(
+        *seconds == 0,
+        "its tips are fetched, but sources may read its replies for {} more hours",
+        seconds.div_ceil(3600)
+    );
+    Ok(())
 }

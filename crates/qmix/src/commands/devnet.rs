@@ -96,6 +96,12 @@ impl UpArguments {
         spec.write_newsroom_keys(&root)?;
         let mut devnet = Devnet::start(&spec, &root, first_port).await?;
         write_process_list(&devnet, &root)?;
+        if devnet.directory.get_reply_cascade().is_none() {
+            errln!(
+                "note: release 0.1 created this network, so its mailbox keys support no replies or \
+                 long tips; choose another --dir to use those"
+            );
+        }
         errln!("started {} relays; waiting until they accept tips", devnet.processes.len());
         devnet.wait_until_ready().await?;
         outln!(

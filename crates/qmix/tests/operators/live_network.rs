@@ -74,6 +74,7 @@ fn every_operation_under_load_refuses_and_loses_no_tip() {
         network.wait_for_more_tips();
     });
     network.assert_delivered(&[0, 1, 3]);
+    network.wait_for_error("cascade remove 0", "may read its replies for 336 more hours");
 }
 
 #[test]

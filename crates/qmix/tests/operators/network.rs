@@ -193,6 +193,15 @@ impl Network {
         });
     }
 
+    /// Waits until the authority's command `line` fails with `text`. It must never succeed.
+    pub fn wait_for_error(&self, line: &str, text: &str) {
+        wait_until(|| {
+            let output = self.operators.get_output(&format!("authority --dir authority {line}"));
+            assert!(!output.status.success(), "`{line}` succeeded");
+            String::from_utf8_lossy(&output.stderr).contains(text)
+        });
+    }
+
     pub fn remove_cascade(&self, cascade: u32) {
         wait_until(|| {
             self.operators

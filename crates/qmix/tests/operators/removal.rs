@@ -32,6 +32,7 @@ async fn answer_falsely(relay: RelayHandle, request: Request, next: Next) -> Res
     for store in stores.chain(status.removed_cascades.values_mut()) {
         (store.latest_batch, store.complete_batch, store.acknowledged_batch) =
             (batch, batch, batch);
+        store.reply_expiry_seconds = Some(u64::MAX);
     }
     Json(status).into_response()
 }
@@ -50,15 +51,6 @@ fn start_lying_relay(network: &Network) -> Runtime {
     let relay = runtime.block_on(Relay::start(environment, config)).unwrap();
     runtime.spawn(relay.run_until(std::future::pending()));
     runtime
-}
-
-/// Waits until the authority's command `line` fails with `text`. It must never succeed.
-fn wait_for_error(network: &Network, line: &str, text: &str) {
-    wait_until(|| {
-        let output = network.operators.get_output(&format!("authority --dir authority {line}"));
-        assert!(!output.status.success(), "`{line}` succeeded");
-        String::from_utf8_lossy(&output.stderr).contains(text)
-    });
 }
 
 /// Replaces `relay-<old>` of `cascade` with `relay-<new>`, and destroys the former.
@@ -97,8 +89,8 @@ fn absent_newsroom_and_lying_relay_neither_block_a_replacement_nor_cost_a_tip() 
     fs::remove_dir_all(operators.get_path("relay-3/data/cascade-0")).unwrap();
     network.start_relay(3);
 
-    wait_for_error(&network, "cascade remove 0", "some newsrooms have not fetched");
-    wait_for_error(&network, "mailbox retire newsroom-1", "of the removed cascade");
+    network.wait_for_error("cascade remove 0", "some newsrooms have not fetched");
+    network.wait_for_error("mailbox retire newsroom-1", "of the removed cascade");
     network.assert_delivered(&[0, 1, 2]);
     network.retire_mailbox(1);
 

@@ -41,8 +41,10 @@ impl Network {
             posted.is_some()
         });
         let posted = posted.unwrap();
-        let check = || runtime.block_on(check_reply(&source, posted, &sealed)).ok();
-        wait_until(|| check() == Some(Publication::Published));
+        let check = |name| runtime.block_on(check_reply(&source, name, posted, &sealed)).ok();
+        wait_until(|| check("newsroom-0") == Some(Publication::Published));
+        // If newsroom 1 is the author, then the file has only a copy that its source cannot open.
+        wait_until(|| check("newsroom-1") == Some(Publication::OverQuota));
         let path = self.operators.get_path(&format!("www/replies/{cascade}/{}.bin", posted.epoch));
         wait_until(|| path.exists());
         let file = ReplyFile::decode(&std::fs::read(path).unwrap()).unwrap();

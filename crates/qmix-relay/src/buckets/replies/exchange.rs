@@ -9,6 +9,7 @@ use qmix_protocol::{Epoch, MemberIndex};
 use rand::seq::IteratorRandom;
 use tokio::time::timeout;
 
+use super::serving::RefillRequest;
 use crate::buckets::BucketStore;
 use crate::buckets::sync::SYNC_TIMEOUT;
 
@@ -81,7 +82,10 @@ impl BucketStore {
                 missing.filter(|&epoch| epoch <= last_epoch).choose(&mut rand::rng())?
             }
         };
-        let files = self.query_peer(peer, "reply-refill", &(first_epoch, last_epoch)).await?;
+        let (signer, epochs) = (&self.replies.signer, (first_epoch, last_epoch));
+        let request = RefillRequest { sender: signer.index, receiver: peer, epochs };
+        let files =
+            self.query_peer(peer, "reply-refill", &(&request, signer.sign(&request))).await?;
         self.store_reply_files(files).await;
         Some(())
     }

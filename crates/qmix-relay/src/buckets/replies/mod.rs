@@ -1,32 +1,29 @@
-//! The reply files of a cascade: their storage and their routes. See `docs/replies.md`.
+//! The reply files of a cascade: their storage. See `docs/replies.md`.
 //!
 //! The reply bucket's floor is the last batch of the newest stored file, so the store keeps and
 //! refills the pages of every later file.
 
 mod exchange;
+pub(super) mod serving;
 mod signing;
+mod status;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use futures_util::future::join_all;
 use qmix_client::replies::disk;
 use qmix_protocol::committee::Signer;
-use qmix_protocol::replies::{REPLY_BYTES, ReplyFile, ReplyLog, ReplyStatus};
+use qmix_protocol::replies::{ReplyFile, ReplyLog, ReplyStatus};
 use qmix_protocol::{BatchNumber, Epoch};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 
 use super::BucketStore;
 use super::thread_pool::ThreadPool;
+use serving::Queues;
 use signing::Candidate;
-
-/// A response has one file, or else at most about this size.
-const TARGET_RESPONSE_BYTES: usize = 1 << 20;
-/// Limit on the files that all clients together receive, so that they leave the uplink to the tips.
-const CLIENT_BYTES_PER_SECOND: f64 = 8e6;
 
 pub(super) struct Replies {
     path: PathBuf,
@@ -35,8 +32,9 @@ pub(super) struct Replies {
     pub log: watch::Sender<ReplyLog>,
     is_loaded: AtomicBool,
     candidate: watch::Sender<Option<Arc<Candidate>>>,
-    /// Locked for the transmission time of each response to a client.
-    client_queue: Mutex<()>,
+    /// The first epoch with replies since this process started. An empty log's lag counts from it.
+    first_seen_epoch: OnceLock<Epoch>,
+    queues: Queues,
     /// One thread, which bounds the processor time that junk in the reply bucket can take.
     thread: ThreadPool,
 }
@@ -46,38 +44,13 @@ impl Replies {
         Ok(Self {
             path,
             log: watch::Sender::new(ReplyLog::new(signer.committee.clone())),
+            queues: Queues::new(signer.committee.member_count()),
             signer,
             is_loaded: AtomicBool::new(false),
             candidate: watch::Sender::default(),
-            client_queue: Mutex::default(),
+            first_seen_epoch: OnceLock::new(),
             thread: ThreadPool::new("replies", 1)?,
         })
-    }
-
-    /// Returns the first stored files from `first_epoch` to `last_epoch`.
-    pub fn list_files(&self, (first_epoch, last_epoch): (Epoch, Epoch)) -> Vec<Arc<ReplyFile>> {
-        let (mut files, mut byte_count) = (Vec::new(), 0);
-        for file in self.log.borrow().iter_files(first_epoch..=last_epoch.max(first_epoch)) {
-            byte_count += (file.replies.len() + 1) * REPLY_BYTES;
-            if byte_count > TARGET_RESPONSE_BYTES && !files.is_empty() {
-                break;
-            }
-            files.push(file.clone());
-        }
-        files
-    }
-
-    /// Like [`Self::list_files`], within `CLIENT_BYTES_PER_SECOND`. A request for one epoch is exempt,
-    /// so that a full queue does not stop the mirrors.
-    pub async fn list_files_for_client(&self, epochs: (Epoch, Epoch)) -> Vec<Arc<ReplyFile>> {
-        if epochs.0 == epochs.1 {
-            return self.list_files(epochs);
-        }
-        let _guard = self.client_queue.lock().await;
-        let files = self.list_files(epochs);
-        let byte_count = borsh::object_length(&files).expect("the lists are short") as f64;
-        tokio::time::sleep(Duration::from_secs_f64(byte_count / CLIENT_BYTES_PER_SECOND)).await;
-        files
     }
 }
 

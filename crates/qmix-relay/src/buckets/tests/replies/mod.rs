@@ -2,6 +2,7 @@
 
 mod attacks;
 mod filter;
+mod operation;
 mod recovery;
 
 use std::sync::{Arc, LazyLock};

@@ -1,0 +1,95 @@
+//! Rate limits on the reply files that a member sends, which leave its uplink to the tips.
+//!
+//! Each kind of request has its own queue, so that a flood of one kind stops no other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::Signature;
+use qmix_protocol::committee::Statement;
+use qmix_protocol::replies::{REPLY_BYTES, ReplyFile};
+use qmix_protocol::{Epoch, MemberIndex};
+use tokio::sync::Mutex;
+
+use super::Replies;
+
+/// A response has one file, or else at most about this size.
+const TARGET_RESPONSE_BYTES: usize = 1 << 20;
+
+/// The first and the last requested epoch.
+type EpochRange = (Epoch, Epoch);
+
+struct Queue {
+    /// Locked for the transmission time of each response.
+    lock: Mutex<()>,
+    bytes_per_second: f64,
+}
+
+pub(super) struct Queues {
+    /// For clients that are starting.
+    range: Queue,
+    /// For mirrors and running clients.
+    single_epoch: Queue,
+    /// One for each member, because a member that lacks a file signs no later one.
+    refills: Vec<Queue>,
+}
+
+impl Queues {
+    pub fn new(member_count: usize) -> Self {
+        let create_queue = |bytes_per_second| Queue { lock: Mutex::default(), bytes_per_second };
+        let refills = (0..member_count).map(|_| create_queue(1e6)).collect();
+        Self { range: create_queue(8e6), single_epoch: create_queue(4e6), refills }
+    }
+}
+
+/// Its signature gives access to the queue of `sender` at `receiver`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct RefillRequest {
+    pub sender: MemberIndex,
+    pub receiver: MemberIndex,
+    pub epochs: EpochRange,
+}
+
+impl Statement for RefillRequest {
+    const DOMAIN: &'static str = "qmix/reply-refill";
+}
+
+impl Replies {
+    pub async fn serve_client(&self, epochs: EpochRange) -> Vec<Arc<ReplyFile>> {
+        let Queues { range, single_epoch, .. } = &self.queues;
+        self.serve_files(if epochs.0 == epochs.1 { single_epoch } else { range }, epochs).await
+    }
+
+    /// Returns `None` unless a member has signed the request for this one.
+    pub async fn serve_member(
+        &self,
+        (request, signature): (RefillRequest, Signature),
+    ) -> Option<Vec<Arc<ReplyFile>>> {
+        let is_valid = request.receiver == self.signer.index
+            && self.signer.committee.verify(request.sender, &request, &signature).is_some();
+        let queue = self.queues.refills.get(request.sender.index()).filter(|_| is_valid)?;
+        Some(self.serve_files(queue, request.epochs).await)
+    }
+
+    async fn serve_files(&self, queue: &Queue, epochs: EpochRange) -> Vec<Arc<ReplyFile>> {
+        let _guard = queue.lock.lock().await;
+        let files = self.list_files(epochs);
+        let byte_count = borsh::object_length(&files).expect("the lists are short") as f64;
+        tokio::time::sleep(Duration::from_secs_f64(byte_count / queue.bytes_per_second)).await;
+        files
+    }
+
+    /// Returns the first stored files from `first_epoch` to `last_epoch`.
+    fn list_files(&self, (first_epoch, last_epoch): EpochRange) -> Vec<Arc<ReplyFile>> {
+        let (mut files, mut byte_count) = (Vec::new(), 0);
+        for file in self.log.borrow().iter_files(first_epoch..=last_epoch.max(first_epoch)) {
+            byte_count += (file.replies.len() + 1) * REPLY_BYTES;
+            if byte_count > TARGET_RESPONSE_BYTES && !files.is_empty() {
+                break;
+            }
+            files.push(file.clone());
+        }
+        files
+    }
+}
