@@ -353,10 +353,14 @@ impl Entry {
         let is_flagged = !activity.stage.is_ending()
             && view.epoch_keys.contains_key(&open.epoch.next())
             && self.epoch_timer.is_end_due(context, view, activity, packet_count);
+        let interval = match activity.stage.is_ending() {
+            true => admission.interval.without_saturation(),
+            false => admission.interval,
+        };
         let demand = Demand {
             stage: activity.stage,
-            is_full: &|count| admission.interval.is_batch_full(count),
-            min_interval: admission.interval.get_minimum(view.undecided_batch_count),
+            is_full: &|count| interval.is_batch_full(count),
+            min_interval: interval.get_minimum(view.undecided_batch_count),
             packet_count: lanes.get_open_epoch().count_waiting_packets(),
             is_activating: activity.is_activating(),
             is_required: activity.stage.is_ending()
@@ -369,7 +373,7 @@ impl Entry {
                 && (lanes.get_frozen_certificates(*open).is_some()
                     || batch_timer.is_report_due(context, &demand)));
         let cover = is_due.then(|| self.covers.reveal_cover(context, *open))??;
-        let is_full = admission.interval.is_batch_full(demand.packet_count);
+        let is_full = interval.is_batch_full(demand.packet_count);
         let vote = EpochVote::new(activity.is_active(), is_flagged, is_full);
         let report = EntryReport { certificates: lanes.report_certificates(*open), cover, vote };
         batch_timer.start_wait(context.now, open.number.next());
@@ -399,10 +403,11 @@ impl Entry {
             _ => return,
         };
         let epoch = if open.is_last_of_epoch { open.epoch.next() } else { open.epoch };
+        let interval = admission.interval.without_saturation();
         let demand = Demand {
             stage,
-            is_full: &|count| admission.interval.is_batch_full(count),
-            min_interval: admission.interval.get_minimum(view.undecided_batch_count),
+            is_full: &|count| interval.is_batch_full(count),
+            min_interval: interval.get_minimum(view.undecided_batch_count),
             packet_count: lanes.count_unreported_packets(epoch),
             is_activating: false,
             is_required: stage.is_ending(),

@@ -11,7 +11,7 @@ const SATURATED_WAIT_FACTOR: f64 = 4.0 / 3.0;
 /// A later group that keeps up has at most this many batches waiting for its agreement.
 const MAX_UNDECIDED_BATCH_COUNT: u32 = 3;
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct BatchInterval {
     /// The cover packets of one batch.
     pub(super) cover_count: u64,
@@ -36,6 +36,11 @@ impl BatchInterval {
 
     pub(super) fn set_saturated(&mut self, is_saturated: bool) {
         self.wait_factor = if is_saturated { SATURATED_WAIT_FACTOR } else { 1.0 };
+    }
+
+    /// Returns the interval for a batch whose tips also wait for a grace or a slow agreement.
+    pub fn without_saturation(self) -> Self {
+        Self { wait_factor: 1.0, ..self }
     }
 
     pub fn is_batch_full(&self, packet_count: u64) -> bool {
