@@ -19,7 +19,10 @@ from .clients import MAILBOX_WEIGHTS, Clients
 from .faults import FaultSchedule
 from .history import History
 from .network import Network, start_network, wait_until
+from .replies import run_conversations
 
+# Replies are published when an epoch ends. The default of 600 s is longer than a run.
+EPOCH_OPTION = "--epoch-seconds=40"
 DRAIN_TIMEOUT_SECONDS = 180
 MAX_PRINTED_VIOLATION_COUNT = 20
 
@@ -33,7 +36,7 @@ def record_history(network: Network, seed: int, rate: float, lab_binary: Path | 
     history = History()
     clients = Clients(network, history)
     schedule = FaultSchedule(network, history, random.Random(seed))
-    with clients.run_newsrooms():
+    with run_conversations(network, history, seed), clients.run_newsrooms():
         with clients.run_sources(random.Random(seed), rate):
             try:
                 if lab_binary is None:
@@ -69,6 +72,12 @@ def print_summary(history: History) -> None:
         print(f"receipt to inbox, {len(times)} tips: median {median:.1f} s, max {times[-1]:.1f} s")
     for name, submissions in checks.list_outage_submissions(history):
         print(f"{name}: exit codes {dict(Counter(item.exit_code for item in submissions))}")
+    conversations = history.conversations
+    print(
+        f"{sum(len(item.queued) for item in conversations)} replies queued;",
+        f"{sum(len(item.complete_reads) for item in conversations)} complete and",
+        f"{sum(len(item.incomplete_reads) for item in conversations)} incomplete reads",
+    )
     print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
 
 
@@ -83,7 +92,7 @@ def main() -> int:
     path = Path(tempfile.mkdtemp(prefix="qmix-promise-check-"))
     # A build may replace the executable between two restarts of a relay.
     binary = Path(shutil.copy(arguments.binary, path / "qmix"))
-    with start_network(binary, path / "network", arguments.delay_ms) as network:
+    with start_network(binary, path / "network", arguments.delay_ms, EPOCH_OPTION) as network:
         history = record_history(network, arguments.seed, arguments.rate, arguments.cheaters)
     print_summary(history)
     wrong_results = checks.find_wrong_results(history)

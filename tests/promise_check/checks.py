@@ -2,7 +2,15 @@
 
 from collections import Counter
 
-from .history import EXIT_PENDING, EXIT_REFUSED, EXIT_SAVED, Delivery, History, Submission
+from .history import (
+    EXIT_PENDING,
+    EXIT_REFUSED,
+    EXIT_SAVED,
+    Conversation,
+    Delivery,
+    History,
+    Submission,
+)
 
 MIN_BATCH_SIZE = 1000
 DELIVERY_BOUND_SECONDS = 30.0
@@ -51,12 +59,27 @@ def check_batches(history: History) -> list[str]:
     ]
 
 
+def check_conversation(conversation: Conversation) -> str | None:
+    """Requires each queued reply once and in order, and nothing else."""
+    queued, reads = conversation.queued, conversation.complete_reads
+    if any(Counter(read) - Counter(queued) for read in reads + conversation.incomplete_reads):
+        return "a reply is repeated, altered, forged or misrouted"
+    if any(read != queued[: len(read)] for read in reads):
+        return "a complete read skips or reorders a reply"
+    if reads[-1:] != [queued]:
+        return f"the last complete read lacks some of the {len(queued)} queued replies"
+    return None
+
+
 def find_wrong_results(history: History) -> list[str]:
     """Returns the violations that a slow machine does not excuse."""
     violations = history.errors + check_batches(history)
     for submission in history.submissions:
         if (problem := check_submission(submission)) is not None:
             violations.append(f"{describe_tip(submission)}: {problem}")
+    for conversation in history.conversations:
+        if (problem := check_conversation(conversation)) is not None:
+            violations.append(f"thread of tip {conversation.tip_id}: {problem}")
     violations += check_deliveries("fetch", history.fetched, history)
     violations += check_deliveries("list", history.listed, history)
     violations += check_deliveries("the bucket", history.downloaded, history)

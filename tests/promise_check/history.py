@@ -48,6 +48,19 @@ class Outage:
 
 
 @dataclass
+class Conversation:
+    """The replies to one tip. Each is a pair of a mailbox and a text."""
+
+    tip_id: str
+    passphrase: str
+    queued: list[tuple[str, str]] = field(default_factory=list)
+    """Confirmed by `newsroom reply`."""
+    complete_reads: list[list[tuple[str, str]]] = field(default_factory=list)
+    """Printed by each `source replies` that exited with 0."""
+    incomplete_reads: list[list[tuple[str, str]]] = field(default_factory=list)
+
+
+@dataclass
 class History:
     submissions: list[Submission] = field(default_factory=list)
     fetched: list[Delivery] = field(default_factory=list)
@@ -58,5 +71,6 @@ class History:
     """Decrypted from the buckets afterwards, without an inbox that could discard repeats."""
     batches: list[Batch] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
+    conversations: list[Conversation] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
     """Relays that exited or did not recover, and commands that failed."""

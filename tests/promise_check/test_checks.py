@@ -5,7 +5,16 @@ from dataclasses import replace
 import pytest
 
 from .checks import find_missed_bounds, find_wrong_results
-from .history import EXIT_REFUSED, EXIT_SAVED, Batch, Delivery, History, Outage, Submission
+from .history import (
+    EXIT_REFUSED,
+    EXIT_SAVED,
+    Batch,
+    Conversation,
+    Delivery,
+    History,
+    Outage,
+    Submission,
+)
 
 DELIVERY = Delivery("desk", "01", b"text", time=20)
 
@@ -32,6 +41,31 @@ def test_correct_history_passes() -> None:
 def test_wrong_deliveries_are_detected(downloaded: list[Delivery], expected: str) -> None:
     [violation] = find_wrong_results(build_history(*downloaded))
     assert expected in violation
+
+
+@pytest.mark.parametrize(
+    ("complete_reads", "incomplete_read", "expected"),
+    [
+        (["", "a", "ab"], "b", None),
+        ([], "ab", "lacks"),
+        (["ab", "a"], "", "lacks"),
+        (["b", "ab"], "", "skips"),
+        (["ba"], "", "reorders"),
+        (["abb"], "", "repeated"),
+        (["ab"], "c", "forged"),
+    ],
+)
+def test_wrong_replies_are_detected(
+    complete_reads: list[str], incomplete_read: str, expected: str | None
+) -> None:
+    """Each letter is one reply."""
+    queued, incomplete, *complete = (
+        [("desk", text) for text in texts] for texts in ["ab", incomplete_read, *complete_reads]
+    )
+    history = build_history(DELIVERY)
+    history.conversations = [Conversation("01", "", queued, complete, [incomplete])]
+    violations = find_wrong_results(history)
+    assert violations == [] if expected is None else expected in violations[0]
 
 
 def test_delivery_of_a_refused_tip_is_detected() -> None:
