@@ -128,6 +128,9 @@ def test_replies_survive_a_kill_and_are_published_within_the_quota(
         refusal = run_command("reply", "--tip=2", text="x" * 871)
         assert refusal.returncode == 2
         assert "871 bytes, and the limit is 870" in refusal.stderr
+        run_command("reply", "--tip=2", text="A mistake").check_returncode()
+        assert "It was never posted" in run_command("delete-reply", "--reply=2").stderr
+        assert run_command("delete-reply", "--reply=2").returncode == 2
         run_command("reply", "--tip=2", text="\ufeffWhen?\r\nWhere?\r\n").check_returncode()
         assert read_reply(2) == ("When?\nWhere?", "queued")
         # A post fails if its epoch ends first.

@@ -204,10 +204,13 @@ impl Inbox {
         .map(|row_count| row_count > 0)
     }
 
-    /// Erases a reply like [`Inbox::delete_tips`]. That does not withdraw one that was posted.
-    pub fn delete_reply(&self, reply_id: u64) -> Result<(), NewsroomError> {
-        let sql = "DELETE FROM replies WHERE reply_id = ?1";
-        self.run_transaction(|transaction| transaction.execute(sql, [reply_id]))?;
-        self.erase_log()
+    /// Erases a reply like [`Inbox::delete_tips`], and returns its last state if it existed. That
+    /// does not withdraw one that was posted.
+    pub fn delete_reply(&self, reply_id: u64) -> Result<Option<ReplyState>, NewsroomError> {
+        let sql = "DELETE FROM replies WHERE reply_id = ?1 RETURNING *";
+        let reply = self.run_transaction(|transaction| {
+            transaction.query_row(sql, [reply_id], |row| self.read_reply(row)).optional()
+        })?;
+        self.erase_log().map(|()| reply.map(|reply| reply.state))
     }
 }

@@ -44,6 +44,8 @@ enum Command {
     Serve(serve::Arguments),
     /// Queue a reply to a tip, which `serve` or the next `fetch` posts
     Reply(replies::ReplyArguments),
+    /// Erase a reply from the inbox, which withdraws it only if it has not been posted
+    DeleteReply(replies::DeleteReplyArguments),
     /// Print the tips of one source, and the replies to them with their states
     Thread(replies::ThreadArguments),
     /// Write stored tips to a file
@@ -67,6 +69,7 @@ impl Arguments {
             Command::Fetch(arguments) => arguments.run(unlocker).await,
             Command::Serve(arguments) => arguments.run(unlocker).await,
             Command::Reply(arguments) => arguments.run(unlocker),
+            Command::DeleteReply(arguments) => arguments.run(unlocker),
             Command::Thread(arguments) => arguments.run(unlocker),
             Command::Export(arguments) => arguments.run(unlocker),
             Command::Backup(arguments) => arguments.run(unlocker),

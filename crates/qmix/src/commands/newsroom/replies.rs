@@ -1,11 +1,11 @@
-//! `qmix newsroom reply` and `thread`.
+//! `qmix newsroom reply`, `delete-reply` and `thread`.
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use qmix_client::files::read_text;
-use qmix_client::newsroom::{NewsroomError, ReplyRefusal};
+use qmix_client::newsroom::{NewsroomError, ReplyRefusal, ReplyState};
 
 use super::files::StoreArguments;
 use super::format::{TipFormat, TipWriter};
@@ -51,6 +51,35 @@ impl ReplyArguments {
              `qmix newsroom thread` shows its state.",
             reply.reply_id
         );
+        Ok(())
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct DeleteReplyArguments {
+    #[command(flatten)]
+    store: StoreArguments,
+    /// The reply's number, as in `thread`
+    #[arg(long, value_name = "NUMBER")]
+    reply: u32,
+}
+
+impl DeleteReplyArguments {
+    pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
+        let Self { store, reply } = self;
+        let state = store.open_inbox(unlocker)?.delete_reply(reply.into())?;
+        let state = state.with_context(|| format!("reply {reply} does not exist"));
+        let outcome = match state.with_exit_status(ExitStatus::BadInput)? {
+            ReplyState::Queued | ReplyState::WaitingForQuota => "It was never posted",
+            ReplyState::OverQuota(_) => "It was not published",
+            ReplyState::Posting | ReplyState::Damaged => {
+                "It may have been posted, so the source may still read it"
+            }
+            ReplyState::Posted(_) | ReplyState::Published(_) => {
+                "It was already posted, so the source can still read it"
+            }
+        };
+        errln!("Deleted reply {reply} from the inbox. {outcome}.");
         Ok(())
     }
 }
