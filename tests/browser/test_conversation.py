@@ -199,7 +199,7 @@ def test_commands_hold_a_conversation_and_opening_a_reply_causes_no_traffic(
     # The file has the printed line with its label.
     passphrase_path = tmp_path / "passphrase"
     output = run_command(*send_arguments, "--allow-replies", text="The tip.").stdout
-    passphrase_path.write_text(output.splitlines()[1], encoding="utf-16")
+    passphrase_path.write_text(output.splitlines()[0], encoding="utf-16")
     passphrase_option: list[str | Path] = ["--passphrase-file", passphrase_path]
     result = run_command(*send_arguments, "--follow-up", *passphrase_option, text="The follow-up.")
     assert "three linked packets identify you" in result.stderr

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use qmix_crypto::{MAX_TIP_BYTES, TipId};
 use qmix_protocol::api::Receipt;
 use qmix_protocol::context::encode;
 use qmix_ui::arguments::parse_seconds;
+use qmix_ui::console::flush_stderr;
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
 use qmix_ui::{errln, outln};
 use serde_json::json;
@@ -44,7 +45,7 @@ pub struct SendArguments {
     /// The newsroom's mailbox
     #[arg(long, value_name = "NAME")]
     to: String,
-    /// Let the newsroom reply, and print the passphrase for `qmix source replies`
+    /// Let the newsroom reply, and first print the passphrase for `qmix source replies`
     #[arg(long, conflicts_with = "follow_up")]
     allow_replies: bool,
     /// Ask for the passphrase of an earlier tip, and continue its thread
@@ -106,12 +107,23 @@ impl SendArguments {
         let is_new = matches!(claim, TipClaim::New(_));
         let earlier_claims = if is_new { claim_entries(&source, &outbox)? } else { Vec::new() };
         if new_passphrase.take_if(|_| !is_new).is_some() {
-            errln!("this tip is already pending, so it gets no new passphrase");
+            errln!(
+                "this tip is already pending, so it keeps the first attempt's passphrase, if any"
+            );
+        }
+        if let Some(passphrase) = &new_passphrase {
+            (self.common.print_passphrase(passphrase))
+                .context("cannot print the passphrase, so the tip was not sent")?;
         }
         let id = Some(claim.tip_id());
         let send = async {
             let result = show_progress(source.send_claim(claim, stop.cancelled())).await;
-            self.common.print_outcome(id, ContentKind::Tip, &result, new_passphrase.as_ref());
+            self.common.print_outcome(id, ContentKind::Tip, &result);
+            if let (Some(_), Err(SendError::Input(_) | SendError::Refused(_))) =
+                (&new_passphrase, &result)
+            {
+                errln!("No tip was sent with that passphrase. The next attempt prints a new one.");
+            }
             if let Err(SendError::Refused(_)) = result {
                 stop.run_until_cancelled(source.wait_for_mirror()).await;
             }
@@ -138,7 +150,7 @@ impl ResumeArguments {
         let tip_count = claims.iter().filter(|claim| claim.kind() != ContentKind::Cover).count();
         errln!("tips to resume from {}: {tip_count}", outbox.path().display());
         let report_outcome = |outcome: &ResumeOutcome| {
-            common.print_outcome(outcome.id, outcome.kind, &outcome.result, None);
+            common.print_outcome(outcome.id, outcome.kind, &outcome.result);
             if outcome.result.is_err() {
                 errln!("{outcome}");
             }
@@ -163,13 +175,27 @@ impl ResumeArguments {
 }
 
 impl CommonArguments {
+    /// Must succeed before the tip is stored or posted, since nothing can recover `passphrase`.
+    fn print_passphrase(&self, passphrase: &Passphrase) -> io::Result<()> {
+        let (mut stdout, words) = (io::stdout(), passphrase.expose_text());
+        if self.json {
+            return writeln!(stdout, "{}", json!({"passphrase": words}));
+        }
+        flush_stderr();
+        writeln!(stdout, "passphrase: {words}")?;
+        errln!(
+            "Write the passphrase down, hide it, and clear this terminal afterwards. It is shown \
+             only once, and whoever has it can read your replies and write as you."
+        );
+        Ok(())
+    }
+
     /// Only `--json` prints `id`, since a terminal's history would link this computer to the tip.
     fn print_outcome(
         &self,
         id: Option<TipId>,
         kind: ContentKind,
         result: &Result<Saved, SendError>,
-        new_passphrase: Option<&Passphrase>,
     ) {
         let saved = match result {
             Ok(saved) => Some(saved),
@@ -177,11 +203,7 @@ impl CommonArguments {
             Err(_) => return,
         };
         if self.json {
-            let mut object = json!({"tip_id": id, "receipt": saved.map(describe_receipt)});
-            if let Some(passphrase) = new_passphrase {
-                object["passphrase"] = passphrase.expose_text().into();
-            }
-            return outln!("{object}");
+            return outln!("{}", json!({"tip_id": id, "receipt": saved.map(describe_receipt)}));
         }
         if let Some(saved) = saved {
             outln!(
@@ -189,13 +211,6 @@ impl CommonArguments {
                 describe_kind(kind),
                 saved.receipt.get_signers().len(),
                 saved.packet.cascade
-            );
-        }
-        if let Some(passphrase) = new_passphrase {
-            outln!("passphrase: {}", passphrase.expose_text());
-            errln!(
-                "Write the passphrase down, hide it, and clear this terminal. It is shown only \
-                 once, and whoever has it can read your replies and write as you."
             );
         }
     }

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
 
+use qmix_client::source::Passphrase;
 use rustix::process::Signal;
 use support::{
     Devnet, Process, assert_exit_code, create_command, parse_json_lines, run_with_input, wait_until,
@@ -131,6 +132,8 @@ fn tips_arrive_byte_for_byte() {
     let open_full_device = || std::fs::File::create("/dev/full").unwrap();
     command.stdout(open_full_device()).stderr(open_full_device());
     assert_exit_code(&run_with_input(&mut command, b"x"), 0, "");
+    command.arg("--allow-replies").stderr(Stdio::piped());
+    assert_exit_code(&run_with_input(&mut command, b"x"), 1, "so the tip was not sent");
 
     // This mailbox shares the bucket.
     assert_eq!(devnet.fetch_tips("newsroom-8", 0), []);
@@ -190,6 +193,12 @@ fn interrupted_tip_is_resumed_and_arrives_once() {
     assert_eq!(repeat_send("first"), expected[0]);
     expected.push(repeat_send("second"));
     assert!(list_entries(&devnet).is_empty());
+
+    std::fs::write(&path, "third").unwrap();
+    let arguments = ["--to", MAILBOX, "--allow-replies", path.to_str().unwrap()];
+    let output = interrupt_command("send", &arguments, Signal::KILL);
+    String::from_utf8(output.stdout).unwrap().parse::<Passphrase>().unwrap();
+    expected.push(repeat_send("third"));
 
     interrupt_command("serve", &["--cover-interval", "0.2"], Signal::KILL);
     assert!(!list_entries(&devnet).is_empty());

@@ -178,7 +178,7 @@ impl Source {
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
         let packet = match claim {
-            TipClaim::New(claim) | TipClaim::Pending(claim) => {
+            TipClaim::New(claim) | TipClaim::Pending { claim, .. } => {
                 return self.resume(claim, stop).await;
             }
             TipClaim::Locked { packet, .. } => packet,

@@ -68,18 +68,20 @@ impl Outbox {
     }
 
     /// Looks for a pending tip with the recipient and text of `tip`. A tip whose first attempt
-    /// still runs is not pending, so concurrent equal tips stay separate.
-    pub fn claim_tip(&self, tip: Tip, network: Digest) -> Result<TipClaim, FileError> {
+    /// still runs is not pending, so concurrent equal tips stay separate. A pending tip keeps the
+    /// reply key of its first attempt, or its lack of one.
+    pub fn claim_tip(&self, mut tip: Tip, network: Digest) -> Result<TipClaim, FileError> {
         for name in self.list_entry_names()? {
             let path = self.get_entry_path(name);
             let Ok(Some(stored)) = read_entry_file(&path, network) else { continue };
-            let Some(id) = stored.fingerprint.and_then(|item| item.recover_id(&tip)) else {
-                continue;
-            };
+            let Some(fingerprint) = stored.fingerprint else { continue };
+            let Some(id) = fingerprint.recover_id(&tip) else { continue };
             if let Some(mut claim) = self.claim_entry(name, network)? {
-                claim.submission.tip = Some(tip.with_id(id));
+                tip.thread.take_if(|thread| !thread.is_follow_up);
+                // Only the sealed entry has the reply key of the first attempt's passphrase.
+                claim.submission.tip = (!fingerprint.starts_thread(&tip)).then(|| tip.with_id(id));
                 claim.submission.abandon_expired_packet();
-                return Ok(TipClaim::Pending(claim));
+                return Ok(TipClaim::Pending { id, claim });
             }
             if fs::metadata(path.with_extension("lock")).is_ok_and(|lock| lock.len() > 0) {
                 let packet = stored.packet.filter(|_| !stored.is_expired);
@@ -178,7 +180,10 @@ impl Drop for EntryLock {
 pub enum TipClaim {
     /// The entry is not on disk yet.
     New(ClaimedEntry),
-    Pending(ClaimedEntry),
+    Pending {
+        id: TipId,
+        claim: ClaimedEntry,
+    },
     /// Another process has resumed the tip, and only that one may replace `packet`.
     Locked {
         id: TipId,
@@ -189,8 +194,8 @@ pub enum TipClaim {
 impl TipClaim {
     pub fn tip_id(&self) -> TipId {
         match self {
-            Self::New(claim) | Self::Pending(claim) => claim.tip_id().expect("it has the tip"),
-            Self::Locked { id, .. } => *id,
+            Self::New(claim) => claim.tip_id().expect("it has the tip"),
+            Self::Pending { id, .. } | Self::Locked { id, .. } => *id,
         }
     }
 }

@@ -175,17 +175,30 @@ pub(super) struct Fingerprint {
 impl Fingerprint {
     pub fn new(tip: &Tip) -> Self {
         let salt = Digest(rand::random());
-        Self { salt, hash: hash_tip(salt, tip), masked_id: mask_id(salt, tip, tip.id) }
+        let starts_thread = tip.thread.as_ref().is_some_and(|thread| !thread.is_follow_up);
+        Self {
+            salt,
+            hash: hash_tip(salt, tip, starts_thread),
+            masked_id: mask_id(salt, tip, tip.id),
+        }
     }
 
     /// Returns the first tip's identifier if `tip` has the same recipient and text.
     pub fn recover_id(&self, tip: &Tip) -> Option<TipId> {
-        (hash_tip(self.salt, tip) == self.hash).then(|| mask_id(self.salt, tip, self.masked_id))
+        (hash_tip(self.salt, tip, false) == self.hash || self.starts_thread(tip))
+            .then(|| mask_id(self.salt, tip, self.masked_id))
+    }
+
+    /// Returns whether `tip` repeats a tip that had a new passphrase.
+    pub fn starts_thread(&self, tip: &Tip) -> bool {
+        hash_tip(self.salt, tip, true) == self.hash
     }
 }
 
-fn hash_tip(salt: Digest, tip: &Tip) -> Digest {
-    hash_value("qmix/outbox-fingerprint", &build_hash_input(salt, tip))
+fn hash_tip(salt: Digest, tip: &Tip, starts_thread: bool) -> Digest {
+    let domain =
+        if starts_thread { "qmix/outbox-thread-fingerprint" } else { "qmix/outbox-fingerprint" };
+    hash_value(domain, &build_hash_input(salt, tip))
 }
 
 /// Equal follow-ups in two threads are different tips.

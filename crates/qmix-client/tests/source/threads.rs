@@ -70,6 +70,33 @@ async fn pending_follow_up_is_recognised_only_with_its_passphrase() {
 }
 
 #[tokio::test]
+async fn repeated_tip_keeps_the_reply_key_of_its_first_attempt() {
+    for (has_first_thread, has_second_thread) in [(true, true), (true, false), (false, true)] {
+        let network = start_network().await;
+        network.lock_state().default_behavior = Behavior::Censor;
+        let (source, outbox) = (network.open_source().await, network.open_outbox());
+        let create_attempt = async |has_thread: bool| {
+            if !has_thread {
+                return (create_tip(), None);
+            }
+            let (thread, reply_key) = create_thread(&network, false).await;
+            (create_tip().with_thread(thread).unwrap(), Some(reply_key))
+        };
+        let (tip, expected_key) = create_attempt(has_first_thread).await;
+        let stop = network.wait_until(|state| !state.posts.is_empty());
+        source.send_with_outbox(tip.clone(), &outbox, stop).await.unwrap_err();
+        network.lock_state().epoch = Epoch(5001);
+        network.lock_state().default_behavior = Behavior::Honest;
+        let (repeated_tip, _) = create_attempt(has_second_thread).await;
+        source.send_with_outbox(repeated_tip, &outbox, tokio::time::sleep(TIMEOUT)).await.unwrap();
+        assert_eq!(network.count_distinct_packets(), 2);
+        assert_eq!(network.deliver_tips(), [(tip.id(), TEXT.into())]);
+        let reply_key = network.deliver_parts()[0].part.map(|part| part.reply_key);
+        assert_eq!(reply_key, expected_key, "{has_first_thread}, {has_second_thread}");
+    }
+}
+
+#[tokio::test]
 async fn tip_with_a_passphrase_needs_room_for_the_key_and_a_network_with_replies() {
     let network = MockNetwork::start(&[]).await;
     let (thread, reply_key) = create_thread(&network, false).await;
