@@ -4,7 +4,10 @@ import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from threading import Thread
 from urllib.parse import urlsplit
 
 from playwright.sync_api import Page, expect
@@ -80,6 +83,27 @@ def test_program_opens_its_page_and_sends_a_tip_after_a_crash(
     with run_program(program, tmp_path, "--no-cover") as (_, file_url):
         assert open_page(page.context.new_page(), file_url) != url
         assert [body for _, body in devnet.wait_for_tips("newsroom-3300", 1)] == [b"from one file"]
+
+
+def test_first_start_without_a_mirror_shows_a_page_that_continues(
+    page: Page, devnet: Devnet, tmp_path: Path
+) -> None:
+    handler = partial(SimpleHTTPRequestHandler, directory=devnet.path)
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler, bind_and_activate=False) as mirror:
+        mirror.server_bind()
+        config, url = tmp_path / "client.toml", f"http://127.0.0.1:{mirror.server_port}/"
+        config.write_text(devnet.config.read_text().replace("directory.bin", f"{url}directory.bin"))
+        embed_config(config, EMPTY_PROGRAM, tmp_path / "tips").check_returncode()
+        with run_program(tmp_path / "tips", tmp_path) as (_, file_url):
+            page.goto(file_url, wait_until="commit")
+            expect(page.locator("#network-notice")).to_contain_text("cannot reach the tip line")
+            expect(page.locator("#quit")).to_be_visible()
+            expect(page.locator("#tip-form")).to_be_hidden()
+            mirror.server_activate()
+            Thread(target=mirror.serve_forever, daemon=True).start()
+            expect(page.locator("#tip-form")).to_be_visible()
+            expect(page.locator("#mailbox-hint")).to_contain_text("4,000 newsrooms")
+            mirror.shutdown()
 
 
 def test_program_without_a_configuration_says_so(page: Page, tmp_path: Path) -> None:

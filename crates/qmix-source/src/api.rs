@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Path, State};
+use axum::extract::{FromRequestParts, Path, State};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures_util::future::OptionFuture;
@@ -15,7 +16,7 @@ use qmix_protocol::replies::RETAINED_FILE_COUNT;
 use qmix_ui::web::ApiResult;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::replies::open_replies;
 
@@ -24,10 +25,31 @@ pub struct PageState {
     pub scheduler: Scheduler,
     pub reply_feed: ReplyFeed,
     pub keeps_text: bool,
+}
+
+pub struct ServerState {
+    /// Until the directory is loaded, the error is the text that the page shows.
+    pub page: watch::Sender<Result<Arc<PageState>, String>>,
     pub quit_request: Notify,
 }
 
-pub fn build_router(state: Arc<PageState>) -> Router {
+/// Rejects a request with status 503 until the directory is loaded.
+struct Loaded(Arc<PageState>);
+
+impl FromRequestParts<Arc<ServerState>> for Loaded {
+    type Rejection = (StatusCode, String);
+
+    async fn from_request_parts(_: &mut Parts, state: &Arc<ServerState>) -> ApiResult<Self> {
+        state
+            .page
+            .borrow()
+            .clone()
+            .map(Self)
+            .map_err(|text| (StatusCode::SERVICE_UNAVAILABLE, text))
+    }
+}
+
+pub fn build_router(state: Arc<ServerState>) -> Router {
     Router::new()
         .route("/api/mailboxes", get(list_mailboxes))
         .route("/api/tips", get(get_status).post(enqueue_tip))
@@ -40,7 +62,7 @@ pub fn build_router(state: Arc<PageState>) -> Router {
 
 /// Returns each open mailbox with its limits in bytes without and with a passphrase. The second is
 /// null if it cannot reply. The page filters the whole list itself, so typing causes no request.
-async fn list_mailboxes(State(state): State<Arc<PageState>>) -> Json<Value> {
+async fn list_mailboxes(Loaded(state): Loaded) -> Json<Value> {
     let directory = state.source.get_directory();
     let mailboxes =
         directory.mailboxes.iter().filter(|mailbox| mailbox.state == MailboxState::Open);
@@ -51,7 +73,7 @@ async fn list_mailboxes(State(state): State<Arc<PageState>>) -> Json<Value> {
     Json(mailboxes.map(describe_mailbox).collect())
 }
 
-async fn get_status(State(state): State<Arc<PageState>>) -> Json<Value> {
+async fn get_status(Loaded(state): Loaded) -> Json<Value> {
     let mut status = json!(state.scheduler.get_status());
     status["directory_version"] = state.source.get_directory().version.into();
     status["clock_error_minutes"] = state.source.get_clock_error_minutes().into();
@@ -74,7 +96,7 @@ struct ThreadRequest {
 }
 
 async fn enqueue_tip(
-    State(state): State<Arc<PageState>>,
+    Loaded(state): Loaded,
     Json(NewTip { mailbox, text, thread }): Json<NewTip>,
 ) -> ApiResult<Json<Value>> {
     let passphrase =
@@ -94,16 +116,13 @@ async fn enqueue_tip(
     }
 }
 
-async fn cancel_tip(
-    State(state): State<Arc<PageState>>,
-    Path(id): Path<TipId>,
-) -> ApiResult<StatusCode> {
+async fn cancel_tip(Loaded(state): Loaded, Path(id): Path<TipId>) -> ApiResult<StatusCode> {
     let result = state.scheduler.cancel_tip(id).await;
     report_change(result.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?)
 }
 
 async fn confirm_tip(
-    State(state): State<Arc<PageState>>,
+    Loaded(state): Loaded,
     Path(id): Path<TipId>,
     Json(excluded_names): Json<Vec<String>>,
 ) -> ApiResult<StatusCode> {
@@ -130,7 +149,7 @@ struct ReplyQuery {
 }
 
 async fn find_replies(
-    State(state): State<Arc<PageState>>,
+    Loaded(state): Loaded,
     Json(query): Json<ReplyQuery>,
 ) -> ApiResult<Json<Value>> {
     let (passphrase, network) =
@@ -154,7 +173,7 @@ fn describe_feed(state: &PageState) -> Value {
     })
 }
 
-async fn quit_program(State(state): State<Arc<PageState>>) -> StatusCode {
+async fn quit_program(State(state): State<Arc<ServerState>>) -> StatusCode {
     state.quit_request.notify_one();
     StatusCode::NO_CONTENT
 }

@@ -41,7 +41,7 @@ impl Arguments {
             Command::Send(arguments) => arguments.run().await,
             Command::Resume(arguments) => arguments.run().await,
             Command::Replies(arguments) => arguments.run().await,
-            Command::Serve(arguments) => arguments.run(drop).await,
+            Command::Serve(arguments) => arguments.run().await,
         }
     }
 }

@@ -1,20 +1,27 @@
 //! `qmix source serve`.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qmix_client::config::ClientConfig;
+use qmix_client::directory::LoadError;
 use qmix_client::replies::ReplyFeed;
 use qmix_client::shutdown::wait_for_shutdown;
-use qmix_client::source::{DEFAULT_SLOT_INTERVAL, Scheduler, TipState};
+use qmix_client::source::{DEFAULT_SLOT_INTERVAL, Outbox, Scheduler, Source, TipState};
 use qmix_ui::arguments::parse_seconds;
 use qmix_ui::errln;
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
 use qmix_ui::web::{Page, PageArguments, PageServer};
+use tokio::sync::watch;
 
-use crate::api::{PageState, build_router};
+use crate::api::{PageState, ServerState, build_router};
 use crate::{ClientArguments, open_source};
 
 const MIN_SLOT_INTERVAL: Duration = Duration::from_millis(100);
+const DIRECTORY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const CONNECTING_TEXT: &str = "Connecting to the tip line. That takes seconds, or a few minutes on a \
+    slow connection or through Tor. This page continues by itself.";
 const PAGE: Page = Page {
     html: include_str!("page/index.html"),
     stylesheet: include_str!("page/page.css"),
@@ -55,38 +62,93 @@ fn parse_slot_interval(text: &str) -> Result<Duration, String> {
 }
 
 impl ServeArguments {
-    /// Calls `handle_url` with the URL of the page when the server is ready.
-    pub async fn run(self, handle_url: impl FnOnce(String)) -> anyhow::Result<()> {
+    /// Fails before it serves the page if the directory cannot be loaded.
+    pub async fn run(self) -> anyhow::Result<()> {
         let (config, outbox) = (self.client.config.load_config()?, self.client.open_outbox()?);
         let source = open_source(&config, None).await?;
-        let server = PageServer::bind(&self.page, &outbox.path().join("page.toml")).await?;
+        let server = self.bind_server(&outbox).await?;
+        let page_state = self.open_page_state(source, &config, &outbox).await?;
+        serve_page(server, async |_| Ok(page_state)).await
+    }
+
+    /// Serves the page at once and calls `handle_url` with its URL. Until the directory is loaded,
+    /// the page shows the reason.
+    pub async fn run_with_retries(self, handle_url: impl FnOnce(String)) -> anyhow::Result<()> {
+        let (config, outbox) = (self.client.config.load_config()?, self.client.open_outbox()?);
+        let server = self.bind_server(&outbox).await?;
+        handle_url(server.get_url());
+        serve_page(server, async |state| {
+            loop {
+                match Source::open(&config).await {
+                    Ok(source) => return self.open_page_state(source, &config, &outbox).await,
+                    Err(error) => {
+                        drop(state.page.send_replace(Err(describe_load_error(&error, &config))))
+                    }
+                }
+                tokio::time::sleep(DIRECTORY_RETRY_INTERVAL).await;
+            }
+        })
+        .await
+    }
+
+    async fn bind_server(&self, outbox: &Outbox) -> anyhow::Result<PageServer> {
+        PageServer::bind(&self.page, &outbox.path().join("page.toml")).await
+    }
+
+    async fn open_page_state(
+        &self,
+        source: Source,
+        config: &ClientConfig,
+        outbox: &Outbox,
+    ) -> anyhow::Result<PageState> {
         let slot_interval = (!self.no_cover).then_some(self.cover_interval);
         let scheduler = Scheduler::open(source.clone(), outbox.clone(), slot_interval).await;
-        let scheduler = scheduler.with_exit_status(ExitStatus::BadInput)?;
-        let state = Arc::new(PageState {
-            reply_feed: ReplyFeed::start(&source, &config),
+        Ok(PageState {
+            scheduler: scheduler.with_exit_status(ExitStatus::BadInput)?,
+            reply_feed: ReplyFeed::start(&source, config),
             source,
-            scheduler,
             keeps_text: outbox.keeps_text(),
-            quit_request: Default::default(),
-        });
-        let api = build_router(state.clone());
-        let shutdown = wait_for_shutdown();
-        handle_url(server.get_url());
-        let mut server_result = Ok(());
-        let serve_until_shutdown = async {
-            tokio::select! {
-                result = server.serve(PAGE, api) => server_result = result,
-                () = shutdown => {}
-                () = state.quit_request.notified() => {}
-            }
-        };
-        state.scheduler.run(serve_until_shutdown).await;
-        let tips = state.scheduler.get_status().tips;
-        let unsaved_count = tips.iter().filter(|tip| tip.state != TipState::Saved).count();
-        if unsaved_count > 0 {
-            errln!("tips without a receipt: {unsaved_count}; run this command again to continue");
-        }
-        server_result
+        })
     }
+}
+
+fn describe_load_error(error: &LoadError, config: &ClientConfig) -> String {
+    let proxy_advice = if config.proxy.is_some() { ", and that Tor is running" } else { "" };
+    format!(
+        "The program cannot reach the tip line, so nothing is being sent. Check your internet \
+         connection{proxy_advice}. The program keeps trying, and this page continues by itself.\n\n\
+         Technical details: {error}"
+    )
+}
+
+/// Serves the page, also while `open_state` runs, until a signal or the page stops the program.
+async fn serve_page(
+    server: PageServer,
+    open_state: impl AsyncFnOnce(&ServerState) -> anyhow::Result<PageState>,
+) -> anyhow::Result<()> {
+    let page = watch::Sender::new(Err(CONNECTING_TEXT.into()));
+    let state = Arc::new(ServerState { page, quit_request: Default::default() });
+    let shutdown = wait_for_shutdown();
+    let mut serve_until_shutdown = pin!(async {
+        tokio::select! {
+            result = server.serve(PAGE, build_router(state.clone())) => result,
+            () = shutdown => Ok(()),
+            () = state.quit_request.notified() => Ok(()),
+        }
+    });
+    let page_state = tokio::select! {
+        // A state that is already open is published before the first request.
+        biased;
+        result = open_state(&state) => Arc::new(result?),
+        result = &mut serve_until_shutdown => return result,
+    };
+    drop(state.page.send_replace(Ok(page_state.clone())));
+    let mut server_result = Ok(());
+    page_state.scheduler.run(async { server_result = serve_until_shutdown.await }).await;
+    let tips = page_state.scheduler.get_status().tips;
+    let unsaved_count = tips.iter().filter(|tip| tip.state != TipState::Saved).count();
+    if unsaved_count > 0 {
+        errln!("tips without a receipt: {unsaved_count}; run this command again to continue");
+    }
+    server_result
 }

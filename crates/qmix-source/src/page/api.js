@@ -5,14 +5,14 @@ import { fetchVerified } from "./request.js";
 /** A suspended program accepts connections and never answers. The polls report that, and other requests wait. */
 const GET_TIMEOUT_MS = 3000;
 
-/** The program has refused the request. After any other error, its outcome is unknown. */
+/** The program has refused the request, with the HTTP status in `cause`. After any other error, its outcome is unknown. */
 export class RefusalError extends Error {}
 
 export async function requestApi(method, path, body) {
   const options = { method, headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
   const signal = method === "GET" ? AbortSignal.timeout(GET_TIMEOUT_MS) : null;
   const response = await fetchVerified(`api/${path}`, { ...options, signal });
-  if (!response.ok) throw new RefusalError(await response.text());
+  if (!response.ok) throw new RefusalError(await response.text(), { cause: response.status });
   return response.status === 204 ? null : response.json();
 }
 

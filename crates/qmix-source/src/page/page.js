@@ -6,7 +6,7 @@ import { hasDraft, isFollowUp, setFollowUpPassphrase } from "./form.js";
 import { chooseMailbox } from "./mailboxes.js";
 import { hasVisiblePassphrase } from "./passphrases.js";
 import { closeConversation, conversation, openConversation } from "./replies.js";
-import { addStatusListener, isStopped, latestStatus, pollStatus } from "./status.js";
+import { addStatusListener, isStarting, isStopped, latestStatus, pollStatus } from "./status.js";
 import { listActiveTips } from "./tips.js";
 
 const viewButtons = getElement("views").querySelectorAll("button");
@@ -52,6 +52,7 @@ function describeClosingProgram() {
   const outcome = latestStatus?.keeps_text
     ? "your tips stay encrypted on this computer and continue when you start it again."
     : "you may have to write your tips again.";
+  if (isStarting) return "Nothing is being sent yet, so you can close the program.";
   if (isStopped) return isSending ? `The program stopped before every tip was saved, so ${outcome}` : "The program has stopped.";
   if (isSending) return `Please keep the program running until every tip is saved. If it stops earlier, ${outcome}`;
   const advice = latestStatus.next_slot_seconds === null ? "" : " Leaving it running for a while hides what you used it for.";
@@ -59,7 +60,7 @@ function describeClosingProgram() {
 }
 
 function renderClosingAdvice() {
-  getElement("quit").hidden = isStopped;
+  getElement("quit").hidden = isStopped && !isStarting;
   let tabAdvice = "You can close this tab.";
   if (hasDraft()) tabAdvice = "Closing this tab discards the text that you have not sent.";
   if (hasVisiblePassphrase()) tabAdvice = "Keep this tab open until you have written down your passphrase.";

@@ -1,6 +1,6 @@
 // Polling of the program, and the display of its problems and its cover traffic.
 
-import { requestApi } from "./api.js";
+import { RefusalError, requestApi } from "./api.js";
 import { getElement, setOptionalText, setText } from "./dom.js";
 import { setMailboxes } from "./mailboxes.js";
 import { formatNumber } from "./text.js";
@@ -16,23 +16,30 @@ const COVER_OFF_TEXT = "Cover is off. Someone who watches your connection can se
 
 /** @type {any} The JSON of the program's last status, or null before the first. */
 export let latestStatus = null;
+/** The program is not sending: it has exited, does not answer, or is starting. */
 export let isStopped = false;
+/** The program runs, but has not loaded the directory yet. */
+export let isStarting = false;
 const listeners = [];
 
 /** Calls `listener` after each poll, whether or not it succeeded. */
 export const addStatusListener = (listener) => listeners.push(listener);
 
 export async function refreshStatus() {
+  let stoppedText = STOPPED_TEXT;
   try {
     const status = await requestApi("GET", "tips");
     if (status.directory_version !== latestStatus?.directory_version || status.keeps_text !== latestStatus.keeps_text) {
       setMailboxes(await requestApi("GET", "mailboxes"));
     }
     [latestStatus, isStopped] = [status, false];
-  } catch {
+  } catch (error) {
     isStopped = true;
+    if (error instanceof RefusalError && error.cause === 503) stoppedText = error.message;
   }
-  setOptionalText("network-notice", isStopped ? STOPPED_TEXT : describeProblems(latestStatus));
+  isStarting = stoppedText !== STOPPED_TEXT;
+  document.body.classList.toggle("starting", isStarting && !latestStatus);
+  setOptionalText("network-notice", isStopped ? stoppedText : describeProblems(latestStatus));
   if (latestStatus) renderCover(latestStatus);
   for (const listener of listeners) listener();
 }

@@ -25,8 +25,8 @@ pub async fn open_page(url: &str) {
 pub async fn show_error(error: &anyhow::Error) {
     let cause = format!("{error:#}").replace('&', "&amp;").replace('<', "&lt;");
     let html = format!(
-        "<h1>The tip program has stopped</h1><p>It is not sending anything now. If this computer \
-         is offline, connect it and start the program again.</p><p>The cause: {cause}.</p>"
+        "<h1>The tip program has stopped</h1><p>It is not sending anything now.</p>\
+         <p>The cause: {cause}.</p>"
     );
     drop(open_document(&html).await);
 }

@@ -103,7 +103,7 @@ async fn serve_page(arguments: ServeArguments, lock: &InstanceLock) -> anyhow::R
         std::future::pending().await
     };
     tokio::select! {
-        result = arguments.run(|url| drop(sender.send(url))) => result,
+        result = arguments.run_with_retries(|url| drop(sender.send(url))) => result,
         result = open_page => result,
     }
 }
