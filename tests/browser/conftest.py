@@ -50,17 +50,18 @@ def devnet(browser: Browser, tmp_path_factory: pytest.TempPathFactory) -> Iterat
 def context(browser: Browser) -> Iterator[BrowserContext]:
     """Fails the test on a script error, a policy violation, or a request beyond loopback."""
     errors: list[str] = []
-    hosts: set[str | None] = set()
+    urls: set[str] = set()
     messages: list[str] = []
     with browser.new_context(viewport={"width": 1100, "height": 720}) as context:
         context.on("weberror", lambda error: errors.append(str(error.error)))
-        context.on("request", lambda request: hosts.add(urlsplit(request.url).hostname))
+        context.on("request", lambda request: urls.add(request.url))
         context.on("console", lambda message: messages.append(message.text))
         yield context
     violations = [text for text in messages if re.search(POLICY_VIOLATION, text)]
     assert [text for text in errors + violations if SCREENSHOT_STYLE_HASH not in text] == []
-    # A file: URL has no host.
-    assert hosts <= {"127.0.0.1", "localhost", None}
+    # The source's program opens its page through a local file.
+    hosts = {urlsplit(url).hostname for url in urls if not url.startswith("file:///")}
+    assert hosts <= {"127.0.0.1", "localhost"}
 
 
 @pytest.fixture

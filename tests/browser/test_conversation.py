@@ -196,10 +196,9 @@ def test_commands_hold_a_conversation_and_opening_a_reply_causes_no_traffic(
     thread_arguments = [*newsroom_arguments[-2:], "--tip", "1"]
     config = create_client_directory(devnet, tmp_path / "first")
     send_arguments: list[str | Path] = ["source", "send", "--config", config, "--to", mailbox]
-    # The file has the printed line with its label.
     passphrase_path = tmp_path / "passphrase"
     output = run_command(*send_arguments, "--allow-replies", text="The tip.").stdout
-    passphrase_path.write_text(output.splitlines()[0], encoding="utf-16")
+    passphrase_path.write_text(output, encoding="utf-16")
     passphrase_option: list[str | Path] = ["--passphrase-file", passphrase_path]
     result = run_command(*send_arguments, "--follow-up", *passphrase_option, text="The follow-up.")
     assert "three linked packets identify you" in result.stderr
@@ -212,7 +211,7 @@ def test_commands_hold_a_conversation_and_opening_a_reply_causes_no_traffic(
     with run_proxy() as proxy:
         proxy_line = f'proxy = "127.0.0.1:{proxy.server_address[1]}"\n'
         config = create_client_directory(devnet, tmp_path / "second", proxy_line)
-        passphrase, expected = passphrase_path.read_text("utf-16"), r"Thanks\x1b[2J\u{202e}."
+        passphrase, expected = output.splitlines()[0], r"Thanks\x1b[2J\u{202e}."
         # With this slow clock, only the download at the start is due during the test.
         with monkeypatch.context() as environment:
             set_fake_time(environment, "+0 x0.001")

@@ -111,7 +111,9 @@ pub fn read_passphrase(path: Option<&Path>) -> anyhow::Result<Passphrase> {
                 rpassword::prompt_password("Passphrase: ")?.into()
             }
         };
-        text.parse::<Passphrase>().context("invalid passphrase")
+        // The file may hold the whole output of `send --allow-replies`.
+        let line = text.lines().find(|line| line.starts_with("passphrase: "));
+        line.unwrap_or(&text).parse::<Passphrase>().context("invalid passphrase")
     };
     read().with_exit_status(ExitStatus::BadInput)
 }

@@ -35,10 +35,11 @@ impl ReplyArguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
         let TipArguments { store, tip } = self.target;
         let inbox = store.open_inbox(unlocker)?;
-        if self.file.is_none() && io::stdin().is_terminal() {
+        let path = self.file.filter(|path| path.as_os_str() != "-");
+        if path.is_none() && io::stdin().is_terminal() {
             errln!("Type the reply, and end it with Ctrl-D on a new line.");
         }
-        let path = self.file.unwrap_or("/dev/stdin".into());
+        let path = path.unwrap_or("/dev/stdin".into());
         let text = read_text(&path).with_exit_status(ExitStatus::BadInput)?;
         let reply = match inbox.queue_reply(tip.into(), &text) {
             result @ Err(NewsroomError::ReplyRefused(_)) => {
