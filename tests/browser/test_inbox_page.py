@@ -69,6 +69,7 @@ def test_arrival_search_read_state_and_deletion_by_keyboard(
         for key in ["Tab", "Enter"]:
             page.keyboard.press(key)
         expect(counts).to_have_text("4 tips, 4 unread")
+        expect(rows).to_have_count(4)
         expect(page.locator(".tip-row:focus")).to_have_count(1)
         assert "WA-2291" not in page.content()
         for pattern in ["newsroom-12.inbox*", "newsroom-12.inbox*/*"]:
