@@ -262,3 +262,44 @@ The product code of 3e03e52, on an otherwise idle machine, with new seeds. Neith
 |---|---|---|---|
 | 48611 | Crashes | 1,293 | 15.8 s |
 | 73302 | Cheaters | 2,643 | 16.3 s |
+
+## Check of replies and frozen reports
+
+A checker that wrote none of the relay or reply code compared `docs/promises.md` with the black-box check. It then wrote
+the client fixes below, so those have had no independent review.
+
+| Promise | In the black-box check |
+|---|---|
+| A valid receipt; delivery once and unaltered, also after resume and outages; nothing forged; one output per batch; 1,000 packets | Checked |
+| 30 s to the inbox; refusal from 5 s into an outage; a refused tip never arrives | Checked at 10 tips/s |
+| Next batch, leader replacement, catching up before signing | Only through their effect on delivery |
+| Each queued reply reaches its source once, unaltered and in order, and no other appears | Added: 16 threads of 4 newsrooms, read throughout the faults. `corrupt_mailbox` also falsifies reply files. |
+| Reply quotas, long tips, killed clients | Not checked |
+| Privacy, peak load, floods, full disks, archives, restored inboxes, upgrades, the authority's procedures | Not checked |
+
+Replies need epoch changes, so the check now runs with epochs of 40 s. It used the default of 600 s, which is longer than
+a normal run. The replying newsrooms are not the timed ones, because `fetch` waits for its posts.
+
+| Found by reading and using the clients | Outcome |
+|---|---|
+| A killed `source send --allow-replies` lost the passphrase of a tip that could be saved | It prints the passphrase first, and sends nothing if that fails |
+| A repeated `send` whose first packet was excluded used a new passphrase that it never printed, or none | It uses the stored entry; `repeated_tip_keeps_the_reply_key_of_its_first_attempt` |
+| The downloaded program showed nothing until its first download ended, and stopped if that failed | The page opens at once, and the program retries every 5 s |
+| Only the page could delete a reply | `newsroom delete-reply` |
+| A UTF-16 file from `source send` arrives byte for byte, and the inbox shows escapes | Open. The JSON export has the bytes. |
+| A reply to an incomplete long tip is listed above the completed tip | Open |
+
+| Test changed since 959c77b | Verdict, from reading |
+|---|---|
+| `worldwide.toml`, `thousand-machines.toml` | **Weaker; limits restored.** They had lost the 30 s end-to-end and 15 s p99 limits, and allowed 1 GiB instead of 512 MiB. The figures in `worldwide.md` exceed the last. `thousand-machines.toml` still ends at 50,000 tips/s instead of 100,000, and excuses refusals after the peak. |
+| `flood_of_requests_gets_two_megabytes_per_second` | **Weaker, as the design is** (`repeats.md`): repeats have no byte limit. Its replacements allow one repeat per second, and require that repeats starve nobody. |
+| The browser tests' allowed hosts | **Weaker; restored.** It allowed every URL without a host, and now only `file:`. The check of the content security policy exempts only the hash of Playwright's style. |
+| `.ci/run` | Weaker in that mypy omits `tests`, which still passes it. Stricter in Firefox, JavaScript and other platforms. |
+| `admission/mod.rs` | Stricter: 90% of the capacity instead of 85%, for 100 s, and no late tip with a false bandwidth. The window's test has a new scenario, whose capacity it measures itself, with a floor of 1,000 tips/s. |
+| `overload.toml` | As strict: the same rate and limits on links of 545 instead of 580 Mbit/s |
+| `each_slower_component_delays_tips_and_equal_hardware_replays_exactly` | As strict: the same delay must show at 80 instead of 20 Mbit/s |
+| `machine_histories_merge` | As strict. It stops the relay agents by a signal, and a new test requires that one ends by itself. |
+| The token and origin tests, now in `test_page_server.py` | Stricter: a restart must invalidate the token |
+| The source page's double clicks | As strict: the clicks are synthetic, and both orders are now certain |
+| `three_refusals_rule_the_cascade_out_before_a_post`, `read_outbox_files`, `interrupted_tip_is_resumed_and_arrives_once`, `buckets/tests/faults.rs`, `assert_closed_by_relay`, `format_3.rs`, `live_network.rs`, `removal.rs`, the fuzz tests, `soak.toml` | Stricter |
+| `test_status.py`, `tor_network.py`, the mutation patches, and callers of changed signatures | As strict: no assertion changed |
