@@ -303,3 +303,19 @@ a normal run. The replying newsrooms are not the timed ones, because `fetch` wai
 | The source page's double clicks | As strict: the clicks are synthetic, and both orders are now certain |
 | `three_refusals_rule_the_cascade_out_before_a_post`, `read_outbox_files`, `interrupted_tip_is_resumed_and_arrives_once`, `buckets/tests/faults.rs`, `assert_closed_by_relay`, `format_3.rs`, `live_network.rs`, `removal.rs`, the fuzz tests, `soak.toml` | Stricter |
 | `test_status.py`, `tor_network.py`, the mutation patches, and callers of changed signatures | As strict: no assertion changed |
+
+### Runs
+
+These are all the runs, one after the other, at 10 tips/s with data on tmpfs. The first was the trial of the extended
+check, on a development build. The others used the release build of 18be7bd (SHA-256 `8f627f75…`), while other tests left
+at most 12% of the CPU idle.
+
+| Seed | Faults | Exit code | Load average | Saved (after resume) | Refused | Receipt to inbox outside outages: median, max | Refused in outage windows | Replies | Reads |
+|---|---|---|---|---|---|---|---|---|---|
+| 61403 | Crashes | 0 | 174 | 1,215 (134) | 613 | 10.7 s, 18.6 s | 143 of 143 | 63 | 518 |
+| 35729 | Crashes | 0 | 328 | 1,271 (155) | 630 | 11.2 s, 19.3 s | 156 of 156 | 61 | 507 |
+| 84163 | Cheaters | 0 | 316 | 2,414 (340) | 391 | 13.8 s, 28.6 s | 87 of 87 | 64 | 124 |
+
+Every saved tip and every queued reply arrived once and unaltered, and nothing else did. No batch had under 1,750 packets,
+and all 11 attacks acted. No read reported an incomplete download, so these runs do not show reading during an outage of the
+exits. The likely cause is that each read follows a `fetch`, which waits until the outage ends.
