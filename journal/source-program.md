@@ -31,4 +31,5 @@ confined browsers read neither `/tmp` nor hidden files. A kill within that time 
 
 The verifiers of Windows and macOS fetch the URLs in a certificate outside the proxy, so a mirror could learn a Tor user's
 address. Every download now uses the verifier of rustls, with or without a proxy. The cost is that revocation is not checked,
-which matters little for signed files.
+which matters little for signed files. Under Wine, the old verifier connected directly to the URL in the certificate of
+`tests/deployment/test_certificates.py`, and the new one passes.

@@ -84,7 +84,9 @@ def test_urls_in_a_certificate_are_not_fetched(
         server = executor.submit(serve_connection, proxy, chain_path)
         command = [BINARY, "source", "serve", f"--config={config}"]
         environment = {"SSL_CERT_FILE": str(root_path)}
-        result = subprocess.run(command, env=environment, capture_output=True, text=True)
+        result = subprocess.run(
+            command, env=environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+        )
         assert expected in result.stderr
         server.result()
         assert select([responder, proxy], [], [], 0)[0] == [], "expected no further connection"
