@@ -48,3 +48,22 @@ learns the epoch a round trip before it posts. The search at the default rate fe
 The cost is one more batch of cover per stalled agreement, and two more batches until a loaded epoch ends. A cheater that fills an epoch's
 last batch to shorten its wait needs a third of the packets that it needs for another batch. Cheaters can still add their own lanes, and
 about a second of the others', to a frozen batch.
+
+The earlier worst case, `worst-loaded.toml`, is still worse than what the new search found: 26.9 s at 726ee61. All 588 combinations of a pair
+and a fault pass there, with at most 24.6 s from the receipt at 100 tips/s and 25.7 s at 2,500. From submission, some take 34 s.
+
+Near its capacity a cascade lengthens its batches (`admission-control.md`). That must not apply to a freeze or to an epoch's end. In an overload under
+`stall` with 300 ms on every link, exempting them lowered the worst of six runs from 30.9 to 28.9 s on 1 Gbit/s, from 29.2 to 27.9 s on
+700 Mbit/s, and from 32.9 to 31.3 s on 430 Mbit/s.
+
+## Between machines
+
+The budget allowed one run (726ee61, `docs/performance.md`). Both stalled views fell just before the epoch's last batch. The largest batch had
+9,750 packets, and the slowest tip under `stall` took 25.1 s. Eleven earlier runs of coded push over QUIC took 26.3 to 35.2 s.
+
+From second 60, the machine of exit member 6 was up to 86% busy while its relay used about 20%. It was still 35% busy when the relay was
+idle. That figure includes time that the host took, which I believe was the cause. The other exits showed no such rise, nor did the
+relays in a local run of the same faults at 400 tips/s. The exit group's time per batch rose from 4 to 14 s. I stopped the clients by a signal after the last tip
+had arrived, so the lab's verdict is a failure.
+
+Two of the 21 relays measured 1,256 to 1,389 of their declared 1,800 Mbit/s, and one repeated its probe during the load.

@@ -30,8 +30,8 @@ Single runs on different machines differ by 2 to 3 s, so only the first row, whi
 | An earlier hedge for a replacement packet: slowest receipt at an epoch change | 14.0 s; 11.6 s |
 | A batch interval of 2 s | No gain |
 
-Not tried: a cap on a batch's size, sending nothing to members that have been silent, and a layer order that gives every member three
-joins (member 5 receives 91 MB/s while members 4 and 6 receive 53).
+`frozen-reports.md` limits a batch's size. Member 5 receives 91 MB/s while members 4 and 6 receive 53, and `batch-path.md` tries another layer
+order for that. Sending nothing to members that have been silent is untried.
 
 ## Every run on one cascade
 
@@ -113,3 +113,16 @@ Computing takes about 0.5 s of a group's time. With two members silent, every tr
 | Relay CPU | 9 to 12 ms per tip, over 21 relays | About 15,000 tips/s (calculated) |
 | Egress of an entry member | 25 KB per packet; a batch has 1,750 packets of cover | 3,200 tips/s on 1 Gbit/s (calculated) |
 | An entry machine's tunnel | 80% of its core at 5,000 tips/s under `silent`, an estimated half of it for sources' connections | It then drops up to half of a burst |
+
+## Against the release, on one machine
+
+Three alternating runs on 32 cores with emulated delays, at 1,000 tips/s with two members of every group killed:
+
+| | 6d2362f | 18be7bd |
+|---|---|---|
+| Slowest tip | 20.5, 20.2, 19.1 s | 21.4, 20.5, 20.5 s |
+| Relay CPU per tip | 19.1, 18.6, 18.6 ms | 16.6, 15.7, 15.5 ms |
+| Busiest egress per tip | 24.9, 25.0, 26.0 KB | 29.9, 29.8, 29.9 KB |
+| Largest RSS | 346, 331, 325 MiB | 442, 428, 433 MiB |
+
+At this load the new code makes about half as many batches, which saves cover and adds waiting.

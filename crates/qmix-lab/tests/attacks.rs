@@ -64,6 +64,14 @@ fn stalling_members_keep_no_sliced_batch_past_the_deadline() {
 }
 
 #[test]
+fn stalled_views_at_an_epoch_change_keep_no_tip_past_the_deadline() {
+    let scenario =
+        Scenario::parse(include_str!("../../../scenarios/simulated/worst-loaded.toml")).unwrap();
+    let report = run_scenario(&scenario, build_specification(), None, false).unwrap();
+    assert!(report.passed && report.tips.saved > 0, "{report}");
+}
+
+#[test]
 fn batch_with_more_than_f_liars_raises_an_alarm_and_arrives_once_they_stop() {
     let fault = format_fault("tamper", "[0, 1, 3]", "at_seconds = 0\nduration_seconds = 30");
     let report = run_scenario(&parse_scenario(&fault), build_specification(), None, false).unwrap();
