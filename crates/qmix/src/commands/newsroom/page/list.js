@@ -24,6 +24,8 @@ let endSequence = 1;
  * @type {{ before: number, count: number } | null}
  */
 let selectedRange = null;
+/** Clicks on `selectAll` that wait for an earlier change, whose result must not undo them. */
+let queuedToggleCount = 0;
 /** Changes of the view run in order, because each starts from the result of the previous one. */
 let lastChange = Promise.resolve();
 
@@ -79,8 +81,10 @@ function showSelection() {
     }
   }
   const { query, count } = getSelectedTips();
-  selectAll.checked = count > 0;
-  selectAll.indeterminate = count > 0 && count < matchCount;
+  if (!queuedToggleCount) {
+    selectAll.checked = count > 0;
+    selectAll.indeterminate = count > 0 && count < matchCount;
+  }
   const noun = view.filter.text.trim() ? "result" : "tip";
   const summary = formatCount(matchCount, view.filter.is_unread_only ? `unread ${noun}` : noun);
   setText(getElement("result-count"), count ? `${count.toLocaleString("en")} of ${summary} selected` : summary);
@@ -141,7 +145,9 @@ export function showOlderTips() {
 
 export function toggleSelectAll() {
   const isChecked = selectAll.checked;
+  queuedToggleCount += 1;
   return queueChange(async () => {
+    queuedToggleCount -= 1;
     if (!isChecked) return clearSelection();
     selectedRange = { before: endSequence, count: await countRange(endSequence) };
     showSelection();
