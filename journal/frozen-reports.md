@@ -67,3 +67,9 @@ relays in a local run of the same faults at 400 tips/s. The exit group's time pe
 had arrived, so the lab's verdict is a failure.
 
 Two of the 21 relays measured 1,256 to 1,389 of their declared 1,800 Mbit/s, and one repeated its probe during the load.
+
+## Checks of 726ee61
+
+The 27 fault scenarios ran once, and `tamper-then-stall` and `stall-and-pause` three times. `withhold`, `zero-timeouts` and `crash` failed with refusals
+and up to 61 s, because I ran the soak, the mutations and a sweep beside them; their reports named an overloaded load generator. Alone, they took
+13.6 to 14.7 s. The others passed at once, as did `trace`. All 40 mutations were detected.

@@ -190,3 +190,19 @@ groups 30 s after the load, while the entry still held 7,372 saved tips, so thos
 
 At 9eb1f1b one cascade on 21 such machines did not collapse, without faults and with 400 mailboxes. It saved all of 500 tips/s
 for 55 s, and then about 490 of 1,600 tips/s for 110 s. None of 98,517 was lost, and the slowest took 30.3 s from its receipt.
+
+## Power loss and the soak at its own rate
+
+`power-loss.toml` ran at 6a18d0f on 21 one-core machines, whose unsynced writes were dropped: first in the entry group, then everywhere. Of 8,322 tips,
+1,626 were refused and 6,696 saved. Each of those arrived once.
+
+![Power loss](images/power-loss.png)
+
+`soak.toml` ran at 726ee61 and 500 tips/s, on tmpfs, beside other tests. It saved and delivered all 900,855 tips, and memory and open files did not grow.
+It missed two limits. 739 tips were late, in two periods with load averages of 300 to 500. RSS reached 768 MiB at the end of
+`disk_full`, against a limit of 512, and then fell back. I did not find what holds that memory.
+
+![Soak](images/soak.png)
+
+The capped flood above was repeated after the admission changes, with 400 mailboxes. It saved 100% within 28.5 s, while 959c77b saved 88% within 31.8 s
+beside it. The simulator predicts 19.7 s, so the margin is small and the difference is unexplained.
