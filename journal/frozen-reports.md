@@ -73,3 +73,4 @@ Two of the 21 relays measured 1,256 to 1,389 of their declared 1,800 Mbit/s, and
 The 27 fault scenarios ran once, and `tamper-then-stall` and `stall-and-pause` three times. `withhold`, `zero-timeouts` and `crash` failed with refusals
 and up to 61 s, because I ran the soak, the mutations and a sweep beside them; their reports named an overloaded load generator. Alone, they took
 13.6 to 14.7 s. The others passed at once, as did `trace`. All 40 mutations were detected.
+Seeds 0 to 45,999 pass, and so do all 294 attacks on `loaded.toml`, with at most 29.9 s from the receipt. The sweep of 100,000 seeds predates freezes.

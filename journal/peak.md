@@ -126,3 +126,6 @@ Three alternating runs on 32 cores with emulated delays, at 1,000 tips/s with tw
 | Largest RSS | 346, 331, 325 MiB | 442, 428, 433 MiB |
 
 At this load the new code makes about half as many batches, which saves cover and adds waiting.
+
+At 600 tips/s without faults, 70507d9 saved 100%, 79% and 98% with 76, 81 and 84 ms of CPU per tip. Alternating with it, 3800606 saved everything
+with 27, 26 and 27 ms, and its slowest tip took 13.7 s instead of 30.8.

@@ -200,7 +200,7 @@ for 55 s, and then about 490 of 1,600 tips/s for 110 s. None of 98,517 was lost,
 
 `soak.toml` ran at 726ee61 and 500 tips/s, on tmpfs, beside other tests. It saved and delivered all 900,855 tips, and memory and open files did not grow.
 It missed two limits. 739 tips were late, in two periods with load averages of 300 to 500. RSS reached 768 MiB at the end of
-`disk_full`, against a limit of 512, and then fell back. I did not find what holds that memory.
+`disk_full`, against a limit of 512, and then fell back. The likely cause is the queue of failed writes, which may hold 1 GiB.
 
 ![Soak](images/soak.png)
 
