@@ -25,6 +25,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_socks::tcp::Socks5Stream;
 
+use crate::happy_eyeballs::connect_to_any;
 use crate::tls;
 
 /// Upper bound on the body of an error response.
@@ -238,9 +239,8 @@ async fn connect_socket(
     Ok(stream)
 }
 
-/// Tries each address that `address` resolves to.
 async fn connect_directly(address: &str, options: ConnectOptions) -> io::Result<TcpStream> {
-    let connect = async |remote: std::net::SocketAddr| {
+    let connect = |remote: std::net::SocketAddr| async move {
         let socket = if remote.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         if let Some(local_address) = options.local_address {
             socket.bind((local_address, 0).into())?;
@@ -250,14 +250,7 @@ async fn connect_directly(address: &str, options: ConnectOptions) -> io::Result<
         }
         socket.connect(remote).await
     };
-    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for remote in tokio::net::lookup_host(address).await? {
-        result = connect(remote).await;
-        if result.is_ok() {
-            break;
-        }
-    }
-    result
+    connect_to_any(tokio::net::lookup_host(address).await?.collect(), connect).await
 }
 
 async fn connect_through_proxy(address: &str, proxy: &str) -> Result<TcpStream, ConnectionError> {

@@ -5,20 +5,21 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use socket2::Type;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
+
+use super::dual_stack::bind_dual_stack;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG_LENGTH: u32 = 65_535;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
+    let socket = TcpSocket::from_std_stream(bind_dual_stack(address, Type::STREAM)?.into());
     // Accepted sockets inherit the option.
     socket.set_nodelay(true)?;
-    socket.bind(address)?;
     socket.listen(BACKLOG_LENGTH)
 }
 

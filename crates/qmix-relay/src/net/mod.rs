@@ -1,5 +1,6 @@
 //! Sockets and TLS for the HTTPS port and the peer port.
 
+mod dual_stack;
 pub(crate) mod listener;
 pub(crate) mod tls;
 pub(crate) mod udp;

@@ -8,7 +8,9 @@ use std::task::{Context, Poll};
 
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
-use socket2::SockRef;
+use socket2::{SockRef, Type};
+
+use super::dual_stack::bind_dual_stack;
 
 /// The most that one system call sends or one receive buffer gets, as one datagram or as several.
 pub const MAX_PAYLOAD_BYTES: u16 = 65_507;
@@ -26,7 +28,7 @@ pub fn enlarge_udp_buffers(socket: &std::net::UdpSocket) -> io::Result<usize> {
 }
 
 pub fn bind_socket(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-    let socket = std::net::UdpSocket::bind(address)?;
+    let socket = bind_dual_stack(address, Type::DGRAM)?.into();
     let buffer_bytes = enlarge_udp_buffers(&socket)?;
     if buffer_bytes < MIN_UDP_BUFFER_BYTES {
         static WARNING: Once = Once::new();

@@ -44,10 +44,10 @@ fn move_keeps_the_archive_and_a_forwarded_port() {
     assert!(text.contains("30 days"), "{text}");
     let path = operators.get_path("relay/relay.toml");
     let config = fs::read_to_string(&path).unwrap().replace(":8443", ":9443");
-    assert!(config.contains("s3://tips/qmix"), "{config}");
+    assert!(config.contains("s3://tips/qmix") && config.contains("[::]:7400"), "{config}");
     fs::write(&path, &config).unwrap();
     operators.run("relay move --dir relay --host 2001:db8::1 --peer-port 7500");
-    let expected = config.replace("0.0.0.0", "[::]").replace(":7400", ":7500");
+    let expected = config.replace(":7400", ":7500");
     assert_eq!(fs::read_to_string(path).unwrap(), expected);
     let descriptor = fs::read_to_string(operators.get_path("relay/descriptor.toml")).unwrap();
     assert!(descriptor.contains("[2001:db8::1]:7500") && descriptor.contains("[2001:db8::1]:8443"));

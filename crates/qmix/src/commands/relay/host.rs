@@ -50,14 +50,15 @@ impl Host {
         format!("{}:{port}", self.0)
     }
 
-    /// A public address may be translated, so only a loopback address is bound directly.
+    /// A public address may be translated, so only a loopback address is bound directly. A name
+    /// may have addresses of both families, which `[::]` receives.
     pub fn get_listen_address(&self, port: u16) -> SocketAddr {
         let ip: IpAddr = match self.0 {
             url::Host::Ipv4(ip) if ip.is_loopback() => ip.into(),
             url::Host::Ipv6(ip) if ip.is_loopback() => ip.into(),
-            url::Host::Ipv6(_) => Ipv6Addr::UNSPECIFIED.into(),
+            url::Host::Ipv4(_) => Ipv4Addr::UNSPECIFIED.into(),
             url::Host::Domain(ref name) if name == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip, port)
     }
