@@ -25,6 +25,12 @@ pub enum CryptoError {
     InvalidOneTimeKey,
     #[error("the message is not sealed to this one-time key")]
     InvalidOneTimeMessage,
+    #[error("the bucket entry has {length} bytes; expected {}", crate::BUCKET_ENTRY_BYTES)]
+    InvalidEntryLength { length: usize },
+    #[error("the bucket entry's encapsulation is not an X25519 public key")]
+    InvalidEncapsulation,
+    #[error("bucket {bucket} is beyond the exit group's {range_count} selector ranges")]
+    BucketOutOfRange { bucket: u32, range_count: u32 },
     #[error("received {key_count} coin public keys; expected {layer_count}, one per layer")]
     CoinKeyCount { key_count: usize, layer_count: usize },
 }

@@ -8,7 +8,7 @@ use hkdf::{Hkdf, HkdfExtract};
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
-use crate::layer_cipher::OneTimeCipher;
+use crate::one_time_cipher::OneTimeCipher;
 use crate::x25519::Point;
 
 const VERSION_LABEL: &[u8] = b"HPKE-v1";

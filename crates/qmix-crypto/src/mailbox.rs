@@ -24,8 +24,8 @@ pub const MAX_PART_COUNT: u8 = 9;
 /// Length of a sealed tip with its bucket number.
 pub const BUCKET_ENTRY_BYTES: usize = CIPHERTEXT_OFFSET + PLAINTEXT_BYTES + TAG_BYTES;
 
-const ENCAPSULATION_OFFSET: usize = size_of::<u32>();
-const CIPHERTEXT_OFFSET: usize = ENCAPSULATION_OFFSET + ELEMENT_BYTES;
+pub(crate) const ENCAPSULATION_OFFSET: usize = size_of::<u32>();
+pub(crate) const CIPHERTEXT_OFFSET: usize = ENCAPSULATION_OFFSET + ELEMENT_BYTES;
 const PLAINTEXT_BYTES: usize = size_of::<TipId>() + size_of::<u16>() + MAX_TIP_BYTES;
 /// In version 2, this bit of the length announces a header before the tip.
 const HEADER_FLAG: u16 = 1 << 15;

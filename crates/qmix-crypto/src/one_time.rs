@@ -5,8 +5,8 @@ use rand::CryptoRng;
 
 use crate::CryptoError;
 use crate::hpke::KeySchedule;
-use crate::layer_cipher::OneTimeCipher;
 use crate::layout::TAG_BYTES;
+use crate::one_time_cipher::OneTimeCipher;
 use crate::secret::{SecretBytes, run_and_erase_stack};
 use crate::x25519::{self, Point, is_zero};
 

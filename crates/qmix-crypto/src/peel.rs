@@ -4,13 +4,19 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use zeroize::Zeroizing;
 
-use crate::layer_cipher::{OneTimeCipher, derive_layer_cipher};
+use crate::key_exchange::{BlockKeys, derive_holder_keys};
 use crate::layout::{ELEMENT_BYTES, TAG_BYTES};
-use crate::secret::run_and_erase_stack;
-use crate::x25519::{BLOCK_POINT_COUNT, Point, get_backend, is_zero, read_point};
-use crate::{Chunk, LayerSecret};
+use crate::one_time_cipher::OneTimeCipher;
+use crate::secret::{erase_items, run_and_erase_stack};
+use crate::x25519::BLOCK_POINT_COUNT;
+use crate::{Chunk, LayerSecret, gather_chunks, sort_packets};
+
+impl From<&crate::key_exchange::BodyKey> for OneTimeCipher {
+    fn from([key, nonce]: &crate::key_exchange::BodyKey) -> Self {
+        Self { key: *key, nonce: std::array::from_fn(|index| nonce[index]) }
+    }
+}
 
 /// The output of consecutive layers: the authentic packets, sorted as byte strings.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,12 +70,6 @@ impl Peeler {
     /// # Panics
     /// If `secrets` are not consecutive layers of one group and epoch, or if `packet_length` is 0.
     pub fn new(secrets: &[LayerSecret], inputs: &[Bytes], packet_length: usize) -> Self {
-        assert!(
-            secrets.is_sorted_by(|earlier, later| {
-                earlier.context() == later.context() && earlier.layer() + 1 == later.layer()
-            }),
-            "secrets must be consecutive layers with one context"
-        );
         let packets: Vec<&[u8]> =
             inputs.iter().flat_map(|input| input.chunks_exact(packet_length)).collect();
         let blocks = packets.par_chunks(BLOCK_POINT_COUNT);
@@ -87,70 +87,6 @@ impl Peeler {
     pub fn visit_sorted<Output>(&self, visitor: impl FnOnce(&[&[u8]]) -> Output) -> Output {
         sort_packets(self.blocks.iter().flat_map(PeeledBlock::get_outputs), visitor)
     }
-}
-
-/// Calls `visitor` with `packets` sorted as byte strings, and erases the permutation.
-pub fn sort_packets<'a, Output>(
-    packets: impl Iterator<Item = &'a [u8]>,
-    visitor: impl FnOnce(&[&[u8]]) -> Output,
-) -> Output {
-    // The prefix decides nearly all comparisons without a cache miss. Packets that share it are
-    // compared in full, so the worst case remains O(n log n) comparisons.
-    let mut keyed: Vec<(u64, &[u8])> =
-        packets.map(|packet| (read_prefix(packet), packet)).collect();
-    keyed.sort_unstable();
-    let mut sorted: Vec<&[u8]> = keyed.iter().map(|&(_, packet)| packet).collect();
-    let output = visitor(&sorted);
-    // The addresses of the sorted packets give the permutation.
-    erase_items(&mut keyed, (0, &[]));
-    erase_items(&mut sorted, &[]);
-    output
-}
-
-/// Copies `packets` into chunks of `chunk_packet_count` packets; the last may have fewer.
-pub fn gather_chunks(
-    packets: &[&[u8]],
-    chunk_packet_count: usize,
-) -> impl IndexedParallelIterator<Item = Chunk> {
-    packets.par_chunks(chunk_packet_count).map(|packets| Chunk::new(packets.concat().into()))
-}
-
-/// What takes the packets of a block through one layer.
-struct BlockKeys {
-    /// `None` for a packet whose shared secret is all zeros.
-    ciphers: Vec<Option<OneTimeCipher>>,
-    /// The elements for the next layer; `None` after a group's last layer.
-    blinded_elements: Option<Zeroizing<Vec<Point>>>,
-}
-
-/// Returns the keys of `packets` for each of `secrets`.
-fn derive_block_keys(secrets: &[LayerSecret], packets: &[&[u8]]) -> Vec<BlockKeys> {
-    let (Some(first_secret), Some(last_secret)) = (secrets.first(), secrets.last()) else {
-        return Vec::new();
-    };
-    let elements = packets.iter().map(|packet| read_point(packet)).collect();
-    let multiplication_count = 2 * secrets.len() - usize::from(last_secret.is_last);
-    let mut chain =
-        get_backend().start_peeling(elements, &first_secret.scalar.0, multiplication_count);
-    let mut blinding_scalars = Zeroizing::new(vec![[0; 32]; packets.len()]);
-    let derive_layer_keys = |(secret_index, secret): (usize, &LayerSecret)| {
-        let exchanges = chain.get_exchanges();
-        let derive_cipher = |index: usize| {
-            let shared_secret = &exchanges.shared_secrets[index];
-            let (cipher, blinding_scalar) =
-                derive_layer_cipher(&secret.binding, &exchanges.elements[index], shared_secret);
-            blinding_scalars[index] = blinding_scalar;
-            (!is_zero(shared_secret)).then_some(cipher)
-        };
-        let ciphers = (0..packets.len()).map(derive_cipher).collect();
-        let blinded_elements = (!secret.is_last).then(|| {
-            let next_scalar = secrets.get(secret_index + 1).map(|next| &*next.scalar.0);
-            chain.blind_elements(&blinding_scalars, next_scalar);
-            chain.get_exchanges().elements.clone()
-        });
-        BlockKeys { ciphers, blinded_elements }
-    };
-    secrets.iter().enumerate().map(derive_layer_keys).collect()
 }
 
 /// A few packets, peeled in place.
@@ -172,7 +108,7 @@ impl PeeledBlock {
         Self {
             buffer: packets.concat(),
             input_length: packet_length,
-            remaining_keys: run_and_erase_stack(|| derive_block_keys(secrets, packets)).into_iter(),
+            remaining_keys: derive_holder_keys(secrets, packets, false).into_iter(),
             authentic_indexes: (0..packets.len()).collect(),
             output_range: 0..packet_length,
         }
@@ -187,7 +123,8 @@ impl PeeledBlock {
                 if let Some(elements) = &keys.blinded_elements {
                     element.copy_from_slice(&elements[index]);
                 }
-                keys.ciphers[index].as_ref().is_some_and(|cipher| cipher.open(body))
+                !keys.has_zero_secret[index]
+                    && OneTimeCipher::from(&keys.body_keys[index]).open(body)
             });
         });
         self.output_range.end -= TAG_BYTES;
@@ -210,18 +147,7 @@ impl Drop for PeeledBlock {
     }
 }
 
-/// Overwrites `items` at the speed of `memset`; `zeroize` writes one byte at a time.
-fn erase_items<Item: Copy>(items: &mut [Item], blank: Item) {
-    items.fill(blank);
-    std::hint::black_box(items);
-}
-
 /// Returns by how many bytes peeling `secrets` shortens a packet.
 fn count_removed_bytes(secrets: &[LayerSecret]) -> usize {
     secrets.iter().map(|secret| TAG_BYTES + usize::from(secret.is_last) * ELEMENT_BYTES).sum()
-}
-
-/// Returns the first 8 bytes as a big-endian number, or 0 if `packet` is shorter.
-fn read_prefix(packet: &[u8]) -> u64 {
-    packet.first_chunk().map_or(0, |prefix| u64::from_be_bytes(*prefix))
 }

@@ -24,6 +24,12 @@ pub(crate) fn run_and_erase_stack<Output>(operation: impl FnOnce() -> Output) ->
     output
 }
 
+/// Overwrites `items` at the speed of `memset`; `zeroize` writes one byte at a time.
+pub(crate) fn erase_items<Item: Copy>(items: &mut [Item], blank: Item) {
+    items.fill(blank);
+    std::hint::black_box(items);
+}
+
 /// 32 bytes that are erased on drop, compared in constant time and redacted in `Debug` output.
 /// They are boxed, because a collection that moves a value leaves its bytes behind.
 #[derive(Clone, ZeroizeOnDrop, BorshSerialize, BorshDeserialize)]

@@ -51,7 +51,7 @@ impl Backend for Library {
         Box::new(DirectChain::new(&Self, elements, layer_scalar))
     }
 
-    fn prepare_wrapping(&self, layer_keys: &[Vec<Point>]) -> Box<dyn WrappingKeys> {
+    fn prepare_wrapping(&self, layer_keys: &[Point]) -> Box<dyn WrappingKeys> {
         Box::new(LibraryKeys(layer_keys.to_vec()))
     }
 }
@@ -70,7 +70,7 @@ fn multiply_point(key: &PrivateKey, point: &Point) -> Point {
         .unwrap_or_default()
 }
 
-struct LibraryKeys(Vec<Vec<Point>>);
+struct LibraryKeys(Vec<Point>);
 
 impl WrappingKeys for LibraryKeys {
     fn compute_exchanges(&self, ephemeral_scalars: &[Scalar], visitor: &mut LayerVisitor) {
@@ -78,18 +78,16 @@ impl WrappingKeys for LibraryKeys {
         let cofactor_inverse = ReducedScalar::from(8_u8).invert();
         let mut quotients = Zeroizing::new(vec![cofactor_inverse; ephemeral_scalars.len()]);
         let mut factors = Zeroizing::new(ephemeral_scalars.to_vec());
-        for (layer, group_keys) in self.0.iter().enumerate() {
-            let packet_count = ephemeral_scalars.len() / group_keys.len();
-            let keys = group_keys.iter().flat_map(|key| std::iter::repeat_n(key, packet_count));
-            let (elements, shared_secrets): (Vec<_>, Vec<_>) =
-                (quotients.iter_mut().zip(&*factors).zip(keys))
-                    .map(|((quotient, factor), key)| {
-                        *quotient *= ReducedScalar::from_bytes_mod_order(clamp_integer(*factor));
-                        let (element, shared_secret) =
-                            encapsulate(&find_clamped_scalar(quotient), key);
-                        (element, *shared_secret)
-                    })
-                    .unzip();
+        for (layer, key) in self.0.iter().enumerate() {
+            let (elements, shared_secrets): (Vec<_>, Vec<_>) = (quotients
+                .iter_mut()
+                .zip(&*factors))
+            .map(|(quotient, factor)| {
+                *quotient *= ReducedScalar::from_bytes_mod_order(clamp_integer(*factor));
+                let (element, shared_secret) = encapsulate(&find_clamped_scalar(quotient), key);
+                (element, *shared_secret)
+            })
+            .unzip();
             let exchanges =
                 Exchanges { elements: elements.into(), shared_secrets: shared_secrets.into() };
             factors = visitor(layer, &exchanges);

@@ -5,6 +5,7 @@ mod kernel;
 mod library;
 #[cfg(test)]
 mod tests;
+mod uniform;
 
 use std::ffi::OsStr;
 use std::sync::LazyLock;
@@ -12,6 +13,7 @@ use std::sync::LazyLock;
 use zeroize::Zeroizing;
 
 pub(crate) use library::{compute_public_key, encapsulate};
+pub(crate) use uniform::{UNIFORM_ENCODING_BYTES, UniformEncoding, encode_point};
 
 /// A u-coordinate. Any 32 bytes are accepted, as RFC 7748 specifies.
 pub(crate) type Point = [u8; 32];
@@ -48,8 +50,8 @@ pub(crate) type LayerVisitor<'a> = dyn FnMut(usize, &Exchanges) -> Zeroizing<Vec
 
 /// The public keys of a cascade's layers, prepared for senders.
 pub(crate) trait WrappingKeys: Send + Sync {
-    /// Calls `visitor` for each layer in order, with what its holders will compute for the envelopes
-    /// that have `ephemeral_scalars`: the same nonzero number for each group, ordered by group.
+    /// Calls `visitor` for each layer in order, with what its holders will compute for the packets
+    /// that have `ephemeral_scalars`.
     fn compute_exchanges(&self, ephemeral_scalars: &[Scalar], visitor: &mut LayerVisitor);
 }
 
@@ -71,8 +73,18 @@ pub(crate) trait Backend: Sync {
         multiplication_count: usize,
     ) -> Box<dyn PeelingChain>;
 
-    /// `layer_keys` is indexed by layer, then by group. Each must be a multiple of the generator.
-    fn prepare_wrapping(&self, layer_keys: &[Vec<Point>]) -> Box<dyn WrappingKeys>;
+    /// Applies Elligator 2 to each of `representatives`, ignoring bits 254 and 255.
+    fn map_representatives(&self, representatives: &[[u8; 32]]) -> Vec<Point> {
+        representatives.iter().map(elligator2::from_representative).collect()
+    }
+
+    /// Returns `8 * (lift(map(representative)) + seed * G)` for each of `encodings`.
+    fn decode_points(&self, encodings: &[UniformEncoding]) -> Zeroizing<Vec<Point>> {
+        Zeroizing::new(encodings.iter().map(uniform::decode_point).collect())
+    }
+
+    /// `layer_keys` is in peeling order. Each must be a multiple of the generator.
+    fn prepare_wrapping(&self, layer_keys: &[Point]) -> Box<dyn WrappingKeys>;
 }
 
 /// Returns the backend of this process.

@@ -147,14 +147,10 @@ fn peeling_chains_match_the_reference_for_every_block_length() {
 fn senders_compute_the_exchanges_that_holders_will() {
     let rng = &mut ChaCha20Rng::seed_from_u64(4);
     for backend in list_backends() {
-        for (group_count, packet_count) in [(1, 1), (1, 8), (3, 1), (3, 2), (3, 19), (9, 1)] {
-            let envelope_count = group_count * packet_count;
-            let layer_scalars: Vec<_> =
-                (0..21).map(|_| build_test_scalars(rng, group_count)).collect();
-            let keys: Vec<Vec<_>> = (layer_scalars.iter())
-                .map(|scalars| scalars.iter().map(compute_public_key).collect())
-                .collect();
-            let ephemeral_scalars = build_test_scalars(rng, envelope_count);
+        for packet_count in [1, 3, 8, 19] {
+            let layer_scalars = build_test_scalars(rng, 63);
+            let keys: Vec<_> = layer_scalars.iter().map(compute_public_key).collect();
+            let ephemeral_scalars = build_test_scalars(rng, packet_count);
             let mut elements: Vec<_> = ephemeral_scalars.iter().map(compute_public_key).collect();
             let mut visited_layers = Vec::new();
             backend.prepare_wrapping(&keys).compute_exchanges(
@@ -162,9 +158,9 @@ fn senders_compute_the_exchanges_that_holders_will() {
                 &mut |layer, exchanges| {
                     visited_layers.push(layer);
                     assert_eq!(*exchanges.elements, elements, "{backend:?}, layer {layer}");
-                    let blinding_scalars = build_test_scalars(rng, envelope_count);
+                    let blinding_scalars = build_test_scalars(rng, packet_count);
                     for (index, element) in elements.iter_mut().enumerate() {
-                        let layer_scalar = &layer_scalars[layer][index / packet_count];
+                        let layer_scalar = &layer_scalars[layer];
                         let expected = multiply_reference(layer_scalar, element);
                         assert_eq!(
                             exchanges.shared_secrets[index], expected,

@@ -64,7 +64,7 @@ impl<V: FieldVector> Backend for Kernel<V> {
         Box::new(peeling::CombChain::<V>::new(elements, layer_scalar, multiplication_count))
     }
 
-    fn prepare_wrapping(&self, layer_keys: &[Vec<Point>]) -> Box<dyn WrappingKeys> {
+    fn prepare_wrapping(&self, layer_keys: &[Point]) -> Box<dyn WrappingKeys> {
         Box::new(wrapping::KeyTables::<V>::new(layer_keys))
     }
 }

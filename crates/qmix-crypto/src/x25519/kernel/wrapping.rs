@@ -1,8 +1,7 @@
 //! A sender's exchanges, from comb tables of the generator and of each layer key.
 //!
 //! A table is stored across the lanes, so that a permutation looks up one entry for each lane. The
-//! multiplications of all groups at one layer share vectors and one inversion, which fills the lanes
-//! even for a single packet.
+//! elements and shared secrets of one layer share vectors and one inversion.
 
 use std::marker::PhantomData;
 
@@ -25,47 +24,42 @@ const SHAPE: CombShape<TOOTH_COUNT> = CombShape::new(COMB_COUNT);
 struct PointTable([[[LookupRow; LIMB_COUNT]; 3]; COMB_COUNT]);
 
 pub(super) struct KeyTables<V> {
-    /// The table of the generator, followed by that of each key, ordered by layer and then by group.
+    /// The table of the generator, followed by that of each layer key.
     tables: Vec<PointTable>,
-    group_count: usize,
     limb_layout: PhantomData<V>,
 }
 
 impl<V: FieldVector> KeyTables<V> {
-    pub(super) fn new(layer_keys: &[Vec<Point>]) -> Self {
-        let points = [vec![X25519_BASEPOINT.0], layer_keys.concat()].concat();
+    pub(super) fn new(layer_keys: &[Point]) -> Self {
+        let points = [&[X25519_BASEPOINT.0], layer_keys].concat();
         let mut entries = Vec::new();
         SHAPE.build_tables(&lift_points::<V>(&points), &mut entries);
         let tables = (0..points.len()).map(|index| {
             let table = &entries[index / V::LANE_COUNT * SHAPE.get_table_length()..];
             PointTable::from_lane(table, index % V::LANE_COUNT)
         });
-        let group_count = layer_keys.first().map_or(1, Vec::len);
-        Self { tables: tables.collect(), group_count, limb_layout: PhantomData }
+        Self { tables: tables.collect(), limb_layout: PhantomData }
     }
 }
 
 impl<V: FieldVector> WrappingKeys for KeyTables<V> {
     fn compute_exchanges(&self, ephemeral_scalars: &[Scalar], visitor: &mut LayerVisitor) {
-        // The lanes hold the element of each envelope, followed by the shared secret of each.
-        let envelope_count = ephemeral_scalars.len();
-        let packet_count = envelope_count / self.group_count;
-        let vector_count = (2 * envelope_count).div_ceil(V::LANE_COUNT);
+        // The lanes hold the element of each packet, followed by the shared secret of each.
+        let packet_count = ephemeral_scalars.len();
+        let vector_count = (2 * packet_count).div_ceil(V::LANE_COUNT);
         let mut products = vec![ScalarVector::<V>::get_cofactor_inverse(); vector_count];
         let mut factors = Zeroizing::new(ephemeral_scalars.to_vec());
-        for (layer, key_tables) in self.tables[1..].chunks(self.group_count).enumerate() {
+        for (layer, key_table) in self.tables[1..].iter().enumerate() {
             accumulate_scalars(&mut products, &Zeroizing::new(factors.repeat(2)));
-            let mut lane_tables = vec![&self.tables[0]; envelope_count];
-            lane_tables.extend(
-                key_tables.iter().flat_map(|table| std::iter::repeat_n(table, packet_count)),
-            );
+            let mut lane_tables = vec![&self.tables[0]; packet_count];
+            lane_tables.resize(2 * packet_count, key_table);
             let fractions: Vec<_> = (lane_tables.chunks(V::LANE_COUNT).zip(&products))
                 .map(|(tables, product)| multiply_tables(tables, product))
                 .collect();
             let points = encode_fractions(&fractions);
             let exchanges = Exchanges {
-                elements: points[..envelope_count].to_vec().into(),
-                shared_secrets: points[envelope_count..][..envelope_count].to_vec().into(),
+                elements: points[..packet_count].to_vec().into(),
+                shared_secrets: points[packet_count..][..packet_count].to_vec().into(),
             };
             factors = visitor(layer, &exchanges);
         }

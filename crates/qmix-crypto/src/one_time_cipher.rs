@@ -1,11 +1,9 @@
-//! The keys that one packet has at one layer, and the encryption of its body.
+//! Authenticated encryption of one message.
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use zeroize::{Zeroize, ZeroizeOnDrop};
+use zeroize::ZeroizeOnDrop;
 
-use crate::Digest;
 use crate::layout::TAG_BYTES;
-use crate::x25519::{Point, Scalar};
 
 pub(crate) const KEY_BYTES: usize = 16;
 
@@ -37,27 +35,4 @@ impl OneTimeCipher {
         let key = UnboundKey::new(&AES_128_GCM, &self.key).expect("the key has 16 bytes");
         (LessSafeKey::new(key), Nonce::assume_unique_for_key(self.nonce))
     }
-}
-
-/// Derives a packet's cipher and blinding scalar for the layer with `binding`.
-///
-/// X25519 maps several encodings of `element` to one `shared_secret`. Hashing the exact encoding
-/// keeps such variants of a packet from passing the replay filter and then authenticating.
-pub(crate) fn derive_layer_cipher(
-    binding: &Digest,
-    element: &Point,
-    shared_secret: &Point,
-) -> (OneTimeCipher, Scalar) {
-    let mut output = [0; 64];
-    blake3::Hasher::new_keyed(&binding.0)
-        .update([*element, *shared_secret].as_flattened())
-        .finalize_xof()
-        .fill(&mut output);
-    let cipher = OneTimeCipher {
-        key: std::array::from_fn(|index| output[32 + index]),
-        nonce: std::array::from_fn(|index| output[32 + KEY_BYTES + index]),
-    };
-    let blinding_scalar = std::array::from_fn(|index| output[index]);
-    output.zeroize();
-    (cipher, blinding_scalar)
 }

@@ -1,0 +1,80 @@
+//! The entry group's check of posted packets, and their conversion to mixed packets.
+
+use curve25519_dalek::EdwardsPoint;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
+
+use super::{BODY_BYTES, MIXED_PACKET_BYTES, POSTED_PACKET_BYTES};
+use crate::layout::ELEMENT_BYTES;
+use crate::x25519::Point;
+use crate::{Digest, SealContext, hash_bytes};
+
+pub(super) const PUBLIC_KEY_BYTES: usize = 32;
+pub(super) const BODY_OFFSET: usize = PUBLIC_KEY_BYTES + Signature::BYTE_SIZE;
+
+const SIGNATURE_DOMAIN: &str = "qmix v2 packet signature";
+const ELEMENT_DOMAIN: &str = "qmix v2 element";
+
+/// Returns the message that a packet's key signs.
+pub(super) fn compute_signed_digest(context: &SealContext, body: &[u8]) -> Digest {
+    let mut message = Vec::with_capacity(size_of::<SealContext>() + body.len());
+    borsh::to_writer(&mut message, context).expect("fixed-size fields encode");
+    message.extend_from_slice(body);
+    hash_bytes(SIGNATURE_DOMAIN, &message)
+}
+
+/// Returns whether each of `packets` has [`POSTED_PACKET_BYTES`], a key that is not of small order,
+/// and a signature for `context` that is valid by the rules of ZIP-215. Runs on the calling thread.
+///
+/// The result for a batch is the conjunction of the results for its packets, except with
+/// probability 2^-128. Other rules for Ed25519 lack that property, so a gateway could accept a
+/// packet with which the members reject its block.
+pub fn verify_packets(context: &SealContext, packets: &[&[u8]]) -> bool {
+    let mut verifier = batch::Verifier::new();
+    for packet in packets {
+        if packet.len() != POSTED_PACKET_BYTES || decompress_key(packet).is_small_order() {
+            return false;
+        }
+        let signature = Signature::from_slice(&packet[PUBLIC_KEY_BYTES..BODY_OFFSET])
+            .expect("the slice has 64 bytes");
+        let digest = compute_signed_digest(context, &packet[BODY_OFFSET..]);
+        verifier.queue((VerificationKeyBytes::from(read_key(packet)), signature, &digest.0));
+    }
+    verifier.verify(zebra_rand::rng()).is_ok()
+}
+
+/// Returns the mixed forms of the verified packets `posted`, concatenated. Any other input also
+/// gives [`MIXED_PACKET_BYTES`] for each packet.
+pub fn convert_packets(posted: &[&[u8]]) -> Vec<u8> {
+    let mut mixed = Vec::with_capacity(posted.len() * MIXED_PACKET_BYTES);
+    for (packet, element) in posted.iter().zip(convert_keys(posted)) {
+        mixed.extend_from_slice(&element);
+        mixed.extend_from_slice(packet.last_chunk().unwrap_or(&[0; BODY_BYTES]));
+    }
+    mixed
+}
+
+/// Returns the hash that identifies the packet `mixed` in the replay filter and in inclusion queries.
+pub fn hash_element(mixed: &[u8]) -> Digest {
+    hash_bytes(ELEMENT_DOMAIN, &mixed[..mixed.len().min(ELEMENT_BYTES)])
+}
+
+/// Returns [`hash_element`] of the mixed form of `posted`.
+pub fn hash_posted_element(posted: &[u8]) -> Digest {
+    hash_element(&convert_keys(&[posted])[0])
+}
+
+/// Returns the Montgomery form of each packet's key, with one inversion for all.
+fn convert_keys(posted: &[&[u8]]) -> Vec<Point> {
+    let points = Vec::from_iter(posted.iter().map(|packet| decompress_key(packet)));
+    EdwardsPoint::to_montgomery_batch(&points).iter().map(|element| element.0).collect()
+}
+
+/// Returns the neutral element if the key is not on the curve.
+fn decompress_key(posted: &[u8]) -> EdwardsPoint {
+    CompressedEdwardsY(read_key(posted)).decompress().unwrap_or_default()
+}
+
+fn read_key(posted: &[u8]) -> [u8; PUBLIC_KEY_BYTES] {
+    posted.first_chunk().copied().unwrap_or_default()
+}

@@ -1,0 +1,66 @@
+//! Construction of posted packets from bodies.
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use rand::CryptoRng;
+use sha2::{Digest as _, Sha512};
+use zeroize::Zeroizing;
+
+use super::BODY_BYTES;
+use super::cipher::wrap_body;
+use super::posted::{BODY_OFFSET, PUBLIC_KEY_BYTES, compute_signed_digest};
+use crate::key_exchange::SenderChain;
+use crate::secret::run_and_erase_stack;
+use crate::x25519::{BLOCK_POINT_COUNT, Scalar, generate_scalar, read_point};
+use crate::{EnvelopeKeys, LayerContext, SealContext};
+
+/// Returns a posted packet for each of `bodies`. `envelopes` starts with the entry group, whose
+/// network, cascade and epoch the packets' keys sign.
+///
+/// The keys must be certified by their groups: this function does not validate them. It draws one
+/// 32-byte Ed25519 private key for each body in turn, and runs on the calling thread. The cost per
+/// packet falls with the number of bodies, up to about 32 per call. The first call with new keys
+/// also precomputes tables of them, which the process caches.
+///
+/// # Panics
+/// If there is no envelope, an envelope has no layers, or a body does not have [`BODY_BYTES`].
+pub fn wrap_packets(
+    rng: &mut impl CryptoRng,
+    envelopes: &[EnvelopeKeys],
+    bodies: &[Vec<u8>],
+) -> Vec<Vec<u8>> {
+    let LayerContext { network, cascade, epoch, .. } = envelopes[0].context;
+    let context = SealContext { network, cascade, epoch };
+    let chain = SenderChain::get_cached(envelopes);
+    (bodies.chunks(BLOCK_POINT_COUNT))
+        .flat_map(|block| run_and_erase_stack(|| wrap_block(rng, &context, &chain, block)))
+        .collect()
+}
+
+fn wrap_block(
+    rng: &mut impl CryptoRng,
+    context: &SealContext,
+    chain: &SenderChain,
+    bodies: &[Vec<u8>],
+) -> Vec<Vec<u8>> {
+    let private_keys = Zeroizing::new(Vec::from_iter(bodies.iter().map(|_| generate_scalar(rng))));
+    let scalars = Zeroizing::new(Vec::from_iter(private_keys.iter().map(expand_private_key)));
+    let keys = chain.derive_keys(&scalars);
+    let wrap_packet = |(index, body): (usize, &Vec<u8>)| {
+        assert_eq!(body.len(), BODY_BYTES, "the length of body {index} is wrong");
+        let mut packet = [&[0; BODY_OFFSET], &body[..]].concat();
+        let (header, body) = packet.split_at_mut(BODY_OFFSET);
+        keys.body_keys.iter().rev().for_each(|layer_keys| wrap_body(&layer_keys[index], body));
+        let key_pair = Ed25519KeyPair::from_seed_unchecked(&private_keys[index])
+            .expect("any 32 bytes are an Ed25519 private key");
+        let signature = key_pair.sign(&compute_signed_digest(context, body).0);
+        header[..PUBLIC_KEY_BYTES].copy_from_slice(key_pair.public_key().as_ref());
+        header[PUBLIC_KEY_BYTES..].copy_from_slice(signature.as_ref());
+        packet
+    };
+    bodies.iter().enumerate().map(wrap_packet).collect()
+}
+
+/// Returns the secret scalar of an Ed25519 `private_key` (RFC 8032), which X25519 clamps alike.
+fn expand_private_key(private_key: &[u8; 32]) -> Scalar {
+    read_point(&Sha512::digest(private_key))
+}
