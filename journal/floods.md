@@ -43,6 +43,7 @@ No gateway tells a source how much to work. Every post has the same work and dur
 | Hide the flood | The source turns to stamps after f+1 refused posts. |
 | Waste a source's work, or stall | The source visits all members in turn. A cheater gets one post in seven, and holds it up for at most 6 s (12 s through a proxy). |
 | Replay or steal a stamp | It is valid once, on one connection. |
+| Forward an honest gateway's challenge, and spend the source's stamp there | This worked in 0.2. The hash now includes the key that the source pinned for the connection. A TLS exporter would bind as much, but needs the session in the route. |
 | Admit junk without stamps | That fills only the cheater's own lane. |
 
 ## The attacker that it stops

@@ -17,7 +17,7 @@ use super::network::CascadeView;
 use super::settlement::Progress;
 use super::{MAX_RESPONSE_BYTES, Packet, Source};
 use crate::connection::{Connection, ConnectionError, decode_body};
-use crate::stamp::{CHALLENGE_PATH, Challenge};
+use crate::stamp::Challenge;
 use crate::threads::run_blocking;
 
 /// Hashing stops after this part of `stamp_duration`, so that a slow device posts in time.
@@ -144,17 +144,14 @@ impl Exchange<'_> {
         timing.draw_retry_delay(retry_count).max(requested_delay.min(timing.max_retry_delay))
     }
 
-    /// Returns a nonce exactly `stamp_duration` after the challenge, or `None` if the gateway has no
-    /// route for challenges.
+    /// Returns a nonce exactly `stamp_duration` after the challenge of `member`.
     async fn compute_stamp(
         &self,
+        member: MemberIndex,
         connection: &mut Connection,
-    ) -> Result<Option<u64>, ConnectionError> {
-        let challenge: Challenge =
-            match connection.get_borsh(CHALLENGE_PATH, MAX_RESPONSE_BYTES).await {
-                Err(ConnectionError::Status { status: 404, .. }) => return Ok(None),
-                result => result?,
-            };
+    ) -> Result<u64, ConnectionError> {
+        let gateway = &self.cascade.entry_members[member.index()];
+        let challenge = Challenge::request(connection, gateway).await?;
         let (start_time, duration) = (Instant::now(), self.source.timing.stamp_duration);
         let deadline = start_time + duration.mul_f64(MAX_HASHING_FRACTION);
         let hash_count = self.source.stamp_hash_count;
@@ -162,7 +159,7 @@ impl Exchange<'_> {
             run_blocking(move || challenge.find_nonce(hash_count, || Instant::now() < deadline))
                 .await;
         sleep_until(start_time + duration).await;
-        Ok(Some(nonce))
+        Ok(nonce)
     }
 
     /// Connects at once, and posts no earlier than `post_time`.
@@ -178,7 +175,8 @@ impl Exchange<'_> {
         sleep_until(post_time).await;
         let Packet { cascade, epoch, bytes } = self.packet;
         let mut path = format!("/v1/cascades/{cascade}/epochs/{epoch}/packets");
-        if needs_stamp && let Some(nonce) = self.compute_stamp(&mut connection).await? {
+        if needs_stamp {
+            let nonce = self.compute_stamp(member, &mut connection).await?;
             path += &format!("?stamp={nonce:020}");
         }
         self.progress.count_post();

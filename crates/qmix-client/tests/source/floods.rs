@@ -18,8 +18,10 @@ async fn start_flooded_network(faults: &[Behavior]) -> Arc<MockNetwork> {
 /// The expected levels come from the reference implementation of Argon2.
 #[test]
 fn levels_match_the_specification() {
-    let levels = [0, 4560].map(|nonce| Challenge([0; 32]).compute_level(nonce));
-    assert_eq!(levels, [1, 12]);
+    let levels = [(1, 0), (1, 1102), (2, 1102)].map(|(key_byte, nonce)| {
+        Challenge { gateway_key: [key_byte; 32], random_bytes: [0; 32] }.compute_level(nonce)
+    });
+    assert_eq!(levels, [0, 13, 1]);
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use qmix_client::connection::{Connection, decode_body};
 use qmix_client::source::{Source, VerifiedEpoch};
-use qmix_client::stamp::{CHALLENGE_PATH, Challenge};
+use qmix_client::stamp::Challenge;
 use qmix_crypto::{seal_cover, wrap_packets};
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::SubmitResponse;
@@ -181,7 +181,7 @@ async fn post_packet(
     let VerifiedEpoch { cascade, epoch, .. } = *pool.epoch;
     let mut path = format!("/v1/cascades/{cascade}/epochs/{epoch}/packets");
     if solver.hashes_per_packet > 0 {
-        let challenge: Challenge = connection.get_borsh(CHALLENGE_PATH, MAX_RESPONSE_BYTES).await?;
+        let challenge = Challenge::request(&mut connection, &gateway).await?;
         let nonce = solver.find_nonce(challenge).await?;
         path += &format!("?stamp={nonce}");
     }

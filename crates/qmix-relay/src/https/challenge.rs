@@ -7,17 +7,17 @@ use qmix_client::stamp::Challenge;
 
 /// A challenge serves one packet on one connection, so nobody can replay or steal a stamp.
 #[derive(Clone, Default)]
-pub struct ChallengeSlot(Arc<Mutex<Option<Challenge>>>);
+pub struct ChallengeSlot(Arc<Mutex<Option<[u8; 32]>>>);
 
 impl ChallengeSlot {
     /// Replaces any earlier challenge.
-    pub fn issue_challenge(&self) -> Challenge {
-        *self.0.lock().insert(Challenge(rand::random()))
+    pub fn issue_challenge(&self) -> [u8; 32] {
+        *self.0.lock().insert(rand::random())
     }
 
     /// Consumes the challenge and returns the level of `nonce`, or `None` without a challenge.
-    pub fn redeem_stamp(&self, nonce: u64) -> Option<u8> {
-        let challenge = self.0.lock().take()?;
-        Some(challenge.compute_level(nonce))
+    pub fn redeem_stamp(&self, gateway_key: [u8; 32], nonce: u64) -> Option<u8> {
+        let random_bytes = self.0.lock().take()?;
+        Some(Challenge { gateway_key, random_bytes }.compute_level(nonce))
     }
 }

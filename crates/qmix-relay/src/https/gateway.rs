@@ -170,7 +170,9 @@ async fn submit_packet(
     packet: Bytes,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
-    let stamp_level = stamp.map_or(Some(0), |nonce| challenge_slot.redeem_stamp(nonce));
+    let gateway_key = relay.services.tls.signing_key;
+    let stamp_level =
+        stamp.map_or(Some(0), |nonce| challenge_slot.redeem_stamp(gateway_key, nonce));
     let stamp_level = stamp_level.ok_or_else(|| {
         (
             StatusCode::BAD_REQUEST,

@@ -25,7 +25,10 @@ pub const PEER_PROTOCOL: &[u8] = b"qmix-peer/4";
 
 /// A certificate for the relay's Ed25519 identity key.
 #[derive(Clone)]
-pub struct TlsIdentity(Arc<SingleCertAndKey>);
+pub struct TlsIdentity {
+    pub signing_key: [u8; 32],
+    resolver: Arc<SingleCertAndKey>,
+}
 
 impl TlsIdentity {
     pub fn new(identity: &IdentitySecret) -> Result<Self> {
@@ -35,8 +38,9 @@ impl TlsIdentity {
         let mut parameters = rcgen::CertificateParams::default();
         parameters.distinguished_name.push(rcgen::DnType::CommonName, "qmix relay");
         let chain = vec![parameters.self_signed(&*key_pair)?.into()];
+        let signing_key = extract_signing_key(&chain[0])?;
         let certified = CertifiedKey::from_der(chain, key.clone_key().into(), &get_provider())?;
-        Ok(Self(Arc::new(certified.into())))
+        Ok(Self { signing_key, resolver: Arc::new(certified.into()) })
     }
 
     /// For the HTTPS port. It refuses health checks while `is_overloaded` returns true.
@@ -60,7 +64,7 @@ impl TlsIdentity {
     /// Accepts only a server with `signing_key`.
     pub fn build_peer_client_config(&self, signing_key: [u8; 32]) -> ClientConfig {
         let mut config = build_client_config(signing_key);
-        config.client_auth_cert_resolver = self.0.clone();
+        config.client_auth_cert_resolver = self.resolver.clone();
         config.alpn_protocols = vec![PEER_PROTOCOL.into()];
         config
     }
@@ -70,7 +74,7 @@ impl TlsIdentity {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3 cipher suites")
             .with_client_cert_verifier(verifier)
-            .with_cert_resolver(self.0.clone());
+            .with_cert_resolver(self.resolver.clone());
         config.send_tls13_tickets = 0;
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config

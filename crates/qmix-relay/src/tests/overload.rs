@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use axum::Router;
+use axum::routing::get;
 use qmix_client::connection::{Connection, ConnectionError};
 use qmix_client::source::{RefusalError, Source};
 use qmix_client::stamp::{CHALLENGE_PATH, Challenge};
@@ -59,7 +61,7 @@ async fn stamp_counts_once_and_only_on_the_connection_of_its_challenge() {
     let network = Network::new();
     let (_relay, probe) = network.start_relay(0).await;
     let mut connection = Connection::open(network.get_descriptor(0), None).await.unwrap();
-    let challenge: Challenge = connection.get_borsh(CHALLENGE_PATH, 100).await.unwrap();
+    let challenge = Challenge::request(&mut connection, network.get_descriptor(0)).await.unwrap();
     let nonce = challenge.find_nonce(64, || true);
     let path = format!("{PACKETS_PATH}?stamp={nonce:020}");
     let assert_rejected = async |connection: &mut Connection, path: &str| {
@@ -88,6 +90,43 @@ async fn stamp_counts_once_and_only_on_the_connection_of_its_challenge() {
     };
     tokio::join!(connection.post(&path, "packet".into(), 100), answer_request).0.unwrap();
     assert_rejected(&mut connection, &path).await;
+}
+
+/// The best of 128 hashes has a mean level of 7.3, and a random nonce one of 1.
+#[tokio::test(flavor = "multi_thread")]
+async fn stamp_for_a_forwarded_challenge_is_useless_at_its_issuer() {
+    const STAMP_COUNT: usize = 12;
+    let network = Network::new();
+    let (_relay, probe) = network.start_relay(0).await;
+    let issuer = network.get_descriptor(0);
+    let list_levels = || {
+        Vec::from_iter(probe.inputs.lock().iter().filter_map(|input| match *input {
+            Input::Request { request: Request::Submit { stamp_level, .. }, .. } => {
+                Some(usize::from(stamp_level))
+            }
+            _ => None,
+        }))
+    };
+    // In the control, the source's hash does not depend on the gateway that it has reached.
+    for is_control in [false, true] {
+        let first_index = list_levels().len();
+        for index in first_index..first_index + STAMP_COUNT {
+            let mut upstream = Connection::open(issuer, None).await.unwrap();
+            let bytes = upstream.get(CHALLENGE_PATH, 32).await.unwrap();
+            let router = Router::new().route(CHALLENGE_PATH, get(async move || bytes));
+            let cheater = serve_router(router, ServerLimits::new(1024));
+            let mut connection = Connection::open(&cheater, None).await.unwrap();
+            let gateway = if is_control { issuer } else { &cheater };
+            let challenge = Challenge::request(&mut connection, gateway).await.unwrap();
+            let path = format!("{PACKETS_PATH}?stamp={}", challenge.find_nonce(128, || true));
+            tokio::select! {
+                result = upstream.post(&path, "junk".into(), 100) => panic!("{result:?}"),
+                () = wait_until("the request", || list_levels().len() > index) => {}
+            }
+        }
+        let levels = &list_levels()[first_index..];
+        assert_eq!(levels.iter().sum::<usize>() > 4 * STAMP_COUNT, is_control, "{levels:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -29,7 +29,7 @@ use super::{Behavior, MockNetwork, TimestampDefect};
 const OVERLOADED: Refusal = Refusal { reason: RefusalReason::Overloaded, retry_after_ms: u32::MAX };
 const INACTIVE: Refusal = Refusal { reason: RefusalReason::Inactive, ..OVERLOADED };
 
-const CHALLENGE: Challenge = Challenge([8; 32]);
+const CHALLENGE_BYTES: [u8; 32] = [8; 32];
 const EPOCH_MINUTES: u32 = 10;
 
 #[derive(Clone)]
@@ -170,7 +170,7 @@ async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
 async fn issue_challenge(State(member): State<Member>, uri: Uri) -> Vec<u8> {
     member.register_request(&uri, &[]).await;
     *member.challenge_time.lock().unwrap() = Some(Instant::now());
-    encode(&CHALLENGE)
+    encode(&CHALLENGE_BYTES)
 }
 
 async fn get_epoch(State(member): State<Member>, uri: Uri) -> Vec<u8> {
@@ -206,7 +206,9 @@ async fn submit_packet(
     let stamp_level = uri.query().map_or(0, |query| {
         let duration = member.challenge_time.lock().unwrap().unwrap().elapsed();
         member.network.lock_state().stamp_durations.push(duration);
-        CHALLENGE.compute_level(query.strip_prefix("stamp=").unwrap().parse().unwrap())
+        let gateway_key = member.signer.secret.get_public().signing_key;
+        let challenge = Challenge { gateway_key, random_bytes: CHALLENGE_BYTES };
+        challenge.compute_level(query.strip_prefix("stamp=").unwrap().parse().unwrap())
     });
     let min_stamp_level = member.network.lock_state().min_stamp_level;
     encode(&match behavior {
