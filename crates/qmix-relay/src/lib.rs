@@ -18,6 +18,7 @@ mod transport;
 
 pub use config::{RelayConfig, identity_file};
 pub use https::gateway;
+pub use https::handshake::HealthAnswer;
 pub use net::udp::{MIN_UDP_BUFFER_BYTES, UDP_BUFFER_BYTES, enlarge_udp_buffers};
 pub use relay::environment::Environment;
 pub use relay::handle::{MemberHandle, RelayHandle};

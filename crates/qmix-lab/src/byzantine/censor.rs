@@ -1,7 +1,7 @@
 //! Drops, delays and refuses one source's packets, as gateway, acknowledger, reporter and leader.
 
 use std::collections::{BTreeSet, HashSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 
 use axum::body::{Body, to_bytes};
@@ -9,13 +9,12 @@ use axum::extract::{ConnectInfo, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use qmix_client::connection::{HealthList, decode_body};
+use qmix_client::connection::HealthList;
 use qmix_protocol::agreement::{self, ViewMessage};
 use qmix_protocol::api::{Health, InclusionResponse, Refusal, RefusalReason, SubmitResponse};
 use qmix_protocol::context::encode;
 use qmix_protocol::report::{Report, ReportBody};
 use qmix_protocol::{Epoch, Input, MemberIndex, Message, Peer, entry};
-use qmix_relay::gateway::HEALTH_LIST_PATH;
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::{ReportPool, alter_report, send_proposal};
@@ -28,6 +27,23 @@ const FALSE_REFUSAL: Refusal =
 /// The first 32 bytes of each packet that the target has posted to this relay.
 pub(super) type CensoredPackets = Mutex<HashSet<[u8; 32]>>;
 
+fn is_target(controller: &Controller, address: IpAddr) -> bool {
+    controller.get_plan(FaultKind::Censor).is_some_and(|plan| plan.target_address == address)
+}
+
+/// Answers half of the target's health checks in the TLS handshake with silence or a refusal.
+pub(super) async fn censor_health(
+    controller: &Controller,
+    address: IpAddr,
+    health_list: Option<HealthList>,
+) -> Option<HealthList> {
+    if !is_target(controller, address) || rand::random() {
+        return health_list;
+    }
+    controller.count_action(FaultKind::Censor);
+    if rand::random() { None } else { std::future::pending().await }
+}
+
 /// Answers the target's requests with silence or a lie, in rotation.
 pub(super) async fn censor_request(
     State(controller): State<Arc<Controller>>,
@@ -35,8 +51,7 @@ pub(super) async fn censor_request(
     next: Next,
 ) -> Response {
     let address = request.extensions().get::<ConnectInfo<SocketAddr>>().map(|info| info.0.ip());
-    let plan = controller.get_plan(FaultKind::Censor);
-    if plan.is_none_or(|plan| Some(plan.target_address) != address) {
+    if !address.is_some_and(|address| is_target(&controller, address)) {
         return next.run(request).await;
     }
     // The rotation is random, because each request kind would otherwise meet the same lie.
@@ -44,12 +59,6 @@ pub(super) async fn censor_request(
     let route = request.uri().path().rsplit('/').next().unwrap_or_default().to_owned();
     let reply = match (route.as_str(), choice) {
         ("health", 0) => None,
-        ("health", 1) if request.uri().path() == HEALTH_LIST_PATH => {
-            let body = to_bytes(next.run(request).await.into_body(), usize::MAX).await;
-            let mut list: HealthList = decode_body(&body.unwrap_or_default()).unwrap_or_default();
-            list.values_mut().for_each(|health| *health = Health::Refusing(FALSE_REFUSAL));
-            Some(encode(&list))
-        }
         ("health", 1) => Some(encode(&Health::Refusing(FALSE_REFUSAL))),
         ("inclusion", _) => Some(encode(&InclusionResponse::Unknown)),
         ("packets", _) => {

@@ -25,6 +25,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
+use qmix_client::connection::HealthList;
 use qmix_protocol::MemberSet;
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::driver::StateMachine;
@@ -96,6 +97,15 @@ impl Controller {
         config: &MemberConfig,
     ) -> Box<dyn StateMachine> {
         Box::new(wrapper::ByzantineMember::new(self.clone(), member, config))
+    }
+
+    /// Returns the answer that the client at `address` gets in place of `health_list`.
+    pub async fn alter_health(
+        &self,
+        address: IpAddr,
+        health_list: Option<HealthList>,
+    ) -> Option<HealthList> {
+        censor::censor_health(self, address, health_list).await
     }
 
     pub fn wrap_router(self: &Arc<Self>, router: Router, _: &RelayHandle) -> Router {

@@ -19,7 +19,7 @@ use qmix_netem::{Direction, Emulator};
 use qmix_protocol::driver::Event;
 use qmix_protocol::{BatchNumber, MemberIndex};
 use qmix_relay::storage::Volume;
-use qmix_relay::{Environment, RelayHandle};
+use qmix_relay::{Environment, RelayHandle, gateway};
 use serde::{Deserialize, Serialize};
 
 use super::clock::get_monotonic_seconds;
@@ -186,13 +186,20 @@ impl LabHooks {
 
 impl LabHooks {
     fn build_environment(self: &Arc<Self>, production: Environment) -> Environment {
-        let [member, router] = [self; 2].map(Arc::clone);
+        let [member, router, health] = [self; 3].map(Arc::clone);
         Environment {
             volume: self.clone(),
             build_member: Arc::new(move |inner, config| {
                 member.byzantine.wrap_member(inner, config)
             }),
             build_router: Arc::new(move |relay| router.build_router(relay)),
+            check_health: Arc::new(move |relay, address| {
+                let (hooks, relay) = (health.clone(), relay.clone());
+                Box::pin(async move {
+                    wait_until_off(&hooks.partition).await;
+                    hooks.byzantine.alter_health(address.ip(), gateway::list_health(&relay)).await
+                })
+            }),
             report_event: Arc::new(move |cascade, event| {
                 (production.report_event)(cascade, event);
                 let monotonic_seconds = get_monotonic_seconds();

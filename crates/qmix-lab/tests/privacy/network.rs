@@ -99,9 +99,15 @@ impl Network {
             let mut config = RelayConfig::load(&id.get_config_path(network.root.path())).unwrap();
             config.network.directory = network.get_location(CASCADES[id.cascade as usize]);
             let hooks = network.hooks.clone();
+            let count = hooks.health_request_count.clone();
+            let production = Environment::new(&config);
             let environment = Environment {
+                check_health: Arc::new(move |relay, address| {
+                    count.fetch_add(1, SeqCst);
+                    (production.check_health)(relay, address)
+                }),
                 build_router: Arc::new(move |relay| hooks.build_router(relay)),
-                ..Environment::new(&config)
+                ..production
             };
             let relay = Relay::start(environment, config).await.unwrap();
             network.relays.push(relay.get_handle());

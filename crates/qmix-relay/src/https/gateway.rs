@@ -22,8 +22,6 @@ use crate::net::listener::EvictionLock;
 use crate::relay::handle::RETRY_AFTER_MS;
 use crate::{MemberHandle, RelayHandle};
 
-/// The health of every cascade whose entry group has this relay.
-pub const HEALTH_LIST_PATH: &str = "/v1/cascades/health";
 /// Exceeds the packet length of the longest supported cascade.
 const MAX_REQUEST_BYTES: usize = 8192;
 const ENTRY_GROUP: GroupIndex = GroupIndex(0);
@@ -44,7 +42,6 @@ struct SubmitParameters {
 
 pub fn build_router() -> Router<RelayHandle> {
     Router::new()
-        .route(HEALTH_LIST_PATH, get(list_health))
         .route("/v1/cascades/{cascade}/health", get(get_health))
         .route("/v1/cascades/{cascade}/stamped-health", get(get_stamped_health))
         .route(CHALLENGE_PATH, get(issue_challenge))
@@ -57,17 +54,20 @@ pub fn build_router() -> Router<RelayHandle> {
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
 }
 
-/// Returns whether every health check of this relay would get the answer `Overloaded`.
-pub fn is_overloaded(relay: &RelayHandle) -> bool {
-    let members = relay.members.borrow();
-    let mut entry_members = members.values().filter(|member| is_entry_member(member)).peekable();
-    entry_members.peek().is_some()
-        && entry_members.all(|member| {
-            matches!(
-                member.get_status().refusal,
-                Some(Refusal { reason: RefusalReason::Overloaded, .. })
-            )
-        })
+/// Returns the health of every cascade whose entry group has this relay, or `None` if each answer
+/// would be `Overloaded`.
+pub fn list_health(relay: &RelayHandle) -> Option<HealthList> {
+    let mut members = relay.list_members();
+    members.retain(|member| is_entry_member(member));
+    let is_overloaded = |member: &Arc<MemberHandle>| {
+        matches!(
+            member.get_status().refusal,
+            Some(Refusal { reason: RefusalReason::Overloaded, .. })
+        )
+    };
+    let answers = (members.iter())
+        .map(|member| (member.config.signer.committee.cascade, build_health(relay, member, false)));
+    (members.is_empty() || !members.iter().all(is_overloaded)).then(|| answers.collect())
 }
 
 fn is_entry_member(member: &MemberHandle) -> bool {
@@ -93,14 +93,6 @@ async fn get_stamped_health(
 
 async fn issue_challenge(Extension(challenge_slot): Extension<ChallengeSlot>) -> Vec<u8> {
     encode(&challenge_slot.issue_challenge())
-}
-
-async fn list_health(State(relay): State<RelayHandle>) -> Vec<u8> {
-    let members = relay.members.borrow().clone();
-    let entry_members = members.iter().filter(|(_, member)| is_entry_member(member));
-    let answers =
-        entry_members.map(|(&cascade, member)| (cascade, build_health(&relay, member, false)));
-    encode(&answers.collect::<HealthList>())
 }
 
 fn build_health(relay: &RelayHandle, member: &MemberHandle, is_stamped: bool) -> Health {

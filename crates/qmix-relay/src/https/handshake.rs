@@ -4,54 +4,68 @@
 //! relay refuses before the key exchange and the signature, because it needs that CPU time for mixing.
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use axum::Router;
-use axum::body::{Body, to_bytes};
-use axum::http::Request;
+use futures_util::future::BoxFuture;
+use qmix_client::connection::HealthList;
 use qmix_client::tls::{HTTP_PROTOCOL, is_health_check};
+use qmix_protocol::context::encode;
 use rustls::ServerConfig;
 use rustls::server::Acceptor;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
-use tower::ServiceExt;
 
-use super::gateway::HEALTH_LIST_PATH;
+use crate::net::tls::TlsIdentity;
 
 /// The TLS record of the fatal alert `access_denied`.
 const ACCESS_DENIED_RECORD: &[u8] = &[21, 3, 3, 0, 2, 2, 49];
+
+/// The answer to a health check, or `None` to refuse the handshake because of an overload.
+pub type HealthAnswer = BoxFuture<'static, Option<HealthList>>;
 
 pub struct PublicAcceptor {
     config: Arc<ServerConfig>,
     /// Selects an ALPN name, which tells the source that the answer follows.
     health_check_config: Arc<ServerConfig>,
-    is_overloaded: Box<dyn Fn() -> bool + Send + Sync>,
+    check_health: Box<dyn Fn(SocketAddr) -> HealthAnswer + Send + Sync>,
 }
 
 impl PublicAcceptor {
-    pub fn new(config: ServerConfig, is_overloaded: Box<dyn Fn() -> bool + Send + Sync>) -> Self {
+    /// `check_health` receives the client's address.
+    pub fn new(
+        identity: &TlsIdentity,
+        check_health: impl Fn(SocketAddr) -> HealthAnswer + Send + Sync + 'static,
+    ) -> Self {
+        let config = identity.build_public_server_config();
         let mut health_check_config = config.clone();
         health_check_config.alpn_protocols = vec![HTTP_PROTOCOL.into()];
         health_check_config.send_half_rtt_data = true;
         Self {
             config: config.into(),
             health_check_config: health_check_config.into(),
-            is_overloaded,
+            check_health: Box::new(check_health),
         }
     }
 
     /// Returns `None` if the handshake fails or is refused.
-    pub async fn accept(&self, stream: TcpStream, router: &Router) -> Option<TlsStream<TcpStream>> {
+    pub async fn accept(
+        &self,
+        stream: TcpStream,
+        address: SocketAddr,
+    ) -> Option<TlsStream<TcpStream>> {
         let mut handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await.ok()?;
         let (mut config, mut answer) = (&self.config, Vec::new());
         if is_health_check(&handshake.client_hello()) {
-            if (self.is_overloaded)() {
+            let Some(health_list) = (self.check_health)(address).await else {
                 handshake.io.write_all(ACCESS_DENIED_RECORD).await.ok();
                 return None;
-            }
-            (config, answer) = (&self.health_check_config, build_health_answer(router).await?);
+            };
+            let body = encode(&health_list);
+            let length = u16::try_from(body.len()).ok()?.to_le_bytes();
+            (config, answer) = (&self.health_check_config, [&length[..], &body].concat());
         }
         let write_answer = move |connection: &mut rustls::ServerConnection| {
             // The answer fits the connection's buffer of 64 KiB.
@@ -61,10 +75,12 @@ impl PublicAcceptor {
     }
 }
 
-/// Returns the body of [`HEALTH_LIST_PATH`] after its 16-bit length.
-async fn build_health_answer(router: &Router) -> Option<Vec<u8>> {
-    let request = Request::get(HEALTH_LIST_PATH).body(Body::empty()).ok()?;
-    let Ok(response) = router.clone().oneshot(request).await;
-    let body = to_bytes(response.into_body(), u16::MAX.into()).await.ok()?;
-    Some([&(body.len() as u16).to_le_bytes()[..], &body].concat())
+#[cfg(test)]
+impl PublicAcceptor {
+    /// For a server that is in no entry group.
+    pub fn without_health(secret: &qmix_crypto::IdentitySecret) -> Self {
+        Self::new(&TlsIdentity::new(secret).unwrap(), |_| {
+            Box::pin(async { Some(HealthList::new()) })
+        })
+    }
 }

@@ -117,7 +117,7 @@ impl Server {
         budgets: Budgets,
     ) {
         let Ok(Some(stream)) =
-            timeout(self.limits.read_timeout, self.acceptor.accept(stream, &self.router)).await
+            timeout(self.limits.read_timeout, self.acceptor.accept(stream, address)).await
         else {
             return;
         };

@@ -18,8 +18,6 @@ use rustls::{
 };
 use zeroize::Zeroizing;
 
-use crate::https::handshake::PublicAcceptor;
-
 /// The ALPN name of the protocol between relays, with its version.
 pub const PEER_PROTOCOL: &[u8] = b"qmix-peer/4";
 
@@ -43,15 +41,9 @@ impl TlsIdentity {
         Ok(Self { signing_key, resolver: Arc::new(certified.into()) })
     }
 
-    /// For the HTTPS port. It refuses health checks while `is_overloaded` returns true.
-    pub fn build_public_acceptor(
-        &self,
-        is_overloaded: impl Fn() -> bool + Send + Sync + 'static,
-    ) -> PublicAcceptor {
-        PublicAcceptor::new(
-            self.build_server_config(Arc::new(NoClientAuth)),
-            Box::new(is_overloaded),
-        )
+    /// For the HTTPS port.
+    pub fn build_public_server_config(&self) -> ServerConfig {
+        self.build_server_config(Arc::new(NoClientAuth))
     }
 
     /// Accepts any client that proves an Ed25519 key. The caller looks that key up.

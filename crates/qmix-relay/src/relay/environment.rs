@@ -1,5 +1,6 @@
 //! The dependencies of a relay, which the program that runs it supplies.
 
+use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -17,12 +18,14 @@ use rand::rngs::OsRng;
 use crate::monitoring::log::log_event;
 use crate::net::udp::bind_socket;
 use crate::storage::{LocalVolume, Volume};
-use crate::{RelayConfig, RelayHandle, build_router};
+use crate::{HealthAnswer, RelayConfig, RelayHandle, build_router, gateway};
 
 /// Returns the state machine to run for a member that was restored from the disk.
 pub type MemberFactory = dyn Fn(Box<Member>, &MemberConfig) -> Box<dyn StateMachine> + Send + Sync;
 /// Returns the routes of the HTTPS port.
 pub type RouterFactory = dyn Fn(&RelayHandle) -> Router + Send + Sync;
+/// Answers the health check in the TLS handshake of the client at the given address.
+pub type HealthChecker = dyn Fn(&RelayHandle, SocketAddr) -> HealthAnswer + Send + Sync;
 /// Receives each event once the records before it are durable. It must not block.
 pub type EventSink = dyn Fn(CascadeId, &Event) + Send + Sync;
 /// Binds the socket of the connection to the named relay, or else that of the peer port.
@@ -40,6 +43,7 @@ pub struct Environment {
     pub generate_key: Arc<KeyGenerator>,
     pub build_member: Arc<MemberFactory>,
     pub build_router: Arc<RouterFactory>,
+    pub check_health: Arc<HealthChecker>,
     pub report_event: Arc<EventSink>,
 }
 
@@ -54,6 +58,7 @@ impl Environment {
             generate_key: Arc::new(|_| OneTimeSecret::generate(&mut OsRng.unwrap_err())),
             build_member: Arc::new(|member, _| member),
             build_router: Arc::new(build_router),
+            check_health: Arc::new(|relay, _| Box::pin(ready(gateway::list_health(relay)))),
             report_event: Arc::new(log_event),
         }
     }

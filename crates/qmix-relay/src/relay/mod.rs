@@ -18,6 +18,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::config::RelayConfig;
 use crate::gossip::{self, Gossip};
+use crate::https::handshake::PublicAcceptor;
 use crate::https::server::{Server, ServerLimits};
 use crate::identity_file::read_identity_file;
 use crate::net::listener::bind_listener;
@@ -110,9 +111,9 @@ impl Relay {
 
         let (scope, handle) = (&relay.scope, relay.handle.clone());
         let router = (services.environment.build_router)(&handle);
-        let gateway_handle = handle.clone();
+        let (gateway, check_health) = (handle.clone(), services.environment.check_health.clone());
         let acceptor =
-            services.tls.build_public_acceptor(move || gateway::is_overloaded(&gateway_handle));
+            PublicAcceptor::new(&services.tls, move |address| check_health(&gateway, address));
         let server = Server { acceptor, router, limits, metrics: services.metrics.clone() };
         scope.spawn_task(server.serve_clients(public_listener));
         scope.spawn_task(gossip.run_exchanges());

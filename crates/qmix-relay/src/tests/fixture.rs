@@ -167,6 +167,7 @@ impl Probe {
             generate_key: production.generate_key,
             build_member: Arc::new(move |inner, _| Box::new(ProbeMember(member.clone(), inner))),
             build_router: Arc::new(move |relay| router.clone().build_router(relay)),
+            check_health: production.check_health,
             report_event: Arc::new(move |_, event| events.events.lock().push(event.clone())),
         }
     }

@@ -17,9 +17,9 @@ use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use crate::https::handshake::PublicAcceptor;
 use crate::https::server::{Server, ServerLimits};
 use crate::net::listener::bind_listener;
-use crate::net::tls::TlsIdentity;
 
 /// Starts a server that echoes `POST /`.
 fn start_server(limits: ServerLimits) -> RelayDescriptor {
@@ -30,7 +30,7 @@ pub(super) fn serve_router(router: Router, limits: ServerLimits) -> RelayDescrip
     let identity = IdentitySecret::generate(&mut rand::rng());
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let acceptor = TlsIdentity::new(&identity).unwrap().build_public_acceptor(|| false);
+    let acceptor = PublicAcceptor::without_health(&identity);
     tokio::spawn(
         Server { acceptor, router, limits, metrics: Arc::default() }.serve_clients(listener),
     );

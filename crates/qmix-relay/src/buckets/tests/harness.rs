@@ -33,9 +33,9 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::buckets::{ArchiveConfig, BucketStore, Limits, StoreConfig};
+use crate::https::handshake::PublicAcceptor;
 use crate::https::server::{Server, ServerLimits};
 use crate::net::listener::bind_listener;
-use crate::net::tls::TlsIdentity;
 use crate::storage::Volume;
 
 pub const CASCADE: CascadeId = CascadeId(3);
@@ -222,7 +222,7 @@ impl Group {
             let member = Arc::new(Member::default());
             let path = format!("/v1/cascades/{CASCADE}/buckets/{{operation}}");
             let server = Server {
-                acceptor: TlsIdentity::new(secret).unwrap().build_public_acceptor(|| false),
+                acceptor: PublicAcceptor::without_health(secret),
                 router: Router::new().route(&path, post(serve_request)).with_state(member.clone()),
                 limits: ServerLimits::new(20_000),
                 metrics: Arc::default(),
