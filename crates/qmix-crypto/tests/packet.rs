@@ -78,8 +78,10 @@ fn any_bytes_peel_alike_alone_and_in_a_run() {
 fn packet_is_valid_only_unchanged_and_in_its_context() {
     let rng = &mut ChaCha20Rng::seed_from_u64(3);
     let cascade = build_cascade(rng, LayerLayout::new(1).unwrap(), 1);
-    let bodies = Vec::from_iter((0..2).map(|_| build_cover_body(rng, &SEAL_CONTEXT)));
-    let [packet, other] = &wrap_packets(rng, &cascade.envelopes, &bodies)[..] else { panic!() };
+    let bodies = [build_cover_body(rng, &SEAL_CONTEXT)];
+    let packet = &wrap_packets(rng, &cascade.envelopes, &bodies)[0];
+    let other = &sign_packet(rng, &SEAL_CONTEXT, &bodies[0]);
+    assert!(verify_packets(&SEAL_CONTEXT, &[packet, other]));
     assert!(verify_packets(&SEAL_CONTEXT, &[packet]) && verify_packets(&SEAL_CONTEXT, &[]));
     for context in [
         SealContext { network: Default::default(), ..SEAL_CONTEXT },

@@ -20,7 +20,7 @@ pub use cover::derive_cover;
 pub use peel::{Peeler, peel_layers, peel_packet};
 pub use posted::{convert_packets, hash_element, hash_posted_element, verify_packets};
 pub use selector::SelectorRanges;
-pub use wrap::wrap_packets;
+pub use wrap::{sign_packet, wrap_packets};
 
 use crate::BUCKET_ENTRY_BYTES;
 use crate::layout::ELEMENT_BYTES;

@@ -9,7 +9,7 @@ use crate::layout::ELEMENT_BYTES;
 use crate::x25519::Point;
 use crate::{Digest, SealContext, hash_bytes};
 
-pub(super) const PUBLIC_KEY_BYTES: usize = 32;
+const PUBLIC_KEY_BYTES: usize = 32;
 pub(super) const BODY_OFFSET: usize = PUBLIC_KEY_BYTES + Signature::BYTE_SIZE;
 
 const SIGNATURE_DOMAIN: &str = "qmix v2 packet signature";

@@ -7,7 +7,7 @@ use zeroize::Zeroizing;
 
 use super::BODY_BYTES;
 use super::cipher::wrap_body;
-use super::posted::{BODY_OFFSET, PUBLIC_KEY_BYTES, compute_signed_digest};
+use super::posted::compute_signed_digest;
 use crate::key_exchange::SenderChain;
 use crate::secret::run_and_erase_stack;
 use crate::x25519::{BLOCK_POINT_COUNT, Scalar, generate_scalar, read_point};
@@ -47,17 +47,24 @@ fn wrap_block(
     let keys = chain.derive_keys(&scalars);
     let wrap_packet = |(index, body): (usize, &Vec<u8>)| {
         assert_eq!(body.len(), BODY_BYTES, "the length of body {index} is wrong");
-        let mut packet = [&[0; BODY_OFFSET], &body[..]].concat();
-        let (header, body) = packet.split_at_mut(BODY_OFFSET);
-        keys.body_keys.iter().rev().for_each(|layer_keys| wrap_body(&layer_keys[index], body));
-        let key_pair = Ed25519KeyPair::from_seed_unchecked(&private_keys[index])
-            .expect("any 32 bytes are an Ed25519 private key");
-        let signature = key_pair.sign(&compute_signed_digest(context, body).0);
-        header[..PUBLIC_KEY_BYTES].copy_from_slice(key_pair.public_key().as_ref());
-        header[PUBLIC_KEY_BYTES..].copy_from_slice(signature.as_ref());
-        packet
+        let mut body = body.clone();
+        keys.body_keys.iter().rev().for_each(|layer_keys| wrap_body(&layer_keys[index], &mut body));
+        build_posted_packet(&private_keys[index], context, &body)
     };
     bodies.iter().enumerate().map(wrap_packet).collect()
+}
+
+/// Returns a posted packet with a new key and `body` as it is. The entry group accepts it if `body`
+/// has [`BODY_BYTES`], and it leaves the cascade as random bytes.
+pub fn sign_packet(rng: &mut impl CryptoRng, context: &SealContext, body: &[u8]) -> Vec<u8> {
+    run_and_erase_stack(|| build_posted_packet(&generate_scalar(rng), context, body))
+}
+
+fn build_posted_packet(private_key: &[u8; 32], context: &SealContext, body: &[u8]) -> Vec<u8> {
+    let key_pair = Ed25519KeyPair::from_seed_unchecked(private_key)
+        .expect("any 32 bytes are an Ed25519 private key");
+    let signature = key_pair.sign(&compute_signed_digest(context, body).0);
+    [key_pair.public_key().as_ref(), signature.as_ref(), body].concat()
 }
 
 /// Returns the secret scalar of an Ed25519 `private_key` (RFC 8032), which X25519 clamps alike.
