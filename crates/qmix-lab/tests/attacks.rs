@@ -133,6 +133,18 @@ fn each_slower_component_delays_tips_and_equal_hardware_replays_exactly() {
 }
 
 #[test]
+fn slow_links_of_single_members_delay_tips() {
+    let measure = |members| {
+        let link = format!("{{ group = 0, members = {members}, bandwidth_mbit = 100 }}");
+        let text = format!("{SMALL_CASCADE}network.links = [{link}]\n");
+        verify_scenario(&text, build_specification()).delivery_seconds.p50
+    };
+    // A quorum of 3 does without one slow member, but not without two.
+    let (one_seconds, two_seconds) = (measure("[3]"), measure("[2, 3]"));
+    assert!(two_seconds > one_seconds + 0.2, "{two_seconds} s, not {one_seconds} s");
+}
+
+#[test]
 fn search_writes_a_slower_scenario_that_replays() {
     let (base, specification) = (parse_scenario(SMALL_CASCADE), build_specification());
     let output = tempfile::NamedTempFile::new().unwrap();

@@ -26,6 +26,22 @@ fn format_fault(at_seconds: u32, members: &str, kind: &str) -> String {
     )
 }
 
+fn format_link(group: &str, members: &str, mbit: u32) -> String {
+    format!("[[network.links]]\ngroup = {group}\nmembers = {members}\nbandwidth_mbit = {mbit}\n")
+}
+
+#[test]
+fn last_link_entry_of_a_member_applies() {
+    let links = [format_link("'all'", "[0, 1]", 200), format_link("1", "[0]", 50)].concat();
+    let Scenario { network, topology, .. } =
+        parse_scenario(&format!("traffic.rate = [[0, 1]]\n{links}"));
+    let spec = network.build_link_spec(&topology);
+    let bandwidths = [(1, 0), (1, 1), (2, 0), (1, 2)].map(|(group, member)| {
+        spec.find_member_bandwidth_mbit(RelayId { cascade: 0, group, member }).map(u32::from)
+    });
+    assert_eq!(bandwidths, [Some(50), Some(200), Some(200), None]);
+}
+
 #[test]
 fn invalid_scenario_names_the_value() {
     let rate = "traffic.rate = [[0, 1]]\n";
@@ -34,6 +50,10 @@ fn invalid_scenario_names_the_value() {
         ("traffic.rate = [[5, 1], [2, 1]]".to_owned(), "ascending"),
         (format!("{rate}traffic.tip_bytes = [1, 2049]"), "[1, 2049]"),
         (format!("{rate}traffic.mailbox = 3"), "unknown field `mailbox`"),
+        (format!("{rate}network.mtu = 576"), "mtu 576"),
+        (format!("{rate}network.loss_percent = 100"), "loss_percent 100"),
+        (format!("{rate}{}", format_link("3", "[0]", 200)), "group 3"),
+        (format!("{rate}{}", format_link("'all'", "[7]", 200)), "member 7"),
         (format!("{rate}topology.group_size = 10"), "group_size 10"),
         (format!("{rate}{}", format_fault(1, "[7]", "kill")), "member 7"),
         (format!("{rate}{}", format_fault(100, "[0]", "kill")), "at_seconds 100"),

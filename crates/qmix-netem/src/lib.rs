@@ -1,6 +1,7 @@
-//! Delays and limits the UDP datagrams of one relay, so that a development network on one machine
-//! behaves like a wide-area network. The relay's congestion control sees the emulated path.
+//! Delays, drops and limits the UDP datagrams of one relay, so that a development network on one
+//! machine behaves like a wide-area network. The relay's congestion control sees the emulated path.
 
+mod loss;
 mod path;
 mod socket;
 
@@ -12,17 +13,24 @@ use std::time::Duration;
 use quinn::AsyncUdpSocket;
 use serde::{Deserialize, Serialize};
 
+use loss::RandomLoss;
 use path::{Bottleneck, Path};
 use socket::EmulatedSocket;
 
 /// The links of one relay. The default changes nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LinkSettings {
     /// Upper bound of a random addition to each delay.
     pub jitter_ms: u32,
     /// Cap on the relay's traffic with all other relays, in each direction.
     pub bandwidth_mbit: Option<NonZeroU32>,
+    /// The largest IP packet. A larger one is dropped, as on a path that does not fragment.
+    pub mtu: Option<u16>,
+    /// The share of datagrams that are lost, in each direction of each connection.
+    pub loss_percent: f64,
+    /// The number of consecutive datagrams that are lost together. The default is 1.
+    pub loss_burst_count: Option<NonZeroU32>,
     /// The one-way delay to each relay, by its name in the directory. The default is 0.
     pub delay_ms: BTreeMap<String, u32>,
 }
@@ -60,29 +68,34 @@ impl Emulator {
     }
 
     /// Wraps the socket of the connection to `peer_name`, or else the listening socket. The former
-    /// applies the delay of both directions, because only it knows the peer.
+    /// applies the delay, loss and MTU of both directions, because only it knows the peer.
     pub fn wrap_socket(
         &self,
         socket: Arc<dyn AsyncUdpSocket>,
         peer_name: Option<&str>,
     ) -> Arc<dyn AsyncUdpSocket> {
-        let (direction, delay_ms, jitter_ms, bottlenecks) = match peer_name {
-            None => (Direction::Inbound, 0, 0, [None, self.downlink.clone()]),
-            Some(name) => {
-                let delay_ms = self.settings.delay_ms.get(name).copied().unwrap_or(0);
-                let bottlenecks = [self.uplink.clone(), None];
-                (Direction::Outbound, delay_ms, self.settings.jitter_ms, bottlenecks)
-            }
-        };
-        let [send_path, receive_path] = bottlenecks.map(|bottleneck| {
+        let build_path = |bottleneck: Option<&Arc<Bottleneck>>, direction| {
             let filter = self.filter.clone();
-            Path {
-                delay: Duration::from_millis(delay_ms.into()),
-                jitter: Duration::from_millis(jitter_ms.into()),
-                bottleneck,
-                is_open: Box::new(move || filter(direction)),
-            }
-        });
+            Path::new(bottleneck.cloned(), Box::new(move || filter(direction)))
+        };
+        let [send_path, receive_path] = match peer_name {
+            None => [None, self.downlink.as_ref()].map(|cap| build_path(cap, Direction::Inbound)),
+            Some(name) => [self.uplink.as_ref(), None]
+                .map(|cap| self.apply_link_settings(build_path(cap, Direction::Outbound), name)),
+        };
         Arc::new(EmulatedSocket::new(socket, send_path, receive_path))
+    }
+
+    fn apply_link_settings(&self, path: Path, peer_name: &str) -> Path {
+        let LinkSettings { jitter_ms, mtu, loss_percent, loss_burst_count, .. } = self.settings;
+        let delay_ms = self.settings.delay_ms.get(peer_name).copied().unwrap_or(0);
+        let burst_count = loss_burst_count.unwrap_or(NonZeroU32::MIN);
+        Path {
+            delay: Duration::from_millis(delay_ms.into()),
+            jitter: Duration::from_millis(jitter_ms.into()),
+            mtu,
+            loss: (loss_percent > 0.0).then(|| RandomLoss::new(loss_percent / 100.0, burst_count)),
+            ..path
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! When a datagram arrives, if it does.
 
+use std::borrow::Cow;
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +9,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::loss::RandomLoss;
+
+/// The headers of IP and UDP.
+const IPV4_HEADER_BYTES: usize = 28;
+const IPV6_HEADER_BYTES: usize = 48;
 /// A bottleneck drops the datagrams that would wait longer in its queue.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 
@@ -36,11 +43,41 @@ impl Bottleneck {
 pub struct Path {
     pub delay: Duration,
     pub jitter: Duration,
+    pub mtu: Option<u16>,
+    pub loss: Option<RandomLoss>,
     pub bottleneck: Option<Arc<Bottleneck>>,
     pub is_open: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Path {
+    /// Returns a path without delay or random loss.
+    pub fn new(
+        bottleneck: Option<Arc<Bottleneck>>,
+        is_open: Box<dyn Fn() -> bool + Send + Sync>,
+    ) -> Self {
+        let (delay, jitter) = Default::default();
+        Self { delay, jitter, mtu: None, loss: None, bottleneck, is_open }
+    }
+
+    /// Returns the datagrams of a batch that fit the MTU and are not lost. Each datagram but the last
+    /// has `segment_size` bytes.
+    pub fn filter_datagrams<'batch>(
+        &self,
+        batch: &'batch [u8],
+        segment_size: usize,
+        peer_address: SocketAddr,
+    ) -> Cow<'batch, [u8]> {
+        let is_ipv4 = peer_address.ip().to_canonical().is_ipv4();
+        let header_bytes = if is_ipv4 { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES };
+        let is_delivered = |datagram: &&[u8]| {
+            self.mtu.is_none_or(|mtu| header_bytes + datagram.len() <= mtu.into())
+                && !self.loss.as_ref().is_some_and(RandomLoss::draw_loss)
+        };
+        let datagrams = batch.chunks(segment_size.max(1));
+        let delivered: Vec<_> = datagrams.clone().filter(is_delivered).collect();
+        if delivered.len() == datagrams.len() { batch.into() } else { delivered.concat().into() }
+    }
+
     /// Returns `None` if the datagram is lost.
     pub fn draw_arrival_time(&self, byte_count: usize) -> Option<Instant> {
         let now = (self.is_open)().then(Instant::now)?;
@@ -51,8 +88,43 @@ impl Path {
         Some(departure_time + self.delay + self.jitter.mul_f64(rand::random()))
     }
 
-    /// Returns whether a datagram can bypass the emulation, which saves its copy.
-    pub fn is_transparent(&self) -> bool {
+    /// Returns whether a datagram can bypass the queue, which saves its copy.
+    pub fn is_immediate(&self) -> bool {
         (self.delay + self.jitter).is_zero() && self.bottleneck.is_none() && (self.is_open)()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_path(mtu: Option<u16>, loss: Option<RandomLoss>) -> Path {
+        Path { mtu, loss, ..Path::new(None, Box::new(|| true)) }
+    }
+
+    #[test]
+    fn mtu_includes_the_headers_of_the_address_family() {
+        let path = build_path(Some(1500), None);
+        for (address, max_bytes) in [("127.0.0.1:1", 1472), ("[::1]:1", 1452)] {
+            let count_bytes = |segment_size| {
+                path.filter_datagrams(&[0; 3000], segment_size, address.parse().unwrap()).len()
+            };
+            assert_eq!(count_bytes(max_bytes), 3000);
+            assert_eq!(count_bytes(max_bytes + 1), 3000 % (max_bytes + 1));
+        }
+    }
+
+    #[test]
+    fn loss_has_the_given_share_and_burst_length_within_a_batch() {
+        let batch: Vec<u8> = (0..1_000_000u32).flat_map(u32::to_le_bytes).collect();
+        for burst_count in [1, 10] {
+            let loss = RandomLoss::new(0.1, burst_count.try_into().unwrap());
+            let path = build_path(None, Some(loss));
+            let delivered = path.filter_datagrams(&batch, 4, "127.0.0.1:1".parse().unwrap());
+            let indexes: Vec<_> =
+                delivered.as_chunks().0.iter().map(|&bytes| u32::from_le_bytes(bytes)).collect();
+            assert!((893_000..907_000).contains(&indexes.len()), "{}", indexes.len());
+            assert!(indexes.windows(2).all(|pair| (pair[1] - pair[0] - 1) % burst_count == 0));
+        }
     }
 }

@@ -57,13 +57,18 @@ async fn send_delayed(
 
 impl AsyncUdpSocket for EmulatedSocket {
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        if self.send_path.is_transparent() {
-            return self.inner.try_send(transmit);
+        let Transmit { destination, ecn, contents, segment_size, src_ip } = *transmit;
+        let metadata = Transmit { destination, ecn, contents: &[], segment_size, src_ip };
+        let stride = segment_size.unwrap_or(contents.len());
+        let contents = self.send_path.filter_datagrams(contents, stride, destination);
+        if contents.is_empty() {
+            return Ok(());
         }
-        if let Some(arrival_time) = self.send_path.draw_arrival_time(transmit.contents.len()) {
-            let Transmit { destination, ecn, contents, segment_size, src_ip } = *transmit;
-            let metadata = Transmit { destination, ecn, contents: &[], segment_size, src_ip };
-            let delayed = Delayed { arrival_time, metadata, contents: contents.to_vec() };
+        if self.send_path.is_immediate() {
+            return self.inner.try_send(&Transmit { contents: &contents, ..metadata });
+        }
+        if let Some(arrival_time) = self.send_path.draw_arrival_time(contents.len()) {
+            let delayed = Delayed { arrival_time, metadata, contents: contents.into_owned() };
             // The receiver ends first only when the runtime shuts down.
             let _ = self.outgoing.send(delayed);
         }
@@ -77,13 +82,19 @@ impl AsyncUdpSocket for EmulatedSocket {
         metadata: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
         let mut incoming = self.incoming.lock();
-        if incoming.is_empty() && self.receive_path.is_transparent() {
+        let path = &self.receive_path;
+        if incoming.is_empty() && path.loss.is_none() && path.mtu.is_none() && path.is_immediate() {
             return self.inner.poll_recv(context, buffers, metadata);
         }
         while let Poll::Ready(count) = self.inner.poll_recv(context, buffers, metadata)? {
             for (buffer, &metadata) in buffers.iter().zip(&metadata[..count]) {
-                if let Some(arrival_time) = self.receive_path.draw_arrival_time(metadata.len) {
-                    let contents = buffer[..metadata.len].to_vec();
+                let batch = &buffer[..metadata.len];
+                let contents = path.filter_datagrams(batch, metadata.stride, metadata.addr);
+                if !contents.is_empty()
+                    && let Some(arrival_time) = path.draw_arrival_time(contents.len())
+                {
+                    let metadata = RecvMeta { len: contents.len(), ..metadata };
+                    let contents = contents.into_owned();
                     incoming.push_back(Delayed { arrival_time, metadata, contents });
                 }
             }

@@ -157,9 +157,9 @@ impl Placement {
         client_machines: Vec<usize>,
     ) -> Self {
         let Scenario { topology, network, traffic, .. } = scenario;
-        let mut links = LinkSpec { bandwidth_mbit: network.bandwidth_mbit, ..LinkSpec::default() };
-        if delay_model == DelayModel::Stream {
-            (links.delay_ms, links.jitter_ms) = (network.delay_ms, network.jitter_ms);
+        let mut links = network.build_link_spec(topology);
+        if delay_model == DelayModel::Packet {
+            (links.delay_ms, links.jitter_ms) = Default::default();
         }
         let spec = NetworkSpec {
             seed: hash_value("qmix/lab/network", &scenario.seed),

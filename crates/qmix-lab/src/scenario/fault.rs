@@ -93,6 +93,16 @@ impl Scope {
             Self::Indexes(indexes) => indexes.contains(&index),
         }
     }
+
+    /// Checks that every index of the key `name` is below `count`.
+    pub(super) fn validate(&self, name: &str, count: u32) -> Result<()> {
+        if let Self::Indexes(indexes) = self
+            && let Some(&index) = indexes.iter().max()
+        {
+            ensure!(index < count, "{name} {index} must be below {count}");
+        }
+        Ok(())
+    }
 }
 
 impl TryFrom<toml::Value> for Scope {
@@ -157,16 +167,8 @@ impl Fault {
             !self.is_external || self.kind == FaultKind::Kill && self.duration_seconds.is_some(),
             "external needs kind \"kill\" and duration_seconds"
         );
-        for (name, scope, count) in [
-            ("cascade", &self.cascade, topology.cascades),
-            ("group", &self.group, topology.groups_per_cascade.into()),
-        ] {
-            if let Scope::Indexes(indexes) = scope
-                && let Some(&index) = indexes.iter().max()
-            {
-                ensure!(index < count, "{name} {index} must be below {count}");
-            }
-        }
+        self.cascade.validate("cascade", topology.cascades)?;
+        self.group.validate("group", topology.groups_per_cascade.into())?;
         let group_size = topology.group_size;
         ensure!(
             (1..=group_size.into()).contains(&self.members.len()),

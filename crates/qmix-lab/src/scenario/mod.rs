@@ -1,6 +1,7 @@
 //! The scenario file: topology, network, traffic, faults and expectations of one run.
 
 mod fault;
+mod network;
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::ops::Range;
@@ -12,13 +13,12 @@ use qmix_protocol::directory::Parameters;
 use serde::Deserialize;
 
 pub use fault::{Fault, FaultKind, MemberSelector, Scope};
+pub use network::Network;
 
 /// Schedules store milliseconds in 32 bits.
 const MAX_DURATION_SECONDS: f64 = 1_000_000.0;
 /// The `admission_rate` of a scenario that sets none, so that only the relays' capacity limits it.
 const UNLIMITED_ADMISSION_RATE: u32 = 1_000_000;
-/// What a relay without a cap declares, so that the declaration does not limit its capacity.
-const UNCAPPED_BANDWIDTH_MBIT: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -84,27 +84,6 @@ impl Topology {
     /// Returns 2f+1.
     pub fn quorum_size(&self) -> usize {
         2 * self.fault_count() + 1
-    }
-}
-
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Network {
-    /// Inclusive bounds of the one-way delay, which is drawn per link.
-    pub delay_ms: [u32; 2],
-    pub jitter_ms: u32,
-    /// Cap per member, each way.
-    pub bandwidth_mbit: Option<NonZeroU32>,
-    /// The `bandwidth_mbit` in each relay's configuration, if it differs from the cap.
-    declared_bandwidth_mbit: Option<NonZeroU32>,
-    /// The wall clocks of each group's members are this far behind, exact, and this far ahead, in
-    /// turn. Needs the `faketime` program.
-    pub clock_skew_seconds: u32,
-}
-
-impl Network {
-    pub fn get_declared_bandwidth_mbit(&self) -> NonZeroU32 {
-        self.declared_bandwidth_mbit.or(self.bandwidth_mbit).unwrap_or(UNCAPPED_BANDWIDTH_MBIT)
     }
 }
 
@@ -264,7 +243,7 @@ impl Scenario {
         ] {
             ensure!(count > 0, "{name} is 0 and must be at least 1");
         }
-        ensure!(network.delay_ms.is_sorted(), "delay_ms {:?} must ascend", network.delay_ms);
+        network.validate(topology)?;
         ensure!(
             [1, traffic.tip_bytes[0], traffic.tip_bytes[1], MAX_TIP_BYTES].is_sorted(),
             "tip_bytes {:?} must ascend within 1 to {MAX_TIP_BYTES}",

@@ -1,6 +1,7 @@
 //! Derives a run's parameters, faulty members and fault schedule from its seed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -101,6 +102,8 @@ pub struct Plan {
     pub poll_interval: Duration,
     pub max_link_delay: Duration,
     pub hardware: Option<Specification>,
+    /// The link of each node, if `hardware` is set.
+    pub bandwidths_mbit: Vec<NonZeroU32>,
     /// The packets per second that the members of each group declare, if they do.
     pub declared_capacities: Vec<u32>,
     /// From this time on, links work and only members with a role fail.

@@ -81,7 +81,9 @@ impl World {
         let mut world = Self {
             network: Network::new(&plan, nodes.len(), &mut rng),
             checker: Checker::new(&plan, &deployment),
-            hardware: plan.hardware.map(|specification| Hardware::new(specification, nodes.len())),
+            hardware: plan
+                .hardware
+                .map(|specification| Hardware::new(specification, &plan.bandwidths_mbit)),
             outputs: Vec::new(),
             plan,
             deployment,

@@ -60,7 +60,7 @@ async fn control_message_overtakes_queued_bulk_messages() {
     let network = Network::new();
     let (_receiver, probe) = network.start_relay(1).await;
     let delay_ms = [("relay-1".into(), 100)].into();
-    let links = LinkSettings { jitter_ms: 0, bandwidth_mbit: 1.try_into().ok(), delay_ms };
+    let links = LinkSettings { bandwidth_mbit: 1.try_into().ok(), delay_ms, ..Default::default() };
     let (_sender, sender_probe) = start_sender(&network, 1, links).await;
     // At 1 Mbit/s these take 80 s.
     let bulk = (0..100).map(|number| build_message(number, Some(100_000)));

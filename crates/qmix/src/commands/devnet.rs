@@ -123,7 +123,7 @@ impl UpArguments {
             cascade_count: self.cascades.unwrap_or(spec.cascade_count),
             group_count: self.groups.unwrap_or(spec.group_count),
             mailbox_count: self.mailboxes.unwrap_or(spec.mailbox_count),
-            links: self.delay_ms.or(spec.links),
+            links: self.delay_ms.clone().or(spec.links.clone()),
             parameters: Parameters {
                 epoch_seconds: self.epoch_seconds.unwrap_or(spec.parameters.epoch_seconds),
                 ..spec.parameters.clone()
@@ -155,7 +155,7 @@ impl UpArguments {
 }
 
 fn format_options(spec: &NetworkSpec) -> String {
-    let [min_delay, max_delay] = spec.links.unwrap_or_default().delay_ms;
+    let [min_delay, max_delay] = spec.links.clone().unwrap_or_default().delay_ms;
     format!(
         "--cascades {} --groups {} --mailboxes {} --delay-ms {min_delay}-{max_delay} \
          --epoch-seconds {}",

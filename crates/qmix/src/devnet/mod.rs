@@ -16,7 +16,7 @@ use qmix_protocol::api::Health;
 use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
 use tokio::time::{Instant, sleep, timeout};
 
-pub use network::{LinkSpec, NetworkSpec, RelayId, get_mailbox_name};
+pub use network::{LinkSpec, MemberLink, NetworkSpec, RelayId, get_mailbox_name};
 pub use process::RelayProcess;
 pub use relay_file::{RelayFile, emulate_links};
 

@@ -75,18 +75,41 @@ pub struct NetworkSpec {
     pub mailbox_count: u32,
     /// Gives each relay an archive with this quota, beside its data directory.
     pub bucket_quota_bytes: Option<u64>,
-    /// The `bandwidth_mbit` of each relay, if it is not the default.
+    /// The `bandwidth_mbit` of each relay outside `links.member_links`, if it is not the default.
     pub bandwidth_mbit: Option<NonZeroU32>,
     pub parameters: Parameters,
     pub links: Option<LinkSpec>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// [`LinkSettings`] describes the fields without a comment.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct LinkSpec {
     /// Inclusive bounds of each link's one-way delay.
     pub delay_ms: [u32; 2],
     pub jitter_ms: u32,
     pub bandwidth_mbit: Option<NonZeroU32>,
+    pub mtu: Option<u16>,
+    pub loss_percent: f64,
+    pub loss_burst_count: Option<NonZeroU32>,
+    /// Exceptions to `bandwidth_mbit`. The last entry for a member applies.
+    pub member_links: Vec<MemberLink>,
+}
+
+/// The link of one member of every cascade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberLink {
+    pub group: u8,
+    pub member: u8,
+    pub bandwidth_mbit: NonZeroU32,
+}
+
+impl LinkSpec {
+    /// Returns the bandwidth of `relay`, if it is in `member_links`.
+    pub fn find_member_bandwidth_mbit(&self, relay: RelayId) -> Option<NonZeroU32> {
+        let is_own = |link: &&MemberLink| (link.group, link.member) == (relay.group, relay.member);
+        self.member_links.iter().rfind(is_own).map(|link| link.bandwidth_mbit)
+    }
 }
 
 impl NetworkSpec {
@@ -114,6 +137,13 @@ impl NetworkSpec {
 
     fn list_members(&self, cascade: u32, group: u8) -> impl Iterator<Item = RelayId> + use<> {
         (0..self.group_size).map(move |member| RelayId { cascade, group, member })
+    }
+
+    /// Returns the bandwidth that `relay` declares.
+    pub fn get_bandwidth_mbit(&self, relay: RelayId) -> NonZeroU32 {
+        let own_mbit =
+            self.links.as_ref().and_then(|links| links.find_member_bandwidth_mbit(relay));
+        own_mbit.or(self.bandwidth_mbit).unwrap_or(DEFAULT_BANDWIDTH_MBIT)
     }
 
     pub fn derive_identity(&self, relay: RelayId) -> IdentitySecret {
@@ -200,7 +230,7 @@ impl NetworkSpec {
                 peer_listen_address: get_listen_address(addresses[&relay]),
                 public_listen_address: get_listen_address(get_public_address(addresses[&relay])),
                 thread_count: NonZeroUsize::new(thread_count.min(core_count)),
-                bandwidth_mbit: self.bandwidth_mbit.unwrap_or(DEFAULT_BANDWIDTH_MBIT),
+                bandwidth_mbit: self.get_bandwidth_mbit(relay),
                 network: build_client_config("../../directory.bin"),
                 retention_hours: None,
                 archive: self.bucket_quota_bytes.map(|bucket_quota_bytes| ArchiveConfig {
@@ -208,7 +238,7 @@ impl NetworkSpec {
                     bucket_quota_bytes,
                 }),
             };
-            let link_delay = self.links.map(|links| self.build_link_delay(relay, links));
+            let link_delay = self.links.as_ref().map(|links| self.build_link_delay(relay, links));
             let file = RelayFile { config, link_delay };
             create_if_missing(&relay.get_config_path(root), |path| file.save(path))?;
             create_if_missing(&relay.get_path(root, "identity.key"), |path| {
@@ -231,7 +261,7 @@ impl NetworkSpec {
     }
 
     /// A link has the same delay in both directions.
-    fn build_link_delay(&self, relay: RelayId, links: LinkSpec) -> LinkSettings {
+    fn build_link_delay(&self, relay: RelayId, links: &LinkSpec) -> LinkSettings {
         let [min_delay, max_delay] = links.delay_ms.map(u64::from);
         let draw_delay = |peer: RelayId| {
             let link = (self.seed, relay.min(peer).to_string(), relay.max(peer).to_string());
@@ -242,7 +272,10 @@ impl NetworkSpec {
         let peers = (0..self.group_count).flat_map(|group| self.list_members(relay.cascade, group));
         LinkSettings {
             jitter_ms: links.jitter_ms,
-            bandwidth_mbit: links.bandwidth_mbit,
+            bandwidth_mbit: links.find_member_bandwidth_mbit(relay).or(links.bandwidth_mbit),
+            mtu: links.mtu,
+            loss_percent: links.loss_percent,
+            loss_burst_count: links.loss_burst_count,
             delay_ms: peers.filter(|&peer| peer != relay).map(draw_delay).collect(),
         }
     }

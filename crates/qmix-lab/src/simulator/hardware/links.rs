@@ -15,16 +15,16 @@ const SHARING_ROUND_COUNT: usize = 2;
 pub type Path = (NodeIndex, NodeIndex);
 
 pub struct Links {
-    node_count: usize,
-    machine_bytes_per_tick: f64,
+    /// Indexed by node.
+    machine_bytes_per_tick: Vec<f64>,
     path_bytes_per_tick: f64,
     /// The `encoded_length` of a message counts its unsent bytes.
     queues: BTreeMap<Path, MessageQueue>,
 }
 
 impl Links {
-    pub fn new(node_count: usize, machine_bytes_per_tick: f64, path_bytes_per_tick: f64) -> Self {
-        Self { node_count, machine_bytes_per_tick, path_bytes_per_tick, queues: BTreeMap::new() }
+    pub fn new(machine_bytes_per_tick: Vec<f64>, path_bytes_per_tick: f64) -> Self {
+        Self { machine_bytes_per_tick, path_bytes_per_tick, queues: BTreeMap::new() }
     }
 
     pub fn queue_message(&mut self, path: Path, length: f64, scale: f64, message: Message) {
@@ -47,7 +47,8 @@ impl Links {
     pub fn advance_tick(&mut self, mut count_bytes: impl FnMut(Path, f64)) -> Vec<(Path, Message)> {
         let mut sent_messages = Vec::new();
         // Each machine's egress, then its ingress.
-        let mut budgets = vec![self.machine_bytes_per_tick; 2 * self.node_count];
+        let mut budgets: Vec<_> =
+            self.machine_bytes_per_tick.iter().flat_map(|&bytes| [bytes; 2]).collect();
         let get_ports = |(from, to): Path| [2 * from, 2 * to + 1];
         let mut paths: Vec<_> = (self.queues.iter_mut())
             .map(|(&path, queue)| (path, queue, self.path_bytes_per_tick))
@@ -108,7 +109,7 @@ mod tests {
 
     #[test]
     fn paths_share_a_machine_and_send_the_oldest_batch_first() {
-        let mut links = Links::new(3, 100.0, 60.0);
+        let mut links = Links::new(vec![100.0; 3], 60.0);
         for (to, batch) in [(1, 3), (1, 1), (1, 2), (2, 4)] {
             let shard = transfer::Message::Shard {
                 object: build_object(batch),

@@ -70,15 +70,16 @@ fn get_encoded_length(message: &Message) -> f64 {
 }
 
 impl Hardware {
-    pub fn new(specification: Specification, node_count: usize) -> Self {
-        let Specification { scale, cores, bandwidth_mbit, path_mbit } = specification;
+    /// `bandwidths_mbit` has the link of each node.
+    pub fn new(specification: Specification, bandwidths_mbit: &[NonZeroU32]) -> Self {
+        let Specification { scale, cores, path_mbit, .. } = specification;
+        let node_count = bandwidths_mbit.len();
         let tick_seconds = TICK_INTERVAL.as_secs_f64();
         let count_tick_bytes = |mbit: NonZeroU32| f64::from(mbit.get()) * 1e6 / 8.0 * tick_seconds;
         Self {
             scale: scale.get().into(),
             links: Links::new(
-                node_count,
-                count_tick_bytes(bandwidth_mbit),
+                bandwidths_mbit.iter().copied().map(count_tick_bytes).collect(),
                 count_tick_bytes(path_mbit),
             ),
             processors: (0..node_count).map(|_| Processor::new(cores * tick_seconds)).collect(),

@@ -88,6 +88,12 @@ fn build_world(
     // A relay declares no more than it measures. The model has the result, and not the padding.
     let declared_mbit = network.get_declared_bandwidth_mbit().min(specification.bandwidth_mbit);
     let thread_count = specification.cores.ceil() as usize;
+    let links = network.build_link_spec(topology);
+    let relays = (0..topology.groups_per_cascade).flat_map(|group| {
+        (0..topology.group_size).map(move |member| RelayId { cascade: 0, group, member })
+    });
+    let get_bandwidth_mbit =
+        |relay| links.find_member_bandwidth_mbit(relay).unwrap_or(specification.bandwidth_mbit);
     let compute_capacity = |group| {
         let workload = Workload::new(layout, group, group_count);
         (workload.compute_capacity(PACKET_COSTS, declared_mbit, thread_count) + scale / 2) / scale
@@ -100,6 +106,7 @@ fn build_world(
         poll_interval: Duration::from_millis(2),
         max_link_delay: max_delay,
         hardware: Some(specification),
+        bandwidths_mbit: relays.map(get_bandwidth_mbit).collect(),
         declared_capacities: (0..group_count).map(compute_capacity).collect(),
         ..Plan::default()
     };
