@@ -63,10 +63,6 @@ impl Emulator {
         Self { filter: Arc::new(filter), ..self }
     }
 
-    pub fn has_bandwidth_cap(&self) -> bool {
-        self.uplink.is_some()
-    }
-
     /// Wraps the socket of the connection to `peer_name`, or else the listening socket. The former
     /// applies the delay, loss and MTU of both directions, because only it knows the peer.
     pub fn wrap_socket(

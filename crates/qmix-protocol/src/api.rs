@@ -257,8 +257,6 @@ pub struct MemberStatus {
     pub slow_members: MemberSet,
     /// Members that have recently sent a wrong fragment or attestation.
     pub lying_members: MemberSet,
-    /// The packets per second that the relay's processor and link carry.
-    pub capacity: Option<u32>,
     pub suspended_leaders: MemberSet,
     /// Members whose seed dealing is missing while the key ceremony runs.
     pub missing_dealers: MemberSet,

@@ -56,8 +56,6 @@ pub enum Input {
     Directory(Arc<Directory>),
     /// Whether free disk space is too low to admit packets.
     DiskLow(bool),
-    /// The packets per second that the machine's processor and link carry.
-    Capacity(u32),
 }
 
 /// Records and secrets become durable in order. The driver executes `Send`, `Respond`,

@@ -24,7 +24,6 @@ pub use relay::environment::Environment;
 pub use relay::handle::{MemberHandle, RelayHandle};
 pub use relay::{Relay, build_router, run_relay};
 pub use runtime::process;
-pub use supervisor::capacity;
 
 #[cfg(test)]
 mod tests;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use qmix_crypto::{Digest, MAX_TIP_BYTES, hash_bytes};
+use qmix_crypto::{Digest, LayerLayout, MAX_TIP_BYTES, hash_bytes};
 use qmix_protocol::directory::Parameters;
 use serde::Deserialize;
 
@@ -17,7 +17,7 @@ pub use network::Network;
 
 /// Schedules store milliseconds in 32 bits.
 const MAX_DURATION_SECONDS: f64 = 1_000_000.0;
-/// The `admission_rate` of a scenario that sets none, so that only the relays' capacity limits it.
+/// The `admission_rate` of a scenario that sets neither a rate nor a bandwidth.
 const UNLIMITED_ADMISSION_RATE: u32 = 1_000_000;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -211,12 +211,22 @@ impl Scenario {
 
     pub fn parse(text: &str) -> Result<Self> {
         let mut scenario = Self { text: text.into(), ..toml::from_str(text)? };
+        scenario.validate()?;
         let table: toml::Table = toml::from_str(text)?;
         if table.get("parameters").and_then(|table| table.get("admission_rate")).is_none() {
-            scenario.parameters.admission_rate = UNLIMITED_ADMISSION_RATE;
+            scenario.parameters.admission_rate = scenario.derive_admission_rate()?;
         }
-        scenario.validate()?;
         Ok(scenario)
+    }
+
+    /// Derives the rate as the authority does, but also accepts links below the minimum.
+    fn derive_admission_rate(&self) -> Result<u32> {
+        let Some(bandwidth_mbit) = self.network.find_min_declared_bandwidth_mbit() else {
+            return Ok(UNLIMITED_ADMISSION_RATE);
+        };
+        let layout = LayerLayout::new(self.topology.fault_count())?;
+        let group_count = self.topology.groups_per_cascade.into();
+        Ok(self.parameters.derive_admission_rate(layout, group_count, bandwidth_mbit.get()).max(1))
     }
 
     /// Identifies the file, which every machine must share.

@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::{Scope, Topology};
 
-/// What a relay without a cap declares, so that the declaration does not limit its capacity.
+/// The `bandwidth_mbit` of a relay without a cap.
 const UNCAPPED_BANDWIDTH_MBIT: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 /// The minimum of IPv6. QUIC needs datagrams of 1,200 bytes.
 const MIN_MTU: u16 = 1280;
@@ -49,6 +49,12 @@ impl Network {
     /// Returns the bandwidth that the members outside `links` declare.
     pub fn get_declared_bandwidth_mbit(&self) -> NonZeroU32 {
         self.declared_bandwidth_mbit.or(self.bandwidth_mbit).unwrap_or(UNCAPPED_BANDWIDTH_MBIT)
+    }
+
+    /// Returns the declared bandwidth of the slowest member, if the scenario states any.
+    pub(super) fn find_min_declared_bandwidth_mbit(&self) -> Option<NonZeroU32> {
+        let overrides = self.links.iter().map(|link| link.bandwidth_mbit);
+        overrides.chain(self.declared_bandwidth_mbit.or(self.bandwidth_mbit)).min()
     }
 
     pub fn build_link_spec(&self, topology: &Topology) -> LinkSpec {

@@ -33,13 +33,7 @@ impl World {
         node.process = Some(Process {
             machine,
             start_time: self.now,
-            inputs: self
-                .plan
-                .declared_capacities
-                .get(node.peer.group.index())
-                .map(|&capacity| Input::Capacity(capacity))
-                .into_iter()
-                .collect(),
+            inputs: Default::default(),
             next_poll: Time(Duration::MAX),
             steps: Default::default(),
             is_syncing: false,

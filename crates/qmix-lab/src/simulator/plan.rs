@@ -104,8 +104,6 @@ pub struct Plan {
     pub hardware: Option<Specification>,
     /// The link of each node, if `hardware` is set.
     pub bandwidths_mbit: Vec<NonZeroU32>,
-    /// The packets per second that the members of each group declare, if they do.
-    pub declared_capacities: Vec<u32>,
     /// From this time on, links work and only members with a role fail.
     pub heal_time: Time,
     /// The run also requires this many epochs to start after healing, which takes new keys.

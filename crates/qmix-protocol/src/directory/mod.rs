@@ -1,6 +1,7 @@
 //! The signed list of relays, cascades, mailboxes and parameters.
 
 mod authorities;
+pub mod capacity;
 mod encoding;
 mod error;
 mod names;

@@ -333,7 +333,7 @@ impl Entry {
         status.is_abstaining |= self.is_abstaining();
         status.is_drained =
             self.activity.is_drained(now) && !self.lanes.get_open_epoch().is_abstaining;
-        status.alarms.extend(self.admission.describe_shortage(view.capacity));
+        status.alarms.extend(self.admission.describe_shortage());
     }
 }
 
@@ -353,10 +353,7 @@ impl Entry {
         let is_flagged = !activity.stage.is_ending()
             && view.epoch_keys.contains_key(&open.epoch.next())
             && self.epoch_timer.is_end_due(context, view, activity, packet_count);
-        let interval = match activity.stage.is_ending() {
-            true => admission.interval.without_saturation(),
-            false => admission.interval,
-        };
+        let interval = admission.interval;
         let demand = Demand {
             stage: activity.stage,
             is_full: &|count| interval.is_batch_full(count),
@@ -403,7 +400,7 @@ impl Entry {
             _ => return,
         };
         let epoch = if open.is_last_of_epoch { open.epoch.next() } else { open.epoch };
-        let interval = admission.interval.without_saturation();
+        let interval = admission.interval;
         let demand = Demand {
             stage,
             is_full: &|count| interval.is_batch_full(count),

@@ -14,8 +14,6 @@ pub struct View<'a> {
     /// Set while a group lacks a quorum or disk space.
     pub unavailable: Option<RefusalReason>,
     pub reachable_members: MemberSet,
-    /// The packets per second, cover included, that 2f+1 members of every group declare.
-    pub capacity: Option<u32>,
     /// The highest batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     /// A recovering member of any group asks for batches.

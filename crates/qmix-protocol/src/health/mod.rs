@@ -6,7 +6,7 @@ mod cascade;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use crate::message::heartbeat::{CascadeHealth, Heartbeat, OwnState, Resources};
+pub use crate::message::heartbeat::{CascadeHealth, Heartbeat, OwnState};
 
 use crate::context::Context;
 use crate::ids::{GroupIndex, MemberSet, Peer, Time};

@@ -10,7 +10,6 @@ use crate::api::{
 };
 use crate::context::{Context, MemberConfig};
 use crate::driver::{Action, DiskState, Event, Input, RecordError, StateMachine};
-use crate::health::Resources;
 use crate::ids::Time;
 use crate::message::Message;
 use crate::recovery::RecoveryCheck;
@@ -33,7 +32,7 @@ enum Phase {
 pub struct Member {
     context: Context,
     phase: Phase,
-    resources: Resources,
+    is_disk_low: bool,
 }
 
 impl Member {
@@ -46,11 +45,7 @@ impl Member {
     ) -> Result<Self, RecordError> {
         let mut context = Context::new(config, seed, now);
         let check = Box::new(RecoveryCheck::new(&mut context, &disk)?);
-        Ok(Self {
-            context,
-            phase: Phase::Recovering { check, disk },
-            resources: Resources::default(),
-        })
+        Ok(Self { context, phase: Phase::Recovering { check, disk }, is_disk_low: false })
     }
 
     fn poll_recovery(&mut self) {
@@ -87,8 +82,7 @@ impl StateMachine for Member {
         context.now = now;
         match (&mut self.phase, input) {
             (_, Input::Directory(directory)) => context.config.directory = directory,
-            (_, Input::DiskLow(is_disk_low)) => self.resources.is_disk_low = is_disk_low,
-            (_, Input::Capacity(capacity)) => self.resources.capacity = Some(capacity),
+            (_, Input::DiskLow(is_disk_low)) => self.is_disk_low = is_disk_low,
             (Phase::Running(running), input) => running.handle_input(context, input),
             (
                 Phase::Recovering { check, .. },
@@ -107,7 +101,7 @@ impl StateMachine for Member {
         self.context.now = now;
         self.poll_recovery();
         if let Phase::Running(running) = &mut self.phase {
-            running.poll(&mut self.context, self.resources);
+            running.poll(&mut self.context, self.is_disk_low);
         }
         self.context.take_actions()
     }
@@ -118,7 +112,6 @@ impl StateMachine for Member {
             cascade: committee.cascade,
             group: committee.group,
             member: self.context.own_index(),
-            capacity: self.resources.capacity,
             ..MemberStatus::default()
         };
         if let Phase::Running(running) = &self.phase {

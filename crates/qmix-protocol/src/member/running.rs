@@ -12,7 +12,7 @@ use crate::entry::opening::EpochOpening;
 use crate::entry::{self, Entry};
 use crate::forgers::Forgers;
 use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, CatchUp, Certifier, VerifiedCheckpoint};
-use crate::health::{Health, OwnState, Resources};
+use crate::health::{Health, OwnState};
 use crate::ids::{BatchNumber, MemberSet, Peer, Time};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
@@ -65,7 +65,6 @@ pub fn build_entry_view<'a>(
         filter: &mixer.history.hashes,
         unavailable: health.cascade().unavailable.clone(),
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
-        capacity: health.cascade().capacity,
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
         is_batch_requested: health.cascade().is_batch_requested,
@@ -209,12 +208,12 @@ impl RunningMember {
         context.prune_stages(batch);
     }
 
-    pub fn poll(&mut self, context: &mut Context, resources: Resources) {
+    pub fn poll(&mut self, context: &mut Context, is_disk_low: bool) {
         let retired_batch = self.certifier.retired_batch();
         let state = OwnState {
             retired_batch,
             is_abstaining: self.is_abstaining(),
-            resources,
+            is_disk_low,
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
         };
         self.health.poll(context, state);

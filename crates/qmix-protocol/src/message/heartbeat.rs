@@ -11,17 +11,9 @@ pub struct OwnState {
     pub retired_batch: BatchNumber,
     /// It does not sign everything yet, and needs further batches to get there.
     pub is_abstaining: bool,
-    pub resources: Resources,
+    pub is_disk_low: bool,
     /// The batches that its group has accepted and it has not decided.
     pub undecided_batch_count: u8,
-}
-
-/// What the driver reports about the member's machine.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Resources {
-    pub is_disk_low: bool,
-    /// The packets per second that its processor and link carry, if the driver has measured that.
-    pub capacity: Option<u32>,
 }
 
 /// What a member concludes about its own group and all later ones.
@@ -31,8 +23,6 @@ pub struct CascadeHealth {
     /// The last batch that the exit group has certified.
     pub delivered_batch: BatchNumber,
     pub is_batch_requested: bool,
-    /// The packets per second, cover included, that 2f+1 members of every group declare to carry.
-    pub capacity: Option<u32>,
     /// The highest [`OwnState::undecided_batch_count`] of a group.
     pub undecided_batch_count: u8,
 }

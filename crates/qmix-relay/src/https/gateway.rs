@@ -189,8 +189,7 @@ fn get_lane_rate(relay: &RelayHandle, member: &MemberHandle) -> u32 {
     let (directory, committee) = (relay.get_directory(), &member.config.signer.committee);
     let cascade = directory.get_cascade(committee.cascade);
     let parameters = cascade.map_or(&member.config.parameters, |cascade| &cascade.parameters);
-    let capacity = member.get_status().capacity.unwrap_or(u32::MAX);
-    parameters.admission_rate.min(capacity) / committee.quorum_size() as u32
+    parameters.admission_rate / committee.quorum_size() as u32
 }
 
 async fn query_inclusion(

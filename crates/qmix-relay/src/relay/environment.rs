@@ -38,8 +38,6 @@ pub type KeyGenerator = dyn Fn(Option<OneTimePublicKey>) -> OneTimeSecret + Send
 pub struct Environment {
     pub volume: Arc<dyn Volume>,
     pub bind_socket: Arc<SocketFactory>,
-    /// Datagrams to other relays cross a link, whose bandwidth the relay measures. Loopback has none.
-    pub has_uplink: bool,
     pub generate_key: Arc<KeyGenerator>,
     pub build_member: Arc<MemberFactory>,
     pub build_router: Arc<RouterFactory>,
@@ -53,7 +51,6 @@ impl Environment {
         Self {
             volume: Arc::new(LocalVolume(config.data_directory.clone())),
             bind_socket: Arc::new(|address, _| bind_socket(address)),
-            has_uplink: !config.peer_listen_address.ip().is_loopback(),
             // A generator in this process would keep the state from which an erased key came.
             generate_key: Arc::new(|_| OneTimeSecret::generate(&mut OsRng.unwrap_err())),
             build_member: Arc::new(|member, _| member),

@@ -1,6 +1,5 @@
 //! Starts and stops members as the directory changes.
 
-pub mod capacity;
 pub(crate) mod invalid_state;
 
 use std::collections::BTreeMap;
@@ -26,7 +25,6 @@ use crate::gossip::Gossip;
 use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
 use crate::storage::MemberStorage;
-use crate::supervisor::capacity::declare_capacity;
 use crate::supervisor::invalid_state::{check_peer_quorum, is_caused_by_invalid_state};
 use crate::transport::{Transport, list_members};
 
@@ -205,7 +203,6 @@ impl Supervisor {
         }
         let inputs = Arc::new(InputQueue::default());
         let transport = Arc::new(Transport::start(scope, &services, &inputs, cascade, position));
-        declare_capacity(scope, &services, &self.config, &config, &inputs, &transport);
         let parts = DriverParts {
             scope: scope.clone(),
             services,

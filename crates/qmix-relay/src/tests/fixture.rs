@@ -160,7 +160,6 @@ impl Probe {
             .with_filter(move |_| !links.is_partitioned.load(Ordering::SeqCst));
         Environment {
             volume: self.clone(),
-            has_uplink: emulator.has_bandwidth_cap(),
             bind_socket: Arc::new(move |address, name| {
                 Ok(emulator.wrap_socket((production.bind_socket)(address, name)?, name))
             }),

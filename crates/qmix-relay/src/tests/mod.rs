@@ -1,6 +1,5 @@
 //! Tests of real relays on loopback whose members are replaced by probes.
 
-mod bandwidth;
 mod driver;
 mod fixture;
 mod gossip;

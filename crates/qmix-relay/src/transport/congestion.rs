@@ -7,7 +7,6 @@
 
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use quinn::congestion::{Controller, ControllerFactory};
@@ -62,7 +61,6 @@ struct Round {
 #[derive(Clone)]
 pub struct RateController {
     backlog: Arc<Backlog>,
-    acknowledged_bytes: Arc<AtomicU64>,
     max_rate: f64,
     rate: f64,
     increase: f64,
@@ -80,7 +78,6 @@ impl RateController {
     pub fn new(backlog: Arc<Backlog>, uplink: &Uplink) -> Self {
         Self {
             backlog,
-            acknowledged_bytes: uplink.acknowledged_bytes.clone(),
             max_rate: uplink.max_rate,
             rate: INITIAL_RATE_FRACTION * uplink.max_rate,
             increase: MAX_INCREASE,
@@ -154,7 +151,6 @@ impl Controller for RateController {
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
         self.rtt = rtt.get();
-        self.acknowledged_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.record_delivery(now, sent, bytes);
     }
 

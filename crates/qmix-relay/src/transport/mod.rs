@@ -1,7 +1,6 @@
 //! Mutually authenticated links between a member and the members of its own and adjacent groups.
 
 mod backlog;
-mod bandwidth;
 mod congestion;
 mod endpoint;
 mod inbound;

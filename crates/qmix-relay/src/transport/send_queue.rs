@@ -5,8 +5,6 @@ use qmix_protocol::message::queue::{MessageQueue, QueuedMessage};
 use qmix_protocol::transfer::ObjectId;
 use tokio::sync::Notify;
 
-use super::bandwidth::PADDING_OBJECT;
-
 /// Repeats must not displace other messages. The member's fragments bound their number.
 fn count_bytes(queued: &QueuedMessage) -> usize {
     if queued.message.is_repeat() { 0 } else { queued.encoded_length + size_of_val(queued) }
@@ -19,7 +17,6 @@ pub enum Priority {
     FirstSend(Option<ObjectId>),
     /// Equal for all objects, so that requests for old ones starve no other peer.
     Repeat,
-    Padding,
 }
 
 pub struct SendQueue {
@@ -63,7 +60,6 @@ impl SendQueue {
     pub fn get_first_priority(&self) -> Option<Priority> {
         self.state.lock().messages.get_first().map(|queued| match &queued.message {
             message if message.is_repeat() => Priority::Repeat,
-            message if message.get_shard_object() == Some(PADDING_OBJECT) => Priority::Padding,
             message => Priority::FirstSend(message.get_shard_object()),
         })
     }
@@ -146,16 +142,6 @@ mod tests {
         assert!(queue.push_message(build_shard(3, 0)) && queue.push_message(build_repeat(3, 0)));
         queue.remove_shards(build_object(2));
         assert_eq!(drain_shards(&queue), [Some((1, 0)), Some((1, 1)), Some((3, 0))]);
-    }
-
-    #[test]
-    fn repeats_precede_the_padding_for_other_peers() {
-        let [repeat, padding] = [build_repeat(1, 0), build_shard(u64::MAX, 0)].map(|message| {
-            let queue = SendQueue::new(usize::MAX);
-            assert!(queue.push_message(message));
-            queue.get_first_priority()
-        });
-        assert!(repeat < padding);
     }
 
     #[test]

@@ -46,7 +46,6 @@ impl RelayFile {
 /// Passes the datagrams of `environment` through `emulator`.
 pub fn emulate_links(environment: Environment, emulator: Emulator) -> Environment {
     Environment {
-        has_uplink: environment.has_uplink || emulator.has_bandwidth_cap(),
         bind_socket: Arc::new(move |address, peer_name| {
             Ok(emulator.wrap_socket((environment.bind_socket)(address, peer_name)?, peer_name))
         }),

@@ -202,9 +202,6 @@ impl ByzantineMember {
                 heartbeat.state.is_abstaining = self.targets.len() > 5;
                 heartbeat.state.undecided_batch_count = self.rng.random();
                 heartbeat.cascade.delivered_batch.0 += 3;
-                let capacity = Some(draw_item(&mut self.rng, &[0, 1, u32::MAX]));
-                (heartbeat.state.resources.capacity, heartbeat.cascade.capacity) =
-                    (capacity, capacity);
             }
             Message::Recovery(recovery::Message::Reply { watermark, latest_proof, .. }) => {
                 *watermark = self.first_watermarks.get(&to).copied();

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use qmix_protocol::Message;
 use qmix_protocol::driver::{Job, Work};
-use qmix_relay::capacity::PacketCosts;
 
 use super::node::NodeIndex;
 use links::{Links, Path};
@@ -17,7 +16,7 @@ use processor::Processor;
 pub const TICK_INTERVAL: Duration = Duration::from_millis(2);
 
 // The costs are those of a Zen 5 core with AVX-512 IFMA.
-pub const PACKET_COSTS: PacketCosts = PacketCosts { peel_seconds: 12e-6, hash_seconds: 1e-6 };
+const PEEL_SECONDS_PER_PACKET: f64 = 12e-6;
 const WRAP_SECONDS_PER_PACKET: f64 = 600e-6;
 const JOB_SECONDS_PER_BYTE: f64 = 1.5e-9;
 /// The encrypted transport, at each end.
@@ -102,7 +101,7 @@ impl Hardware {
 
     pub fn queue_job(&mut self, node: NodeIndex, job: Job) {
         let Work { peeled_packet_count, wrapped_packet_count, byte_count } = job.work;
-        let seconds = peeled_packet_count as f64 * PACKET_COSTS.peel_seconds
+        let seconds = peeled_packet_count as f64 * PEEL_SECONDS_PER_PACKET
             + wrapped_packet_count as f64 * WRAP_SECONDS_PER_PACKET
             + byte_count as f64 * JOB_SECONDS_PER_BYTE;
         self.processors[node].queue_job(job, seconds * self.scale);

@@ -7,15 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use qmix::devnet::RelayId;
-use qmix_crypto::LayerLayout;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::driver::Event;
 use qmix_protocol::{Action, Peer, Time};
-use qmix_relay::capacity::Workload;
 use rand::{Rng, SeedableRng};
 
 use super::Random;
-use super::hardware::{PACKET_COSTS, Specification};
+use super::hardware::Specification;
 use super::node::NodeIndex;
 use super::plan::{MAX_MEMBER_COUNT, Plan};
 use super::world::World;
@@ -84,20 +82,12 @@ fn build_world(
         specification.cores = (core_count.get() as f64 / member_count as f64).min(1.0);
     }
     let scale = specification.scale.get();
-    let layout = LayerLayout::new(topology.fault_count())?;
-    // A relay declares no more than it measures. The model has the result, and not the padding.
-    let declared_mbit = network.get_declared_bandwidth_mbit().min(specification.bandwidth_mbit);
-    let thread_count = specification.cores.ceil() as usize;
     let links = network.build_link_spec(topology);
     let relays = (0..topology.groups_per_cascade).flat_map(|group| {
         (0..topology.group_size).map(move |member| RelayId { cascade: 0, group, member })
     });
     let get_bandwidth_mbit =
         |relay| links.find_member_bandwidth_mbit(relay).unwrap_or(specification.bandwidth_mbit);
-    let compute_capacity = |group| {
-        let workload = Workload::new(layout, group, group_count);
-        (workload.compute_capacity(PACKET_COSTS, declared_mbit, thread_count) + scale / 2) / scale
-    };
     let [min_delay, max_delay] = network.delay_ms.map(|delay| Duration::from_millis(delay.into()));
     let plan = Plan {
         member_count,
@@ -107,7 +97,6 @@ fn build_world(
         max_link_delay: max_delay,
         hardware: Some(specification),
         bandwidths_mbit: relays.map(get_bandwidth_mbit).collect(),
-        declared_capacities: (0..group_count).map(compute_capacity).collect(),
         ..Plan::default()
     };
     let mut world = World::new(plan, Random::seed_from_u64(scenario.seed), is_tracing);

@@ -1,7 +1,7 @@
 //! Admission control: how many packets each lane may take.
 //!
-//! - **Rate.** Any 2f+1 lanes together may take the directory's `admission_rate`. All lanes
-//!   together may take no more than the capacity that the members declare. Duplicates do not count.
+//! - **Rate.** Any 2f+1 lanes together may take the directory's `admission_rate`.
+//!   Duplicates do not count.
 //! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
 //! - **No hoarding.** A lane has only a few seconds of packets that are in no batch.
 //! - **Window.** After a late batch, the backlog is limited to what the cascade delivers in time.
@@ -23,16 +23,6 @@ use crate::context::Context;
 use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, MemberIndex, Time};
 
-/// The part of the declared capacity that is admitted. Queues grow too long above it.
-const MAX_UTILIZATION: f64 = 0.9;
-/// The cascade is saturated while its lanes take this part of what they may take together.
-const SATURATION: f64 = 0.9;
-/// If the cover of a quiet cascade takes more of the capacity, even its smallest batches are late
-/// under faults.
-const MAX_COVER_UTILIZATION: f64 = 0.4;
-/// At least this multiple of a quiet cascade's cover is reserved. On slow links each batch takes
-/// seconds to send, which leaves no time for a queue.
-const MIN_COVER_MARGIN: f64 = 2.0;
 /// A lane's recent rate is an exponential average with this time constant.
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 /// A duplicate still costs a ninth of a packet's bytes, so at most this part of a lane is refunded.
@@ -200,12 +190,8 @@ impl Admission {
         // Neither an outage nor a pause of this process says anything about the capacity.
         let is_measurable = view.unavailable.is_none() && elapsed < RATE_TIME_CONSTANT;
         self.window.advance_clock(elapsed * is_measurable.into(), view.delivered_batch);
-        let total_rate = self.compute_total_rate(view.capacity);
-        let recent_rate: f64 = self.lanes.iter().map(|usage| usage.recent_rate).sum();
-        self.interval
-            .set_saturated(total_rate.is_some_and(|total| recent_rate > SATURATION * total));
-        let slow_link_rate = view.capacity.map(|capacity| self.get_slow_link_rate(capacity.into()));
-        let total_rate = total_rate.into_iter().chain(slow_link_rate).reduce(f64::min);
+        let total_rate = self.window.get_pacing_rate();
+        let total_rate = total_rate.map(|rate| self.interval.subtract_cover_rate(rate));
         self.limits.rate = self.compute_rate_limit(context, total_rate);
         self.update_count_limits(context);
     }
@@ -233,13 +219,6 @@ impl Admission {
         }
     }
 
-    /// Returns the packets per second that the cascade can carry for all lanes together.
-    fn compute_total_rate(&self, capacity: Option<u32>) -> Option<f64> {
-        let declared_rate = capacity.map(|capacity| MAX_UTILIZATION * f64::from(capacity));
-        let rate = declared_rate.into_iter().chain(self.window.get_pacing_rate()).reduce(f64::min);
-        rate.map(|rate| self.interval.subtract_cover_rate(rate))
-    }
-
     /// f flooding lanes look like f busy ones. So the others keep `admission_rate` only if no lane's
     /// part of it depends on what the rest take.
     fn compute_rate_limit(&self, context: &Context, total_rate: Option<f64>) -> f64 {
@@ -250,18 +229,6 @@ impl Admission {
         let Some(total) = total_rate else { return rate };
         let recent_rates = self.lanes.iter().map(|usage| usage.recent_rate);
         rate.min(compute_fair_share(total, committee.fault_count(), recent_rates))
-    }
-
-    fn get_min_capacity(&self) -> f64 {
-        self.interval.get_min_cover_rate() / MAX_COVER_UTILIZATION
-    }
-
-    /// Returns a limit on the packets per second of all lanes that binds only for a low `capacity`.
-    fn get_slow_link_rate(&self, capacity: f64) -> f64 {
-        if capacity < self.get_min_capacity() {
-            return 0.0;
-        }
-        capacity - MIN_COVER_MARGIN * self.interval.get_min_cover_rate()
     }
 
     fn update_count_limits(&mut self, context: &Context) {
@@ -335,14 +302,7 @@ impl Admission {
     }
 
     /// Tells the operator why the cascade admits less than it is configured to.
-    pub fn describe_shortage(&self, capacity: Option<u32>) -> Option<String> {
-        let required = self.get_min_capacity().ceil() as u32;
-        if let Some(capacity) = capacity.filter(|&capacity| capacity < required) {
-            return Some(format!(
-                "the cascade refuses all tips: the links or processors of one group carry \
-                 {capacity} packets/s, and timely delivery needs {required}; see bandwidth_mbit"
-            ));
-        }
+    pub fn describe_shortage(&self) -> Option<String> {
         self.window.is_in_force().then(|| {
             "the cascade limits new tips because batches were late: if this lasts, admission_rate \
              or the bandwidth_mbit of some relays is too high"

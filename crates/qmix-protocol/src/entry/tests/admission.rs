@@ -135,30 +135,6 @@ fn gateway_that_withholds_certificates_hoards_only_a_few_seconds_of_its_rate() {
 }
 
 #[test]
-fn busy_gateways_share_the_declared_capacity() {
-    for gateways in [0..4, 1..4] {
-        let mut group = build_group(1_000_000);
-        group.capacity = Some(400);
-        group.run_step();
-        let rate = measure_saved_rate(&mut group, gateways, 20);
-        // 90% of the capacity less the cover, plus the bursts.
-        assert!((370..440).contains(&rate), "{rate} packets/s");
-    }
-}
-
-#[test]
-fn capacity_below_the_cover_rate_refuses_every_packet_and_raises_an_alarm() {
-    let mut group = build_group(300);
-    group.capacity = Some(3);
-    group.run_step();
-    assert_eq!(measure_saved_rate(&mut group, 0..4, 1), 0);
-    let status = group.get_status(0);
-    assert!(!status.is_accepting_stamps);
-    assert_eq!(status.refusal.unwrap().reason, RefusalReason::Overloaded);
-    assert!(status.alarms[0].contains("carry 3 packets/s"), "{:?}", status.alarms);
-}
-
-#[test]
 fn stall_below_the_latency_limit_causes_no_refusal() {
     let mut group = build_group(1000);
     group.is_retiring = false;

@@ -71,7 +71,6 @@ pub struct Group {
     pub forced_reporters: Option<MemberSet>,
     pub is_batch_requested: bool,
     pub undecided_batch_count: u8,
-    pub capacity: Option<u32>,
     /// Batches are retired and delivered once every running member has popped them.
     pub is_retiring: bool,
     /// The decision of batch `index + 1`.
@@ -138,7 +137,6 @@ macro_rules! build_view {
             reachable_members: ((0..).map(MemberIndex).zip(&$group.nodes))
                 .filter_map(|(member, node)| node.is_running.then_some(member))
                 .collect(),
-            capacity: $group.capacity,
             delivered_batch: $group.retired_batch,
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,
@@ -207,7 +205,6 @@ impl Group {
             link_filter: Box::new(|_, _, _| true),
             forced_reporters: None,
             undecided_batch_count: 0,
-            capacity: None,
             is_batch_requested: false,
             is_retiring: true,
             decisions: Vec::new(),

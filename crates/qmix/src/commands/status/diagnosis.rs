@@ -33,9 +33,7 @@ pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkRepo
         let peer_protocol = find_common_protocol(cascade, answers);
         let groups = (0..).zip(&cascade.groups).map(|(index, relays)| {
             let relays = relays.iter().map(|relay| Relay::new(cascade, relay, answers)).collect();
-            let admission_rate = cascade.parameters.admission_rate;
-            Group { directory, admission_rate, peer_protocol, index: GroupIndex(index), relays }
-                .diagnose_group()
+            Group { directory, peer_protocol, index: GroupIndex(index), relays }.diagnose_group()
         });
         let groups: Vec<_> = groups.collect();
         let health = groups.iter().map(|group| group.health).max().unwrap_or(Health::Down);
@@ -89,7 +87,6 @@ impl<'a> Relay<'a> {
 
 struct Group<'a> {
     directory: &'a Directory,
-    admission_rate: u32,
     /// The most frequent one in the cascade.
     peer_protocol: &'a str,
     index: GroupIndex,
@@ -275,13 +272,6 @@ impl Group<'_> {
             problems.push(Problem::new(Recovering, "it is catching up after an old or empty disk"));
         } else if lag > MAX_LAG_BATCH_COUNT {
             problems.push(Problem::new(Behind, format!("it is {lag} batches behind its group")));
-        }
-        if let Some(capacity) = status.capacity.filter(|&capacity| capacity < self.admission_rate) {
-            let reason = format!(
-                "it can carry {capacity} packets/s, and the cascade's admission_rate is {}",
-                self.admission_rate
-            );
-            problems.push(Problem::new(LowCapacity, reason));
         }
         let alarms = details.iter_alarms().take(MAX_LISTED_ALARM_COUNT);
         problems.extend(alarms.map(|alarm| Problem::new(Alarm, format!("it reports {alarm:?}"))));

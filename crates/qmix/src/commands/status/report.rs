@@ -40,7 +40,6 @@ pub enum ProblemKind {
     Recovering,
     Behind,
     Slow,
-    LowCapacity,
     Lying,
     MissingDealing,
     OldDirectory,
@@ -66,10 +65,6 @@ impl ProblemKind {
                 "Wait: it catches up by itself while the rest of its group is reachable."
             }
             Self::Behind | Self::Slow => "Check the relay's CPU, link and disk.",
-            Self::LowCapacity => {
-                "Under load it counts as faulty. It needs a faster link, a higher bandwidth_mbit or \
-                 more cores, or the authority must lower admission_rate."
-            }
             Self::Lying => "Treat the relay as compromised: the authority replaces it.",
             Self::MissingDealing => "Start or restart the relay.",
             Self::OldDirectory => {

@@ -191,17 +191,3 @@ fn cascade_is_drained_once_a_quorum_of_exit_members_has_its_last_batch() {
     };
     assert!(is_drained(5, 5) && !is_drained(4, 7) && !is_drained(7, 4));
 }
-
-#[test]
-fn member_below_the_admission_rate_is_named() {
-    let rate = qmix_protocol::directory::Parameters::default().admission_rate;
-    let report = diagnose_group(|index, relay| {
-        relay.members[0].status.capacity = Some(if index == 4 { 240 } else { rate });
-        true
-    });
-    assert_eq!(report.health, Health::Degraded);
-    assert_eq!(list_member_kinds(&report, 4), [LowCapacity]);
-    assert_eq!(list_member_kinds(&report, 3), []);
-    let text = report.format_text(false);
-    assert!(text.contains("relay-4") && text.contains("240 packets/s"), "{text}");
-}

@@ -2,18 +2,18 @@
 
 use std::io::Write;
 use std::net::{Ipv4Addr, UdpSocket};
-use std::num::NonZeroU32;
 use std::path::{self, Path};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use qmix_crypto::LayerLayout;
 use qmix_protocol::directory::Parameters;
-use qmix_relay::capacity::{PacketCosts, Workload};
+use qmix_protocol::directory::capacity::PacketWork;
 use qmix_relay::process::raise_file_limit;
 use qmix_relay::storage::LOW_FREE_BYTES;
 use qmix_relay::{MIN_UDP_BUFFER_BYTES, RelayConfig, UDP_BUFFER_BYTES, enlarge_udp_buffers};
 
+use super::processor::measure_capacity;
 use super::{Finding, Report};
 use crate::commands::relay::storage::{
     EXIT_STORAGE_BYTES, describe_storage, find_storage_directory, measure_free_bytes,
@@ -45,17 +45,16 @@ impl Role {
     }
 
     pub(super) fn check_machine(&self, config: &RelayConfig, report: &mut Report) {
-        let workload = Workload::new(self.layout, self.group_index, self.group_count);
+        let work = PacketWork::new(self.layout, self.group_count);
         let (thread_count, bandwidth) = (config.get_thread_count(), config.bandwidth_mbit);
         let core_count =
             std::thread::available_parallelism().map_or(1, usize::from).min(thread_count);
-        let capacity = workload.measure_capacity(NonZeroU32::MAX, core_count);
+        let capacity = measure_capacity(self.layout, work, core_count) as u32;
         let advice = "Add cores, or raise thread_count.";
         let finding =
             self.check_capacity(&format!("with {core_count} of its cores"), capacity, advice);
         report.print_finding("CPU", Ok(finding));
-        let no_costs = PacketCosts { peel_seconds: 0.0, hash_seconds: 0.0 };
-        let capacity = workload.compute_capacity(no_costs, bandwidth, core_count);
+        let capacity = work.compute_link_capacity(bandwidth.get()) as u32;
         let advice = "Use a faster link, and raise bandwidth_mbit.";
         let finding =
             self.check_capacity(&format!("with the declared {bandwidth} Mbit/s"), capacity, advice);

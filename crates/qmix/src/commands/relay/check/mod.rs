@@ -2,6 +2,7 @@
 
 mod machine;
 mod network;
+mod processor;
 
 use std::path::PathBuf;
 

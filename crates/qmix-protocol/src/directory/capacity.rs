@@ -1,0 +1,75 @@
+//! Derives a cascade's `admission_rate` from the bandwidth of its slowest member. A packet costs a
+//! member the same bytes whichever members fail, so no relay measures anything at run time.
+
+use qmix_crypto::LayerLayout;
+
+use super::Parameters;
+
+/// The part of a link that the headers of Ethernet, IP, UDP and QUIC leave, at an MTU of 1,500.
+pub const PAYLOAD_FRACTION: f64 = 0.93;
+/// The part of the slowest link that all lanes and the cover may take together.
+const MAX_UTILIZATION: f64 = 0.85;
+/// A batch is full, and waits no longer, once its lanes have this multiple of its cover.
+pub(crate) const FULL_BATCH_COVER_MULTIPLE: f64 = 2.0;
+
+/// The work of an entry member for each packet. Members of later groups have less.
+#[derive(Clone, Copy, Debug)]
+pub struct PacketWork {
+    pub packet_length: usize,
+    /// The layers that it peels.
+    pub layer_count: f64,
+    /// The bytes that it sends, and about as many that it receives, in packet lengths.
+    pub copy_count: f64,
+}
+
+impl PacketWork {
+    pub fn new(layout: LayerLayout, group_count: usize) -> Self {
+        let (fault_count, member_count) =
+            (layout.fault_count() as f64, layout.member_count() as f64);
+        let held_fraction = (2.0 * fault_count + 1.0) / member_count;
+        let fragment_count = (layout.layer_count() - 1) as f64 * held_fraction + member_count;
+        let lane_copy_count = 1.0 - 1.0 / member_count;
+        Self {
+            packet_length: layout.get_packet_length(group_count),
+            layer_count: layout.layer_count() as f64 * held_fraction,
+            copy_count: fragment_count / (fault_count + 1.0) + lane_copy_count,
+        }
+    }
+
+    /// Returns the packets per second, cover included, that fill a link of `bandwidth_mbit`.
+    pub fn compute_link_capacity(&self, bandwidth_mbit: u32) -> f64 {
+        let byte_rate = PAYLOAD_FRACTION * f64::from(bandwidth_mbit) * 1e6 / 8.0;
+        byte_rate / (self.copy_count * self.packet_length as f64)
+    }
+}
+
+impl Parameters {
+    /// Returns the packets per second, cover included, while every lane takes its limit.
+    pub fn compute_peak_packet_rate(&self, layout: LayerLayout) -> f64 {
+        let quorum_size = 2 * layout.fault_count() + 1;
+        let lane_rate =
+            f64::from(self.admission_rate) * layout.member_count() as f64 / quorum_size as f64;
+        let cover_count = (quorum_size * self.get_cover_packet_count(layout.fault_count())) as f64;
+        let batch_seconds = (FULL_BATCH_COVER_MULTIPLE * cover_count / lane_rate)
+            .min(f64::from(self.max_batch_wait_ms) / 1e3)
+            .max(f64::from(self.min_batch_interval_ms.max(1)) / 1e3);
+        lane_rate + cover_count / batch_seconds
+    }
+
+    /// Returns the highest `admission_rate` that links of `bandwidth_mbit` carry in time while f
+    /// lanes flood. It is 0 if the cover alone is too much for them.
+    pub fn derive_admission_rate(
+        &self,
+        layout: LayerLayout,
+        group_count: usize,
+        bandwidth_mbit: u32,
+    ) -> u32 {
+        let capacity = PacketWork::new(layout, group_count).compute_link_capacity(bandwidth_mbit);
+        let is_carried = |admission_rate| {
+            let parameters = Self { admission_rate, ..self.clone() };
+            parameters.compute_peak_packet_rate(layout) <= MAX_UTILIZATION * capacity
+        };
+        let bits = (0..u32::BITS).rev().map(|bit| 1 << bit);
+        bits.fold(0, |rate, bit| if is_carried(rate | bit) { rate | bit } else { rate })
+    }
+}
