@@ -61,7 +61,7 @@ impl Directory {
         if self.get_format_version() == 3 {
             let parameters = cascades.iter().map(|cascade| &cascade.parameters);
             body.extend(encode(&Extension {
-                named_parameters: parameters.map(collect_named_values).collect(),
+                named_parameters: parameters.map(collect_stored_values).collect(),
                 seal_versions: mailboxes.iter().map(|mailbox| mailbox.seal_version).collect(),
                 removed_cascades: removed_cascades.clone(),
                 authority_sets: authority_sets.clone(),
@@ -117,4 +117,13 @@ impl Directory {
 
 fn collect_named_values(parameters: &Parameters) -> BTreeMap<String, u32> {
     parameters.clone().list_named_fields().map(|(name, value)| (name.to_owned(), *value)).collect()
+}
+
+/// Omits the defaults of the parameters that format 3 first lacked, so that a stored draft encodes to
+/// the same bytes and can still be signed.
+fn collect_stored_values(parameters: &Parameters) -> BTreeMap<String, u32> {
+    let defaults = collect_named_values(&Parameters::default());
+    let mut values = collect_named_values(parameters);
+    values.retain(|name, value| name == "admission_rate" || *value != defaults[name]);
+    values
 }

@@ -44,7 +44,8 @@ pub struct Directory {
     pub reply_cascades: Vec<ReplyCascade>,
 }
 
-/// Only `state`, `admission_rate` and the members' addresses may change between directory versions.
+/// Only `state`, `admission_rate`, the page intervals and the members' addresses may change between
+/// directory versions.
 /// To replace a member, the authority adds a cascade with the new membership and drains the old one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cascade {

@@ -34,6 +34,13 @@ pub struct Parameters {
     /// directory versions.
     #[borsh(skip)]
     pub admission_rate: u32,
+    /// Time between two packets of an open source page. Below `max_batch_wait_ms`, a page is in
+    /// nearly every batch. It may change between directory versions.
+    #[borsh(skip)]
+    pub page_interval_ms: u32,
+    /// Like `page_interval_ms`, for a page that connects through a proxy.
+    #[borsh(skip)]
+    pub proxy_page_interval_ms: u32,
 }
 
 impl Default for Parameters {
@@ -50,15 +57,25 @@ impl Default for Parameters {
             max_lane_backlog: 30_000,
             max_undelivered_packet_count: 500_000,
             admission_rate: 2500,
+            page_interval_ms: 3000,
+            proxy_page_interval_ms: 15_000,
         }
     }
 }
 
 impl Parameters {
+    /// Upper bound on `page_interval_ms` and `proxy_page_interval_ms`, also during an overload.
+    pub const MAX_PAGE_INTERVAL_MS: u32 = 120_000;
+
     /// Returns the `#[borsh(skip)]` fields, which a directory file stores by name. A parameter that
     /// is added here needs no new format: a file without it has the default.
-    pub(super) fn list_named_fields(&mut self) -> impl Iterator<Item = (&'static str, &mut u32)> {
-        [("admission_rate", &mut self.admission_rate)].into_iter()
+    pub fn list_named_fields(&mut self) -> impl Iterator<Item = (&'static str, &mut u32)> {
+        [
+            ("admission_rate", &mut self.admission_rate),
+            ("page_interval_ms", &mut self.page_interval_ms),
+            ("proxy_page_interval_ms", &mut self.proxy_page_interval_ms),
+        ]
+        .into_iter()
     }
 
     /// Returns the number of packets in a cover block: f+1 blocks exceed `min_batch_size` by 5%.

@@ -86,6 +86,13 @@ impl Parameters {
         for (name, value) in positive_values {
             require!(value > 0, "parameter {name} is 0; expected at least 1");
         }
+        for (name, value) in [
+            ("page_interval_ms", self.page_interval_ms),
+            ("proxy_page_interval_ms", self.proxy_page_interval_ms),
+        ] {
+            let range = 500..=Self::MAX_PAGE_INTERVAL_MS;
+            require!(range.contains(&value), "parameter {name} is {value}; expected {range:?}");
+        }
         let (batch_size, backlog) = (self.min_batch_size, self.max_lane_backlog);
         require!(
             (1..=MAX_MIN_BATCH_SIZE).contains(&batch_size),
@@ -299,8 +306,14 @@ impl Directory {
             };
             let has_same_members = known.collect_identities() == cascade.collect_identities();
             require!(has_same_members, "the members of cascade {id} changed");
-            let admission_rate = cascade.parameters.admission_rate;
-            let expected = Parameters { admission_rate, ..known.parameters.clone() };
+            let Parameters { admission_rate, page_interval_ms, proxy_page_interval_ms, .. } =
+                cascade.parameters;
+            let expected = Parameters {
+                admission_rate,
+                page_interval_ms,
+                proxy_page_interval_ms,
+                ..known.parameters.clone()
+            };
             require!(cascade.parameters == expected, "cascade {id} changed its parameters");
         }
         for removed in &successor.removed_cascades {

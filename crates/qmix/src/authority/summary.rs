@@ -60,9 +60,11 @@ fn list_cascade_changes(published: &Directory, draft: &Directory) -> Vec<String>
                 get_state_name(cascade.state)
             ));
         }
-        let (old_rate, rate) = (known.parameters.admission_rate, cascade.parameters.admission_rate);
-        if old_rate != rate {
-            lines.push(format!("cascade {id}: admission_rate {old_rate} -> {rate}"));
+        let (mut old, mut new) = (known.parameters.clone(), cascade.parameters.clone());
+        for ((name, old), (_, new)) in old.list_named_fields().zip(new.list_named_fields()) {
+            if old != new {
+                lines.push(format!("cascade {id}: {name} {old} -> {new}"));
+            }
         }
         for (old, new) in
             known.iter_members().zip(cascade.iter_members()).filter(|(old, new)| old != new)

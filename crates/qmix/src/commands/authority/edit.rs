@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use qmix_client::files::read_toml;
 use qmix_protocol::CascadeId;
-use qmix_protocol::directory::{CascadeState, Parameters};
+use qmix_protocol::directory::{Cascade, CascadeState, Parameters};
 use rayon::prelude::*;
 
 use super::keys::KeysCommand;
@@ -72,6 +72,13 @@ pub enum CascadeCommand {
     Drain { id: u32 },
     /// Change the number of packets per second that a cascade admits
     SetRate { id: u32, rate: u32 },
+    /// Change the time between two packets of an open source page, in every cascade
+    SetPageInterval {
+        milliseconds: u32,
+        /// Change it for the pages that connect through Tor or another proxy
+        #[arg(long)]
+        proxy: bool,
+    },
     /// Remove a drained cascade, whose successor then serves its tips; repeat later to end that
     Remove {
         id: u32,
@@ -163,6 +170,14 @@ impl CascadeCommand {
             Self::Drain { id } => set_state(id, CascadeState::Draining)?,
             Self::SetRate { id, rate } => {
                 authority::set_admission_rate(&mut draft.directory, CascadeId(id), rate)?;
+            }
+            Self::SetPageInterval { milliseconds, proxy } => {
+                for Cascade { parameters, .. } in &mut draft.directory.cascades {
+                    match proxy {
+                        true => parameters.proxy_page_interval_ms = milliseconds,
+                        false => parameters.page_interval_ms = milliseconds,
+                    }
+                }
             }
             Self::Remove { id, force } => {
                 let (id, published) = (CascadeId(id), workspace.published.as_ref());
