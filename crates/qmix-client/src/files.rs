@@ -36,10 +36,21 @@ impl FileError {
     }
 }
 
-/// Reads a file of at most `max_bytes`.
+/// Returns whether `path` names standard input.
+pub fn is_standard_input(path: &Path) -> bool {
+    ["-", "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"].iter().any(|name| path == Path::new(name))
+}
+
+/// Opens a file or standard input. The latter continues at its offset: opening `/dev/stdin` would
+/// also return what the caller has already read from a redirected file, and fails for a socket.
+pub fn open_input(path: &Path) -> io::Result<Box<dyn Read>> {
+    Ok(if is_standard_input(path) { Box::new(io::stdin()) } else { Box::new(File::open(path)?) })
+}
+
+/// Reads at most `max_bytes` from [`open_input`].
 pub fn read_bytes(path: &Path, max_bytes: usize) -> Result<Vec<u8>, FileError> {
     let mut bytes = Vec::new();
-    File::open(path)
+    open_input(path)
         .and_then(|file| file.take(max_bytes as u64 + 1).read_to_end(&mut bytes))
         .map_err(|cause| FileError::Read { path: path.to_owned(), cause })?;
     if bytes.len() > max_bytes {
@@ -48,7 +59,7 @@ pub fn read_bytes(path: &Path, max_bytes: usize) -> Result<Vec<u8>, FileError> {
     Ok(bytes)
 }
 
-/// Reads UTF-8 text, or UTF-16 text with a byte order mark. The mark is removed.
+/// Reads UTF-8 text, or UTF-16 text with a byte order mark, from [`open_input`]. The mark is removed.
 pub fn read_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
     let bytes = Zeroizing::new(read_bytes(path, MAX_TEXT_BYTES)?);
     let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);

@@ -140,7 +140,7 @@ async fn generate_passphrase() -> Json<Value> {
 }
 
 fn parse_passphrase(text: &str) -> ApiResult<Passphrase> {
-    text.parse::<Passphrase>().map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
+    Passphrase::extract(text).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
 }
 
 #[derive(Deserialize)]

@@ -1,18 +1,18 @@
 //! `qmix source replies`, and the search for replies that the page shares with it.
 
 use std::fmt::Write;
-use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use qmix_client::files::read_text;
 use qmix_client::replies::ReplyFeed;
 use qmix_client::source::Passphrase;
 use qmix_crypto::Digest;
-use qmix_ui::console::{flush_stderr, write_output};
+use qmix_ui::console::write_output;
 use qmix_ui::errln;
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
+use qmix_ui::passphrase::prompt_passphrase;
 use qmix_ui::text::decode_text;
 use serde::Serialize;
 
@@ -105,15 +105,11 @@ pub fn read_passphrase(path: Option<&Path>) -> anyhow::Result<Passphrase> {
         let text = match path {
             Some(path) => read_text(path)?,
             None => {
-                let has_terminal = io::stdin().is_terminal() || io::stderr().is_terminal();
-                ensure!(has_terminal, "without a terminal, use --passphrase-file");
-                flush_stderr();
-                rpassword::prompt_password("Passphrase: ")?.into()
+                let is_complete = |text: &str| !Passphrase::is_incomplete(text);
+                prompt_passphrase("Passphrase", "--passphrase-file", is_complete)?
             }
         };
-        // The file may hold the whole output of `send --allow-replies`.
-        let line = text.lines().find(|line| line.starts_with("passphrase: "));
-        line.unwrap_or(&text).parse::<Passphrase>().context("invalid passphrase")
+        Passphrase::extract(&text).context("invalid passphrase")
     };
     read().with_exit_status(ExitStatus::BadInput)
 }

@@ -1,7 +1,6 @@
 //! `qmix source send` and `qmix source resume`.
 
 use std::fmt;
-use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use qmix_client::files::{is_standard_input, open_input};
 use qmix_client::shutdown::wait_for_shutdown;
 use qmix_client::source::{
     ClaimedEntry, ContentKind, InputError, Outbox, Passphrase, Saved, SendError, Source, Thread,
@@ -54,8 +54,9 @@ pub struct SendArguments {
     /// Read that passphrase from this file or pipe instead of the terminal
     #[arg(long, value_name = "FILE", requires = "follow_up", conflicts_with = "allow_replies")]
     passphrase_file: Option<PathBuf>,
-    /// The tip, 1 to 2048 bytes, or to 2014 with a passphrase [default: standard input]
-    file: Option<PathBuf>,
+    /// The tip, 1 to 2048 bytes, or to 2014 with a passphrase; "-" is standard input
+    #[arg(default_value = "-")]
+    file: PathBuf,
 }
 
 #[derive(Debug, clap::Args)]
@@ -81,8 +82,13 @@ struct CommonArguments {
 
 impl SendArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let mut tip =
-            read_tip(&self.to, self.file.as_deref()).with_exit_status(ExitStatus::BadInput)?;
+        if self.passphrase_file.as_deref().is_some_and(is_standard_input)
+            && is_standard_input(&self.file)
+        {
+            let error = anyhow!("the tip and --passphrase-file cannot both be standard input");
+            return Err(error).with_exit_status(ExitStatus::BadInput);
+        }
+        let mut tip = read_tip(&self.to, &self.file).with_exit_status(ExitStatus::BadInput)?;
         let config = self.common.client.config.load_config()?;
         let mut new_passphrase = self.allow_replies.then(Passphrase::generate);
         let passphrase = if self.follow_up {
@@ -259,20 +265,17 @@ fn convert_error(error: SendError, source: &Source, outbox: &Outbox) -> anyhow::
     Err(error).with_exit_status(status)
 }
 
-fn read_tip(mailbox: &str, path: Option<&Path>) -> anyhow::Result<Tip> {
-    let path = path.filter(|&path| path != Path::new("-"));
-    let name = path.map_or("standard input".into(), |path| path.display().to_string());
+fn read_tip(mailbox: &str, path: &Path) -> anyhow::Result<Tip> {
+    let is_stdin = is_standard_input(path);
+    let name = if is_stdin { "standard input".into() } else { path.display().to_string() };
     let read = || -> io::Result<(Vec<u8>, u64)> {
-        let mut reader: Box<dyn Read> = match path {
-            Some(path) => Box::new(File::open(path)?),
-            None => Box::new(io::stdin()),
-        };
+        let mut reader = open_input(path)?;
         let mut body = Vec::with_capacity(MAX_TIP_BYTES + 1);
         reader.by_ref().take(MAX_TIP_BYTES as u64 + 1).read_to_end(&mut body)?;
         let excess_limit = if body.len() > MAX_TIP_BYTES { MAX_COUNTED_BYTES } else { 0 };
         Ok((body, io::copy(&mut reader.take(excess_limit), &mut io::sink())?))
     };
-    if path.is_none() && io::stdin().is_terminal() {
+    if is_stdin && io::stdin().is_terminal() {
         errln!("Type the tip, then press Ctrl-D on an empty line.");
     }
     let (body, excess_length) = read().with_context(|| format!("cannot read {name}"))?;
@@ -283,7 +286,9 @@ fn read_tip(mailbox: &str, path: Option<&Path>) -> anyhow::Result<Tip> {
     if excess_length > 0 {
         return Err(InputError::TipLength { length: body.len() + excess_length as usize }.into());
     }
-    Ok(Tip::new(mailbox, body)?)
+    let tip = Tip::new(mailbox, body)?;
+    tip.check_no_passphrase()?;
+    Ok(tip)
 }
 
 /// Awaits `future`, and reports on standard error while it takes longer than usual.

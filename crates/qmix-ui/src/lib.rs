@@ -1,4 +1,4 @@
-//! Console output, exit codes and the loopback web server of the qmix programs.
+//! Console input and output, exit codes and the loopback web server of the qmix programs.
 
 // These macros panic on a full or closed stream.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
@@ -6,6 +6,9 @@
 pub mod arguments;
 pub mod console;
 pub mod exit;
+pub mod passphrase;
 pub mod program;
+#[cfg(unix)]
+mod terminal;
 pub mod text;
 pub mod web;

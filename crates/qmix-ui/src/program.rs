@@ -10,10 +10,10 @@ use crate::console::{StderrQueue, flush_stderr};
 use crate::errln;
 use crate::exit::ExitStatus;
 
-/// Runs `command` with logging, prints its error, and returns the exit code.
+/// Runs `command` with logging and without core dumps, prints its error, and returns the exit code.
 pub fn run_program(command: impl FnOnce() -> anyhow::Result<()>) -> ExitCode {
     initialize_logging();
-    let exit_code = match command() {
+    let exit_code = match disable_core_dumps().and_then(|()| command()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             errln!("error: {error:#}");
@@ -22,6 +22,20 @@ pub fn run_program(command: impl FnOnce() -> anyhow::Result<()>) -> ExitCode {
     };
     flush_stderr();
     exit_code
+}
+
+/// Keeps a crash from writing tips, passphrases and keys to a disk or a crash reporter.
+fn disable_core_dumps() -> anyhow::Result<()> {
+    #[cfg(unix)]
+    {
+        use anyhow::Context;
+        use nix::sys::resource::{Resource, setrlimit};
+        setrlimit(Resource::RLIMIT_CORE, 0, 0).context("cannot set RLIMIT_CORE to 0")?;
+        // Linux ignores the limit if `core_pattern` is a pipe to a crash reporter.
+        #[cfg(target_os = "linux")]
+        nix::sys::prctl::set_dumpable(false).context("cannot clear PR_SET_DUMPABLE")?;
+    }
+    Ok(())
 }
 
 /// Runs `command` on a new Tokio runtime.

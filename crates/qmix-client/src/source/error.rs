@@ -76,6 +76,11 @@ pub enum InputError {
          passphrase, discard that tip first"
     )]
     RepeatedTip,
+    #[error(
+        "the text contains a passphrase of seven words, with which the newsroom could read your \
+         answers and write as you; remove those words"
+    )]
+    PassphraseInTip,
 }
 
 /// Why no cascade takes a packet now.

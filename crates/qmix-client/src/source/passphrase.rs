@@ -37,6 +37,8 @@ pub enum PassphraseError {
     WordCount { word_count: usize },
     #[error("these words are no passphrase: one of them is wrong, or their order is")]
     Checksum,
+    #[error("the text holds {passphrase_count} different passphrases; expected one")]
+    Ambiguous { passphrase_count: usize },
 }
 
 /// Lowercase words, separated by one space. They are erased on drop.
@@ -51,6 +53,55 @@ impl Passphrase {
             if let Ok(passphrase) = Self::from_words(&words) {
                 return passphrase;
             }
+        }
+    }
+
+    /// Like `parse`, for a text that may also hold notes, or the whole output of `qmix source send`.
+    pub fn extract(text: &str) -> Result<Self, PassphraseError> {
+        let error = match text.parse() {
+            Ok(passphrase) => return Ok(passphrase),
+            Err(error) => error,
+        };
+        // Whole lines come first, since a word of a note passes the checksum once in 256 times.
+        let mut matches: Vec<Self> = text.split(['\r', '\n']).flat_map(str::parse).collect();
+        if matches.is_empty() {
+            matches = Self::find_all(text);
+        }
+        matches.sort_by(|left, right| left.0.cmp(&right.0));
+        matches.dedup();
+        match matches.len() {
+            0 | 1 => matches.pop().ok_or(error),
+            passphrase_count => Err(PassphraseError::Ambiguous { passphrase_count }),
+        }
+    }
+
+    /// Returns every run of seven words in `text` that passes the checksum.
+    pub fn find_all(text: &str) -> Vec<Self> {
+        let text = normalize_text(text);
+        let tokens = split_tokens(&text);
+        let letters = Zeroizing::new(tokens.concat());
+        let mut boundaries = vec![0];
+        for token in &tokens {
+            boundaries.push(boundaries[boundaries.len() - 1] + token.len());
+        }
+        let match_at = |&start: &usize| {
+            let words = Vec::from_iter(iter_leading_words(&letters[start..]).take(WORD_COUNT));
+            let end = start + words.iter().map(|word| word.len()).sum::<usize>();
+            boundaries.binary_search(&end).ok().and(Self::from_words(&words).ok())
+        };
+        boundaries.iter().filter_map(match_at).collect()
+    }
+
+    /// Returns whether `text` may be the beginning of a passphrase whose other words will follow.
+    pub fn is_incomplete(text: &str) -> bool {
+        match Self::extract(text) {
+            Ok(_) => false,
+            Err(PassphraseError::WordCount { word_count }) => word_count < WORD_COUNT,
+            // The source may be typing a word on each line, and the shell must not get the others.
+            Err(PassphraseError::UnknownWord { .. }) => {
+                text.contains('\n') || split_tokens(text).len() < WORD_COUNT
+            }
+            Err(_) => false,
         }
     }
 
@@ -87,10 +138,8 @@ impl FromStr for Passphrase {
             Some((_label, words)) if !words.contains(':') => words,
             _ => text,
         };
-        let characters = text.nfkd().filter(|&character| !is_combining_mark(character));
-        let text = Zeroizing::new(String::from_iter(characters.flat_map(char::to_lowercase)));
-        let tokens = text.split(|character: char| !character.is_alphabetic());
-        let mut remainder = &Vec::from_iter(tokens.filter(|token| !token.is_empty()))[..];
+        let text = normalize_text(text);
+        let mut remainder = &split_tokens(&text)[..];
         let mut words = Vec::new();
         while let [token, ..] = *remainder {
             // A compound word may be typed as two, and pasted text may have soft hyphens.
@@ -114,16 +163,31 @@ impl fmt::Debug for Passphrase {
     }
 }
 
+/// Removes case and accents.
+fn normalize_text(text: &str) -> Zeroizing<String> {
+    let characters = text.nfkd().filter(|&character| !is_combining_mark(character));
+    Zeroizing::new(characters.flat_map(char::to_lowercase).collect())
+}
+
+fn split_tokens(text: &str) -> Vec<&str> {
+    let tokens = text.split(|character: char| !character.is_alphabetic());
+    tokens.filter(|token| !token.is_empty()).collect()
+}
+
+/// Iterates over the words with whose concatenation `letters` starts.
+fn iter_leading_words(mut letters: &str) -> impl Iterator<Item = &'static str> {
+    std::iter::from_fn(move || {
+        let word = *WORDS[..WORDS.partition_point(|&word| word <= letters)].last()?;
+        letters = letters.strip_prefix(word)?;
+        Some(word)
+    })
+}
+
 /// Returns the words whose concatenation equals that of `tokens`.
 fn split_words(tokens: &[&str]) -> Option<Vec<&'static str>> {
     let letters = Zeroizing::new(tokens.concat());
-    let (mut words, mut remainder) = (Vec::new(), letters.as_str());
-    while !remainder.is_empty() {
-        let word = *WORDS.iter().find(|word| remainder.starts_with(**word))?;
-        remainder = &remainder[word.len()..];
-        words.push(word);
-    }
-    Some(words)
+    let words = Vec::from_iter(iter_leading_words(&letters));
+    (words.iter().map(|word| word.len()).sum::<usize>() == letters.len()).then_some(words)
 }
 
 fn suggest_word(token: &str) -> Option<&'static str> {
@@ -164,6 +228,25 @@ mod tests {
             "1. pancake 2. resume 3) uphill 4: violet 5: canal 6 zebra 7widget",
         ] {
             assert_eq!(text.parse::<Passphrase>().unwrap().expose_text(), SAMPLE);
+        }
+    }
+
+    #[test]
+    fn passphrase_is_extracted_from_notes_and_saved_output() {
+        for text in [
+            format!("passphrase: {SAMPLE}\rsaved: the tip has a receipt\r"),
+            format!("{{\"passphrase\":\"{SAMPLE}\"}}\n{{\"tip_id\":\"{}\"}}", "ab".repeat(900)),
+            format!("# For the Tribune\r\n\r\n{}\r\nKeep it safe!", SAMPLE.replace(' ', "\r\n")),
+            format!("{SAMPLE}\n{SAMPLE}"),
+        ] {
+            assert_eq!(Passphrase::extract(&text).unwrap().expose_text(), SAMPLE);
+        }
+        let text = format!("{SAMPLE}\n{}", Passphrase::generate().expose_text());
+        let expected = PassphraseError::Ambiguous { passphrase_count: 2 };
+        assert_eq!(Passphrase::extract(&text), Err(expected));
+        for text in [SAMPLE.replace("violet", "violin"), format!("{SAMPLE}s"), "№ слово".into()]
+        {
+            assert_eq!(Passphrase::find_all(&text), []);
         }
     }
 

@@ -119,6 +119,7 @@ impl Scheduler {
             return Err(InputError::TextLength { length: text.len(), limit }.into());
         }
         let mut tip = Tip::new_unchecked(mailbox, text.into());
+        tip.check_no_passphrase()?;
         tip.thread = thread;
         self.enqueue_tip(tip).await
     }

@@ -6,7 +6,7 @@ use qmix_crypto::{MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-use super::{InputError, Thread};
+use super::{InputError, Passphrase, Thread};
 
 /// The longest text, which travels in several parts.
 pub const MAX_TEXT_BYTES: usize = 16 << 10;
@@ -41,6 +41,12 @@ impl Tip {
 
     pub(super) fn new_unchecked(mailbox: String, body: Vec<u8>) -> Self {
         Self { id: TipId(rand::random()), mailbox, body, thread: None }
+    }
+
+    /// Fails if the text contains a reply passphrase, which is never meant for the newsroom.
+    pub fn check_no_passphrase(&self) -> Result<(), InputError> {
+        let matches = Passphrase::find_all(&String::from_utf8_lossy(&self.body));
+        matches.is_empty().then_some(()).ok_or(InputError::PassphraseInTip)
     }
 
     /// Splits the body between UTF-8 characters, so that each part is readable if another is missing.

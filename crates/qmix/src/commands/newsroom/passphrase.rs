@@ -1,13 +1,11 @@
 //! How commands get the passphrase, and `qmix newsroom set-passphrase`.
 
-use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use qmix_client::files::read_text;
 use qmix_client::newsroom::{Inbox, KeyRing, NewsroomError, Passphrase};
 
-use crate::console::flush_stderr;
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 
@@ -103,9 +101,7 @@ fn read_passphrase(path: &Path) -> Result<Passphrase> {
 }
 
 fn prompt_passphrase(label: &str, option_name: &str) -> Result<Passphrase> {
-    ensure!(io::stdin().is_terminal(), "without a terminal, use {option_name}");
-    flush_stderr();
-    parse_passphrase(&rpassword::prompt_password(format!("{label}: "))?)
+    parse_passphrase(&qmix_ui::passphrase::prompt_passphrase(label, option_name, |_| true)?)
 }
 
 fn parse_passphrase(text: &str) -> Result<Passphrase> {
