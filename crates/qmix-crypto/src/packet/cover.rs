@@ -21,7 +21,7 @@ pub fn derive_cover(context: &SealContext, batch: u64, count: usize) -> Vec<u8> 
         stream.fill(block);
         let representatives = Vec::from_iter(block.chunks(MIXED_PACKET_BYTES).map(read_point));
         let elements = get_backend().map_representatives(&representatives);
-        for (packet, element) in block.chunks_mut(MIXED_PACKET_BYTES).zip(&elements) {
+        for (packet, element) in block.chunks_mut(MIXED_PACKET_BYTES).zip(&*elements) {
             packet[..ELEMENT_BYTES].copy_from_slice(element);
         }
     }

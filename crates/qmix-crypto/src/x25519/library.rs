@@ -6,6 +6,7 @@ use curve25519_dalek::scalar::clamp_integer;
 use subtle::{Choice, ConditionallySelectable};
 use zeroize::Zeroizing;
 
+use super::uniform::{UniformEncoding, decode_point};
 use super::{
     Backend, DirectChain, Exchanges, LayerVisitor, PeelingChain, Point, Scalar, WrappingKeys,
     read_point,
@@ -43,12 +44,20 @@ impl Backend for Library {
     }
 
     fn start_peeling(
-        &self,
+        &'static self,
         elements: Vec<Point>,
         layer_scalar: &Scalar,
         _multiplication_count: usize,
     ) -> Box<dyn PeelingChain> {
         Box::new(DirectChain::new(&Self, elements, layer_scalar))
+    }
+
+    fn map_representatives(&self, representatives: &[[u8; 32]]) -> Zeroizing<Vec<Point>> {
+        Zeroizing::new(representatives.iter().map(elligator2::from_representative).collect())
+    }
+
+    fn decode_points(&self, encodings: &[UniformEncoding]) -> Zeroizing<Vec<Point>> {
+        Zeroizing::new(encodings.iter().map(decode_point).collect())
     }
 
     fn prepare_wrapping(&self, layer_keys: &[Point]) -> Box<dyn WrappingKeys> {

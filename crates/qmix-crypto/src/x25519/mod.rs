@@ -67,21 +67,17 @@ pub(crate) trait Backend: Sync {
     /// Computes the first layer's exchanges. `multiplication_count`, the expected total for each
     /// packet, only selects the algorithm.
     fn start_peeling(
-        &self,
+        &'static self,
         elements: Vec<Point>,
         layer_scalar: &Scalar,
         multiplication_count: usize,
     ) -> Box<dyn PeelingChain>;
 
     /// Applies Elligator 2 to each of `representatives`, ignoring bits 254 and 255.
-    fn map_representatives(&self, representatives: &[[u8; 32]]) -> Vec<Point> {
-        representatives.iter().map(elligator2::from_representative).collect()
-    }
+    fn map_representatives(&self, representatives: &[[u8; 32]]) -> Zeroizing<Vec<Point>>;
 
     /// Returns `8 * (lift(map(representative)) + seed * G)` for each of `encodings`.
-    fn decode_points(&self, encodings: &[UniformEncoding]) -> Zeroizing<Vec<Point>> {
-        Zeroizing::new(encodings.iter().map(uniform::decode_point).collect())
-    }
+    fn decode_points(&self, encodings: &[UniformEncoding]) -> Zeroizing<Vec<Point>>;
 
     /// `layer_keys` is in peeling order. Each must be a multiple of the generator.
     fn prepare_wrapping(&self, layer_keys: &[Point]) -> Box<dyn WrappingKeys>;

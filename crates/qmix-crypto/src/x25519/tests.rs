@@ -177,6 +177,31 @@ fn senders_compute_the_exchanges_that_holders_will() {
 }
 
 #[test]
+fn backends_decode_uniform_encodings_alike() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(5);
+    // The representative 0 maps to the point of order 2, so with the seed 0 the result is neutral.
+    let mut representatives = build_test_points(rng);
+    representatives.extend((0..200).map(|_| rng.random::<Point>()));
+    let encodings: Vec<UniformEncoding> = (representatives.iter())
+        .flat_map(|representative| {
+            [[0; 16], [0xff; 16], rng.random()]
+                .map(|seed| [&seed[..], representative].concat().try_into().unwrap())
+        })
+        .collect();
+    let expected_points = library::Library.decode_points(&encodings);
+    assert!(expected_points.iter().any(is_zero));
+    let expected_images = library::Library.map_representatives(&representatives);
+    for backend in list_backends() {
+        for count in [0, 1, 9, representatives.len()] {
+            let images = backend.map_representatives(&representatives[..count]);
+            assert!(*images == expected_images[..count], "{backend:?}");
+            let points = backend.decode_points(&encodings[..3 * count]);
+            assert!(*points == expected_points[..3 * count], "{backend:?}");
+        }
+    }
+}
+
+#[test]
 fn setting_selects_a_supported_backend() {
     let names: Vec<_> = list_backends().iter().map(|backend| backend.get_name()).collect();
     assert_eq!(names.last(), Some(&"library"));

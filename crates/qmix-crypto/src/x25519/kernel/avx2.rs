@@ -23,7 +23,8 @@ const HIGH_DIGIT_BITS: usize = 25;
 const DIGIT_MASK: u64 = ((1 << HIGH_DIGIT_BITS) - 1) << 32 | ((1 << LOW_DIGIT_BITS) - 1);
 
 pub(super) fn detect_backend() -> Option<&'static dyn Backend> {
-    is_x86_feature_detected!("avx2").then_some(Kernel::<Avx2>::BACKEND)
+    static KERNEL: Kernel<Avx2> = Kernel::new();
+    is_x86_feature_detected!("avx2").then_some(&KERNEL)
 }
 
 /// Must stay private: the safety of its methods depends on [`detect_backend`] being its only user.

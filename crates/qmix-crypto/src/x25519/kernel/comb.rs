@@ -7,13 +7,12 @@
 
 use super::edwards::{Addend, ExtendedPoint};
 use super::field::Reduced;
-use super::inversion::{Fraction, invert};
+use super::inversion::invert;
 use super::scalar::ScalarVector;
-use super::vector::{FieldVector, LaneMask, with_features};
+use super::vector::{ALL_LANES, FieldVector, LaneMask, with_features};
 
 /// The bit length of the scalars that [`ScalarVector::make_odd`] returns.
 const SCALAR_BITS: usize = 254;
-const ALL_LANES: LaneMask = 0xff;
 
 /// More combs mean a larger table and fewer doublings per multiplication.
 #[derive(Clone, Copy)]
@@ -103,7 +102,8 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
         })
     }
 
-    /// Multiplies a table's point by `scalar`, which must be below 2l.
+    /// Multiplies a table's point by `scalar`, which must be below 2l. The result must not be an
+    /// operand of an addition before it is doubled.
     ///
     /// `select_entry` receives a comb's index and, for each bit of the entry index, the mask of the
     /// lanes in which it is set. It must read all of that comb's entries.
@@ -112,7 +112,7 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
         self,
         scalar: &ScalarVector<V>,
         select_entry: impl Fn(usize, &[LaneMask; TOOTH_COUNT]) -> Addend<V>,
-    ) -> Fraction<V> {
+    ) -> ExtendedPoint<V> {
         // For an odd scalar, digit i is +1 if bit i + 1 is set, and the last digit is always +1.
         let odd_scalar = scalar.make_odd();
         let digit_count = self.comb_count * TOOTH_COUNT * self.spacing;
@@ -138,6 +138,6 @@ impl<const TOOTH_COUNT: usize> CombShape<TOOTH_COUNT> {
             }
         }
         zeroize::Zeroize::zeroize(&mut positive_lanes);
-        sum.to_montgomery()
+        sum
     }
 }

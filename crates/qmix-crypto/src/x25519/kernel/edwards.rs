@@ -8,13 +8,19 @@ use super::inversion::{Fraction, compute_square_roots};
 use super::vector::{FieldVector, LIMB_COUNT, LaneMask, with_features};
 use crate::x25519::Point;
 
-const MONTGOMERY_COEFFICIENT: u32 = 486_662;
+pub(super) const MONTGOMERY_COEFFICIENT: u32 = 486_662;
 /// A square root of -486664, which scales x in the birational map.
-const MAP_SCALE: [u64; LIMB_COUNT] =
+pub(super) const MAP_SCALE: [u64; LIMB_COUNT] =
     [0x604aaff457e06, 0x2296fa350598d, 0x7f13dfb16874f, 0x35de93d846e01, 0xf26edf460a00];
 /// Twice the curve constant d = -121665 / 121666.
 const DOUBLE_D: [u64; LIMB_COUNT] =
     [0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff];
+
+/// The x and y of the generator.
+const GENERATOR: [[u64; LIMB_COUNT]; 2] = [
+    [0x62d608f25d51a, 0x412a4b4f6592a, 0x75b7171a4b31d, 0x1ff60527118fe, 0x216936d3cd6e5],
+    [0x6666666666658, 0x4cccccccccccc, 0x1999999999999, 0x3333333333333, 0x6666666666666],
+];
 
 /// One point (x/z, y/z) per lane, with t = xy/z. Each coordinate has magnitude 1.
 #[derive(Clone, Copy)]
@@ -50,6 +56,17 @@ impl<V: FieldVector> ExtendedPoint<V> {
     pub(super) fn get_neutral() -> Self {
         let (zero, one) = (Reduced::from_small(0).widen(), Reduced::from_small(1).widen());
         Self { x: zero, y: one, z: one, t: zero }
+    }
+
+    #[inline(always)]
+    pub(super) fn get_generator() -> Self {
+        Self::from_affine(&Reduced::from_limbs(GENERATOR[0]), &Reduced::from_limbs(GENERATOR[1]))
+    }
+
+    /// `x` and `y` must have magnitude 1.
+    #[inline(always)]
+    pub(super) fn from_affine(x: &Reduced<V>, y: &Reduced<V>) -> Self {
+        Self { x: x.widen(), y: y.widen(), z: Reduced::from_small(1).widen(), t: x.multiply(y) }
     }
 
     /// Doubles the points `count` times, at least once.

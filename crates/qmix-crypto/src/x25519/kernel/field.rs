@@ -71,6 +71,12 @@ impl<V: FieldVector> Reduced<V> {
         !sum.test_bits(u64::MAX)
     }
 
+    /// Returns the mask of the lanes whose representative below p is odd.
+    #[inline(always)]
+    pub(super) fn find_odd_lanes(&self) -> LaneMask {
+        self.compute_canonical_limbs()[0].test_bits(1)
+    }
+
     /// Returns the representative below p. The value is below 2p, so at most one p is subtracted.
     #[inline(always)]
     fn compute_canonical_limbs(&self) -> Limbs<V> {

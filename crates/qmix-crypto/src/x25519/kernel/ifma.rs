@@ -20,8 +20,9 @@ const ZERO_VECTOR: Ifma = Ifma::from_array([0; 8]);
 const NINETEEN: Ifma = Ifma::from_array([19; 8]);
 
 pub(super) fn detect_backend() -> Option<&'static dyn Backend> {
+    static KERNEL: Kernel<Ifma> = Kernel::new();
     (is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq"))
-        .then_some(Kernel::<Ifma>::BACKEND)
+        .then_some(&KERNEL)
 }
 
 /// Must stay private: the safety of its methods depends on [`detect_backend`] being its only user.

@@ -6,7 +6,7 @@ use super::field::Reduced;
 use super::vector::{FieldVector, LIMB_COUNT, LaneMask, with_features};
 use crate::x25519::Point;
 
-const SQUARE_ROOT_OF_MINUS_ONE: [u64; LIMB_COUNT] =
+pub(super) const SQUARE_ROOT_OF_MINUS_ONE: [u64; LIMB_COUNT] =
     [0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
 
 /// A u-coordinate before the division. A zero denominator stands for the neutral element.
@@ -33,7 +33,7 @@ pub(super) fn encode_fractions<V: FieldVector>(fractions: &[Fraction<V>]) -> Zer
 
 /// Inverts `values` with one exponentiation (Montgomery's trick). Zeros stay zero. They are masked
 /// out of the running product, where one low-order point would corrupt other packets' results.
-fn invert_all<V: FieldVector>(values: &mut [Reduced<V>]) {
+pub(super) fn invert_all<V: FieldVector>(values: &mut [Reduced<V>]) {
     with_features!(V, {
         if values.is_empty() {
             return;
@@ -86,7 +86,9 @@ pub(super) fn compute_square_roots<V: FieldVector>(
 }
 
 /// Raises `bases` to (p - 5) / 8 = 4 (2^250 - 1) + 1.
-fn raise_to_root_exponent<V: FieldVector>(bases: &[Reduced<V>]) -> Zeroizing<Vec<Reduced<V>>> {
+pub(super) fn raise_to_root_exponent<V: FieldVector>(
+    bases: &[Reduced<V>],
+) -> Zeroizing<Vec<Reduced<V>>> {
     with_features!(V, {
         // Invariant: `powers` has the exponent 2^one_count - 1.
         let mut powers = Zeroizing::new(bases.to_vec());

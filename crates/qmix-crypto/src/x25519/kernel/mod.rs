@@ -11,21 +11,25 @@
 mod avx2;
 mod comb;
 mod edwards;
+mod elligator;
 mod field;
 mod ifma;
 mod inversion;
 mod ladder;
 mod lanes;
 mod peeling;
+mod point_table;
 mod scalar;
 mod vector;
 mod wrapping;
 
 use std::marker::PhantomData;
+use std::sync::OnceLock;
 
 use zeroize::Zeroizing;
 
-use super::{Backend, DirectChain, PeelingChain, Point, Scalar, WrappingKeys};
+use super::{Backend, DirectChain, PeelingChain, Point, Scalar, UniformEncoding, WrappingKeys};
+use point_table::PointTable;
 use vector::FieldVector;
 
 /// Returns the vector backends that the processor supports, fastest first.
@@ -33,10 +37,15 @@ pub(super) fn detect_backends() -> impl Iterator<Item = &'static dyn Backend> {
     [ifma::detect_backend(), avx2::detect_backend()].into_iter().flatten()
 }
 
-struct Kernel<V>(PhantomData<V>);
+struct Kernel<V> {
+    generator_table: OnceLock<PointTable>,
+    limb_layout: PhantomData<V>,
+}
 
-impl<V: FieldVector> Kernel<V> {
-    const BACKEND: &'static dyn Backend = &Self(PhantomData);
+impl<V> Kernel<V> {
+    const fn new() -> Self {
+        Self { generator_table: OnceLock::new(), limb_layout: PhantomData }
+    }
 }
 
 impl<V: FieldVector> Backend for Kernel<V> {
@@ -53,15 +62,25 @@ impl<V: FieldVector> Backend for Kernel<V> {
     }
 
     fn start_peeling(
-        &self,
+        &'static self,
         elements: Vec<Point>,
         layer_scalar: &Scalar,
         multiplication_count: usize,
     ) -> Box<dyn PeelingChain> {
         if multiplication_count < 2 {
-            return Box::new(DirectChain::new(Self::BACKEND, elements, layer_scalar));
+            return Box::new(DirectChain::new(self, elements, layer_scalar));
         }
-        Box::new(peeling::CombChain::<V>::new(elements, layer_scalar, multiplication_count))
+        Box::new(peeling::CombChain::<V>::new(self, elements, layer_scalar, multiplication_count))
+    }
+
+    fn map_representatives(&self, representatives: &[[u8; 32]]) -> Zeroizing<Vec<Point>> {
+        elligator::map_representatives::<V>(representatives)
+    }
+
+    fn decode_points(&self, encodings: &[UniformEncoding]) -> Zeroizing<Vec<Point>> {
+        let generator_table =
+            self.generator_table.get_or_init(elligator::build_generator_table::<V>);
+        elligator::decode_points::<V>(generator_table, encodings)
     }
 
     fn prepare_wrapping(&self, layer_keys: &[Point]) -> Box<dyn WrappingKeys> {

@@ -6,13 +6,12 @@
 use std::any::Any;
 use std::cell::Cell;
 
-use super::Kernel;
 use super::comb::CombShape;
 use super::edwards::{Addend, lift_points};
 use super::inversion::{Fraction, encode_fractions};
 use super::scalar::{ScalarVector, accumulate_scalars};
 use super::vector::{FieldVector, LIMB_COUNT, LaneMask, MAX_LANE_COUNT, with_features};
-use crate::x25519::{DirectChain, Exchanges, PeelingChain, Point, Scalar};
+use crate::x25519::{Backend, DirectChain, Exchanges, PeelingChain, Point, Scalar};
 
 const TOOTH_COUNT: usize = 4;
 type Shape = CombShape<TOOTH_COUNT>;
@@ -42,6 +41,7 @@ pub(super) struct CombChain<V: FieldVector> {
 
 impl<V: FieldVector> CombChain<V> {
     pub(super) fn new(
+        backend: &'static dyn Backend,
         elements: Vec<Point>,
         layer_scalar: &Scalar,
         multiplication_count: usize,
@@ -62,7 +62,7 @@ impl<V: FieldVector> CombChain<V> {
             tables,
             products: vec![ScalarVector::get_cofactor_inverse(); points.len()],
             unlifted_indices,
-            unlifted_chain: DirectChain::new(Kernel::<V>::BACKEND, unlifted_elements, layer_scalar),
+            unlifted_chain: DirectChain::new(backend, unlifted_elements, layer_scalar),
         };
         chain.update_exchanges(false, Some(layer_scalar));
         chain
@@ -143,11 +143,13 @@ fn multiply_table<V: FieldVector>(
 ) -> Fraction<V> {
     with_features!(V, {
         let (combs, _) = table.as_chunks();
-        shape.multiply(
-            scalar,
-            #[inline(always)]
-            |comb, index_bits| select_entry(&combs[comb], index_bits),
-        )
+        shape
+            .multiply(
+                scalar,
+                #[inline(always)]
+                |comb, index_bits| select_entry(&combs[comb], index_bits),
+            )
+            .to_montgomery()
     })
 }
 

@@ -34,7 +34,13 @@ impl<V: Vector> ScalarVector<V> {
         for (output, scalar) in clamped.iter_mut().zip(scalars) {
             *output = clamp_integer(*scalar);
         }
-        Self(split_integers::<V, LIMB_BITS>(&clamped[..V::LANE_COUNT]))
+        Self::from_integers(&clamped[..V::LANE_COUNT])
+    }
+
+    /// Reads up to one little-endian integer below 2^255 per lane.
+    #[inline(always)]
+    pub(super) fn from_integers(integers: &[[u8; 32]]) -> Self {
+        Self(split_integers::<V, LIMB_BITS>(integers))
     }
 
     /// Returns the mask of the lanes whose bit at `position`, below 260, is set.

@@ -12,6 +12,7 @@ pub(super) type Limbs<V> = [V; LIMB_COUNT];
 
 /// Bit i belongs to lane i. Bits from `LANE_COUNT` upward are ignored.
 pub(super) type LaneMask = u8;
+pub(super) const ALL_LANES: LaneMask = 0xff;
 
 /// The values that [`Vector::look_up`] selects from.
 #[derive(Clone, Copy, Default)]
