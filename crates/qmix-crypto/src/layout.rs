@@ -9,9 +9,17 @@ pub(crate) const TAG_BYTES: usize = 16;
 
 /// For each layer in peeling order, the members that are not holders.
 const EXCLUDED_MEMBERS_ONE_FAULT: &[&[u8]] = &[&[0], &[1], &[2], &[3]];
-/// This order keeps the number of attestation delays in sequence low, also with members down.
+/// This order keeps the number of attestation delays in sequence low, also with members down. No
+/// member joins more than three times, so no link carries more than three fragments of a slice.
 #[rustfmt::skip]
 const EXCLUDED_MEMBERS_TWO_FAULTS: &[&[u8]] = &[
+    &[0, 1], &[0, 3], &[1, 3], &[1, 2], &[0, 2], &[0, 5], &[4, 5],
+    &[3, 5], &[3, 4], &[2, 4], &[2, 3], &[3, 6], &[2, 6], &[2, 5],
+    &[5, 6], &[1, 5], &[1, 6], &[1, 4], &[0, 4], &[4, 6], &[0, 6],
+];
+/// Member 5 joins four times in this order.
+#[rustfmt::skip]
+const EXCLUDED_MEMBERS_TWO_FAULTS_V1: &[&[u8]] = &[
     &[2, 5], &[1, 5], &[1, 2], &[2, 4], &[1, 4], &[4, 5], &[0, 4],
     &[0, 5], &[0, 2], &[2, 3], &[2, 6], &[3, 6], &[5, 6], &[3, 5],
     &[3, 4], &[4, 6], &[0, 6], &[1, 6], &[0, 1], &[1, 3], &[0, 3],
@@ -34,6 +42,14 @@ impl LayerLayout {
                 layer_count: count_layers(fault_count)
                     .map_or_else(|| "over 2^64".to_owned(), |count| count.to_string()),
             }),
+        }
+    }
+
+    /// Returns the same layers in the order of releases 0.1 and 0.2, to which their seeds are bound.
+    pub fn to_order_v1(self) -> Self {
+        match self.fault_count() {
+            2 => Self { excluded_members: EXCLUDED_MEMBERS_TWO_FAULTS_V1 },
+            _ => self,
         }
     }
 

@@ -4,8 +4,8 @@ use qmix_crypto::LayerLayout;
 
 #[test]
 fn every_set_of_faulty_members_is_excluded_from_exactly_one_layer() {
-    for fault_count in [1, 2] {
-        let layout = LayerLayout::new(fault_count).unwrap();
+    let [small, large] = [1, 2].map(|fault_count| LayerLayout::new(fault_count).unwrap());
+    for (fault_count, layout) in [(1, small), (2, large), (2, large.to_order_v1())] {
         let mut masks: Vec<u8> =
             (0..layout.layer_count()).map(|layer| layout.get_holder_mask(layer)).collect();
         masks.sort();
@@ -14,6 +14,17 @@ fn every_set_of_faulty_members_is_excluded_from_exactly_one_layer() {
             .collect();
         assert_eq!(masks, expected);
     }
+}
+
+#[test]
+fn each_layer_has_one_joiner_and_no_member_joins_more_than_three_times() {
+    let (layout, mut join_counts) = (LayerLayout::new(2).unwrap(), [0; 7]);
+    for layer in 1..layout.layer_count() {
+        let joiners = layout.get_holder_mask(layer) & !layout.get_holder_mask(layer - 1);
+        assert_eq!(joiners.count_ones(), 1);
+        join_counts[joiners.ilog2() as usize] += 1;
+    }
+    assert_eq!(join_counts.into_iter().max(), Some(3));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Message};
 use crate::group::{Group, Tip};
 
 /// The first step that members 0, 1 and 2 all send. Their shards are the thirds of a chunk.
-const STEP: usize = 6;
+const STEP: usize = 7;
 const OBJECT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Step { step: STEP as u8, slice: 0 });
 
 struct Outcome {

@@ -28,7 +28,7 @@ struct Extension {
 impl Directory {
     /// Returns the format version of this directory's file.
     pub fn get_format_version(&self) -> u8 {
-        let (defaults, mut names) = (collect_named_values(&Parameters::default()), BTreeSet::new());
+        let (defaults, mut names) = (collect_implied_values(), BTreeSet::new());
         let needs_extension = !self.authority_sets.is_empty()
             || !self.removed_cascades.is_empty()
             || !self.reply_cascades.is_empty()
@@ -93,7 +93,7 @@ impl Directory {
             authority_sets,
             reply_cascades,
         };
-        let defaults = collect_named_values(&Parameters::default());
+        let defaults = collect_implied_values();
         for (index, cascade) in directory.cascades.iter_mut().enumerate() {
             for (name, field) in cascade.parameters.list_named_fields() {
                 let value = named_parameters.get(index).and_then(|values| values.get(name));
@@ -119,11 +119,16 @@ fn collect_named_values(parameters: &Parameters) -> BTreeMap<String, u32> {
     parameters.clone().list_named_fields().map(|(name, value)| (name.to_owned(), *value)).collect()
 }
 
-/// Omits the defaults of the parameters that format 3 first lacked, so that a stored draft encodes to
+/// Omits the implied values of the parameters that format 3 first lacked, so that a stored draft encodes to
 /// the same bytes and can still be signed.
 fn collect_stored_values(parameters: &Parameters) -> BTreeMap<String, u32> {
-    let defaults = collect_named_values(&Parameters::default());
+    let defaults = collect_implied_values();
     let mut values = collect_named_values(parameters);
     values.retain(|name, value| name == "admission_rate" || *value != defaults[name]);
     values
+}
+
+/// Returns the named parameters of a file that does not list them.
+fn collect_implied_values() -> BTreeMap<String, u32> {
+    collect_named_values(&Parameters { layer_order: 1, ..Parameters::default() })
 }

@@ -150,7 +150,11 @@ impl Cascade {
     pub fn build_committees(&self, network: Digest) -> Result<Vec<Arc<Committee>>, CryptoError> {
         let build = |(group, members): (u8, &Vec<RelayDescriptor>)| {
             let identities = members.iter().map(|member| member.identity.clone()).collect();
-            Committee::new(network, self.id, GroupIndex(group), identities).map(Arc::new)
+            let mut committee = Committee::new(network, self.id, GroupIndex(group), identities)?;
+            if self.parameters.layer_order == 1 {
+                committee.layout = committee.layout.to_order_v1();
+            }
+            Ok(Arc::new(committee))
         };
         (0..).zip(&self.groups).map(build).collect()
     }

@@ -41,6 +41,9 @@ pub struct Parameters {
     /// Like `page_interval_ms`, for a page that connects through a proxy.
     #[borsh(skip)]
     pub proxy_page_interval_ms: u32,
+    /// The version of the assignment of layers to members: 2, or 1 in cascades from before 0.3.
+    #[borsh(skip)]
+    pub layer_order: u32,
 }
 
 impl Default for Parameters {
@@ -59,6 +62,7 @@ impl Default for Parameters {
             admission_rate: 2500,
             page_interval_ms: 3000,
             proxy_page_interval_ms: 15_000,
+            layer_order: 2,
         }
     }
 }
@@ -68,12 +72,13 @@ impl Parameters {
     pub const MAX_PAGE_INTERVAL_MS: u32 = 120_000;
 
     /// Returns the `#[borsh(skip)]` fields, which a directory file stores by name. A parameter that
-    /// is added here needs no new format: a file without it has the default.
+    /// is added here needs no new format.
     pub fn list_named_fields(&mut self) -> impl Iterator<Item = (&'static str, &mut u32)> {
         [
             ("admission_rate", &mut self.admission_rate),
             ("page_interval_ms", &mut self.page_interval_ms),
             ("proxy_page_interval_ms", &mut self.proxy_page_interval_ms),
+            ("layer_order", &mut self.layer_order),
         ]
         .into_iter()
     }

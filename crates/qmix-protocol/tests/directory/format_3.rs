@@ -122,7 +122,7 @@ fn parameter_of_a_later_release_is_verified_and_forwarded_but_not_signed() {
     assert_eq!(signed.encode(), bytes);
     assert_eq!(signed.sign(&build_secret(3)), Err(DirectoryError::UnknownContent));
     let directory = signed.verify(&build_authorities(GENERATIONS[0])).unwrap();
-    assert_eq!(directory.cascades[0].parameters, Parameters::default());
+    assert_eq!(directory.cascades[0].parameters, build_directory().cascades[0].parameters);
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn build_directory() -> Directory {
     let cascade = Cascade {
         id: CascadeId(3),
         state: CascadeState::Active,
-        parameters: Parameters::default(),
+        parameters: Parameters { layer_order: 1, ..Parameters::default() },
         groups: vec![(0..4).map(build_relay).collect(), (4..8).map(build_relay).collect()],
     };
     let mailboxes = (0..2).map(build_mailbox).collect();
@@ -93,6 +93,29 @@ fn sample_of_format_version_2_has_a_closed_mailbox_that_cannot_reopen() {
 
     let error = directory.validate_successor(&Directory { version: 6, ..build_directory() });
     assert!(error.unwrap_err().to_string().contains("was closed"));
+}
+
+#[test]
+fn cascade_of_a_released_format_keeps_its_layer_order() {
+    let sample = std::fs::read("tests/samples/directory-v2.bin").unwrap();
+    let released = SignedDirectory::decode(&sample).unwrap().get_unverified().clone();
+    let list_joins = |parameters| {
+        let groups = vec![(0..7).map(build_relay).collect()];
+        let cascade = Cascade { parameters, groups, ..released.cascades[0].clone() };
+        let committees = cascade.build_committees(released.network).unwrap();
+        Vec::from_iter(committees[0].iter_joins(qmix_protocol::MemberIndex(5)))
+    };
+    assert_eq!(list_joins(released.cascades[0].parameters.clone()), [2, 6, 8, 14]);
+    assert_eq!(list_joins(Parameters::default()), [8, 16]);
+
+    let mut successor = Directory { version: 6, ..released.clone() };
+    successor.cascades[0].parameters = Parameters::default();
+    let encoded = SignedDirectory::new(successor.clone()).encode();
+    assert_eq!(*SignedDirectory::decode(&encoded).unwrap().get_unverified(), successor);
+    let error = released.validate_successor(&successor).unwrap_err();
+    assert!(error.to_string().contains("changed its parameters"), "{error}");
+    successor.cascades[0].parameters.layer_order = 3;
+    assert!(successor.validate().unwrap_err().to_string().contains("layer_order is 3"));
 }
 
 #[test]

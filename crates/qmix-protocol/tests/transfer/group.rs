@@ -15,7 +15,7 @@ use qmix_protocol::transfer::{Fragment, Message, Missing, ObjectId, Part, Transf
 use qmix_protocol::{Action, BatchNumber, CascadeId, GroupIndex, MemberIndex, Peer, Time};
 use rand::{RngCore, SeedableRng};
 
-/// The packets after the first layer, which [`HOLDERS`] send to [`JOINER`].
+/// The packets after the first layer of order 1, which [`HOLDERS`] send to [`JOINER`].
 pub const STEP: ObjectId = build_step(1);
 pub const HOLDERS: [u8; 5] = [0, 1, 3, 4, 6];
 pub const JOINER: u8 = 2;
@@ -74,7 +74,9 @@ impl Group {
         let identities = secrets.iter().map(IdentitySecret::get_public).collect();
         let network = Digest::default();
         let committee = Committee::new(network, CascadeId(0), GroupIndex(0), identities);
-        let committee = Arc::new(committee.unwrap());
+        let mut committee = committee.unwrap();
+        committee.layout = committee.layout.to_order_v1();
+        let committee = Arc::new(committee);
         let directory = Directory { network, version: 1, bucket_count: 1, ..Directory::default() };
         let build_node = |(index, secret)| {
             let (index, secret) = (MemberIndex(index), Arc::new(secret));
