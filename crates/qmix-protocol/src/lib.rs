@@ -17,7 +17,7 @@ mod forgers;
 pub mod ids;
 pub mod ledger;
 pub mod mailbox;
-mod rate_limit;
+pub mod rate_limit;
 pub mod replies;
 pub mod window;
 

@@ -1,4 +1,4 @@
-//! A token bucket whose tokens are durations.
+//! The token bucket behind every rate limit of a member and a relay. Its tokens are durations.
 
 use std::time::Duration;
 
@@ -11,12 +11,21 @@ pub struct RateLimit {
 }
 
 impl RateLimit {
-    /// Consumes `cost` if the cost that has not been refilled yet is at most `burst`, and returns
-    /// whether it did.
+    /// Returns the time from which the cost that has not been refilled is at most `burst`.
+    pub fn get_ready_time(&self, burst: Duration) -> Time {
+        Time(self.full_at.0.saturating_sub(burst))
+    }
+
+    /// Consumes `cost`, even if that delays the ready time beyond `now`.
+    pub fn consume(&mut self, now: Time, cost: Duration) {
+        self.full_at = self.full_at.max(now) + cost;
+    }
+
+    /// Consumes `cost` if the ready time for `burst` has come, and returns whether it did.
     pub fn try_consume(&mut self, now: Time, cost: Duration, burst: Duration) -> bool {
-        let is_available = self.full_at.since(now) <= burst;
+        let is_available = self.get_ready_time(burst) <= now;
         if is_available {
-            self.full_at = self.full_at.max(now) + cost;
+            self.consume(now, cost);
         }
         is_available
     }

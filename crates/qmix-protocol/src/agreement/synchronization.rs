@@ -5,8 +5,9 @@ use std::time::Duration;
 use super::Agreement;
 use super::verdict::{Rejection, Verdict};
 use crate::context::Context;
-use crate::ids::{BatchNumber, MemberIndex, Time};
+use crate::ids::{BatchNumber, MemberIndex};
 use crate::message::agreement::{CommitProof, Message};
+use crate::rate_limit::RateLimit;
 
 /// Minimum time between two status messages, and between two replays, to one peer.
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_millis(250);
@@ -19,10 +20,10 @@ const MAX_REPLAYED_DECISION_COUNT: usize = 8;
 pub(super) struct Link {
     /// `needs_reply` of the status that is due.
     pending_status: Option<bool>,
-    next_status_time: Time,
+    status_limit: RateLimit,
     /// The peer's open batch, if a replay is due.
     pending_replay: Option<BatchNumber>,
-    next_replay_time: Time,
+    replay_limit: RateLimit,
     /// The highest later batch for which the peer's messages were missed. The peer may have pruned
     /// the decisions that lead there, so it is asked again once the member has opened that batch.
     missed_batch: Option<BatchNumber>,
@@ -78,16 +79,16 @@ impl Agreement {
         let open_batch = self.round.batch;
         for (&member, link) in &mut self.links {
             if let Some(first_batch) = link.pending_replay
-                && context.is_due(link.next_replay_time)
+                && context.is_due(link.replay_limit.get_ready_time(Duration::ZERO))
             {
                 let mut next_batch = first_batch;
                 link.pending_replay = None;
-                link.next_replay_time = context.now + SYNCHRONIZATION_INTERVAL;
+                link.replay_limit.consume(context.now, SYNCHRONIZATION_INTERVAL);
                 for _ in 0..MAX_REPLAYED_DECISION_COUNT {
                     let Some((decision, value)) = self.decisions.get(&next_batch) else { break };
                     let (decision, value) = (decision.clone(), Some(value.clone()));
                     context.send_to_member(member, Message::Decide { decision, value });
-                    link.next_replay_time = link.next_replay_time + INTERVAL_PER_DECISION;
+                    link.replay_limit.consume(context.now, INTERVAL_PER_DECISION);
                     next_batch = next_batch.next();
                 }
                 if next_batch == open_batch {
@@ -101,10 +102,10 @@ impl Agreement {
                 link.schedule_status(false);
             }
             if let Some(needs_reply) = link.pending_status
-                && context.is_due(link.next_status_time)
+                && context.is_due(link.status_limit.get_ready_time(Duration::ZERO))
             {
                 link.pending_status = None;
-                link.next_status_time = context.now + SYNCHRONIZATION_INTERVAL;
+                link.status_limit.consume(context.now, SYNCHRONIZATION_INTERVAL);
                 let latest_proof = self.latest_proof.clone();
                 let status = Message::Status { open_batch, needs_reply, latest_proof };
                 context.send_to_member(member, status);

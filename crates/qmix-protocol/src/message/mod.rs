@@ -57,9 +57,15 @@ impl Message {
         }
     }
 
-    /// A cheater can request any number of repeats, so they yield to the messages for other peers.
+    /// Returns whether this is a repeated shard or a part of an archive. A faulty peer can request
+    /// any number of those, so they yield to the messages for other peers.
     pub fn is_repeat(&self) -> bool {
         matches!(self, Self::Transfer(transfer::Message::Shard { is_repeat: true, .. }))
+            || self.is_archive_response()
+    }
+
+    fn is_archive_response(&self) -> bool {
+        matches!(self, Self::Entry(entry::Message::FetchedArchive { .. }))
     }
 }
 

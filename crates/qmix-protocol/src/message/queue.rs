@@ -24,6 +24,8 @@ pub struct QueuedMessage {
 #[derive(Default)]
 pub struct MessageQueue {
     items: BTreeMap<(Option<ObjectId>, Position), QueuedMessage>,
+    /// It follows all `items`. An honest peer awaits one at a time, so a later one replaces it.
+    archive_response: Option<QueuedMessage>,
     pushed_count: u64,
 }
 
@@ -31,6 +33,10 @@ impl MessageQueue {
     /// Drops a repeat while an equal one or a first send of its object waits. So the queue holds one
     /// copy of a fragment, however often the peer requests it.
     pub fn push_message(&mut self, queued: QueuedMessage) {
+        if queued.message.is_archive_response() {
+            self.archive_response = Some(queued);
+            return;
+        }
         let object = queued.message.get_shard_object();
         self.pushed_count += 1;
         let position = match queued.message {
@@ -47,11 +53,11 @@ impl MessageQueue {
     }
 
     pub fn get_first(&mut self) -> Option<&mut QueuedMessage> {
-        self.items.values_mut().next()
+        self.items.values_mut().next().or(self.archive_response.as_mut())
     }
 
     pub fn pop_first(&mut self) -> Option<QueuedMessage> {
-        self.items.pop_first().map(|(_, queued)| queued)
+        self.items.pop_first().map(|(_, queued)| queued).or_else(|| self.archive_response.take())
     }
 
     pub fn remove_shards(&mut self, object: ObjectId) -> Vec<QueuedMessage> {

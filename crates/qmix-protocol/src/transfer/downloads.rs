@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::driver::{Job, Work};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Peer, Time};
 use crate::job::DecodingResult;
-use crate::window::{RETRY_INTERVAL, is_in_window};
+use crate::window::{BATCH_WINDOW, RETRY_INTERVAL, is_in_window};
 
 /// Time for which data in flight can arrive before the member fetches the object from its group.
 const FETCH_DELAY: Duration = Duration::from_millis(300);
@@ -27,7 +27,7 @@ struct Download {
     missing_since: Option<Time>,
     /// The member has stopped waiting for a push, or never gets one.
     is_fetching: bool,
-    /// When each sender is asked next. A sender without an entry has neither sent nor been asked.
+    /// When each sender is asked next. A sender without an entry has not sent, and is not awaited.
     request_times: BTreeMap<MemberIndex, Time>,
     /// The header of a delivered step, and the senders whose latest header since then differs.
     delivered: Option<(Header, MemberSet)>,
@@ -55,17 +55,20 @@ impl Download {
         assembly.map_or(0, |assembly| assembly.count_unreserved_bytes(sender.member, added_bytes))
     }
 
-    fn send_due_requests(&mut self, context: &mut Context, missing: &Missing) {
+    fn send_due_requests(&mut self, context: &mut Context, missing: &Missing, may_be_lost: bool) {
         let assembly = self.assembly.get_or_insert_with(|| create_assembly(context, self.senders));
         assembly.reserve_bytes(missing.byte_count);
         if std::mem::replace(&mut self.is_fetching, missing.needs_fetch) != missing.needs_fetch {
             self.missing_since = None;
             self.request_times.clear();
         }
-        // A push may have been lost already. Its sender ignores a request that crosses it.
+        // A sender ignores a request that crosses its push.
         let first_delay = if missing.needs_fetch { FETCH_DELAY } else { Duration::ZERO };
         let first_time = *self.missing_since.get_or_insert(context.now) + first_delay;
         for sender in self.senders.iter() {
+            if !missing.needs_fetch && !may_be_lost {
+                self.request_times.entry(sender.member).or_insert(context.now + RETRY_INTERVAL);
+            }
             if context.is_due(*self.request_times.get(&sender.member).unwrap_or(&first_time)) {
                 self.request_times.insert(sender.member, context.now + RETRY_INTERVAL);
                 let received = assembly.prepare_request(sender.member);
@@ -88,6 +91,8 @@ impl Download {
 #[derive(Debug, Default)]
 pub struct Downloads {
     downloads: BTreeMap<ObjectId, Download>,
+    /// Pushes for the batches up to this one may have been lost, so they are requested at once.
+    last_lossy_batch: BatchNumber,
 }
 
 /// Returns whether fragments of `object` may arrive without a request.
@@ -113,6 +118,11 @@ impl Downloads {
         }
         if is_push_expected(context, retired_batch, object) {
             self.downloads.entry(object).or_insert_with(|| Download::new(context, senders));
+        } else if let ObjectId::Batch(batch, _) = object
+            && batch.0 > retired_batch.0 + BATCH_WINDOW
+        {
+            // The push is beyond the window, which reaches it before the following window ends.
+            self.record_loss(BatchNumber(retired_batch.0 + BATCH_WINDOW));
         }
         let has_push_budget = |object| is_push_receiver(context, object, context.own_position());
         let unreserved = (self.downloads.iter())
@@ -121,12 +131,19 @@ impl Downloads {
         if self.downloads.get(&object)?.count_unreserved_bytes(from, byte_count) > 0
             && unreserved.sum::<usize>() + byte_count > UNRESERVED_BYTES_PER_PEER
         {
+            self.record_loss(retired_batch);
             return None;
         }
         let download = self.downloads.get_mut(&object)?;
         let assembly = download.assembly.as_mut()?;
         download.request_times.insert(from.member, context.now + RETRY_INTERVAL);
         Some(assembly)
+    }
+
+    /// Notes that a push may have been lost, for any batch in the window after `retired_batch`.
+    pub fn record_loss(&mut self, retired_batch: BatchNumber) {
+        let last_batch = BatchNumber(retired_batch.0.saturating_add(BATCH_WINDOW));
+        self.last_lossy_batch = self.last_lossy_batch.max(last_batch);
     }
 
     /// A shard of `object` shows that the later objects from `from` may still be in its queue, where
@@ -213,7 +230,9 @@ impl Downloads {
             let is_push_expected = is_push_expected(context, retired_batch, object);
             let missing = missing.get(&object);
             if let Some(missing) = missing {
-                download.send_due_requests(context, missing);
+                let may_be_lost =
+                    matches!(object, ObjectId::Batch(batch, _) if batch <= self.last_lossy_batch);
+                download.send_due_requests(context, missing, may_be_lost);
             } else if download.missing_since.is_some()
                 || download.assembly.as_ref().is_some_and(Assembly::has_delivered)
             {

@@ -73,6 +73,7 @@ impl Transfers {
                     self.silent_batch_counts.remove(&from.member);
                 }
                 if downloads.check_refutation(context, from, object, &header) {
+                    downloads.record_loss(retired_batch);
                     return Some(object);
                 }
                 let byte_count = header.count_own_bytes();
@@ -118,6 +119,7 @@ impl Transfers {
     }
 
     pub fn handle_connected(&mut self, context: &Context, peer: Peer) {
+        self.downloads.record_loss(self.retired_batch);
         self.downloads.handle_connected(context.now, peer);
         self.uploads.handle_connected(context.now, peer);
     }
@@ -139,7 +141,10 @@ impl Transfers {
         retired_batch: BatchNumber,
         is_retained: impl Fn(ObjectId) -> bool,
     ) {
-        self.retired_batch = retired_batch;
+        if retired_batch > std::mem::replace(&mut self.retired_batch, retired_batch).next() {
+            // The member has skipped to a checkpoint, so its earlier window covered other batches.
+            self.downloads.record_loss(retired_batch);
+        }
         let committee = context.committee();
         let joins = committee.iter_joins(context.own_index());
         let senders: MemberSet =

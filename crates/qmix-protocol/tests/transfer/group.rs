@@ -62,6 +62,7 @@ pub struct Node {
     pub refuted: Vec<ObjectId>,
     pub cancellations: Vec<(u8, ObjectId)>,
     pub received_shard_bytes: usize,
+    pub received_request_count: usize,
     /// Messages to it are lost.
     pub is_disconnected: bool,
 }
@@ -95,6 +96,7 @@ impl Group {
                 refuted: Vec::new(),
                 cancellations: Vec::new(),
                 received_shard_bytes: 0,
+                received_request_count: 0,
                 is_disconnected: false,
             }
         };
@@ -138,6 +140,7 @@ impl Group {
         if let Message::Shard { bytes, .. } = &message {
             node.received_shard_bytes += bytes.len();
         }
+        node.received_request_count += usize::from(matches!(message, Message::Request { .. }));
         let from = Peer { group: GroupIndex(0), member: MemberIndex(from) };
         let get_blob = |object| node.objects.get(&object).cloned();
         node.refuted.extend(node.transfers.handle_message(

@@ -68,6 +68,17 @@ fn wrong_shard_ahead_of_the_headers_is_blamed_on_its_sender() {
 }
 
 #[test]
+fn pushed_step_is_requested_only_after_the_retry_interval() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 1920, 1920));
+    group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
+    for expected_count in [0, 1] {
+        group.run_for(RETRY_INTERVAL / 2);
+        let counts = HOLDERS.map(|holder| group.get_node(holder).received_request_count);
+        assert_eq!(counts, [expected_count; 5]);
+    }
+}
+
+#[test]
 fn request_that_crosses_the_push_causes_no_repeat() {
     let (mut group, blob) = (Group::new(), build_blob(1, 1920, 1920));
     group.push_blob(&[0], STEP, &blob);

@@ -9,7 +9,8 @@ use crate::context::Context;
 use crate::driver::{BlobReader, Job, Work};
 use crate::entry::{JobOutput, Message};
 use crate::filter::read_archive_chunk;
-use crate::ids::{Epoch, MemberIndex, Time};
+use crate::ids::{Epoch, MemberIndex};
+use crate::rate_limit::RateLimit;
 
 /// Minimum time from a response to the next read for the same peer. It allows 5 MB/s.
 const READ_INTERVAL: Duration = Duration::from_millis(50);
@@ -19,7 +20,7 @@ struct PeerState {
     /// A later request replaces this one.
     request: Option<(Epoch, ArchiveRequest)>,
     is_reading: bool,
-    next_read_time: Time,
+    read_limit: RateLimit,
 }
 
 #[derive(Debug, Default)]
@@ -34,8 +35,9 @@ impl ArchiveUploader {
 
     pub fn poll(&mut self, context: &mut Context) {
         for (&member, peer) in &mut self.peers {
+            let read_time = peer.read_limit.get_ready_time(Duration::ZERO);
             if let Some((epoch, request)) =
-                peer.request.take_if(|_| !peer.is_reading && context.is_due(peer.next_read_time))
+                peer.request.take_if(|_| !peer.is_reading && context.is_due(read_time))
             {
                 peer.is_reading = true;
                 context.run_job(Job::BACKGROUND, Work::default(), move |reader| {
@@ -54,7 +56,8 @@ impl ArchiveUploader {
         response: ArchiveResponse,
     ) {
         let peer = self.peers.entry(member).or_default();
-        (peer.is_reading, peer.next_read_time) = (false, context.now + READ_INTERVAL);
+        peer.is_reading = false;
+        peer.read_limit.consume(context.now, READ_INTERVAL);
         context.send_to_member(member, Message::FetchedArchive { epoch, response });
     }
 }
