@@ -176,6 +176,39 @@ fn senders_compute_the_exchanges_that_holders_will() {
     }
 }
 
+/// The inputs and outputs are from Monocypher's `elligator_dir` and `elligator_inv` test vectors.
+#[test]
+fn elligator_matches_monocypher_vectors() {
+    let representatives = [
+        "d3c41ec20dbe9fc33ccc14823d898066f433a892994ffbcc921e9f5ace519d02",
+        "e03a05ebde6ca000cdc5c539bf48a1d08222483b87693046e00a411a8d93dd34",
+        "e73507d38bae63992b3f57aac48c0abc14509589288457995a2b4ca3490aa207",
+        "95a16019041dbefed9832048ede11928d90365f24a38aa7aef1b97e23954101b",
+        "f7ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff3f",
+    ];
+    let expected = [
+        "170a436471aaa00d817436197fde47fa3320aa040b48d1d2a9f155e15ce3975e",
+        "b8e22e654ae391c44be4760a30d13950651d454c7ec71f0bdf7c5669bb22b564",
+        "1e8afffed6bf53fe271ad572473262ded8faec68e5e67ef45ebb82eeba52604f",
+        "794f05ba3e3a72958022468c88981e0be5782be1e1145ce2c3c6fde16ded5363",
+        "9cdb525555555555555555555555555555555555555555555555555555555555",
+    ];
+    for backend in list_backends() {
+        let points = backend.map_representatives(&representatives.map(parse_hex));
+        assert_eq!(*points, expected.map(parse_hex), "{backend:?}");
+    }
+
+    let invert =
+        |point, tweak| elligator2::to_representative(&parse_hex(point), tweak).map(hex::encode);
+    let point = "46951964003c940878063ccfd0348af42150ca16d2646f2c5856e8338377d800";
+    let branches = [
+        "2820b6b241e0f68a6c4a7fee3d978228ef3ae45533cd410aa91a415331d8612d",
+        "3cfb87c46c0b4575ca8175e0ed1c0ae9dae79db78df86997c4847b9f20b27718",
+    ];
+    assert_eq!([0, 1].map(|tweak| invert(point, tweak).unwrap()), branches);
+    assert_eq!(invert("e6f66fdf6e230c603c5e6e59a254ea1476a13eb9511b9549846781e12e52230a", 0), None);
+}
+
 #[test]
 fn backends_decode_uniform_encodings_alike() {
     let rng = &mut ChaCha20Rng::seed_from_u64(5);
