@@ -23,6 +23,7 @@ const AUTHORITY_SEED: u8 = 100;
 fn encode_directory(version: u64, signer_seed: u8) -> Vec<u8> {
     let build_relay = |index: u8| RelayDescriptor {
         name: format!("relay-{index}"),
+        bandwidth_mbit: None,
         identity: IdentitySecret::from_seed([index; 32]).get_public(),
         peer_address: format!("relay-{index}.invalid:1"),
         public_address: format!("relay-{index}.invalid:2"),

@@ -138,6 +138,7 @@ impl MockExitGroup {
             listeners.push(listener);
             relays.push(RelayDescriptor {
                 name: address.clone(),
+                bandwidth_mbit: None,
                 identity: secret.get_public(),
                 peer_address: address.clone(),
                 public_address: address,

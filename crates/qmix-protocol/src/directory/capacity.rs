@@ -7,6 +7,8 @@ use super::Parameters;
 
 /// The part of a link that the headers of Ethernet, IP, UDP and QUIC leave, at an MTU of 1,500.
 pub const PAYLOAD_FRACTION: f64 = 0.93;
+/// The lowest bandwidth of a member. A slower one cannot send even a batch of cover in time.
+pub const MIN_BANDWIDTH_MBIT: u32 = 100;
 /// The part of the slowest link that all lanes and the cover may take together.
 const MAX_UTILIZATION: f64 = 0.85;
 /// A batch is full, and waits no longer, once its lanes have this multiple of its cover.

@@ -1,22 +1,24 @@
-//! The signed part of a directory file, in each format version. See `docs/protocol.md`.
+//! The signed part of a directory file. See `docs/protocol.md`.
 //!
-//! A directory has the lowest format version that represents it, so that older programs can read
-//! it until the network uses a newer feature.
+//! Formats 1 and 2 lack the extension. They are read, but no longer written.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
+use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AuthoritySet, Directory, MailboxState, Parameters, RemovedCascade, ReplyCascade};
+use super::{
+    AuthoritySet, Cascade, Directory, MailboxState, Parameters, RemovedCascade, ReplyCascade,
+};
 use crate::encoding::encode;
 
-pub(super) const MAX_FORMAT_VERSION: u8 = 3;
+pub(super) const FORMAT_VERSION: u8 = 3;
 
 /// The fields that format 3 appends.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Extension {
-    /// One item per cascade.
+    /// One item per cascade: its named parameters, and the bandwidths of its members.
     named_parameters: Vec<BTreeMap<String, u32>>,
     /// One item per mailbox.
     seal_versions: Vec<u8>,
@@ -26,26 +28,6 @@ struct Extension {
 }
 
 impl Directory {
-    /// Returns the format version of this directory's file.
-    pub fn get_format_version(&self) -> u8 {
-        let (defaults, mut names) = (collect_implied_values(), BTreeSet::new());
-        let needs_extension = !self.authority_sets.is_empty()
-            || !self.removed_cascades.is_empty()
-            || !self.reply_cascades.is_empty()
-            || self.cascades.iter().any(|item| collect_named_values(&item.parameters) != defaults)
-            || self
-                .mailboxes
-                .iter()
-                .any(|item| item.seal_version != 1 || !names.insert(&item.name));
-        if needs_extension {
-            3
-        } else if self.mailboxes.iter().any(|mailbox| mailbox.state == MailboxState::Closed) {
-            2
-        } else {
-            1
-        }
-    }
-
     pub(super) fn encode_body(&self) -> Vec<u8> {
         let Self {
             network,
@@ -57,27 +39,23 @@ impl Directory {
             authority_sets,
             reply_cascades,
         } = self;
-        let mut body = encode(&(network, version, cascades, bucket_count, mailboxes));
-        if self.get_format_version() == 3 {
-            let parameters = cascades.iter().map(|cascade| &cascade.parameters);
-            body.extend(encode(&Extension {
-                named_parameters: parameters.map(collect_stored_values).collect(),
-                seal_versions: mailboxes.iter().map(|mailbox| mailbox.seal_version).collect(),
-                removed_cascades: removed_cascades.clone(),
-                authority_sets: authority_sets.clone(),
-                reply_cascades: reply_cascades.clone(),
-            }));
-        }
-        body
+        let extension = Extension {
+            named_parameters: cascades.iter().map(collect_stored_values).collect(),
+            seal_versions: mailboxes.iter().map(|mailbox| mailbox.seal_version).collect(),
+            removed_cascades: removed_cascades.clone(),
+            authority_sets: authority_sets.clone(),
+            reply_cascades: reply_cascades.clone(),
+        };
+        encode(&(network, version, cascades, bucket_count, mailboxes, extension))
     }
 
-    /// Advances `input` past the body. Ignores the named parameters that this program lacks.
-    pub(super) fn decode_body(format_version: u8, input: &mut &[u8]) -> io::Result<Self> {
+    /// Advances `input` past the body. Also returns whether it has named values that this program lacks.
+    pub(super) fn decode_body(format_version: u8, input: &mut &[u8]) -> io::Result<(Self, bool)> {
         let (network, version, cascades, bucket_count, mailboxes) =
             BorshDeserialize::deserialize(input)?;
         let has_extension = format_version == 3;
         let Extension {
-            named_parameters,
+            mut named_parameters,
             seal_versions,
             removed_cascades,
             authority_sets,
@@ -93,12 +71,11 @@ impl Directory {
             authority_sets,
             reply_cascades,
         };
-        let defaults = collect_implied_values();
         for (index, cascade) in directory.cascades.iter_mut().enumerate() {
-            for (name, field) in cascade.parameters.list_named_fields() {
-                let value = named_parameters.get(index).and_then(|values| values.get(name));
-                *field = *value.unwrap_or(&defaults[name]);
-            }
+            take_stored_values(
+                cascade,
+                named_parameters.get_mut(index).unwrap_or(&mut BTreeMap::new()),
+            );
         }
         for (index, mailbox) in directory.mailboxes.iter_mut().enumerate() {
             mailbox.seal_version = seal_versions.get(index).copied().unwrap_or(1);
@@ -107,9 +84,12 @@ impl Directory {
             named_parameters.len() == directory.cascades.len()
                 && seal_versions.len() == directory.mailboxes.len()
         } else {
-            format_version == directory.get_format_version()
+            let has_closed =
+                directory.mailboxes.iter().any(|item| item.state == MailboxState::Closed);
+            format_version == 1 + u8::from(has_closed)
         };
-        matches_format.then_some(directory).ok_or_else(|| {
+        let has_unknown_values = named_parameters.iter().any(|values| !values.is_empty());
+        matches_format.then_some((directory, has_unknown_values)).ok_or_else(|| {
             io::Error::other(format!("the content does not have format version {format_version}"))
         })
     }
@@ -119,16 +99,34 @@ fn collect_named_values(parameters: &Parameters) -> BTreeMap<String, u32> {
     parameters.clone().list_named_fields().map(|(name, value)| (name.to_owned(), *value)).collect()
 }
 
-/// Omits the implied values of the parameters that format 3 first lacked, so that a stored draft encodes to
-/// the same bytes and can still be signed.
-fn collect_stored_values(parameters: &Parameters) -> BTreeMap<String, u32> {
-    let defaults = collect_implied_values();
-    let mut values = collect_named_values(parameters);
-    values.retain(|name, value| name == "admission_rate" || *value != defaults[name]);
-    values
-}
-
 /// Returns the named parameters of a file that does not list them.
 fn collect_implied_values() -> BTreeMap<String, u32> {
     collect_named_values(&Parameters { layer_order: 1, ..Parameters::default() })
+}
+
+/// Members are numbered through all groups, entry group first.
+fn format_bandwidth_name(member_index: usize) -> String {
+    format!("bandwidth_mbit.{member_index}")
+}
+
+fn collect_stored_values(cascade: &Cascade) -> BTreeMap<String, u32> {
+    let implied_values = collect_implied_values();
+    let mut values = collect_named_values(&cascade.parameters);
+    values.retain(|name, value| *value != implied_values[name]);
+    for (index, relay) in cascade.iter_members().enumerate() {
+        values.extend(relay.bandwidth_mbit.map(|mbit| (format_bandwidth_name(index), mbit.get())));
+    }
+    values
+}
+
+/// Moves the known items of `values` into `cascade`.
+fn take_stored_values(cascade: &mut Cascade, values: &mut BTreeMap<String, u32>) {
+    let implied_values = collect_implied_values();
+    for (name, field) in cascade.parameters.list_named_fields() {
+        *field = values.remove(name).unwrap_or(implied_values[name]);
+    }
+    for (index, relay) in cascade.groups.iter_mut().flatten().enumerate() {
+        relay.bandwidth_mbit =
+            values.remove(&format_bandwidth_name(index)).and_then(NonZeroU32::new);
+    }
 }

@@ -10,6 +10,7 @@ mod replies;
 mod signed;
 mod validation;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -44,8 +45,8 @@ pub struct Directory {
     pub reply_cascades: Vec<ReplyCascade>,
 }
 
-/// Only `state`, `admission_rate`, the page intervals and the members' addresses may change between
-/// directory versions.
+/// Only `state`, `admission_rate`, the page intervals and the members' addresses and bandwidths may
+/// change between directory versions.
 /// To replace a member, the authority adds a cascade with the new membership and drains the old one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cascade {
@@ -88,6 +89,10 @@ pub struct RelayDescriptor {
     pub peer_address: String,
     /// `host:port` of the HTTPS interface.
     pub public_address: String,
+    /// What its link carries each way. Descriptors from before release 0.3 state none. Encoded in the
+    /// extension.
+    #[borsh(skip)]
+    pub bandwidth_mbit: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use qmix_crypto::{Digest, IdentitySecret, hash_bytes, hash_value};
 
 use super::authorities::Signatures;
-use super::encoding::MAX_FORMAT_VERSION;
+use super::encoding::FORMAT_VERSION;
 use super::{Authorities, AuthorityKey, AuthoritySet, Directory, DirectoryError};
 use crate::encoding::encode;
 
@@ -20,8 +20,10 @@ const MAGIC: &[u8] = b"QMIXDIR";
 pub struct SignedDirectory {
     directory: Directory,
     format_version: u8,
-    /// The signed encoding of `directory`, which may have parameters of a later release.
+    /// The signed encoding of `directory`.
     body: Vec<u8>,
+    /// `body` has parameters of a later release, which a signer could not review.
+    has_unknown_values: bool,
     signatures: Signatures,
     /// Item `i` has the signatures of `authority_sets[i]` on its successor. They are outside `body`,
     /// so old and new key holders can sign a draft in any order.
@@ -32,8 +34,9 @@ impl SignedDirectory {
     /// Returns `directory` without signatures.
     pub fn new(directory: Directory) -> Self {
         Self {
-            format_version: directory.get_format_version(),
+            format_version: FORMAT_VERSION,
             body: directory.encode_body(),
+            has_unknown_values: false,
             signatures: Signatures::new(),
             endorsements: vec![Signatures::new(); directory.count_successions()],
             directory,
@@ -54,12 +57,12 @@ impl SignedDirectory {
             return Err(DirectoryError::TooLarge);
         }
         match bytes.strip_prefix(MAGIC) {
-            Some(&[version @ 1..=MAX_FORMAT_VERSION, ref content @ ..]) => {
+            Some(&[version @ 1..=FORMAT_VERSION, ref content @ ..]) => {
                 Self::decode_content(version, content)
                     .map_err(|error| DirectoryError::Damaged(error.to_string()))
             }
             Some(&[version, ..]) => {
-                Err(DirectoryError::UnsupportedFormat { version, expected: MAX_FORMAT_VERSION })
+                Err(DirectoryError::UnsupportedFormat { version, expected: FORMAT_VERSION })
             }
             _ => Err(DirectoryError::NotADirectory),
         }
@@ -67,18 +70,18 @@ impl SignedDirectory {
 
     fn decode_content(format_version: u8, content: &[u8]) -> io::Result<Self> {
         let mut input = content;
-        let directory = Directory::decode_body(format_version, &mut input)?;
+        let (directory, has_unknown_values) = Directory::decode_body(format_version, &mut input)?;
         let body = content[..content.len() - input.len()].to_vec();
         let endorsements = (0..directory.count_successions())
             .map(|_| Signatures::deserialize(&mut input))
             .collect::<io::Result<_>>()?;
         let signatures = borsh::from_slice(input)?;
-        Ok(Self { directory, format_version, body, signatures, endorsements })
+        Ok(Self { directory, format_version, body, has_unknown_values, signatures, endorsements })
     }
 
     /// Returns the unverified network and version from the first 48 or more bytes of a file.
     pub fn peek_version(prefix: &[u8]) -> Option<(Digest, u64)> {
-        let [1..=MAX_FORMAT_VERSION, body @ ..] = prefix.strip_prefix(MAGIC)? else { return None };
+        let [1..=FORMAT_VERSION, body @ ..] = prefix.strip_prefix(MAGIC)? else { return None };
         BorshDeserialize::deserialize(&mut &*body).ok()
     }
 
@@ -109,7 +112,7 @@ impl SignedDirectory {
     pub fn sign(&mut self, secret: &IdentitySecret) -> Result<(), DirectoryError> {
         self.directory.validate()?;
         self.directory.validate_identities()?;
-        if self.body != self.directory.encode_body() {
+        if self.has_unknown_values {
             return Err(DirectoryError::UnknownContent);
         }
         let key = AuthorityKey::from(secret);

@@ -126,6 +126,23 @@ fn parameter_of_a_later_release_is_verified_and_forwarded_but_not_signed() {
 }
 
 #[test]
+fn bandwidths_are_signed_and_may_change() {
+    let known = build_directory();
+    let mut directory = Directory { version: 6, ..known.clone() };
+    directory.cascades[0].groups[0][3].bandwidth_mbit = 200.try_into().ok();
+    directory.cascades[0].groups[1][0].bandwidth_mbit = 1000.try_into().ok();
+    assert_eq!(known.validate_successor(&directory), Ok(()));
+    let mut bytes = sign_successor(&SignedDirectory::new(directory.clone()), &[], &[1, 2]).encode();
+    let load =
+        |bytes: &[u8]| SignedDirectory::decode(bytes)?.verify(&build_authorities(GENERATIONS[0]));
+    assert_eq!(load(&bytes).unwrap().cascades, directory.cascades);
+    let name = b"bandwidth_mbit.3";
+    let offset = bytes.windows(name.len()).position(|window| window == name).unwrap();
+    bytes[offset + name.len()] += 1;
+    assert!(matches!(load(&bytes), Err(DirectoryError::TooFewSignatures { .. })));
+}
+
+#[test]
 fn successor_keeps_replaced_keys_seal_versions_and_removed_cascades() {
     let known = build_extended_directory();
     assert_eq!(build_directory().validate_successor(&known), Ok(()));
@@ -169,7 +186,7 @@ fn typed_name_matches_or_suggests_the_newest_key() {
 fn replies_follow_the_active_cascade_and_keep_their_first_version() {
     let mut directory = build_directory();
     directory.update_reply_cascades();
-    assert_eq!(directory.get_format_version(), 1, "no mailbox has seal version 2");
+    assert!(directory.reply_cascades.is_empty(), "no mailbox has seal version 2");
 
     let mut directory = build_extended_directory();
     directory.cascades.push(Cascade { id: CascadeId(4), ..directory.cascades[0].clone() });

@@ -17,6 +17,7 @@ type Case = (fn(&mut Directory), &'static str);
 fn build_relay(index: u8) -> RelayDescriptor {
     RelayDescriptor {
         name: format!("relay-{index}"),
+        bandwidth_mbit: None,
         identity: IdentitySecret::from_seed([index; 32]).get_public(),
         peer_address: format!("relay-{index}.example.org:7000"),
         public_address: format!("[2001:db8::{index}]:443"),
@@ -84,9 +85,10 @@ fn sample_of_format_version_2_has_a_closed_mailbox_that_cannot_reopen() {
     let (mut directory, secret) = (build_directory(), IdentitySecret::from_seed([200; 32]));
     directory.mailboxes[0].state = MailboxState::Closed;
     let (network, keys) = (directory.network, vec![AuthorityKey::from(&secret)]);
-    let mut signed = SignedDirectory::new(directory.clone());
-    signed.sign(&secret).unwrap();
     let sample = std::fs::read("tests/samples/directory-v2.bin").unwrap();
+    // A stored draft is signed in the format that it has.
+    let mut signed = SignedDirectory::decode(&sample).unwrap();
+    signed.sign(&secret).unwrap();
     assert!(sample == signed.encode() && sample.starts_with(b"QMIXDIR\x02"));
     let authorities = Authorities { network, keys, threshold: 1 };
     assert_eq!(SignedDirectory::decode(&sample).unwrap().verify(&authorities).unwrap(), directory);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::buckets::ArchiveConfig;
 
+/// The bandwidth of a configuration from release 0.1, which states none.
 pub const DEFAULT_BANDWIDTH_MBIT: NonZeroU32 = NonZeroU32::new(1000).unwrap();
 
 /// Relative paths in the file are relative to the file's directory.

@@ -229,6 +229,7 @@ impl Network {
         };
         let relays = identities.iter().enumerate().map(|(index, identity)| RelayDescriptor {
             name: format!("relay-{index}"),
+            bandwidth_mbit: None,
             identity: identity.get_public(),
             peer_address: reserve_address(reserve_peer_port()),
             public_address: reserve_address(reserve_port()),

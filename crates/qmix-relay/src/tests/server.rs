@@ -36,6 +36,7 @@ pub(super) fn serve_router(router: Router, limits: ServerLimits) -> RelayDescrip
     );
     RelayDescriptor {
         name: "relay".into(),
+        bandwidth_mbit: None,
         identity: identity.get_public(),
         peer_address: address.clone(),
         public_address: address,

@@ -5,6 +5,7 @@ use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor};
 
 use super::Draft;
+use super::admission_rate::change_members;
 
 /// Fills groups and then cascades with `relays`, in their order.
 pub fn split_into_cascades(
@@ -23,7 +24,7 @@ pub fn split_into_cascades(
     Ok(relays.chunks(cascade_size).map(split_into_groups).collect())
 }
 
-fn find_cascade(directory: &mut Directory, id: CascadeId) -> Result<&mut Cascade> {
+pub fn find_cascade(directory: &mut Directory, id: CascadeId) -> Result<&mut Cascade> {
     let cascade = directory.cascades.iter_mut().find(|cascade| cascade.id == id);
     cascade.with_context(|| format!("the directory has no cascade {id}; see `qmix authority show`"))
 }
@@ -34,11 +35,6 @@ pub fn set_cascade_state(
     state: CascadeState,
 ) -> Result<()> {
     find_cascade(directory, id)?.state = state;
-    Ok(())
-}
-
-pub fn set_admission_rate(directory: &mut Directory, id: CascadeId, rate: u32) -> Result<()> {
-    find_cascade(directory, id)?.parameters.admission_rate = rate;
     Ok(())
 }
 
@@ -74,28 +70,40 @@ pub fn find_member_cascade(directory: &Directory, name: &str) -> Result<CascadeI
 }
 
 /// Adds a standby copy of cascade `id` with `successor` in the position of relay `name`, and
-/// returns the copy's identifier.
+/// returns the copy's identifier and any advice on its rate.
 pub fn replace_member(
     draft: &mut Draft,
     id: CascadeId,
     name: &str,
     successor: RelayDescriptor,
-) -> Result<CascadeId> {
-    let Cascade { mut groups, parameters, .. } = find_cascade(&mut draft.directory, id)?.clone();
-    let member = groups.iter_mut().flatten().find(|relay| relay.name == name);
-    *member.with_context(|| format!("cascade {id} does not list relay {name:?}"))? = successor;
-    Ok(draft.add_cascade(groups, parameters, CascadeState::Standby))
+) -> Result<(CascadeId, Option<String>)> {
+    let Cascade { groups, parameters, .. } = find_cascade(&mut draft.directory, id)?.clone();
+    let copy_id = draft.add_cascade(groups, parameters, CascadeState::Standby);
+    let advice = change_members(find_cascade(&mut draft.directory, copy_id)?, |copy| {
+        let member = copy.groups.iter_mut().flatten().find(|relay| relay.name == name);
+        *member.with_context(|| format!("cascade {id} does not list relay {name:?}"))? = successor;
+        Ok(())
+    })?;
+    Ok((copy_id, advice))
 }
 
-/// Sets the name and addresses of the relay that has the identity of `descriptor`.
-pub fn update_relay(directory: &mut Directory, descriptor: &RelayDescriptor) -> Result<()> {
-    let relays = directory.cascades.iter_mut().flat_map(|cascade| &mut cascade.groups).flatten();
-    let entries: Vec<_> = relays.filter(|relay| relay.identity == descriptor.identity).collect();
+/// Sets the name, addresses and bandwidth of the relay that has the identity of `descriptor`. Returns
+/// advice on the rates that this changes.
+pub fn update_relay(
+    directory: &mut Directory,
+    descriptor: &RelayDescriptor,
+) -> Result<Vec<String>> {
+    let is_same = |relay: &RelayDescriptor| relay.identity == descriptor.identity;
     ensure!(
-        !entries.is_empty(),
+        directory.cascades.iter().flat_map(Cascade::iter_members).any(is_same),
         "no cascade lists the identity of relay {:?}; for a new identity use `qmix authority member replace`",
         descriptor.name
     );
-    entries.into_iter().for_each(|relay| relay.clone_from(descriptor));
-    Ok(())
+    let update_entries = |cascade: &mut Cascade| {
+        let entries = cascade.groups.iter_mut().flatten().filter(|relay| is_same(relay));
+        entries.for_each(|relay| relay.clone_from(descriptor));
+        Ok(())
+    };
+    let results = directory.cascades.iter_mut().map(|item| change_members(item, update_entries));
+    results.filter_map(Result::transpose).collect()
 }

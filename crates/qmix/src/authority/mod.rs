@@ -1,5 +1,6 @@
 //! The directory authority's work: drafting, signing and publishing directory versions.
 
+mod admission_rate;
 mod buckets;
 mod cascades;
 mod descriptor;
@@ -11,9 +12,10 @@ mod succession;
 mod summary;
 mod workspace;
 
+pub use admission_rate::{check_min_bandwidth, set_admission_rate};
 pub use buckets::DEFAULT_BUCKET_SIZE;
 pub use cascades::{
-    find_member_cascade, remove_cascade, replace_member, set_admission_rate, set_cascade_state,
+    find_cascade, find_member_cascade, remove_cascade, replace_member, set_cascade_state,
     split_into_cascades, update_relay,
 };
 pub use descriptor::{read_descriptor, write_descriptor};

@@ -33,13 +33,6 @@ pub fn list_changes(published: Option<&Directory>, draft: &Directory) -> Vec<Str
         lines.push(describe_reply_cascades(draft).unwrap_or("no cascade carries replies".into()));
     }
     lines.extend(list_mailbox_changes(published, draft));
-    let (old_format, format) = (published.get_format_version(), draft.get_format_version());
-    if old_format < 3 && format == 3 {
-        lines.push(format!(
-            "format version: {old_format} -> {format}. Upgrade the relays and newsrooms first, and \
-             offer sources the new client: older programs cannot read this version."
-        ));
-    }
     lines
 }
 
@@ -162,11 +155,13 @@ fn describe_cascade(cascade: &Cascade) -> Vec<String> {
 }
 
 fn describe_relay(relay: &RelayDescriptor) -> String {
-    let RelayDescriptor { name, identity, peer_address, public_address } = relay;
+    let RelayDescriptor { name, identity, peer_address, public_address, bandwidth_mbit } = relay;
+    let bandwidth =
+        bandwidth_mbit.map(|mbit| format!(" bandwidth {mbit} Mbit/s")).unwrap_or_default();
     let (peer_address, public_address) =
         (peer_address.escape_debug(), public_address.escape_debug());
     format!(
-        "{name:?} peer {peer_address} public {public_address} fingerprint {}",
+        "{name:?} peer {peer_address} public {public_address}{bandwidth} fingerprint {}",
         identity.compute_fingerprint()
     )
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::files::write_public_file;
 use qmix_client::newsroom::NewsroomKey;
-use qmix_crypto::{Digest, IdentitySecret, hash_value};
+use qmix_crypto::{Digest, IdentitySecret, LayerLayout, hash_value};
 use qmix_netem::LinkSettings;
 use qmix_protocol::directory::{
     Authorities, Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters,
@@ -115,13 +115,17 @@ impl LinkSpec {
 impl NetworkSpec {
     /// Returns one cascade with production parameters and a random seed.
     pub fn generate_default() -> Self {
+        let (parameters, layout) =
+            (Parameters::default(), LayerLayout::new(2).expect("f may be 2"));
+        let admission_rate =
+            parameters.derive_admission_rate(layout, 3, DEFAULT_BANDWIDTH_MBIT.get());
         Self {
             seed: Digest(rand::random()),
             cascade_count: 1,
             group_count: 3,
             group_size: 7,
             mailbox_count: 16,
-            parameters: Parameters::default(),
+            parameters: Parameters { admission_rate, ..parameters },
             bucket_quota_bytes: None,
             bandwidth_mbit: None,
             links: None,
@@ -171,6 +175,7 @@ impl NetworkSpec {
             identity: self.derive_identity(relay).get_public(),
             peer_address: addresses[&relay].to_string(),
             public_address: get_public_address(addresses[&relay]).to_string(),
+            bandwidth_mbit: Some(self.get_bandwidth_mbit(relay)),
         };
         let build_cascade = |cascade| Cascade {
             id: CascadeId(cascade),

@@ -53,7 +53,8 @@ fn keys_and_configurations_are_private_and_never_overwritten() {
             0o600
         );
     }
-    let initialize = "relay init --name relay-0 --network authority/client.toml --host";
+    let initialize =
+        "relay init --bandwidth-mbit 1000 --name relay-0 --network authority/client.toml --host";
     let cases = [
         ("authority keygen --key signer-0/secret.key".to_owned(), "already exists"),
         (
@@ -75,7 +76,7 @@ fn relay_moves_to_another_address_with_its_identity() {
     let operators = draft_directory();
     operators.sign_and_publish();
     fs::remove_file(operators.get_path("relay-2/relay.toml")).unwrap();
-    operators.run("relay init --dir relay-2 --name relay-2 --network authority/client.toml --host 2001:db8::1");
+    operators.run("relay init --bandwidth-mbit 1000 --dir relay-2 --name relay-2 --network authority/client.toml --host 2001:db8::1");
     operators.run_authority("member update relay-2/descriptor.toml");
     operators.sign_and_publish();
     assert_eq!(

@@ -71,7 +71,7 @@ impl Operators {
     pub fn initialize_relay(&self, index: usize) -> String {
         let (name, host) = (format!("relay-{index}"), format!("{}.{}", self.subnet, index + 1));
         self.run(&format!(
-            "relay init --dir {name} --name {name} --host {host} --network authority/client.toml"
+            "relay init --dir {name} --name {name} --host {host} --bandwidth-mbit 1000 --network authority/client.toml"
         ));
         format!("{name}/descriptor.toml")
     }

@@ -111,7 +111,7 @@ fn replaced_key_stays_listed_until_it_is_retired() {
 
 /// The sample has three confusable names in a version of format 1, and a signed draft of format 2.
 #[test]
-fn working_directory_of_formats_1_and_2_keeps_its_format_until_it_needs_format_3() {
+fn working_directory_of_formats_1_and_2_opens_and_its_next_draft_has_format_3() {
     let operators = Operators::new("unused");
     let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples");
     fs::create_dir(operators.get_path("authority/versions")).unwrap();
@@ -134,7 +134,7 @@ fn working_directory_of_formats_1_and_2_keeps_its_format_until_it_needs_format_3
     fs::write(operators.get_path("list.csv"), format!("name,public_key\nDaily Courier,{key}"))
         .unwrap();
     let changes = operators.run_authority("mailbox import list.csv");
-    assert!(changes.contains("seal version 1 -> 2") && changes.contains("format version: 2 -> 3"));
+    assert!(changes.contains("seal version 1 -> 2"), "{changes}");
     operators.run_authority("sign --key authority/signer.key");
     assert_eq!(publish_and_read_format(), 3);
 }

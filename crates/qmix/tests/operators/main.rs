@@ -2,6 +2,7 @@
 
 mod archive;
 mod authority;
+mod bandwidth;
 mod buckets;
 mod fixture;
 mod live_network;

@@ -5,7 +5,8 @@ use std::fs;
 use crate::fixture::Operators;
 use crate::support::assert_exit_code;
 
-const INITIALIZE: &str = "relay init --name relay --network authority/client.toml";
+const INITIALIZE: &str =
+    "relay init --name relay --bandwidth-mbit 1000 --network authority/client.toml";
 
 #[test]
 fn hosts_that_nobody_can_reach_are_refused() {

@@ -140,6 +140,7 @@ impl MockNetwork {
             (0..GROUP_COUNT * MEMBER_COUNT).map(|_| IdentitySecret::generate(rng)).collect();
         let describe_relay = |index: usize| RelayDescriptor {
             name: format!("relay-{index}"),
+            bandwidth_mbit: None,
             identity: secrets[index].get_public(),
             peer_address: format!("peer-{index}.invalid:1"),
             public_address: listeners

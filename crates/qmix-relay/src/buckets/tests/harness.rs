@@ -231,6 +231,7 @@ impl Group {
             members.push(member);
             relays.push(RelayDescriptor {
                 name: format!("relay-{index}"),
+                bandwidth_mbit: None,
                 identity: secret.get_public(),
                 peer_address: address.clone(),
                 public_address: address,

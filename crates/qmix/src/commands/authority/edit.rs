@@ -1,16 +1,16 @@
 //! The `qmix authority` commands that change the draft.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use qmix_client::files::read_toml;
 use qmix_protocol::CascadeId;
-use qmix_protocol::directory::{Cascade, CascadeState, Parameters};
+use qmix_protocol::directory::{Cascade, CascadeState, Parameters, RelayDescriptor};
 use rayon::prelude::*;
 
 use super::keys::KeysCommand;
 use super::mailbox::{BucketArguments, MailboxCommand};
-use crate::authority::{self, Draft, Workspace, read_descriptor};
+use crate::authority::{self, Draft, Workspace, find_cascade, read_descriptor};
 use crate::commands::status::query_relays;
 
 #[derive(Debug, clap::Subcommand)]
@@ -71,7 +71,11 @@ pub enum CascadeCommand {
     /// Make a cascade close its epoch, deliver its tips and refuse new ones
     Drain { id: u32 },
     /// Change the number of packets per second that a cascade admits
-    SetRate { id: u32, rate: u32 },
+    SetRate {
+        id: u32,
+        /// [default: the rate that the bandwidth of its slowest member allows]
+        rate: Option<u32>,
+    },
     /// Change the time between two packets of an open source page, in every cascade
     SetPageInterval {
         milliseconds: u32,
@@ -100,7 +104,7 @@ pub enum MemberCommand {
         #[arg(long, value_name = "ID")]
         cascade: Option<u32>,
     },
-    /// Change the name and addresses of a relay that keeps its identity key
+    /// Change the name, addresses and bandwidth of a relay that keeps its identity key
     Update { descriptor: PathBuf },
 }
 
@@ -113,7 +117,7 @@ impl Command {
         let mut advice = Vec::new();
         match self {
             Self::Build { newsrooms, buckets, cascades } => {
-                cascades.add_cascades(&mut draft, CascadeState::Active)?;
+                advice.extend(cascades.add_cascades(&mut draft, CascadeState::Active)?);
                 advice.extend(
                     MailboxCommand::Import { file: newsrooms, buckets }
                         .apply(workspace, &mut draft.directory)
@@ -136,20 +140,32 @@ impl Command {
 }
 
 impl CascadeArguments {
-    fn add_cascades(self, draft: &mut Draft, state: CascadeState) -> Result<()> {
-        let parameters: Parameters =
-            self.parameters.as_deref().map(read_toml).transpose()?.unwrap_or_default();
-        let results: Vec<_> =
-            self.descriptors.par_iter().map(|path| read_descriptor(path)).collect();
+    /// Returns advice on the rates of the new cascades.
+    fn add_cascades(self, draft: &mut Draft, state: CascadeState) -> Result<Vec<String>> {
+        let path = self.parameters.as_deref();
+        let parameters: Parameters = path.map(read_toml).transpose()?.unwrap_or_default();
+        let keys: toml::Table = path.map(read_toml).transpose()?.unwrap_or_default();
+        let rate = keys.contains_key("admission_rate").then_some(parameters.admission_rate);
+        let results: Vec<_> = self.descriptors.par_iter().map(|path| read_member(path)).collect();
         // A parallel collection into `Result` would report an arbitrary error instead of the first.
         let relays: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
+        let mut advice = Vec::new();
         for groups in
             authority::split_into_cascades(&relays, self.groups.into(), self.group_size.into())?
         {
-            draft.add_cascade(groups, parameters.clone(), state);
+            let id = draft.add_cascade(groups, parameters.clone(), state);
+            let cascade = find_cascade(&mut draft.directory, id)?;
+            advice.extend(authority::set_admission_rate(cascade, rate)?);
         }
-        Ok(())
+        Ok(advice)
     }
+}
+
+/// Reads the descriptor of a relay that is to be a member.
+fn read_member(path: &Path) -> Result<RelayDescriptor> {
+    let relay = read_descriptor(path)?;
+    authority::check_min_bandwidth(&relay).with_context(|| path.display().to_string())?;
+    Ok(relay)
 }
 
 impl CascadeCommand {
@@ -157,7 +173,7 @@ impl CascadeCommand {
         let mut set_state =
             |id, state| authority::set_cascade_state(&mut draft.directory, CascadeId(id), state);
         match self {
-            Self::Add(arguments) => arguments.add_cascades(draft, CascadeState::Standby)?,
+            Self::Add(arguments) => return arguments.add_cascades(draft, CascadeState::Standby),
             Self::Activate { id } => set_state(id, CascadeState::Active)?,
             Self::Standby { id, force } => {
                 if !force {
@@ -169,7 +185,8 @@ impl CascadeCommand {
             }
             Self::Drain { id } => set_state(id, CascadeState::Draining)?,
             Self::SetRate { id, rate } => {
-                authority::set_admission_rate(&mut draft.directory, CascadeId(id), rate)?;
+                let cascade = find_cascade(&mut draft.directory, CascadeId(id))?;
+                return authority::set_admission_rate(cascade, rate).map(Vec::from_iter);
             }
             Self::SetPageInterval { milliseconds, proxy } => {
                 for Cascade { parameters, .. } in &mut draft.directory.cascades {
@@ -213,23 +230,23 @@ async fn check_standby_transition(workspace: &Workspace, id: CascadeId) -> Resul
 }
 
 impl MemberCommand {
-    fn apply(self, draft: &mut Draft) -> Result<Option<String>> {
+    fn apply(self, draft: &mut Draft) -> Result<Vec<String>> {
         match self {
             Self::Replace { name, descriptor, cascade } => {
                 let old = cascade.map_or_else(
                     || authority::find_member_cascade(&draft.directory, &name),
                     |id| Ok(CascadeId(id)),
                 )?;
-                let new =
-                    authority::replace_member(draft, old, &name, read_descriptor(&descriptor)?)?;
-                Ok(Some(format!(
+                let (new, advice) =
+                    authority::replace_member(draft, old, &name, read_member(&descriptor)?)?;
+                let steps = format!(
                     "Sign and publish. When `qmix status` shows cascade {new} as healthy, run \
                      `qmix authority cascade activate {new}` and `qmix authority cascade drain {old}`."
-                )))
+                );
+                Ok(advice.into_iter().chain([steps]).collect())
             }
             Self::Update { descriptor } => {
-                authority::update_relay(&mut draft.directory, &read_descriptor(&descriptor)?)?;
-                Ok(None)
+                authority::update_relay(&mut draft.directory, &read_member(&descriptor)?)
             }
         }
     }

@@ -9,13 +9,13 @@ use qmix_client::files::FileError;
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_relay::RelayConfig;
-use qmix_relay::config::{ArchiveConfig, DEFAULT_BANDWIDTH_MBIT};
+use qmix_relay::config::ArchiveConfig;
 use qmix_relay::identity_file::{read_identity_file, write_identity_file};
 
 use super::host::Host;
 use super::storage::{describe_storage, find_storage_directory};
 use super::{CONFIG_FILE, DESCRIPTOR_FILE};
-use crate::authority::write_descriptor;
+use crate::authority::{check_min_bandwidth, write_descriptor};
 use crate::outln;
 
 const IDENTITY_FILE: &str = "identity.key";
@@ -40,8 +40,8 @@ pub struct Arguments {
     /// The TCP port for sources and newsrooms; Tor's reduced exit policy allows 8443 and 443
     #[arg(long, value_name = "PORT", default_value_t = 8443)]
     public_port: u16,
-    /// The rate at which this machine can send to other relays, and receive from them
-    #[arg(long, value_name = "MBIT_PER_SECOND", default_value_t = DEFAULT_BANDWIDTH_MBIT)]
+    /// The rate at which this machine can send and receive at the same time
+    #[arg(long, value_name = "MBIT_PER_SECOND")]
     bandwidth_mbit: NonZeroU32,
     /// Where the relay stores its data [default: DIR/data]
     #[arg(long, value_name = "DIR")]
@@ -81,8 +81,10 @@ impl Arguments {
             identity: identity.get_public(),
             peer_address: self.host.format_address(self.peer_port),
             public_address: self.host.format_address(self.public_port),
+            bandwidth_mbit: Some(self.bandwidth_mbit),
         };
         descriptor.validate().map_err(|reason| anyhow!(reason))?;
+        check_min_bandwidth(&descriptor)?;
         if !has_identity {
             write_identity_file(&identity_path, &identity)?;
         }

@@ -1,9 +1,12 @@
 //! `qmix relay`.
 
 mod check;
+mod echo;
+mod files;
 mod host;
 mod init;
 mod relocate;
+mod set_bandwidth;
 mod storage;
 
 use std::path::PathBuf;
@@ -24,8 +27,12 @@ pub struct Arguments {
 enum Command {
     /// Create a relay's identity key, configuration and public descriptor
     Init(init::Arguments),
-    /// Test this machine's CPU, disk, limits, clock and ports against its cascade's needs
+    /// Test this machine's CPU, link, disk, limits, clock and ports against its cascade's needs
     Check(check::Arguments),
+    /// Send back all data for 10 minutes, so that another machine can measure its link
+    Echo(echo::Arguments),
+    /// Change the bandwidth in a relay's configuration and descriptor
+    SetBandwidth(set_bandwidth::Arguments),
     /// Change a relay's host or ports, and keep its identity and all other settings
     Move(relocate::Arguments),
     /// Run a relay until SIGINT or SIGTERM
@@ -42,6 +49,10 @@ impl Arguments {
         match self.command {
             Command::Init(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
             Command::Check(arguments) => super::run_async(arguments.run()),
+            Command::Echo(arguments) => super::run_async(arguments.run()),
+            Command::SetBandwidth(arguments) => {
+                arguments.run().with_exit_status(ExitStatus::BadInput)
+            }
             Command::Move(arguments) => arguments.run().with_exit_status(ExitStatus::BadInput),
             Command::Run { config } => {
                 let file = RelayFile::load(&config).with_exit_status(ExitStatus::BadInput)?;

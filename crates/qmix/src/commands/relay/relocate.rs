@@ -3,14 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use qmix_client::files::{read_text, write_public_file};
-use qmix_relay::identity_file::read_identity_file;
-use toml_edit::DocumentMut;
+use qmix_protocol::directory::RelayDescriptor;
 
+use super::files::RelayFiles;
 use super::host::Host;
-use super::{CONFIG_FILE, DESCRIPTOR_FILE};
-use crate::authority::{read_descriptor, write_descriptor};
-use crate::devnet::RelayFile;
 use crate::outln;
 
 #[derive(Debug, clap::Args)]
@@ -31,17 +27,8 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> Result<()> {
-        let (config_path, descriptor_path) =
-            (self.dir.join(CONFIG_FILE), self.dir.join(DESCRIPTOR_FILE));
-        let config = RelayFile::load(&config_path)?.config;
-        let mut descriptor = read_descriptor(&descriptor_path)?;
-        ensure!(
-            read_identity_file(&config.identity_key_file)?.get_public() == descriptor.identity,
-            "{} does not belong to {}",
-            descriptor_path.display(),
-            config.identity_key_file.display()
-        );
-        let mut document: DocumentMut = read_text(&config_path)?.parse()?;
+        let mut files = RelayFiles::load(&self.dir)?;
+        let RelayFiles { config, document, descriptor, .. } = &mut files;
         for (key, listen_address, address, new_port) in [
             (
                 "peer_listen_address",
@@ -69,13 +56,10 @@ impl Arguments {
             peer_address != public_address,
             "--peer-port and --public-port both give {peer_address}"
         );
-        write_public_file(&config_path, document.to_string().as_bytes())?;
-        write_descriptor(&descriptor_path, descriptor.clone())?;
-        outln!(
-            "Relay {:?} now has the addresses {peer_address} and {public_address}.",
-            descriptor.name
-        );
-        outln!("Restart it, and send {} to the directory authority.", descriptor_path.display());
+        let advice = files.save()?;
+        let RelayDescriptor { name, peer_address, public_address, .. } = files.descriptor;
+        outln!("Relay {name:?} now has the addresses {peer_address} and {public_address}.");
+        outln!("{advice}");
         Ok(())
     }
 }

@@ -14,6 +14,7 @@ use super::report::{Health, NetworkReport, Problem};
 fn diagnose_group(modify: impl Fn(u8, &mut RelayStatus) -> bool) -> NetworkReport {
     let relays = (0..7).map(|index| RelayDescriptor {
         name: format!("relay-{index}"),
+        bandwidth_mbit: None,
         identity: PublicIdentity {
             signing_key: [index; 32],
             bls_key: [0; 96],

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::{Ipv4Addr, UdpSocket};
+use std::num::NonZeroU32;
 use std::path::{self, Path};
 use std::time::{Duration, Instant};
 
@@ -37,6 +38,8 @@ pub struct Role {
     pub group_count: usize,
     pub parameters: Parameters,
     pub mailbox_count: usize,
+    /// The bandwidth of its descriptor in the directory.
+    pub listed_bandwidth_mbit: Option<NonZeroU32>,
 }
 
 impl Role {
@@ -45,20 +48,8 @@ impl Role {
     }
 
     pub(super) fn check_machine(&self, config: &RelayConfig, report: &mut Report) {
-        let work = PacketWork::new(self.layout, self.group_count);
-        let (thread_count, bandwidth) = (config.get_thread_count(), config.bandwidth_mbit);
-        let core_count =
-            std::thread::available_parallelism().map_or(1, usize::from).min(thread_count);
-        let capacity = measure_capacity(self.layout, work, core_count) as u32;
-        let advice = "Add cores, or raise thread_count.";
-        let finding =
-            self.check_capacity(&format!("with {core_count} of its cores"), capacity, advice);
-        report.print_finding("CPU", Ok(finding));
-        let capacity = work.compute_link_capacity(bandwidth.get()) as u32;
-        let advice = "Use a faster link, and raise bandwidth_mbit.";
-        let finding =
-            self.check_capacity(&format!("with the declared {bandwidth} Mbit/s"), capacity, advice);
-        report.print_finding("bandwidth", Ok(finding));
+        report.print_finding("CPU", Ok(self.check_processor(config)));
+        report.print_finding("bandwidth", Ok(self.check_bandwidth(config.bandwidth_mbit)));
         report.print_finding("disk speed", self.check_disk_speed(&config.data_directory));
         report.print_finding("disk space", check_disk_space(&config.data_directory));
         if self.is_exit() {
@@ -67,10 +58,48 @@ impl Role {
         report.print_finding("open files", self.check_file_limit());
     }
 
-    fn check_capacity(&self, resource: &str, capacity: u32, advice: &str) -> Finding {
-        let rate = self.parameters.admission_rate;
-        let measurement = format!("{capacity} packets/s {resource}; expected at least {rate}");
-        Finding::new(capacity >= rate, measurement, advice)
+    fn derive_admission_rate(&self, bandwidth_mbit: NonZeroU32) -> u32 {
+        self.parameters.derive_admission_rate(self.layout, self.group_count, bandwidth_mbit.get())
+    }
+
+    /// The authority sees only the bandwidth, so the processor must carry whatever that allows.
+    fn check_processor(&self, config: &RelayConfig) -> Finding {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = core_count.min(config.get_thread_count());
+        let work = PacketWork::new(self.layout, self.group_count);
+        let capacity = measure_capacity(self.layout, work, core_count);
+        let admission_rate =
+            self.derive_admission_rate(config.bandwidth_mbit).max(self.parameters.admission_rate);
+        let parameters = Parameters { admission_rate, ..self.parameters.clone() };
+        let peak_rate = parameters.compute_peak_packet_rate(self.layout);
+        let measurement = format!(
+            "{capacity:.0} packets/s with {core_count} of its cores; expected at least {peak_rate:.0}"
+        );
+        let advice =
+            "Add cores, raise thread_count, or state less with `qmix relay set-bandwidth`.";
+        Finding::new(capacity >= peak_rate, measurement, advice)
+    }
+
+    fn check_bandwidth(&self, bandwidth_mbit: NonZeroU32) -> Finding {
+        let (allowed_rate, rate) =
+            (self.derive_admission_rate(bandwidth_mbit), self.parameters.admission_rate);
+        let measurement = format!(
+            "{bandwidth_mbit} Mbit/s allow an admission_rate of {allowed_rate}; the cascade has {rate}"
+        );
+        let steps = "Run `qmix relay set-bandwidth`, and send descriptor.toml to the authority.";
+        match self.listed_bandwidth_mbit {
+            Some(listed_mbit) if listed_mbit > bandwidth_mbit => Finding::Failed(format!(
+                "bandwidth_mbit is {bandwidth_mbit}, but the directory lists {listed_mbit}\n{steps}"
+            )),
+            None if allowed_rate >= rate => {
+                Finding::Warning(format!("the directory lists none for this relay\n{steps}"))
+            }
+            _ => Finding::new(
+                allowed_rate >= rate,
+                measurement,
+                "Use a faster link, or ask the authority to run `cascade set-rate`.",
+            ),
+        }
     }
 
     fn check_disk_speed(&self, data_directory: &Path) -> Result<Finding> {

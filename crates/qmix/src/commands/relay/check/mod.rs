@@ -1,5 +1,6 @@
 //! `qmix relay check`.
 
+mod link;
 mod machine;
 mod network;
 mod processor;
@@ -24,6 +25,9 @@ pub struct Arguments {
     /// The relay's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Measure the link through `qmix relay echo` on another machine; stop the relay first
+    #[arg(long, value_name = "HOST:PORT")]
+    echo: Option<String>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -84,6 +88,7 @@ impl<'a> Membership<'a> {
             group_count: self.cascade.groups.len(),
             parameters: self.cascade.parameters.clone(),
             mailbox_count: directory.mailboxes.len(),
+            listed_bandwidth_mbit: self.descriptor.bandwidth_mbit,
         })
     }
 }
@@ -107,9 +112,17 @@ impl Arguments {
             memberships.filter_map(|cascade| Membership::find(cascade, &identity)).collect();
         if memberships.is_empty() {
             outln!("No cascade lists this relay. As an entry member of a default cascade:");
-            let (layout, parameters) = (LayerLayout::new(2)?, Parameters::default());
-            let role =
-                Role { layout, group_index: 0, group_count: 3, parameters, mailbox_count: 0 };
+            let (layout, mut parameters) = (LayerLayout::new(2)?, Parameters::default());
+            parameters.admission_rate =
+                parameters.derive_admission_rate(layout, 3, config.bandwidth_mbit.get());
+            let role = Role {
+                layout,
+                group_index: 0,
+                group_count: 3,
+                parameters,
+                mailbox_count: 0,
+                listed_bandwidth_mbit: Some(config.bandwidth_mbit),
+            };
             role.check_machine(&config, &mut report);
         }
         for membership in &memberships {
@@ -121,6 +134,8 @@ impl Arguments {
         {
             report.print_finding("archive", Err(error));
         }
+        let link_finding = link::check_link(self.echo.as_deref(), config.bandwidth_mbit).await;
+        report.print_finding("link speed", link_finding);
         report.print_finding("UDP buffers", machine::check_udp_buffers());
         network::check_network(&directory, &identity, &memberships, &mut report).await;
         ensure!(report.failure_count == 0, "{} of the checks failed", report.failure_count);
