@@ -25,6 +25,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_socks::tcp::Socks5Stream;
 
+use crate::coalescing::{CoalescingStream, delay_acknowledgements};
 use crate::happy_eyeballs::connect_to_any;
 use crate::tls;
 
@@ -211,15 +212,17 @@ pub(crate) async fn connect_tls(
     relay: &RelayDescriptor,
     proxy: Option<&str>,
     options: ConnectOptions,
-) -> Result<TlsStream<TcpStream>, ConnectionError> {
+) -> Result<TlsStream<CoalescingStream>, ConnectionError> {
     let address = &relay.public_address;
-    let stream = connect_socket(address, proxy, options).await?;
+    let stream = CoalescingStream::new(connect_socket(address, proxy, options).await?);
     let mut config = tls::build_client_config(relay.identity.signing_key);
     if options.is_health_check {
         config.alpn_protocols = vec![tls::HTTP_PROTOCOL.into()];
     }
     let handshake = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
-    handshake.await.map_err(|cause| classify_handshake_error(address, cause))
+    let mut stream = handshake.await.map_err(|cause| classify_handshake_error(address, cause))?;
+    stream.get_mut().0.end_handshake();
+    Ok(stream)
 }
 
 async fn connect_socket(
@@ -248,6 +251,7 @@ async fn connect_directly(address: &str, options: ConnectOptions) -> io::Result<
         if options.is_bulk {
             enlarge_receive_buffer(&socket)?;
         }
+        delay_acknowledgements(&socket)?;
         socket.connect(remote).await
     };
     connect_to_any(tokio::net::lookup_host(address).await?.collect(), connect).await

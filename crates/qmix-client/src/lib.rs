@@ -4,6 +4,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 pub mod buckets;
+pub mod coalescing;
 pub mod config;
 pub mod connection;
 pub mod directory;

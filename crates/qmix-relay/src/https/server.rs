@@ -16,6 +16,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
+use qmix_client::coalescing::delay_acknowledgements;
 use qmix_client::directory::RELAY_FILE_PATH;
 use qmix_protocol::directory::MAX_DIRECTORY_BYTES;
 use tokio::net::{TcpListener, TcpStream};
@@ -97,6 +98,10 @@ impl Server {
         // peer transport reports a missing BBR.
         #[cfg(target_os = "linux")]
         drop(socket2::SockRef::from(&listener).set_tcp_congestion(b"bbr"));
+        // The answer to a `ClientHello` then carries its acknowledgement.
+        if let Err(error) = delay_acknowledgements(&listener) {
+            tracing::warn!("cannot delay the acknowledgements of client connections: {error}");
+        }
         let server = Arc::new(self);
         let max_connection_count = server.limits.max_connection_count;
         let budgets = Budgets {
