@@ -59,23 +59,22 @@ impl Exchange<'_> {
         let mut queue = order_members(committee.members(), gateway, route.suspects);
         let mut attempts = FuturesUnordered::new();
         let (mut attempt_count, mut failure_count, mut closed_count) = (0, 0, 0);
-        let (mut attempt_time, mut connection_lead) = (Instant::now(), Duration::ZERO);
+        let mut attempt_time = Instant::now();
         let (mut needs_stamps, mut overloaded_members) = (route.needs_stamps, MemberSet::EMPTY);
         let mut stamp_end_time = attempt_time;
-        // A slow health check shortens the hedging delays, but by no more than half. A replacement goes
-        // to f+1 members at once, or silent gateways could delay its tip a second time.
+        // A replacement goes to f+1 members at once, or silent gateways could delay its tip a second time.
         let budget_time = if route.is_replacement {
             attempt_time
         } else {
-            (route.start_time + timing.hedge_budget).max(attempt_time + timing.post_hedge_delay / 2)
+            attempt_time + timing.compute_first_hedge_delay(attempt_time - route.start_time)
         };
         loop {
             let (member, result) = tokio::select! {
                 biased;
                 Some(answer) = attempts.next() => answer,
-                () = sleep_until(attempt_time - connection_lead), if !queue.is_empty() && closed_count <= fault_count => {
+                () = sleep_until(attempt_time), if !queue.is_empty() && closed_count <= fault_count => {
                     if let Some(member) = queue.pop_front() {
-                        let attempt = self.post_to_member(member, connection.take(), attempt_time, needs_stamps);
+                        let attempt = self.post_to_member(member, connection.take(), needs_stamps);
                         let attempt = timeout(timing.request_timeout, attempt);
                         attempts.push(async move { (member, attempt.await) });
                     }
@@ -85,8 +84,7 @@ impl Exchange<'_> {
                         attempt_time = stamp_end_time + timing.post_hedge_delay;
                         continue;
                     }
-                    connection_lead = timing.connection_lead;
-                    attempt_time = attempt_time.max(Instant::now()) + timing.post_hedge_delay;
+                    attempt_time = Instant::now() + timing.post_hedge_delay;
                     if attempt_count + route.suspects.len() <= fault_count {
                         attempt_time = attempt_time.min(budget_time);
                     } else if attempts.len() > fault_count {
@@ -108,7 +106,6 @@ impl Exchange<'_> {
             };
             self.progress.set_reason(format!("entry member {member}: {failure}"));
             failure_count += 1;
-            connection_lead = Duration::ZERO;
             if let PostFailure::Refused(Refusal { reason: RefusalReason::Overloaded, .. }) = failure
             {
                 overloaded_members.insert(member);
@@ -162,17 +159,14 @@ impl Exchange<'_> {
         Ok(nonce)
     }
 
-    /// Connects at once, and posts no earlier than `post_time`.
     async fn post_to_member(
         &self,
         member: MemberIndex,
         connection: Option<Connection>,
-        post_time: Instant,
         needs_stamp: bool,
     ) -> Result<VerifiedReceipt, PostFailure> {
         let mut connection =
             self.source.ensure_connection(self.cascade, member, connection).await?;
-        sleep_until(post_time).await;
         let Packet { cascade, epoch, bytes } = self.packet;
         let mut path = format!("/v1/cascades/{cascade}/epochs/{epoch}/packets");
         if needs_stamp {

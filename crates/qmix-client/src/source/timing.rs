@@ -11,10 +11,9 @@ pub struct Timing {
     pub health_timeout: Duration,
     /// Time without a receipt after which the packet is also posted to the next member.
     pub post_hedge_delay: Duration,
-    /// Time from the start of the health check by which f+1 members have been tried.
+    /// Time from the start of the health check at which a source without a receipt connects to
+    /// f+1 members in all, and posts to them.
     pub hedge_budget: Duration,
-    /// Time by which the connection for a hedged post precedes it.
-    pub connection_lead: Duration,
     /// Limit on one post or inclusion query, with its connection.
     pub request_timeout: Duration,
     /// The first delay before a retry. It doubles up to `max_retry_delay`.
@@ -25,13 +24,12 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// For round trips of up to 600 ms: a health answer takes two, and a receipt up to 2 s more.
+    /// For round trips of up to 600 ms: a health answer takes two, and a receipt up to 2.5 s more.
     pub const DIRECT: Self = Self {
         health_hedge_delay: Duration::from_millis(1500),
         health_timeout: Duration::from_millis(7500),
         post_hedge_delay: Duration::from_secs(4),
-        hedge_budget: Duration::from_millis(4200),
-        connection_lead: Duration::from_secs(1),
+        hedge_budget: Duration::from_millis(3700),
         request_timeout: Duration::from_secs(20),
         min_retry_delay: Duration::from_millis(400),
         max_retry_delay: Duration::from_secs(5),
@@ -43,13 +41,18 @@ impl Timing {
         health_hedge_delay: Duration::from_secs(8),
         health_timeout: Duration::from_secs(40),
         post_hedge_delay: Duration::from_secs(10),
-        hedge_budget: Duration::from_secs(25),
-        connection_lead: Duration::from_secs(2),
+        hedge_budget: Duration::from_secs(23),
         request_timeout: Duration::from_secs(60),
         min_retry_delay: Duration::from_secs(1),
         max_retry_delay: Duration::from_secs(10),
         stamp_duration: Duration::from_secs(2),
     };
+
+    /// Returns the time from the first post to the first hedge. A long `health_check_duration`
+    /// shortens it, down to a quarter of `post_hedge_delay`.
+    pub fn compute_first_hedge_delay(&self, health_check_duration: Duration) -> Duration {
+        self.hedge_budget.saturating_sub(health_check_duration).max(self.post_hedge_delay / 4)
+    }
 
     /// Returns the delay after `retry_count` earlier retries, reduced by up to a quarter at random
     /// so that clients do not return from an outage together.

@@ -1,6 +1,6 @@
 //! Health checks, receipts and hedging with faulty entry members.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use qmix_client::source::{InputError, RefusalError, SendError, Timing, Tip};
 use qmix_protocol::api::RefusalReason;
@@ -132,15 +132,19 @@ async fn concurrent_tips_get_their_own_packets() {
 }
 
 #[tokio::test]
-async fn hedge_connects_to_two_members_before_it_posts() {
-    let network = MockNetwork::start(&[Behavior::Censor]).await;
-    let timing = Timing { connection_lead: TIMEOUT / 2, hedge_budget: TIMEOUT / 2, ..UNHEDGED };
+async fn hedge_opens_no_connection_before_its_budget_and_then_posts_to_two_members() {
+    let network = MockNetwork::start(&[Behavior::Censor; 7]).await;
+    let (hedge_budget, post_hedge_delay) = (Duration::from_millis(1500), Duration::from_secs(6));
+    let timing = Timing { hedge_budget, post_hedge_delay, ..UNHEDGED };
     let (source, outbox) = (network.open_source().await.with_timing(timing), network.open_outbox());
+    let start_time = Instant::now();
     let stop = async {
-        network.wait_until(|state| state.connection_count >= 3 && !state.posts.is_empty()).await;
+        network.wait_until(|state| state.connection_count > 1).await;
+        assert!(start_time.elapsed() >= hedge_budget);
+        network.wait_until(|state| state.posts.len() >= 3).await;
         tokio::time::sleep(Duration::from_millis(300)).await;
     };
     source.send_with_outbox(create_tip(), &outbox, stop).await.unwrap_err();
     let state = network.lock_state();
-    assert_eq!((state.connection_count, state.posts.len()), (3, 1));
+    assert_eq!((state.connection_count, state.posts.len()), (3, 3));
 }

@@ -40,7 +40,6 @@ pub const UNHEDGED: Timing = Timing {
     health_timeout: TIMEOUT,
     post_hedge_delay: TIMEOUT,
     hedge_budget: TIMEOUT,
-    connection_lead: Duration::ZERO,
     request_timeout: TIMEOUT,
     min_retry_delay: Duration::from_millis(10),
     max_retry_delay: Duration::from_millis(50),

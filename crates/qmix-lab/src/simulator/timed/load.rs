@@ -138,10 +138,11 @@ impl<'a> Load<'a> {
                 self.sources.post_packet(world, index, gateway);
                 world.hardware.iter_mut().for_each(|hardware| hardware.count_submission(gateway));
                 submission.last_failure = "the packet got no receipt".into();
-                // The client has posted to f+1 gateways when its budget ends.
+                // The client connects to f+1 gateways when its budget ends.
                 let first_post_time = *submission.first_post_time.get_or_insert(now);
-                let budget_time = (start_time + TIMING.hedge_budget)
-                    .max(first_post_time + TIMING.post_hedge_delay / 2);
+                let budget_time = first_post_time
+                    + TIMING.compute_first_hedge_delay(first_post_time.since(start_time))
+                    + self.link_delay * HEALTH_DELAY_COUNT;
                 submission.next_attempt = now + TIMING.post_hedge_delay;
                 if submission.attempt_count <= topology.fault_count() {
                     submission.next_attempt = submission.next_attempt.min(budget_time);
