@@ -51,7 +51,7 @@ pub(super) struct Admission {
 pub(super) struct Route {
     /// The member whose answer passed the check, with the connection that carried it.
     pub gateway: Option<(MemberIndex, Connection)>,
-    /// Members that failed or stalled.
+    /// Members that failed, or gave no answer within `health_hedge_delay`.
     pub suspects: MemberSet,
     pub start_time: Instant,
     /// The packet replaces one that missed its epoch.
@@ -146,6 +146,8 @@ impl Source {
         let mut hedge_time = start_time + self.timing.health_hedge_delay;
         let mut new_request_count =
             if evidence == EpochEvidence::Votes { fault_count + 1 } else { 1 };
+        let first_members: MemberSet = members.iter().copied().take(new_request_count).collect();
+        let mut overdue = MemberSet::EMPTY;
         loop {
             for member in unasked.by_ref().take(new_request_count) {
                 awaited.insert(member);
@@ -159,7 +161,9 @@ impl Source {
                 }
                 () = sleep_until(start_time + self.timing.health_timeout) => break,
                 () = sleep_until(hedge_time) => {
-                    suspects = suspects.union(awaited);
+                    // A member that was asked later may be honest, and each suspect cancels a hedged post.
+                    overdue = awaited;
+                    suspects = suspects.union(awaited.intersection(first_members));
                     // f+1 members include an honest one. Asking more would only add to an overload.
                     hedge_time = start_time + self.timing.health_timeout;
                     new_request_count = fault_count - failures.len();
@@ -197,7 +201,7 @@ impl Source {
                             gateway_directory_version: directory_version,
                         });
                     }
-                    let expected_count = *vote_count + awaited.difference(suspects).len();
+                    let expected_count = *vote_count + awaited.difference(overdue).len();
                     new_request_count = (fault_count + 1).saturating_sub(expected_count);
                 }
                 Err(failure) => {

@@ -148,3 +148,22 @@ async fn hedge_opens_no_connection_before_its_budget_and_then_posts_to_two_membe
     let state = network.lock_state();
     assert_eq!((state.connection_count, state.posts.len()), (3, 3));
 }
+
+/// The member with `Stall` stands for a distant honest one, whose answer is outstanding when a
+/// second cheater passes the health check.
+#[tokio::test]
+async fn member_that_was_asked_late_does_not_count_as_a_cheater() {
+    let network = MockNetwork::start(&[Behavior::Refuse, Behavior::Stall, Behavior::Censor]).await;
+    let timing = Timing {
+        health_hedge_delay: Duration::from_secs(1),
+        hedge_budget: Duration::ZERO,
+        post_hedge_delay: Duration::from_secs(12),
+        ..UNHEDGED
+    };
+    let source = network.open_source().await.with_timing(timing);
+    // With f suspects, the hedge would wait for the whole `post_hedge_delay`.
+    tokio::select! {
+        () = network.wait_until(|state| state.connection_count > 3) => {}
+        result = source.send(create_tip(), timing.post_hedge_delay) => drop(result.unwrap()),
+    }
+}
