@@ -64,6 +64,7 @@ pub struct Measurements {
     pub incomplete_machines: Vec<usize>,
     /// Whether the newsrooms of a bucket shared one download, which understates the exit's egress.
     pub share_bucket_downloads: bool,
+    pub downloads: Downloads,
     /// Invalid packets that got a receipt.
     pub invalid_packet_count: u64,
     /// Repeated packets that got a receipt.
@@ -89,6 +90,19 @@ pub struct Measurements {
     /// Failures outside the history, such as a relay that exited by itself.
     #[serde(skip)]
     pub failures: Vec<String>,
+}
+
+/// The HTTP/2 frames that newsrooms received from the exit groups. TLS and TCP add to them.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Downloads {
+    pub mean_newsroom_bytes: u64,
+    /// Newsrooms that share their connections count with their mean. The busiest have their own.
+    pub max_newsroom_bytes: u64,
+    /// `mean_newsroom_bytes` for a load of 24 hours instead of `duration_seconds`.
+    pub mean_newsroom_bytes_per_day: u64,
+    pub max_newsroom_bytes_per_day: u64,
+    /// By cascade, and indexed by the exit member that sent them.
+    pub member_bytes: BTreeMap<u32, Vec<u64>>,
 }
 
 /// The posts of an outsider flood.
@@ -283,6 +297,15 @@ impl fmt::Display for Report {
             self.max_member_egress_bytes_per_tip / 1e3,
             self.measurements.max_member_rss_bytes >> 20
         )?;
+        let downloads = &self.measurements.downloads;
+        if downloads.max_newsroom_bytes > 0 {
+            writeln!(
+                formatter,
+                "download per newsroom: mean {:.2} GB a day, max {:.2} GB a day",
+                downloads.mean_newsroom_bytes_per_day as f64 / 1e9,
+                downloads.max_newsroom_bytes_per_day as f64 / 1e9
+            )?;
+        }
         for Violation { kind, count, examples } in &self.violations {
             writeln!(formatter, "violation {kind:?} ({count}): {}", examples.join("; "))?;
         }

@@ -69,6 +69,10 @@ fn smoke_scenario_passes_and_its_history_checks() {
     for field in ["invalid_packet_count", "resubmission_count", "relay_cpu_seconds_per_tip"] {
         assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
     }
+    let member_bytes = report["downloads"]["member_bytes"]["0"].as_array().unwrap();
+    let downloaded_bytes: u64 = member_bytes.iter().map(|bytes| bytes.as_u64().unwrap()).sum();
+    let delivered_count = report["tips"]["delivered"].as_u64().unwrap();
+    assert!(downloaded_bytes > delivered_count * qmix_crypto::BUCKET_ENTRY_BYTES as u64);
 
     let check_history = |code| {
         read_report(create_command("check", &scenario, &directory).arg("history.jsonl"), code)

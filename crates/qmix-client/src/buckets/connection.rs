@@ -3,6 +3,8 @@
 //! All requests share its congestion window. On a connection of its own, a full page would take six
 //! round trips of slow start.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_protocol::mailbox::MAX_REPLY_BYTES;
 use tokio::sync::watch;
+use tokio_util::io::InspectReader;
 
 use crate::connection::{ConnectOptions, ConnectionError, connect_tls, read_response};
 
@@ -46,12 +49,17 @@ impl<F: Future<Output: Send> + Send + 'static> Executor<F> for GuardedExecutor {
 }
 
 impl MultiplexedConnection {
+    /// Adds the bytes that it receives, after decryption, to `received_bytes`.
     pub async fn open(
         relay: &RelayDescriptor,
         proxy: Option<&str>,
+        received_bytes: Arc<AtomicU64>,
     ) -> Result<Self, ConnectionError> {
         let options = ConnectOptions { is_bulk: true, ..Default::default() };
         let stream = connect_tls(relay, proxy, options).await?;
+        let stream = InspectReader::new(stream, move |bytes: &[u8]| {
+            received_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        });
         let (guard, _task_guard) = watch::channel(());
         let executor = GuardedExecutor(guard);
         let (sender, connection) = Builder::new(executor.clone())

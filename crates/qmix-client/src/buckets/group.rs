@@ -1,5 +1,6 @@
 //! The connections to one exit group, and its latest certified batch.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ type SharedConnection = Arc<OnceCell<Result<MultiplexedConnection, Arc<Connectio
 struct Endpoint {
     relay: RelayDescriptor,
     connection: SharedConnection,
+    received_bytes: Arc<AtomicU64>,
     /// The last certificate request got no answer.
     has_failed: bool,
     round_trip: Duration,
@@ -51,6 +53,7 @@ impl ExitGroup {
             Mutex::new(Endpoint {
                 relay: relay.clone(),
                 connection: Arc::default(),
+                received_bytes: Arc::default(),
                 has_failed: false,
                 round_trip: INITIAL_ROUND_TRIP,
             })
@@ -70,6 +73,12 @@ impl ExitGroup {
     /// Returns the highest batch for which this process has verified a certificate, or 0.
     pub fn get_latest_batch(&self) -> BatchNumber {
         self.latest_batch.borrow().0
+    }
+
+    /// Returns the bytes of all HTTP/2 frames received so far, indexed by member.
+    pub fn list_received_bytes(&self) -> Vec<u64> {
+        let load = |member| self.lock_endpoint(member).received_bytes.load(Ordering::Relaxed);
+        self.committee.members().iter().map(load).collect()
     }
 
     /// Returns false if more than f members did not answer their last certificate request.
@@ -116,8 +125,10 @@ impl ExitGroup {
         let path = format!("/v1/cascades/{}/buckets/{route}", self.committee.cascade);
         let send_request = async |shared: SharedConnection| {
             let relay = self.lock_endpoint(member).relay.clone();
+            let received_bytes = self.lock_endpoint(member).received_bytes.clone();
+            let proxy = self.proxy.as_deref();
             let open =
-                || MultiplexedConnection::open(&relay, self.proxy.as_deref()).map_err(Arc::new);
+                || MultiplexedConnection::open(&relay, proxy, received_bytes).map_err(Arc::new);
             let connection = shared.get_or_init(open).await.as_ref();
             let connection =
                 connection.map_err(|error| ConnectionError::Http(error.clone().into()))?;

@@ -103,6 +103,11 @@ impl ExitNetwork {
         self.directory.borrow().clone()
     }
 
+    /// Returns [`ExitGroup::list_received_bytes`] for each cascade.
+    pub fn list_received_bytes(&self) -> BTreeMap<CascadeId, Vec<u64>> {
+        self.groups.borrow().iter().map(|(&id, group)| (id, group.list_received_bytes())).collect()
+    }
+
     /// Waits until new followers use directory `version` or a later one.
     pub async fn wait_for_version(&self, version: u64) {
         let mut receiver = self.applied_version.clone();

@@ -26,9 +26,17 @@ const SEPARATE_FOLLOWER_COUNT: usize = 32;
 /// With more cascades a bucket's pages are smaller, so fewer followers need a window of their own.
 const MAX_SEPARATE_SUBSCRIPTION_COUNT: usize = 192;
 
+/// The newsrooms stop when this is dropped.
+struct Newsrooms {
+    _tasks: JoinSet<()>,
+    /// Each set of connections, with the number of followers that use it.
+    networks: Vec<(ExitNetwork, u64)>,
+}
+
 /// Records what the clients have observed, even if the run is cancelled.
 struct FlushGuard {
     load: Arc<Load>,
+    newsrooms: Newsrooms,
     start_cpu_ms: u64,
 }
 
@@ -36,6 +44,13 @@ impl Drop for FlushGuard {
     fn drop(&mut self) {
         let outcomes = &self.load.outcomes;
         outcomes.flush_tables();
+        for (network, follower_count) in &self.newsrooms.networks {
+            let cascades = network.list_received_bytes().into_iter();
+            outcomes.agent.recorder.record(Record::Downloads {
+                follower_count: *follower_count,
+                member_bytes: cascades.map(|(cascade, bytes)| (cascade.0, bytes)).collect(),
+            });
+        }
         outcomes.agent.recorder.record(Record::ClientTotals {
             cpu_ms: get_cpu_ms().saturating_sub(self.start_cpu_ms),
             invalid_packet_count: self.load.get_invalid_packet_count(),
@@ -60,12 +75,12 @@ pub async fn run_clients(
     let source = Source::open(&config).await?;
     let exit_network =
         agent.newsroom_runtime.spawn(async move { ExitNetwork::open(&config).await });
-    let _newsrooms = start_newsrooms(&outcomes, &exit_network.await??)?;
+    let newsrooms = start_newsrooms(&outcomes, &exit_network.await??)?;
     wait_for_start.await?;
     agent.clock.sleep_until(0.0).await;
 
     let load = Arc::new(Load::new(outcomes.clone(), source));
-    let _guard = FlushGuard { load: load.clone(), start_cpu_ms: get_cpu_ms() };
+    let _guard = FlushGuard { load: load.clone(), newsrooms, start_cpu_ms: get_cpu_ms() };
     let drain = async {
         tokio::spawn(load.run()).await?;
         for tip in expected_tips {
@@ -91,8 +106,7 @@ fn list_expected_tips(outcomes: &Outcomes) -> Vec<u64> {
     (0..workload.tip_count()).into_par_iter().filter(is_expected).collect()
 }
 
-/// The newsrooms stop when the result is dropped.
-fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<JoinSet<()>> {
+fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Newsrooms> {
     let _runtime_guard = outcomes.agent.newsroom_runtime.enter();
     let Agent { scenario, placement, machine, .. } = &*outcomes.agent;
     let local_mailboxes: Vec<u32> = (0..scenario.traffic.mailboxes)
@@ -102,7 +116,7 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Jo
     let inboxes: Vec<_> = local_mailboxes.par_iter().map(open_inbox).collect::<Result<_>>()?;
     let separate_count = SEPARATE_FOLLOWER_COUNT
         .min(MAX_SEPARATE_SUBSCRIPTION_COUNT / scenario.topology.cascades as usize);
-    let mut tasks = JoinSet::new();
+    let (mut tasks, mut networks) = (JoinSet::new(), vec![(network.clone(), 0)]);
     for (index, shared_inboxes) in
         inboxes.chunks(placement.mailboxes_per_follower as usize).enumerate()
     {
@@ -112,20 +126,24 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Jo
             [(online, f64::NEG_INFINITY), (offline, scenario.duration_seconds)]
         {
             let Some(&(first_mailbox, _)) = inboxes.first() else { continue };
-            let (outcomes, network) = (outcomes.clone(), network.clone());
+            let network = if index < separate_count {
+                networks.push((network.open_separate_connections(), 0));
+                networks.last_mut().expect("it was just added")
+            } else {
+                &mut networks[0]
+            };
+            network.1 += 1;
+            let (outcomes, network) = (outcomes.clone(), network.0.clone());
             tasks.spawn(async move {
                 outcomes.agent.clock.sleep_until(start_seconds).await;
-                let separate_network =
-                    (index < separate_count).then(|| network.open_separate_connections());
-                let network = separate_network.as_ref().unwrap_or(&network);
-                let result = follow_mailboxes(&outcomes, network, inboxes).await;
+                let result = follow_mailboxes(&outcomes, &network, inboxes).await;
                 if let Err(error) = result.context(format!("newsroom {first_mailbox} failed")) {
                     outcomes.agent.recorder.record_failure(&error);
                 }
             });
         }
     }
-    Ok(tasks)
+    Ok(Newsrooms { _tasks: tasks, networks })
 }
 
 async fn follow_mailboxes(

@@ -8,6 +8,7 @@ use qmix_protocol::driver::Event as RelayEvent;
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
+use super::downloads::summarize_downloads;
 use super::record::{FILE_EXTENSION, MachineHistory, Record};
 use super::table::{Row, TICK_MS, Table};
 use crate::checker::{Checker, resources};
@@ -53,6 +54,7 @@ pub fn merge_histories(
     writer.map(HistoryWriter::finish).transpose()?;
 
     let mut measurements = collect_measurements(scenario, records());
+    measurements.downloads = summarize_downloads(records(), scenario.duration_seconds);
     check_machines(&histories, &mut measurements);
     histories.iter().for_each(|history| summarize_machine(history, &mut measurements));
     Ok(checker.finish(measurements))

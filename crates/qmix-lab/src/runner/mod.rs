@@ -8,6 +8,7 @@ mod agent;
 mod clients;
 mod clock;
 mod disk;
+mod downloads;
 pub mod fault_plan;
 mod load;
 pub mod local;

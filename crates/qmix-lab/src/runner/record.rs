@@ -85,6 +85,11 @@ pub enum Record {
         role: String,
         row: MachineRow,
     },
+    /// What `follower_count` followers received on their common connections, by cascade and member.
+    Downloads {
+        follower_count: u64,
+        member_bytes: Vec<(u32, Vec<u64>)>,
+    },
 }
 
 /// `part` counts the restarts of the machine's agent.
