@@ -66,6 +66,8 @@ impl MultiplexedConnection {
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_INTERVAL)
             .initial_max_send_streams(usize::MAX)
+            // The frames that are in flight for a cancelled request must not count as errors.
+            .max_concurrent_reset_streams(usize::MAX)
             .initial_stream_window_size(MAX_REPLY_BYTES as u32)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .handshake(TokioIo::new(stream))

@@ -20,8 +20,6 @@ use crate::threads::run_computation;
 
 /// Other members are asked much earlier. It grows with the hedge delay, for slow links.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// A larger page takes several round trips of slow start, so the member's distance matters.
-const LARGE_PAGE_BYTES: usize = 64 << 10;
 const MAX_BACKOFF_FACTOR: u32 = 16;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A slower reply lowers the number of parallel requests, and a faster one raises it.
@@ -37,9 +35,9 @@ pub(super) enum ReadOutcome {
 
 /// How the first member of a read is chosen.
 pub(super) enum Route {
-    /// The member that answered the previous long poll, or the nearest one after a large page.
+    /// The first responsive member in the reader's random order.
     LongPoll,
-    /// The member with the lowest expected latency, for requests that run in parallel.
+    /// The member with the fewest unanswered requests, for requests that run in parallel.
     Striped,
     /// A result of [`Fetcher::prefetch_pages`].
     Prefetched(Request),
@@ -71,6 +69,13 @@ impl Fetcher {
         Self { requests: Requests::new(group.clone(), members), group, bucket, deletion_quorum }
     }
 
+    /// Returns the f+1 members at which the reader polls for the next batch.
+    pub fn list_polled_members(&self) -> Vec<MemberIndex> {
+        let mut members = self.requests.list_members(false);
+        members.truncate(self.group.committee.fault_count() + 1);
+        members
+    }
+
     pub fn build_query(&self, batch: BatchNumber, page_index: u32, batch_count: u32) -> ReadQuery {
         ReadQuery { bucket: self.bucket, batch, page_index, batch_count, wait_ms: MAX_WAIT_MS }
     }
@@ -91,7 +96,8 @@ impl Fetcher {
     /// Waits for the first batch of `query` to exist, and retries without limit.
     ///
     /// It asks one member. If that fails or is late, it asks f more at once, so that an honest member
-    /// has the request after at most one hedge delay.
+    /// has the request after at most one hedge delay. The first valid reply cancels the other
+    /// requests, so a member that is slow because it is busy sends no duplicate.
     pub async fn fetch_pages(&self, query: ReadQuery, route: Route) -> ReadOutcome {
         let fault_count = self.group.committee.fault_count();
         // An honest member may not have the latest batch yet.
@@ -103,12 +109,12 @@ impl Fetcher {
             Route::Prefetched(request) => request,
             _ => self.requests.start_request(members[0], query, Instant::now(), REQUEST_TIMEOUT),
         };
-        let start_time = first.start_time;
+        let (first_member, start_time) = (first.member, first.start_time);
         // Each member is here, with the earliest time of its next request, or in `attempts`, or has
         // an entry in `deletions`.
         let mut waiting: VecDeque<_> = members.iter().map(|&member| (member, start_time)).collect();
         waiting.retain(|&(member, _)| member != first.member);
-        let mut attempts = FuturesUnordered::from_iter([receive_reply(first)]);
+        let mut attempts = FuturesUnordered::from_iter([first.receive_reply()]);
         let mut deletions = Vec::new();
         // `None` until the batch is known to exist, as a long poll is silent until then.
         let mut hedge_start: Option<Instant> = None;
@@ -119,7 +125,7 @@ impl Fetcher {
             let start_count = attempt_count.saturating_sub(attempts.len()).min(waiting.len());
             attempts.extend(waiting.drain(..start_count).map(|(member, time)| {
                 let duration = REQUEST_TIMEOUT * backoff_factor;
-                receive_reply(self.requests.start_request(member, query, time, duration))
+                self.requests.start_request(member, query, time, duration).receive_reply()
             }));
             let next_members = waiting.iter().take(fault_count).map(|item| item.0).collect();
             tokio::select! {
@@ -131,10 +137,9 @@ impl Fetcher {
                         Answer::Pages(pages) => {
                             if is_short(&pages, last_due_batch) {
                                 self.requests.record_failure(member);
-                            } else if pages.last().is_some_and(|page| page.page().entries.len() > LARGE_PAGE_BYTES) {
-                                self.requests.prefer_nearest_member();
-                            } else if is_long_poll {
-                                self.requests.prefer_member(member);
+                            }
+                            if member != first_member && backoff_factor > 1 {
+                                self.requests.record_failure(first_member);
                             }
                             return ReadOutcome::Pages(pages);
                         }
@@ -236,10 +241,6 @@ impl Fetcher {
         let pages: Result<_, _> = run_computation(verify_all).await;
         pages.inspect(|_| self.group.record_certified_batch(last_batch))
     }
-}
-
-async fn receive_reply(request: Request) -> (MemberIndex, Instant, Option<ReadReply>) {
-    (request.member, request.start_time, request.reply.await.ok().flatten())
 }
 
 pub(super) fn count_entry_bytes(pages: &[VerifiedPage]) -> usize {

@@ -11,13 +11,10 @@ use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_protocol::{BatchNumber, MemberIndex};
 use tokio::sync::{OnceCell, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::connection::MultiplexedConnection;
 use crate::connection::{ConnectionError, decode_body};
-
-/// Assumed for a member that has not answered yet.
-const INITIAL_ROUND_TRIP: Duration = Duration::from_secs(3);
 
 /// One attempt to connect, whose result all concurrent requests share.
 type SharedConnection = Arc<OnceCell<Result<MultiplexedConnection, Arc<ConnectionError>>>>;
@@ -27,9 +24,8 @@ struct Endpoint {
     relay: RelayDescriptor,
     connection: SharedConnection,
     received_bytes: Arc<AtomicU64>,
-    /// The last certificate request got no answer.
+    /// The last certificate request got no answer, and no batch has arrived since.
     has_failed: bool,
-    round_trip: Duration,
 }
 
 /// One cascade's exit group, shared by all readers in a process.
@@ -55,7 +51,6 @@ impl ExitGroup {
                 connection: Arc::default(),
                 received_bytes: Arc::default(),
                 has_failed: false,
-                round_trip: INITIAL_ROUND_TRIP,
             })
         };
         let endpoints = relays.iter().map(build_endpoint).collect();
@@ -81,7 +76,8 @@ impl ExitGroup {
         self.committee.members().iter().map(load).collect()
     }
 
-    /// Returns false if more than f members did not answer their last certificate request.
+    /// Returns false if more than f members did not answer their last certificate request, and no
+    /// batch has arrived since.
     pub fn is_reachable(&self) -> bool {
         let members = self.committee.members().iter();
         members.filter(|&member| self.lock_endpoint(member).has_failed).count()
@@ -92,6 +88,9 @@ impl ExitGroup {
     pub fn record_certified_batch(&self, batch: BatchNumber) {
         if batch > self.get_latest_batch() {
             self.latest_batch.send_modify(|latest| *latest = (batch, Instant::now()).max(*latest));
+            for member in self.committee.members().iter() {
+                self.record_reachability(member, true);
+            }
         }
     }
 
@@ -99,14 +98,12 @@ impl ExitGroup {
         self.lock_endpoint(member).has_failed = !has_answered;
     }
 
-    /// The estimate rises slowly, because `sample` may include a handshake or a queue of pages.
-    pub(super) fn record_round_trip(&self, member: MemberIndex, sample: Duration) {
-        let estimate = &mut self.lock_endpoint(member).round_trip;
-        *estimate = sample.min((*estimate * 7 + sample) / 8);
-    }
-
-    pub(super) fn get_round_trip(&self, member: MemberIndex) -> Duration {
-        self.lock_endpoint(member).round_trip
+    /// Waits until this process has learned of no new batch for `duration`.
+    pub(super) async fn wait_until_idle(&self, duration: Duration) {
+        let get_end_time = || self.latest_batch.borrow().1 + duration;
+        while Instant::now() < get_end_time() {
+            sleep_until(get_end_time()).await;
+        }
     }
 
     /// Returns a time at which `batch` was known to be certified.

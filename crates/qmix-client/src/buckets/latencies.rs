@@ -6,7 +6,9 @@ use std::time::Duration;
 use qmix_protocol::{MemberIndex, MemberSet};
 use tokio::time::Instant;
 
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1250);
+/// The time after a batch's certificate at which a page is requested from f more members. It covers
+/// two round trips of 600 ms, and is a term of the delivery bound in `docs/architecture.md`.
+pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1250);
 /// A member that was slow or failed is tried again after this time.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(60);
 
@@ -14,18 +16,25 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(60);
 struct Measurements {
     /// For each unanswered request, the time since which its page is known to exist.
     pending_times: Vec<Instant>,
-    /// The time and the latency of the last reply. The latency is `None` after a failure.
-    last_reply: Option<(Instant, Option<Duration>)>,
+    /// The time and the latency of the last reply.
+    last_reply: Option<(Instant, Duration)>,
+    /// The time of a failure after the last reply.
+    failure_time: Option<Instant>,
 }
 
 impl Measurements {
-    fn get_recent_reply(&self) -> Option<Option<Duration>> {
-        self.last_reply.filter(|(time, _)| time.elapsed() < MEASUREMENT_LIFETIME).map(|last| last.1)
+    fn get_recent_latency(&self) -> Duration {
+        let reply = self.last_reply.filter(|(time, _)| time.elapsed() < MEASUREMENT_LIFETIME);
+        reply.map_or(Duration::ZERO, |(_, latency)| latency)
     }
 
     fn get_latency(&self) -> Duration {
         let ages = self.pending_times.iter().map(Instant::elapsed);
-        ages.chain(self.get_recent_reply().flatten()).max().unwrap_or_default()
+        ages.fold(self.get_recent_latency(), Duration::max)
+    }
+
+    fn has_failed_recently(&self) -> bool {
+        self.failure_time.is_some_and(|time| time.elapsed() < MEASUREMENT_LIFETIME)
     }
 }
 
@@ -45,34 +54,43 @@ impl Latencies {
         self.members.entry(member).or_default().pending_times.push(start_time);
     }
 
-    pub fn record_reply(&mut self, member: MemberIndex, start_time: Instant) {
+    /// The age of a request that ends without a page is a lower bound on the member's latency.
+    pub fn record_request_end(&mut self, member: MemberIndex, start_time: Instant, has_page: bool) {
         let measurements = self.members.entry(member).or_default();
         let times = &mut measurements.pending_times;
         if let Some(index) = times.iter().position(|&time| time == start_time) {
             times.swap_remove(index);
         }
-        measurements.last_reply = Some((Instant::now(), Some(start_time.elapsed())));
+        let latency = start_time.elapsed();
+        if has_page || latency > measurements.get_recent_latency() {
+            measurements.last_reply = Some((Instant::now(), latency));
+        }
+        measurements.failure_time.take_if(|_| has_page);
     }
 
     pub fn record_failure(&mut self, member: MemberIndex) {
-        self.members.entry(member).or_default().last_reply = Some((Instant::now(), None));
+        self.members.entry(member).or_default().failure_time = Some(Instant::now());
     }
 
-    /// Returns the time after which other members are asked too. It follows the (f+1)-th lowest
-    /// latency, which f members cannot move outside the range of the honest ones. Unanswered
-    /// requests count, so a slow local link, which delays all members, causes no further requests.
+    /// Returns the time after which other members are asked too. It grows when f+1 members were slow
+    /// recently, or when most are slow now, so a busy group or a slow local link causes no further
+    /// requests. Neither lets f members raise it above twice the latency of an honest one.
     pub fn get_hedge_delay(&self) -> Duration {
-        let mut latencies: Vec<_> = self.members.values().map(Measurements::get_latency).collect();
-        latencies.sort();
-        MIN_HEDGE_DELAY + latencies.get(self.fault_count).copied().unwrap_or_default() * 3 / 2
+        let find_latency = |get_latency: fn(&Measurements) -> Duration, higher_count| {
+            let mut latencies: Vec<_> = self.members.values().map(get_latency).collect();
+            latencies.sort();
+            latencies.into_iter().rev().nth(higher_count).unwrap_or_default()
+        };
+        let recent = find_latency(Measurements::get_recent_latency, self.fault_count);
+        let current = find_latency(Measurements::get_latency, self.members.len() / 2);
+        MIN_HEDGE_DELAY.max(recent.max(current) * 2)
     }
 
     /// Returns the members that have neither failed nor exceeded the hedge delay recently.
     pub fn list_responsive_members(&self) -> MemberSet {
         let hedge_delay = self.get_hedge_delay();
         let responsive = self.members.iter().filter(|(_, measurements)| {
-            measurements.get_recent_reply() != Some(None)
-                && measurements.get_latency() < hedge_delay
+            !measurements.has_failed_recently() && measurements.get_latency() < hedge_delay
         });
         responsive.map(|(&member, _)| member).collect()
     }

@@ -10,4 +10,5 @@ mod reader;
 mod requests;
 
 pub use group::ExitGroup;
-pub use reader::{BucketChunk, BucketReader};
+pub use latencies::MIN_HEDGE_DELAY;
+pub use reader::{BucketChunk, BucketReader, PolledMembers};

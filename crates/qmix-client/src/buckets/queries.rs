@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use qmix_protocol::certificate::{BatchCertificate, BatchPosition};
 use qmix_protocol::mailbox::{Acknowledgement, CertificateQuery};
 use qmix_protocol::{BatchNumber, MemberIndex};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::ExitGroup;
 use super::requests::RETRY_INTERVAL;
@@ -23,15 +23,16 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 
 impl ExitGroup {
-    /// Asks every member for its latest certificate at a slow interval, which keeps
-    /// [`Self::is_reachable`] and the round-trip times current. Never returns.
+    /// Asks every member for its latest certificate, and repeats that at a slow interval while no
+    /// batch arrives. This keeps [`Self::is_reachable`] current. Never returns.
     pub async fn watch_certificates(&self) {
         let probe_member = async |member| {
-            // The first request also opens the connection.
-            self.query_latest_batch(member, BatchNumber(0), 0).await;
             loop {
                 let answer = self.query_latest_batch(member, BatchNumber(0), 0).await;
                 sleep(if answer.is_some() { PROBE_INTERVAL } else { RETRY_INTERVAL }).await;
+                if self.get_latest_batch().0 > 0 {
+                    self.wait_until_idle(PROBE_INTERVAL).await;
+                }
             }
         };
         join_all(self.committee.members().iter().map(probe_member)).await;
@@ -82,13 +83,10 @@ impl ExitGroup {
         after: BatchNumber,
         wait_ms: u32,
     ) -> Option<BatchNumber> {
-        let (query, start_time) = (CertificateQuery { after, wait_ms }, Instant::now());
+        let query = CertificateQuery { after, wait_ms };
         let answer: Option<Option<BatchCertificate>> =
             self.query_member(member, "certificate", &query, wait_ms).await;
         self.record_reachability(member, answer.is_some());
-        if wait_ms == 0 && answer.is_some() {
-            self.record_round_trip(member, start_time.elapsed());
-        }
         let Some(certificate) = answer? else { return Some(BatchNumber(0)) };
         let batch = certificate.statement.position.number;
         (batch <= self.get_latest_batch() || self.verify_certificate(certificate).await)

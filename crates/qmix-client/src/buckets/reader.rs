@@ -15,7 +15,7 @@ use futures_util::{FutureExt, StreamExt};
 use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{PAGE_ENTRY_COUNT, VerifiedPage};
-use qmix_protocol::{BatchNumber, MemberSet};
+use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, timeout};
@@ -64,7 +64,17 @@ type Slot = (oneshot::Receiver<BucketEvent>, OwnedSemaphorePermit);
 pub struct BucketReader {
     events: BoxStream<'static, BucketEvent>,
     completed_batch: BatchNumber,
+    fetcher: Arc<Fetcher>,
     _task: JoinSet<()>,
+}
+
+/// The f+1 members that a [`BucketReader`] polls. A request to them needs no new connection.
+pub struct PolledMembers(Arc<Fetcher>);
+
+impl PolledMembers {
+    pub fn list_members(&self) -> Vec<MemberIndex> {
+        self.0.list_polled_members()
+    }
 }
 
 impl BucketReader {
@@ -109,7 +119,7 @@ impl BucketReader {
         let fetcher = Arc::new(fetcher);
         let scheduler = Scheduler {
             first_pages: FirstPages::new(fetcher.clone(), batches, buffer_bytes),
-            fetcher,
+            fetcher: fetcher.clone(),
             added_version,
             slots,
             buffer: Arc::new(Semaphore::new(buffer_bytes)),
@@ -123,7 +133,11 @@ impl BucketReader {
             let (event, _permit) = receiver.recv().await?;
             Some((event.await.ok()?, receiver))
         });
-        Self { events: events.fuse().boxed(), completed_batch, _task: task }
+        Self { events: events.fuse().boxed(), completed_batch, fetcher, _task: task }
+    }
+
+    pub fn get_polled_members(&self) -> PolledMembers {
+        PolledMembers(self.fetcher.clone())
     }
 
     /// Waits for the next page or skip, and adds those that have arrived after it. Returns `None`

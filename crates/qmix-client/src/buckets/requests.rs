@@ -3,29 +3,58 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use qmix_protocol::mailbox::{MAX_WAIT_MS, ReadQuery, ReadReply};
 use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use rand::seq::SliceRandom;
-use tokio::sync::{oneshot, watch};
-use tokio::task::JoinSet;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::ExitGroup;
 use super::latencies::Latencies;
 
 /// Minimum time between two requests to one member for the same data.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The full pages that fit in a TCP window of 4 MiB.
-const PAGES_PER_ROUND_TRIP: u32 = 8;
-/// The time to send such a window, which also a member without any delay needs.
-const WINDOW_TRANSMISSION_TIME: Duration = Duration::from_millis(100);
 
-/// Dropping it does not cancel the request, whose reply still measures the member's latency.
+/// Dropping it does not cancel the request, because that would cost a packet.
 pub(super) struct Request {
     pub member: MemberIndex,
     pub start_time: Instant,
-    /// `None` if the request failed.
-    pub reply: oneshot::Receiver<Option<ReadReply>>,
+    /// Has `None` if the request failed.
+    task: JoinHandle<Option<ReadReply>>,
+}
+
+impl Request {
+    /// Dropping the future cancels the request, so that the member sends no more of its reply.
+    pub fn receive_reply(self) -> impl Future<Output = (MemberIndex, Instant, Option<ReadReply>)> {
+        let Self { member, start_time, task } = self;
+        AbortOnDropHandle::new(task).map(move |reply| (member, start_time, reply.ok().flatten()))
+    }
+}
+
+/// Counts a request in [`Latencies`] until it is dropped.
+struct PendingRequest {
+    latencies: Arc<Mutex<Latencies>>,
+    member: MemberIndex,
+    start_time: Instant,
+    has_page: bool,
+}
+
+impl PendingRequest {
+    fn new(latencies: Arc<Mutex<Latencies>>, member: MemberIndex) -> Self {
+        let start_time = Instant::now();
+        lock(&latencies).record_request(member, start_time);
+        Self { latencies, member, start_time, has_page: false }
+    }
+}
+
+impl Drop for PendingRequest {
+    fn drop(&mut self) {
+        lock(&self.latencies).record_request_end(self.member, self.start_time, self.has_page);
+    }
 }
 
 /// Dropping it cancels all requests.
@@ -38,7 +67,13 @@ pub(super) struct Requests {
     request_tokens: Vec<Arc<()>>,
     /// The members with an unanswered certificate poll.
     polled_members: watch::Sender<MemberSet>,
-    tasks: Mutex<JoinSet<()>>,
+    cancellation: CancellationToken,
+}
+
+impl Drop for Requests {
+    fn drop(&mut self) {
+        self.cancellation.cancel();
+    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -46,7 +81,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Requests {
-    /// Starts with a random order, which spreads the readers over the members.
+    /// The order is random and changes only when a member fails or is late. That spreads the readers
+    /// evenly over the members, whatever their distances.
     pub fn new(group: Arc<ExitGroup>, members: MemberSet) -> Self {
         let mut order: Vec<_> = members.iter().collect();
         order.shuffle(&mut rand::rng());
@@ -56,7 +92,7 @@ impl Requests {
             group,
             poll_order: Mutex::new(order),
             polled_members: watch::Sender::default(),
-            tasks: Mutex::default(),
+            cancellation: CancellationToken::new(),
         }
     }
 
@@ -68,13 +104,8 @@ impl Requests {
         lock(&self.latencies).record_failure(member);
     }
 
-    /// Makes `member` the first choice for the next long poll.
-    pub fn prefer_member(&self, member: MemberIndex) {
-        lock(&self.poll_order).sort_by_key(|&other| other != member);
-    }
-
-    /// Returns every member, responsive ones first. With `is_striped`, those are ordered by how soon
-    /// they would deliver one more page.
+    /// Returns every member, responsive ones first. With `is_striped`, those are ordered by their
+    /// number of unanswered requests.
     pub fn list_members(&self, is_striped: bool) -> Vec<MemberIndex> {
         let responsive = lock(&self.latencies).list_responsive_members();
         let mut order = lock(&self.poll_order);
@@ -82,41 +113,19 @@ impl Requests {
         let mut members = order.clone();
         if is_striped {
             members.sort_by_cached_key(|&member| {
-                let request_count = Arc::strong_count(&self.request_tokens[member.index()]) - 1;
-                (
-                    !responsive.contains(member),
-                    self.estimate_page_latency(member, request_count as u32),
-                )
+                let request_count = Arc::strong_count(&self.request_tokens[member.index()]);
+                (!responsive.contains(member), request_count)
             });
         }
         members
     }
 
-    /// Makes the member with the shortest round trip the first choice for the next long poll.
-    pub fn prefer_nearest_member(&self) {
-        lock(&self.poll_order).sort_by_cached_key(|&member| self.group.get_round_trip(member));
-    }
-
     /// Yields the member for each page of a future batch, from page 1 on. Current requests do not
     /// count, so each connection gets the same share of every batch and its congestion window fits.
     pub fn assign_future_pages(&self) -> impl Iterator<Item = MemberIndex> {
-        let responsive = lock(&self.latencies).list_responsive_members();
-        let mut page_counts: Vec<_> =
-            self.list_members(false).into_iter().map(|member| (member, 0)).collect();
-        page_counts[0].1 = 1;
-        std::iter::from_fn(move || {
-            let (member, page_count) = page_counts.iter_mut().min_by_key(|(member, count)| {
-                (!responsive.contains(*member), self.estimate_page_latency(*member, *count))
-            })?;
-            *page_count += 1;
-            Some(*member)
-        })
-    }
-
-    /// Returns the time for a page from `member` that follows `request_count` others.
-    fn estimate_page_latency(&self, member: MemberIndex, request_count: u32) -> Duration {
-        let window_time = self.group.get_round_trip(member) + WINDOW_TRANSMISSION_TIME;
-        window_time + window_time * request_count / PAGES_PER_ROUND_TRIP
+        let responsive_count = lock(&self.latencies).list_responsive_members().len();
+        let members = self.list_members(false).into_iter().take(responsive_count.max(1));
+        members.cycle().skip(1)
     }
 
     /// Sends `query` to `member` at `start_time`.
@@ -128,34 +137,31 @@ impl Requests {
         max_duration: Duration,
     ) -> Request {
         let (group, latencies) = (self.group.clone(), self.latencies.clone());
-        let (sender, reply) = oneshot::channel();
         let token = self.request_tokens[member.index()].clone();
-        self.spawn_task(async move {
+        let task = self.spawn_task(async move {
+            let _token = token;
             if start_time > Instant::now() {
                 sleep_until(start_time).await;
             }
-            let mut request =
-                std::pin::pin!(timeout(max_duration, group.post(member, "read", &query)));
+            let request = timeout(max_duration, group.post(member, "read", &query));
+            let mut request = std::pin::pin!(request.map(|result| result.ok()?.ok()));
             // A long poll is not late before its batch is known to exist.
-            let result = tokio::select! {
+            let reply = tokio::select! {
                 biased;
                 _ = group.wait_until_certified(query.batch) => {
-                    let due_time = Instant::now();
-                    lock(&latencies).record_request(member, due_time);
-                    let result = request.await;
-                    lock(&latencies).record_reply(member, due_time);
-                    result
+                    let mut pending = PendingRequest::new(latencies.clone(), member);
+                    let reply = request.await;
+                    pending.has_page = matches!(&reply, Some(ReadReply::Pages(pages)) if !pages.is_empty());
+                    reply
                 }
-                result = &mut request => result,
+                reply = &mut request => reply,
             };
-            let reply = result.ok().and_then(Result::ok);
             if reply.is_none() {
                 lock(&latencies).record_failure(member);
             }
-            drop(token);
-            drop(sender.send(reply));
+            reply
         });
-        Request { member, start_time: start_time.max(Instant::now()), reply }
+        Request { member, start_time: start_time.max(Instant::now()), task }
     }
 
     /// Keeps a long poll for the certificate of `batch` open at each of `members`. Never returns.
@@ -170,9 +176,14 @@ impl Requests {
             for member in unpolled.iter() {
                 self.polled_members.send_modify(|polled| polled.insert(member));
                 let (group, polled_members) = (self.group.clone(), self.polled_members.clone());
+                let latencies = self.latencies.clone();
                 self.spawn_task(async move {
                     let retry_time = Instant::now() + RETRY_INTERVAL;
-                    if group.query_latest_batch(member, after, MAX_WAIT_MS).await <= Some(after) {
+                    if group.query_latest_batch(member, after, MAX_WAIT_MS).await <= Some(after)
+                        && Instant::now() < retry_time
+                    {
+                        // An honest member holds the poll, so later reads poll another one.
+                        lock(&latencies).record_failure(member);
                         sleep_until(retry_time).await;
                     }
                     polled_members.send_modify(|polled| polled.remove(member));
@@ -182,9 +193,12 @@ impl Requests {
         }
     }
 
-    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let mut tasks = lock(&self.tasks);
-        while tasks.try_join_next().is_some() {}
-        tasks.spawn(task);
+    /// The result is the default value if `self` is dropped first.
+    fn spawn_task<T: Default + Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        let task = self.cancellation.clone().run_until_cancelled_owned(task);
+        tokio::spawn(task.map(Option::unwrap_or_default))
     }
 }

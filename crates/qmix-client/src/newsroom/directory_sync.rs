@@ -4,10 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join, ready};
+use futures_util::future::{join, join_all, ready};
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use qmix_protocol::directory::{Directory, MAX_DIRECTORY_BYTES, RelayDescriptor};
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -49,10 +49,21 @@ impl DirectorySync {
         let poll_relays = async {
             loop {
                 sleep(poll_interval.max(MIN_RELAY_POLL_INTERVAL)).await;
-                self.clone().poll_relays().await;
+                self.poll_random_members().await;
             }
         };
         join(poll_mirror, poll_relays).await;
+    }
+
+    /// Adopts any newer version from f+1 random members of a random exit group. Each request is a
+    /// new connection, so asking all members would be much of a newsroom's load on them.
+    async fn poll_random_members(&self) {
+        let directory = self.directory.borrow().clone();
+        let cascade = directory.cascades.choose(&mut rand::rng());
+        let relays = cascade.and_then(|item| item.groups.last()).map_or(&[][..], Vec::as_slice);
+        let members = relays.choose_multiple(&mut rand::rng(), relays.len().div_ceil(3));
+        join_all(members.map(|relay| self.poll_relay(relay))).await;
+        self.publish_directory();
     }
 
     /// Adopts any newer version from the exit groups, in random order. Returns true once f+1 members

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::VerifiedPage;
-use qmix_protocol::{BatchNumber, CascadeId, MemberIndex};
+use qmix_protocol::{BatchNumber, CascadeId, MemberIndex, MemberSet};
 use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout};
@@ -15,7 +15,7 @@ use super::position::{BucketPosition, PageRange};
 use super::segment::Segment;
 use super::sink::Sink;
 use super::{NewsroomError, Notice};
-use crate::buckets::{BucketChunk, BucketReader, ExitGroup};
+use crate::buckets::{BucketChunk, BucketReader, ExitGroup, PolledMembers};
 
 /// Every member of an exit group verifies every acknowledgement, so a newsroom's total rate of them
 /// must not grow with the number of cascades.
@@ -61,27 +61,28 @@ impl Subscription {
     ) -> Result<(), NewsroomError> {
         let interval =
             MAX_ACKNOWLEDGEMENT_INTERVAL.min(ACKNOWLEDGEMENT_INTERVAL_PER_CASCADE * cascade_count);
-        tokio::select! {
-            result = self.store_bucket(bucket, added_version) => result,
-            result = self.acknowledge_periodically(interval) => result,
-        }
-    }
-
-    async fn store_bucket(
-        &self,
-        bucket: BucketIndex,
-        added_version: u64,
-    ) -> Result<(), NewsroomError> {
-        let cascade = self.group.committee.cascade;
-        let mut position = self.sink.get_start_cursor(cascade);
+        let position = self.sink.get_start_cursor(self.group.committee.cascade);
         let (group, first_batch) = (self.group.clone(), position.completed_batch.next());
-        let mut reader = BucketReader::start_for_mailbox(
+        let reader = BucketReader::start_for_mailbox(
             group,
             bucket,
             added_version,
             first_batch,
             BUFFER_BYTES,
         );
+        let members = reader.get_polled_members();
+        tokio::select! {
+            result = self.store_bucket(reader, position) => result,
+            result = self.acknowledge_periodically(&members, interval) => result,
+        }
+    }
+
+    async fn store_bucket(
+        &self,
+        mut reader: BucketReader,
+        mut position: BucketPosition,
+    ) -> Result<(), NewsroomError> {
+        let cascade = self.group.committee.cascade;
         // While this computer limits a download, draining would slow it by an amount that depends
         // on the tips. While the network does, the reader's buffer absorbs that.
         let (mut drain_pause, mut pause_end) = (None, Instant::now() + DRAIN_PAUSE_DURATION);
@@ -122,13 +123,14 @@ impl Subscription {
         }
     }
 
-    /// Sends one acknowledgement per interval, each to the next member, until f+1 members were
-    /// sent the current one. The members pass it on.
+    /// Sends one acknowledgement per interval, each to the next of `members`, until f+1 members have
+    /// accepted the current one. The members pass it on.
     ///
     /// Writing earlier tips to the inbox can delay a write to the spool. So that this does not
     /// show, the schedule is fixed, and it covers only batches that are at least one interval old.
     async fn acknowledge_periodically(
         self: &Arc<Self>,
+        members: &PolledMembers,
         interval: Duration,
     ) -> Result<(), NewsroomError> {
         self.check_earlier_acknowledgements().await;
@@ -136,22 +138,26 @@ impl Subscription {
         let phase = interval.mul_f64(rand::random());
         let mut ticks = interval_at(Instant::now() + phase, interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let first_index = rand::random_range(0..committee.member_count());
         let mut requests = JoinSet::new();
-        let (mut batch, mut confirmed_count) = (BatchNumber(0), 0);
-        for member in committee.members().iter().cycle().skip(first_index) {
+        let (mut batch, mut confirmed_members) = (BatchNumber(0), MemberSet::default());
+        for index in (0..=committee.fault_count()).cycle() {
             let old_batch = self.group.get_latest_batch();
             ticks.tick().await;
             let new_batch = old_batch.min(*self.stored_batch.borrow());
             if new_batch > batch {
-                (batch, confirmed_count) = (new_batch, 0);
+                (batch, confirmed_members) = (new_batch, MemberSet::default());
             }
             while let Some(result) = requests.try_join_next() {
-                let sent_batch = result.unwrap_or(Ok(None))?;
-                confirmed_count += usize::from(sent_batch == Some(batch));
+                if let Ok((member, sent_batch)) = result
+                    && sent_batch? == Some(batch)
+                {
+                    confirmed_members.insert(member);
+                }
             }
-            if batch.0 > 0 && confirmed_count <= committee.fault_count() {
-                requests.spawn(self.clone().check_and_acknowledge(member, batch));
+            if batch.0 > 0 && confirmed_members.len() <= committee.fault_count() {
+                let member = members.list_members()[index];
+                let request = self.clone().check_and_acknowledge(member, batch);
+                requests.spawn(async move { (member, request.await) });
             }
         }
         Ok(())

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
+use qmix_client::buckets::MIN_HEDGE_DELAY;
 use qmix_client::source::Timing;
 use qmix_protocol::Time;
 use qmix_protocol::api::{LaneReceipt, Response, SubmitResponse};
@@ -24,7 +25,7 @@ const TIMING: Timing = Timing::DIRECT;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The link delays of a health check: TCP and TLS.
 const HEALTH_DELAY_COUNT: u32 = 4;
-/// The link delays from an exit certificate to the inbox: the long poll's reply and one request.
+/// The link delays from an exit certificate to the inbox: a long poll's reply and one request.
 const DOWNLOAD_DELAY_COUNT: u32 = 3;
 
 #[derive(Default)]
@@ -183,7 +184,11 @@ impl<'a> Load<'a> {
     /// Returns the history of every tip that a source stands for. The simulator's own checker has
     /// compared the contents, so the events name none.
     pub fn iter_events(&self, world: &World) -> impl Iterator<Item = Event> {
-        let download_time = world.plan.max_link_delay * DOWNLOAD_DELAY_COUNT;
+        // A faulty exit member can make its newsrooms wait for their hedge, whatever else it does.
+        let exit_group = u32::from(self.scenario.topology.groups_per_cascade) - 1;
+        let is_hedged = self.scenario.faults.iter().any(|fault| fault.group.contains(exit_group));
+        let download_time =
+            world.plan.max_link_delay * DOWNLOAD_DELAY_COUNT + MIN_HEDGE_DELAY * is_hedged.into();
         let list_events = move |tip: u64| {
             let index = (tip / self.scale) as usize;
             let (submission, planned) = (self.submissions.get(index)?, self.workload.get_tip(tip));

@@ -16,7 +16,7 @@ fn get_read_count(group: &Group, member: usize) -> usize {
     group.members[member].read_count.load(Ordering::Relaxed)
 }
 
-/// A newsroom starts with a random member and then prefers near ones, so it may never ask `member`.
+/// A newsroom polls a random member, so it may never ask `member`.
 /// This requires all tips from new inboxes of `mailbox` until one has asked it, and returns that one.
 async fn expect_tips_despite_member(group: &Group, mailbox: usize, member: usize) -> Newsroom {
     let read_count = get_read_count(group, member);
@@ -57,7 +57,7 @@ async fn check_delivery(behavior: Behavior) {
     }
     let read_count = get_read_count(&group, 1);
     group.add_batch(&[(2, 8 * PAGE_ENTRY_COUNT)]);
-    // Without round-trip times, a reader requests the pages of bucket 1 from all members.
+    // A reader requests the pages of bucket 1 from all members.
     let (client, bucket) = (group.connect_client(), BucketIndex(1));
     let mut reader = BucketReader::start_for_mailbox(client, bucket, 1, BatchNumber(5), 128 << 20);
     let chunk = group.read_to_end(&mut reader).await;
@@ -99,9 +99,8 @@ async fn stalled_member_is_not_asked_again() {
     assert_eq!(get_read_count(&group, 2), read_count);
 }
 
-/// Without round-trip times, only its unanswered request tells the stalled member from the others.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stalled_member_is_not_asked_again_by_a_reader_without_round_trip_times() {
+async fn stalled_member_is_not_asked_again_for_prefetched_pages() {
     let mut group = Group::start_shared(2);
     group.set_behavior(2, Behavior::Stall);
     let mut reader = group.start_reader(group.connect_client(), 1);

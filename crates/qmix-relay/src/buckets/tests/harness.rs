@@ -80,6 +80,8 @@ pub enum Behavior {
     Truncate,
     DropAcknowledgements,
     Delay(Duration),
+    /// Delays a page by the whole time, also after a long poll, and any other reply by up to 600 ms.
+    DelayReply(Duration),
 }
 
 /// Maps an operation, its request body and the honest response to the response that is sent.
@@ -141,6 +143,10 @@ async fn serve_request(
         _ => {}
     }
     let mut reply = store.handle_request(&operation, &body).await?;
+    if let Behavior::DelayReply(delay) = behavior {
+        let has_page = reply.len() > BUCKET_ENTRY_BYTES;
+        sleep(if has_page { delay } else { delay.min(Duration::from_millis(600)) }).await;
+    }
     if let Some(rewrite) = &*member.rewriter.lock().unwrap() {
         reply = rewrite(&operation, &body, reply);
     }

@@ -3,10 +3,15 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
+use qmix_client::buckets::BucketReader;
 use qmix_client::newsroom::{Follower, Inbox};
 use qmix_crypto::{MAX_TIP_BYTES, TipId};
+use qmix_protocol::BatchNumber;
+use qmix_protocol::ids::BucketIndex;
+use tokio::task::JoinSet;
 
-use super::harness::{ALL_MEMBERS, Behavior, Group, TIMEOUT, get_key};
+use super::harness::{ALL_MEMBERS, Behavior, Group, MAILBOXES_PER_BUCKET, TIMEOUT, get_key};
 use crate::buckets::LIMITS;
 
 /// Fills one bucket, of which every eighth entry is for mailbox 0, and times a new inbox. All seven
@@ -76,5 +81,52 @@ async fn measure_delivery_past_stalling_members() {
         let start_time = Instant::now();
         group.read_to_end(&mut reader).await;
         println!("batch {number}: {:.2?}", start_time.elapsed());
+    }
+}
+
+/// Prints what each member sends to 8 readers of each of 12 buckets, whose sizes follow the lab's
+/// skew. Round trips are 100 to 600 ms, and then 2 s more, as behind busy uplinks.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn measure_bytes_per_member() {
+    let tip_counts = [2600, 500, 280, 200, 150, 120, 100, 85, 70, 60, 50, 40];
+    let tips = Vec::from_iter((0..).step_by(MAILBOXES_PER_BUCKET).zip(tip_counts));
+    let mut group = Group::start_shared(tips.len() * MAILBOXES_PER_BUCKET);
+    let set_delays = |group: &Group, extra_ms: u64| {
+        for member in ALL_MEMBERS {
+            let delay = Duration::from_millis(extra_ms + 100 + member as u64 * 500 / 6);
+            group.set_behavior(member, Behavior::DelayReply(delay));
+        }
+    };
+    set_delays(&group, 0);
+    let (mut clients, mut readers, mut watchers) = (Vec::new(), Vec::new(), JoinSet::new());
+    for index in 0..8 * tips.len() as u32 {
+        let (client, bucket) = (group.connect_client(), BucketIndex(index / 8));
+        clients.push(client.clone());
+        let first_batch = BatchNumber(1);
+        readers.push(BucketReader::start_for_mailbox(
+            client.clone(),
+            bucket,
+            1,
+            first_batch,
+            1 << 27,
+        ));
+        watchers.spawn(async move { client.watch_certificates().await });
+    }
+    let sum_bytes = |member| clients.iter().map(|item| item.list_received_bytes()[member]).sum();
+    let list_bytes = || -> Vec<u64> { ALL_MEMBERS.map(sum_bytes).collect() };
+    for extra_ms in [0, 2000] {
+        set_delays(&group, extra_ms);
+        let start_bytes = list_bytes();
+        for _ in 0..8 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            group.add_batch(&tips);
+            join_all(readers.iter_mut().map(|reader| group.read_to_end(reader))).await;
+        }
+        let pairs = list_bytes().into_iter().zip(start_bytes);
+        let megabytes = Vec::from_iter(pairs.map(|(end, start)| (end - start) / 1_000_000));
+        let read_count: usize =
+            group.members.iter().map(|member| member.read_count.swap(0, Relaxed)).sum();
+        println!("{extra_ms} ms more: {megabytes:?} MB, {read_count} reads");
     }
 }

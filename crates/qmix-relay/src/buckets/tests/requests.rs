@@ -3,14 +3,20 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use qmix_client::buckets::MIN_HEDGE_DELAY;
+use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::mailbox::PAGE_ENTRY_COUNT;
 
-use super::harness::{ALL_MEMBERS, Behavior, Group, wait_until};
+use super::harness::{ALL_MEMBERS, Behavior, CASCADE, Group, MEMBER_COUNT, wait_until};
+
+fn list_read_counts(group: &Group) -> Vec<usize> {
+    group.members.iter().map(|member| member.read_count.load(Ordering::Relaxed)).collect()
+}
 
 async fn wait_for_reads(group: &Group, min_count: usize) -> Instant {
-    let counts = || group.members.iter().map(|member| member.read_count.load(Ordering::Relaxed));
-    wait_until("the reads arrive", || counts().sum::<usize>() >= min_count).await;
+    wait_until("the reads arrive", || list_read_counts(group).iter().sum::<usize>() >= min_count)
+        .await;
     Instant::now()
 }
 
@@ -41,11 +47,10 @@ async fn pages_of_the_next_batch_are_requested_before_it_exists() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn pages_are_not_requested_from_distant_members() {
+async fn pages_are_spread_evenly_over_near_and_distant_members() {
     let mut group = Group::start_shared(1);
-    let distant_members = [0, 3];
-    for member in distant_members {
-        group.set_behavior(member, Behavior::Delay(Duration::from_secs(3)));
+    for member in 1..MEMBER_COUNT {
+        group.set_behavior(member, Behavior::Delay(Duration::from_millis(300)));
     }
     group.add_batch(&[(0, 15 * PAGE_ENTRY_COUNT)]);
     let client = group.connect_client();
@@ -53,7 +58,40 @@ async fn pages_are_not_requested_from_distant_members() {
         client.refresh_latest_batch().await;
     }
     assert_eq!(group.read_to_end(&mut group.start_reader(client, 1)).await.pages.len(), 15);
-    let counts =
-        distant_members.map(|member| group.members[member].read_count.load(Ordering::Relaxed));
-    assert!(counts.iter().all(|&count| count <= 1), "{counts:?}; expected at most the first page");
+    let counts = list_read_counts(&group);
+    assert!(counts.iter().all(|&count| count >= 1), "{counts:?}");
+}
+
+/// Every member holds its replies for longer than the hedge delay, as behind a busy uplink.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn busy_members_send_a_page_once() {
+    let mut group = Group::start_shared(1);
+    let delay = MIN_HEDGE_DELAY * 3;
+    ALL_MEMBERS.for_each(|member| group.set_behavior(member, Behavior::Delay(delay)));
+    group.add_batch(&[(0, PAGE_ENTRY_COUNT)]);
+    let client = group.connect_client();
+    client.record_certified_batch(BatchNumber(1));
+    let mut reader = group.start_reader(client.clone(), 1);
+    assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 1);
+    assert!(list_read_counts(&group).iter().sum::<usize>() >= 3);
+    tokio::time::sleep(delay).await;
+    let received_bytes: u64 = client.list_received_bytes().iter().sum();
+    assert_eq!(received_bytes as usize / (PAGE_ENTRY_COUNT * BUCKET_ENTRY_BYTES), 1);
+}
+
+/// Each member that a newsroom asks needs a connection and its own IP packets.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn current_newsroom_uses_f_plus_one_members() {
+    let mut group = Group::start_shared(1);
+    let mut newsroom = group.start_newsroom(0);
+    let mut counts = Vec::new();
+    // The 12 s exceed the interval of the probes in an idle cascade, and cover two acknowledgements.
+    for _ in 0..13 {
+        group.add_batch(&[(0, 1)]);
+        group.expect_tips(&mut newsroom).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        counts.push(group.network.list_received_bytes()[&CASCADE].clone());
+    }
+    let is_used = |&member: &usize| counts[12][member] > counts[1][member];
+    assert_eq!(ALL_MEMBERS.filter(is_used).count(), 3, "{counts:?}");
 }
