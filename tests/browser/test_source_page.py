@@ -45,7 +45,7 @@ def test_tip_typed_by_keyboard_reaches_the_inbox_page(
     page.keyboard.press("Tab")
     page.keyboard.press("Enter")
 
-    expect(page.locator("#tips strong")).to_have_text("newsroom-3217")
+    expect(page.locator("#tips strong")).to_have_text("Tip 1, to newsroom-3217")
     expect(page.locator("#tips .badge")).to_have_text("Saved")
     expect(page.get_by_label("Your tip", exact=True)).to_be_empty()
     expect(page.locator("#cover-count")).not_to_have_text("0")

@@ -77,6 +77,7 @@ async fn get_status(Loaded(state): Loaded) -> Json<Value> {
     let mut status = json!(state.scheduler.get_status());
     status["directory_version"] = state.source.get_directory().version.into();
     status["clock_error_minutes"] = state.source.get_clock_error_minutes().into();
+    status["proxy"] = state.source.get_proxy().into();
     status["keeps_text"] = state.keeps_text.into();
     status["reply_feed"] = describe_feed(&state);
     Json(status)
@@ -111,7 +112,9 @@ async fn enqueue_tip(
     match tokio::spawn(enqueue).await.expect("the task does not panic") {
         Ok(id) => Ok(Json(json!({ "tip_id": id }))),
         Err(error @ SendError::Input(_)) => Err((StatusCode::BAD_REQUEST, error.to_plain_text())),
-        Err(error @ SendError::Refused(_)) => Err((StatusCode::CONFLICT, error.to_plain_text())),
+        Err(error @ (SendError::Refused(_) | SendError::ProxyRequired)) => {
+            Err((StatusCode::CONFLICT, error.to_plain_text()))
+        }
         Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_plain_text())),
     }
 }

@@ -33,7 +33,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// Input beyond this length is not counted, so that an endless stream gets its error too.
 const MAX_COUNTED_BYTES: u64 = 1 << 30;
 const FOLLOW_UP_WARNING: &str = "warning: the newsroom links a follow-up to your earlier tips. If it \
-    works with an observer of the network, about three linked packets identify you. Use Tor, and do \
+    works with an observer of the network, they can compare who was sending each time. Use Tor, and do \
     not write right after a reply appears";
 
 #[derive(Debug, clap::Args)]
@@ -165,9 +165,12 @@ impl ResumeArguments {
         for outcome in show_progress(resume_entries(&source, claims, &stop, report_outcome)).await {
             match outcome.result {
                 Ok(_) => {}
-                Err(SendError::Pending { .. } | SendError::Refused(_) | SendError::Outbox(_)) => {
-                    pending_count += 1
-                }
+                Err(
+                    SendError::Pending { .. }
+                    | SendError::Refused(_)
+                    | SendError::ProxyRequired
+                    | SendError::Outbox(_),
+                ) => pending_count += 1,
                 Err(_) => failed_count += 1,
             }
         }
@@ -251,7 +254,7 @@ fn convert_error(error: SendError, source: &Source, outbox: &Outbox) -> anyhow::
         {
             (ExitStatus::BadInput, anyhow!("{error}; did you mean {:?}?", mailbox.name))
         }
-        SendError::Input(_) => (ExitStatus::BadInput, anyhow!(error)),
+        SendError::Input(_) | SendError::ProxyRequired => (ExitStatus::BadInput, anyhow!(error)),
         SendError::Refused(_) => {
             (ExitStatus::Refused, anyhow!("{error}. The tip was not posted; try again later"))
         }

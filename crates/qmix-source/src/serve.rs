@@ -8,7 +8,7 @@ use qmix_client::config::ClientConfig;
 use qmix_client::directory::LoadError;
 use qmix_client::replies::ReplyFeed;
 use qmix_client::shutdown::wait_for_shutdown;
-use qmix_client::source::{DEFAULT_SLOT_INTERVAL, Outbox, Scheduler, Source, TipState};
+use qmix_client::source::{CoverMode, Outbox, Scheduler, Source, TipState};
 use qmix_ui::arguments::parse_seconds;
 use qmix_ui::errln;
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
@@ -18,6 +18,8 @@ use tokio::sync::watch;
 use crate::api::{PageState, ServerState, build_router};
 use crate::{ClientArguments, open_source};
 
+/// The file in the outbox with the addresses of the page without a proxy.
+pub const DIRECT_ADDRESS_FILE_NAME: &str = "page.toml";
 const MIN_SLOT_INTERVAL: Duration = Duration::from_millis(100);
 const DIRECTORY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const CONNECTING_TEXT: &str = "Connecting to the tip line. That takes seconds, or a few minutes on a \
@@ -44,10 +46,9 @@ pub struct ServeArguments {
     client: ClientArguments,
     #[command(flatten)]
     page: PageArguments,
-    /// Mean time between two packets; a tip waits for the next one
+    /// Time between two packets; another value than the network's makes you recognisable
     #[arg(long, value_name = "SECONDS", value_parser = parse_slot_interval)]
-    #[arg(default_value = DEFAULT_SLOT_INTERVAL.as_secs().to_string())]
-    cover_interval: Duration,
+    cover_interval: Option<Duration>,
     /// Send tips at once and no cover, so that a network observer sees when you send
     #[arg(long, conflicts_with = "cover_interval")]
     no_cover: bool,
@@ -66,7 +67,7 @@ impl ServeArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let (config, outbox) = (self.client.config.load_config()?, self.client.open_outbox()?);
         let source = open_source(&config, None).await?;
-        let server = self.bind_server(&outbox).await?;
+        let server = self.bind_server(&config, &outbox).await?;
         let page_state = self.open_page_state(source, &config, &outbox).await?;
         serve_page(server, async |_| Ok(page_state)).await
     }
@@ -75,7 +76,7 @@ impl ServeArguments {
     /// the page shows the reason.
     pub async fn run_with_retries(self, handle_url: impl FnOnce(String)) -> anyhow::Result<()> {
         let (config, outbox) = (self.client.config.load_config()?, self.client.open_outbox()?);
-        let server = self.bind_server(&outbox).await?;
+        let server = self.bind_server(&config, &outbox).await?;
         handle_url(server.get_url());
         serve_page(server, async |state| {
             loop {
@@ -91,8 +92,15 @@ impl ServeArguments {
         .await
     }
 
-    async fn bind_server(&self, outbox: &Outbox) -> anyhow::Result<PageServer> {
-        PageServer::bind(&self.page, &outbox.path().join("page.toml")).await
+    /// Each route has its own addresses, so a tab that was opened for Tor never continues without it.
+    async fn bind_server(
+        &self,
+        config: &ClientConfig,
+        outbox: &Outbox,
+    ) -> anyhow::Result<PageServer> {
+        let name =
+            if config.proxy.is_some() { "proxy-page.toml" } else { DIRECT_ADDRESS_FILE_NAME };
+        PageServer::bind(&self.page, &outbox.path().join(name)).await
     }
 
     async fn open_page_state(
@@ -101,8 +109,12 @@ impl ServeArguments {
         config: &ClientConfig,
         outbox: &Outbox,
     ) -> anyhow::Result<PageState> {
-        let slot_interval = (!self.no_cover).then_some(self.cover_interval);
-        let scheduler = Scheduler::open(source.clone(), outbox.clone(), slot_interval).await;
+        let cover_mode = match self.cover_interval {
+            Some(interval) => CoverMode::Fixed(interval),
+            None if self.no_cover => CoverMode::Off,
+            None => CoverMode::Directory,
+        };
+        let scheduler = Scheduler::open(source.clone(), outbox.clone(), cover_mode).await;
         Ok(PageState {
             scheduler: scheduler.with_exit_status(ExitStatus::BadInput)?,
             reply_feed: ReplyFeed::start(&source, config),

@@ -11,7 +11,8 @@ use super::submission::Submission;
 use super::{Packet, Tip};
 use crate::files::{FileError, read_text};
 
-const FORMAT_VERSION: u32 = 2;
+/// Format 3 adds `requires_proxy`, which a reader of format 2 would ignore, and `number`.
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 struct EntryFile<T> {
@@ -67,7 +68,7 @@ pub(super) fn read_entry_file(
     let file: EntryFile<serde_json::Value> = serde_json::from_str(&text).map_err(build_error)?;
     let submission: Submission = match file.format_version {
         1 => serde_json::from_value::<V1Submission>(file.body).map_err(build_error)?.into(),
-        FORMAT_VERSION => serde_json::from_value(file.body).map_err(build_error)?,
+        2..=FORMAT_VERSION => serde_json::from_value(file.body).map_err(build_error)?,
         version => {
             let reason = format!("format_version is {version}; expected 1 to {FORMAT_VERSION}");
             return Err(FileError::invalid(path, reason));

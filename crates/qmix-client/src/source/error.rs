@@ -29,6 +29,11 @@ pub enum SendError {
     UncertainRecipient { names: Vec<String> },
     #[error("the stored tip's mailbox closed or replaced its key")]
     ClosedRecipient,
+    #[error(
+        "the stored tip was written for Tor or another proxy, and never leaves without one; use the \
+         Tor edition, or set `proxy` in client.toml"
+    )]
+    ProxyRequired,
     #[error("outbox: {0}")]
     Outbox(#[from] FileError),
 }
@@ -72,10 +77,10 @@ pub enum InputError {
     )]
     RepliesUnsupported { name: String },
     #[error(
-        "the same tip is already waiting, and its passphrase cannot change; to get a new \
-         passphrase, discard that tip first"
+        "the same tip is already waiting, as tip {number}; to send it with another passphrase, \
+         discard that tip first"
     )]
-    RepeatedTip,
+    RepeatedTip { number: u32 },
     #[error(
         "the text contains a passphrase of seven words, with which the newsroom could read your \
          answers and write as you; remove those words"
@@ -102,16 +107,6 @@ pub enum RefusalError {
     MailboxNotOpen { name: String },
     #[error("the timeout expired or the command was interrupted before the packet was posted")]
     Stopped,
-    #[error(
-        "the newsroom uses an older qmix, for which a tip can be stored only after the network has \
-         answered once; try again in a few minutes"
-    )]
-    NoKnownEpoch,
-    #[error(
-        "the newsroom uses an older qmix, which could not open the stored tip now; if this \
-         continues, discard the tip and write it again"
-    )]
-    NoEntryForEpoch,
     #[error("the directory is older than the stored tip")]
     RecipientNotListed,
     #[error("the parts of a long tip leave only with `qmix source serve`")]
@@ -127,7 +122,6 @@ impl RefusalError {
                  SOCKS5 proxy if you use one"
             }
             Self::MailboxNotOpen { .. } => "the newsroom is new and opens within about 20 minutes",
-            Self::NoKnownEpoch | Self::NoEntryForEpoch => return self.to_string(),
             _ => "a part of the network is out of service",
         };
         text.into()
@@ -139,9 +133,6 @@ impl RefusalError {
 
     /// Returns whether the network took a cover packet instead of the tip.
     pub(super) fn depends_on_recipient(&self) -> bool {
-        matches!(
-            self,
-            Self::MailboxNotOpen { .. } | Self::NoEntryForEpoch | Self::RecipientNotListed
-        )
+        matches!(self, Self::MailboxNotOpen { .. } | Self::RecipientNotListed)
     }
 }

@@ -187,7 +187,6 @@ impl Source {
                         || (is_proven_open && evidence == EpochEvidence::ProofOrVotes)
                     {
                         self.network.clock.adjust_time(&proven_minutes, fault_count);
-                        self.network.record_epoch(cascade.id, epoch.epoch);
                         let gateway = Some((member, connection));
                         return Ok(Admission {
                             epoch,
@@ -215,6 +214,10 @@ impl Source {
                     new_request_count = 1;
                 }
             }
+        }
+        let reasons = failures.iter().filter_map(HealthFailure::get_reason);
+        if reasons.filter(|reason| *reason == RefusalReason::Overloaded).count() > fault_count {
+            self.network.record_overload();
         }
         Err(summarize_failures(cascade, &failures))
     }

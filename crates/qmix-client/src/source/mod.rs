@@ -41,6 +41,7 @@ mod jobs;
 mod mirror;
 mod network;
 mod outbox;
+mod pacing;
 mod passphrase;
 mod post;
 mod scheduler;
@@ -65,8 +66,9 @@ pub use epoch::VerifiedEpoch;
 pub use error::{InputError, RefusalError, SendError};
 pub use jobs::{SchedulerStatus, TipState, TipStatus};
 pub use outbox::{ClaimedEntry, Outbox, TipClaim};
+pub use pacing::{CoverMode, Pacing};
 pub use passphrase::{Passphrase, PassphraseError};
-pub use scheduler::{DEFAULT_SLOT_INTERVAL, Scheduler};
+pub use scheduler::Scheduler;
 pub use submission::{ContentKind, Packet, Saved};
 pub use thread::Thread;
 pub use timing::Timing;
@@ -145,6 +147,11 @@ impl Source {
         self.network.get_view().directory.clone()
     }
 
+    /// Returns the address of the SOCKS5 proxy that carries every connection, if there is one.
+    pub fn get_proxy(&self) -> Option<&str> {
+        self.proxy.as_deref()
+    }
+
     /// Returns by how much the system clock is ahead of the relays, or 0 if it is close to them.
     pub fn get_clock_error_minutes(&self) -> i64 {
         self.network.clock.get_error_minutes()
@@ -177,13 +184,14 @@ impl Source {
         claim: TipClaim,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        let packet = match claim {
+        let (packet, requires_proxy) = match claim {
             TipClaim::New(claim) | TipClaim::Pending { claim, .. } => {
                 return self.resume(claim, stop).await;
             }
-            TipClaim::Locked { packet, .. } => packet,
+            TipClaim::Locked { packet, requires_proxy, .. } => (packet, requires_proxy),
         };
-        let mut submission = Submission { packet: Some(packet.clone()), ..Submission::default() };
+        let mut submission =
+            Submission { packet: Some(packet.clone()), requires_proxy, ..Submission::default() };
         self.submit(&mut submission, None, stop).await.map_err(|error| match error {
             SendError::Excluded => {
                 SendError::Pending { packet, reason: "another qmix process is sending it".into() }

@@ -1,12 +1,13 @@
 //! The newest directory, indexed for sending.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use qmix_protocol::CascadeId;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::{CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor};
-use qmix_protocol::{CascadeId, Epoch};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -23,29 +24,25 @@ pub(super) struct Network {
     /// The time at which the last wait for the mirror ended. Locked during a wait.
     fetch_time: Mutex<Instant>,
     view: watch::Sender<Arc<DirectoryView>>,
-    /// The latest epoch of each cascade that has passed a health check.
-    known_epochs: std::sync::Mutex<BTreeMap<CascadeId, Epoch>>,
+    /// Whether f+1 members of one entry group have reported an overload of the same request.
+    has_overload: AtomicBool,
 }
 
 impl Network {
     /// See [`Mirror::load`] for `late_timeout`.
     pub async fn load(mirror: Mirror, late_timeout: Option<Duration>) -> Result<Self, LoadError> {
         let view = watch::Sender::new(DirectoryView::new(mirror.load(late_timeout).await?));
-        let (clock, known_epochs) = Default::default();
-        Ok(Self { mirror, clock, fetch_time: Mutex::new(Instant::now()), view, known_epochs })
+        let (clock, has_overload) = Default::default();
+        Ok(Self { mirror, clock, fetch_time: Mutex::new(Instant::now()), view, has_overload })
     }
 
-    pub fn record_epoch(&self, cascade: CascadeId, epoch: Epoch) {
-        let mut epochs = self.known_epochs.lock().expect("no code panics under the lock");
-        let known_epoch = epochs.entry(cascade).or_default();
-        *known_epoch = epoch.max(*known_epoch);
+    pub fn record_overload(&self) {
+        self.has_overload.store(true, Ordering::Relaxed);
     }
 
-    /// Omits the cascades that are not active.
-    pub fn list_known_epochs(&self) -> BTreeMap<CascadeId, Epoch> {
-        let mut epochs = self.known_epochs.lock().expect("no code panics under the lock").clone();
-        epochs.retain(|&id, _| self.view.borrow().directory.is_cascade_active(id));
-        epochs
+    /// Returns whether an overload was recorded since the previous call.
+    pub fn take_overload(&self) -> bool {
+        self.has_overload.swap(false, Ordering::Relaxed)
     }
 
     pub fn get_view(&self) -> Arc<DirectoryView> {
@@ -107,10 +104,6 @@ impl Source {
     pub(crate) async fn refresh_directory(&self) -> Arc<Directory> {
         self.network.refresh(Duration::ZERO).await;
         self.get_directory()
-    }
-
-    pub(crate) fn get_proxy(&self) -> Option<&str> {
-        self.proxy.as_deref()
     }
 }
 

@@ -1,17 +1,17 @@
 //! Tips and packets without a receipt, kept on disk for later runs.
 //!
-//! An entry is `<name>.json`, with a table of version 1 entries in `<name>.sealed` if its newsroom
-//! needs them. While a process sends it, it holds a lock on `<name>.lock`, so two processes never
-//! replace one packet with two. That file is empty only for the process that created the entry. The
-//! name is random: a file system may keep the name of a deleted file, and the newsroom knows the
-//! tip's identifier.
+//! An entry is `<name>.json`. While a process sends it, it holds a lock on `<name>.lock`, so two
+//! processes never replace one packet with two. That file is empty only during the first attempt of
+//! a single send. The name is random: a file system may keep the name of a deleted file, and the
+//! newsroom knows the tip's identifier.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use qmix_crypto::{BUCKET_ENTRY_BYTES, Digest, TipId};
+use filetime::FileTime;
+use qmix_crypto::{Digest, TipId};
 use qmix_protocol::directory::Directory;
 use tokio::sync::Mutex;
 
@@ -25,10 +25,13 @@ use crate::files::{
 };
 use crate::threads::run_blocking;
 
-const V1_TABLE_EXTENSION: &str = "sealed";
+/// Format 2 could have a second file, with further encryptions of the tip in the first.
+const OBSOLETE_TABLE_EXTENSION: &str = "sealed";
+/// 2000-01-01, which every file system can represent.
+const FIXED_FILE_TIME: FileTime = FileTime::from_unix_time(946_684_800, 0);
 
 /// The bytes whose hexadecimal encoding is the stem of an entry's file names.
-type EntryName = [u8; 16];
+pub(super) type EntryName = [u8; 16];
 
 /// A directory of packets and of tips that are sealed to their newsrooms.
 #[derive(Clone, Debug)]
@@ -71,10 +74,10 @@ impl Outbox {
     /// still runs is not pending, so concurrent equal tips stay separate. A pending tip keeps the
     /// reply key of its first attempt, or its lack of one.
     pub fn claim_tip(&self, mut tip: Tip, network: Digest) -> Result<TipClaim, FileError> {
-        for name in self.list_entry_names()? {
-            let path = self.get_entry_path(name);
-            let Ok(Some(stored)) = read_entry_file(&path, network) else { continue };
-            let Some(fingerprint) = stored.fingerprint else { continue };
+        let stored_entries = self.read_entries(network)?;
+        for (name, stored) in &stored_entries {
+            let (name, path) = (*name, self.get_entry_path(*name));
+            let Some(fingerprint) = &stored.fingerprint else { continue };
             let Some(id) = fingerprint.recover_id(&tip) else { continue };
             if let Some(mut claim) = self.claim_entry(name, network)? {
                 tip.thread.take_if(|thread| !thread.is_follow_up);
@@ -84,19 +87,51 @@ impl Outbox {
                 return Ok(TipClaim::Pending { id, claim });
             }
             if fs::metadata(path.with_extension("lock")).is_ok_and(|lock| lock.len() > 0) {
-                let packet = stored.packet.filter(|_| !stored.is_expired);
+                let packet = stored
+                    .packet
+                    .clone()
+                    .filter(|_| !stored.is_expired && stored.count_parts().1 == 1);
                 let build_error = || FileError::invalid(&path, "another qmix process has this tip");
-                return Ok(TipClaim::Locked { id, packet: packet.ok_or_else(build_error)? });
+                let (packet, requires_proxy) =
+                    (packet.ok_or_else(build_error)?, stored.requires_proxy);
+                return Ok(TipClaim::Locked { id, packet, requires_proxy });
             }
         }
         let fingerprint = self.keeps_text.then(|| Fingerprint::new(&tip));
-        let submission = Submission { fingerprint, ..Submission::from_tip(tip) };
-        Ok(TipClaim::New(ClaimedEntry { entry: self.create_entry(network)?, submission }))
+        let number = find_max_number(&stored_entries).saturating_add(1);
+        let submission = Submission { fingerprint, number, ..Submission::from_tip(tip) };
+        Ok(TipClaim::New(ClaimedEntry { entry: self.create_entry(network, false)?, submission }))
     }
 
-    pub(super) fn create_entry(&self, network: Digest) -> Result<OutboxEntry, FileError> {
+    /// Makes the stored packets and sealed tips of `network` require a proxy, for an outbox whose
+    /// format did not record that.
+    pub async fn require_proxy(&self, network: Digest) -> Result<(), FileError> {
+        for ClaimedEntry { entry, submission } in self.claim_entries(network)? {
+            if submission.tip.is_none() {
+                entry.store(&Submission { requires_proxy: true, ..submission }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the readable entries of `network`, locked or not.
+    pub(super) fn read_entries(
+        &self,
+        network: Digest,
+    ) -> Result<Vec<(EntryName, Submission)>, FileError> {
+        let read_entry =
+            |name| Some((name, read_entry_file(&self.get_entry_path(name), network).ok()??));
+        Ok(self.list_entry_names()?.into_iter().filter_map(read_entry).collect())
+    }
+
+    /// With `is_pending`, [`Self::claim_tip`] recognises the entry's tip while the lock is held.
+    pub(super) fn create_entry(
+        &self,
+        network: Digest,
+        is_pending: bool,
+    ) -> Result<OutboxEntry, FileError> {
         let name = rand::random();
-        self.lock_entry(name, network, false)?
+        self.lock_entry(name, network, is_pending)?
             .ok_or_else(|| FileError::Exists { path: self.get_entry_path(name) })
     }
 
@@ -108,6 +143,9 @@ impl Outbox {
         let Some(entry) = self.lock_entry(name, network, true)? else { return Ok(None) };
         let submission = read_entry_file(&entry.path, network)
             .inspect_err(|error| tracing::warn!("outbox: skipping an entry: {error}"));
+        if let Ok(Some(_)) = submission {
+            drop(fs::remove_file(entry.path.with_extension(OBSOLETE_TABLE_EXTENSION)));
+        }
         // A text that an earlier run stored is sealed, not dropped.
         let entry = OutboxEntry { keeps_text: true, ..entry };
         Ok(submission.ok().flatten().map(|submission| ClaimedEntry { entry, submission }))
@@ -129,15 +167,25 @@ impl Outbox {
         &self,
         name: EntryName,
         network: Digest,
-        is_resumed: bool,
+        is_pending: bool,
     ) -> Result<Option<OutboxEntry>, FileError> {
         let (path, keeps_text) = (self.get_entry_path(name), self.keeps_text);
         let lock_path = path.with_extension("lock");
-        let lock = EntryLock::acquire(&lock_path, is_resumed);
+        let lock = EntryLock::acquire(&lock_path, is_pending);
         let lock = lock.map_err(|cause| FileError::Write { path: lock_path, cause })?;
         let build_entry = |lock| OutboxEntry { name, network, path, keeps_text, lock };
         Ok(lock.map(|lock| build_entry(Arc::new(Mutex::new(lock)))))
     }
+}
+
+pub(super) fn find_max_number(entries: &[(EntryName, Submission)]) -> u32 {
+    entries.iter().map(|(_, submission)| submission.number).max().unwrap_or(0)
+}
+
+/// Hides the time of a post or receipt, which would identify the tip's batch. This fails harmlessly
+/// in a directory of another user.
+fn reset_file_times(path: &Path) {
+    drop(filetime::set_file_times(path, FIXED_FILE_TIME, FIXED_FILE_TIME));
 }
 
 fn parse_entry_name(path: &Path) -> Option<EntryName> {
@@ -153,13 +201,13 @@ struct EntryLock {
 }
 
 impl EntryLock {
-    fn acquire(path: &Path, is_resumed: bool) -> io::Result<Option<Self>> {
+    fn acquire(path: &Path, is_pending: bool) -> io::Result<Option<Self>> {
         let file = File::options().create(true).write(true).truncate(false).open(path)?;
         match file.try_lock() {
             // The previous holder may have deleted the file between `create` and `try_lock`.
             Ok(()) if !is_file_at_path(&file, path)? => Ok(None),
             Ok(()) => {
-                file.set_len(is_resumed.into())?;
+                file.set_len(is_pending.into())?;
                 Ok(Some(Self { path: path.into(), _file: file }))
             }
             Err(TryLockError::WouldBlock) => Ok(None),
@@ -172,6 +220,7 @@ impl Drop for EntryLock {
     fn drop(&mut self) {
         // A lock file that remains is reused.
         drop(fs::remove_file(&self.path));
+        reset_file_times(get_parent_directory(&self.path));
     }
 }
 
@@ -188,6 +237,7 @@ pub enum TipClaim {
     Locked {
         id: TipId,
         packet: Packet,
+        requires_proxy: bool,
     },
 }
 
@@ -230,7 +280,7 @@ impl ClaimedEntry {
 }
 
 /// The locked files of one entry.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct OutboxEntry {
     pub name: EntryName,
     pub keeps_text: bool,
@@ -244,38 +294,19 @@ impl OutboxEntry {
     /// Replaces the entry's file atomically and durably.
     pub async fn store(&self, submission: &Submission) -> Result<(), FileError> {
         let content = encode_entry_file(self.network, submission);
-        self.run_exclusively(move |path| replace_secret_file(path, &content)).await
-    }
-
-    pub async fn store_v1_table(&self, table: Vec<u8>) -> Result<(), FileError> {
         self.run_exclusively(move |path| {
-            replace_secret_file(&path.with_extension(V1_TABLE_EXTENSION), &table)
+            replace_secret_file(path, &content).inspect(|()| reset_file_times(path))
         })
         .await
     }
 
-    pub fn read_v1_entry(&self, index: u64) -> Result<Vec<u8>, FileError> {
-        let path = self.path.with_extension(V1_TABLE_EXTENSION);
-        let read = || {
-            let (mut file, mut entry) = (File::open(&path)?, vec![0; BUCKET_ENTRY_BYTES]);
-            file.seek(SeekFrom::Start(index * BUCKET_ENTRY_BYTES as u64))?;
-            file.read_exact(&mut entry).map(|()| entry)
-        };
-        read().map_err(|cause| FileError::Read { path, cause })
-    }
-
     pub async fn remove(&self) -> Result<(), FileError> {
         self.run_exclusively(|path| {
-            let remove_files = || {
-                for path in [path, &path.with_extension(V1_TABLE_EXTENSION)] {
-                    match fs::remove_file(path) {
-                        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                        result => result?,
-                    }
-                }
-                sync_directory(get_parent_directory(path))
+            let remove_file = || match fs::remove_file(path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+                _ => sync_directory(get_parent_directory(path)),
             };
-            remove_files().map_err(|cause| FileError::Write { path: path.into(), cause })
+            remove_file().map_err(|cause| FileError::Write { path: path.into(), cause })
         })
         .await
     }
@@ -287,7 +318,9 @@ impl OutboxEntry {
         let (guard, path) = (self.lock.clone().lock_owned().await, self.path.clone());
         run_blocking(move || {
             let _guard = guard;
-            operation(&path)
+            let result = operation(&path);
+            reset_file_times(get_parent_directory(&path));
+            result
         })
         .await
     }

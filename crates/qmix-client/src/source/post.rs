@@ -109,6 +109,9 @@ impl Exchange<'_> {
             if let PostFailure::Refused(Refusal { reason: RefusalReason::Overloaded, .. }) = failure
             {
                 overloaded_members.insert(member);
+                if overloaded_members.len() > fault_count {
+                    self.source.network.record_overload();
+                }
             }
             // f members alone must not make a source work, or choose when it works.
             needs_stamps |=

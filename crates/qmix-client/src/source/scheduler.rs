@@ -1,67 +1,90 @@
-//! Continuous operation: one packet per slot of a Poisson process, whether or not a tip is waiting.
+//! Continuous operation: one packet per slot, whether or not a tip is waiting.
 //!
 //! A slot carries the oldest queued tip, or else cover. Both take the same path through the health
 //! check, the outbox, the retries and the replacement of an excluded packet. A tip that is refused
-//! waits for the next slot, as the next cover packet would. Packets that have no receipt at the end
+//! waits for a later slot, as the next cover packet would. Packets that have no receipt at the end
 //! of their attempt share every second slot, so they neither add traffic nor block new tips.
 
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures_util::future::{join_all, select};
+use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use qmix_crypto::{MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
-use qmix_protocol::directory::{Mailbox, MailboxState};
-use rand::Rng;
-use rand::seq::IteratorRandom;
-use tokio::sync::{Notify, OnceCell};
+use qmix_protocol::directory::Mailbox;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::jobs::{Job, JobQueues, SchedulerStatus, TipState, take_job};
-use super::sealed::{Fingerprint, MAX_V1_CASCADE_COUNT, needs_v1_seal};
+use super::outbox::{EntryName, find_max_number};
+use super::sealed::Fingerprint;
 use super::submission::Submission;
 use super::thread::check_replies;
 use super::{
-    ClaimedEntry, ContentKind, InputError, MAX_TEXT_BYTES, Outbox, SendError, Source, Thread, Tip,
+    ClaimedEntry, ContentKind, CoverMode, InputError, MAX_TEXT_BYTES, Outbox, Pacing, SendError,
+    Source, Thread, Tip,
 };
 use crate::files::FileError;
 
-/// The default mean time between two slots, and so the mean time for which a tip waits.
-pub const DEFAULT_SLOT_INTERVAL: Duration = Duration::from_secs(120);
 /// Without cover, the mean time after which refused and unsettled tips are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(15);
+/// Each unsettled packet holds an open file. With this many, every slot retries one. Dropping cover
+/// instead would show gateways which packets are tips.
+const MAX_UNSETTLED_COUNT: usize = 64;
 
 /// Sends tips and cover for as long as [`Scheduler::run`] runs.
 pub struct Scheduler {
     source: Source,
     outbox: Outbox,
-    slot_interval: Option<Duration>,
+    cover_mode: CoverMode,
     state: Mutex<JobQueues>,
+    /// The stored tips that require a proxy, if `source` has none.
+    proxy_tip_paths: Vec<PathBuf>,
     /// One for each tip of this run, with the identifier of its thread. Locked while a tip is added.
     fingerprints: tokio::sync::Mutex<Vec<(Fingerprint, Option<[u8; 32]>)>>,
-    epoch_probe: OnceCell<()>,
     tip_added: Notify,
 }
 
 impl Scheduler {
-    /// Takes over the entries of `outbox`, and seals those that hold a text. `slot_interval` is the
-    /// mean time between slots; with `None` there is no cover, and tips are sent at once.
+    /// Takes over the entries of `outbox` that `source` may send, and seals those that hold a text.
     pub async fn open(
         source: Source,
         outbox: Outbox,
-        slot_interval: Option<Duration>,
+        cover_mode: CoverMode,
     ) -> Result<Self, FileError> {
-        let claims = outbox.claim_entries(source.get_directory().network)?;
-        let (state, fingerprints, epoch_probe, tip_added) = Default::default();
+        let (directory, has_proxy) = (source.get_directory(), source.proxy.is_some());
+        let mut max_number = find_max_number(&outbox.read_entries(directory.network)?);
+        let (mut claims, proxy_claims): (Vec<_>, Vec<_>) = (outbox
+            .claim_entries(directory.network)?)
+        .into_iter()
+        .partition(|claim| has_proxy || !claim.submission.requires_proxy);
+        let proxy_tips =
+            proxy_claims.into_iter().filter(|claim| claim.kind() != ContentKind::Cover);
+        let proxy_tip_paths = proxy_tips.map(|claim| claim.path().into()).collect();
+        // Older formats have no number, and a real modification time.
+        claims.sort_by_cached_key(|claim| {
+            let (number, metadata) = (claim.submission.number, claim.path().metadata());
+            (number == 0, number, metadata.and_then(|metadata| metadata.modified()).ok())
+        });
+        let pacing = Pacing::select(cover_mode, &directory, has_proxy);
+        let state = Mutex::new(JobQueues { pacing, ..JobQueues::default() });
+        let (fingerprints, tip_added) = Default::default();
         let scheduler =
-            Self { source, outbox, slot_interval, state, fingerprints, epoch_probe, tip_added };
+            Self { source, outbox, cover_mode, state, proxy_tip_paths, fingerprints, tip_added };
         for mut claim in claims {
-            if claim.submission.tip.is_some()
-                && let Err(error) = scheduler.store_tip(&mut claim).await
+            let ClaimedEntry { entry, submission } = &mut claim;
+            let lacks_number = submission.number == 0 && submission.kind != ContentKind::Cover;
+            if lacks_number {
+                max_number = max_number.saturating_add(1);
+                submission.number = max_number;
+            }
+            if (lacks_number || submission.requires_proxy != has_proxy)
+                && let Err(error) = scheduler.source.store_submission(submission, entry).await
             {
-                tracing::warn!("{} is not sealed yet: {error}", claim.path().display());
+                tracing::warn!("{} was not updated: {error}", claim.path().display());
             }
             scheduler.add_job(Job::new(claim));
         }
@@ -70,40 +93,65 @@ impl Scheduler {
 
     /// Seals `tip`, stores it durably and queues it. With cover, this causes no network traffic.
     /// Returns its identifier, or that of an equal tip of this run that still waits for its receipt.
+    /// Any other equal tip in the outbox is an error.
     pub async fn enqueue_tip(&self, tip: Tip) -> Result<TipId, SendError> {
         let view = self.source.network.get_view();
         view.find_mailbox(&tip.mailbox)?;
         let mut fingerprints = self.fingerprints.lock().await;
-        let is_active = |id: &TipId| {
-            self.lock_state().status.tips.iter().any(|status| {
-                status.id == *id
-                    && matches!(
-                        status.state,
-                        TipState::Queued | TipState::Refused(_) | TipState::Pending
-                    )
-            })
+        let (statuses, thread_id) =
+            (self.get_status().tips, tip.thread.as_ref().map(|item| item.id));
+        let find_unfinished_tip = |id| {
+            let status = statuses.iter().find(|status| status.id == id)?;
+            (!matches!(status.state, TipState::Saved | TipState::Failed(_))).then_some(status)
         };
-        let thread_id = tip.thread.as_ref().map(|thread| thread.id);
         for (fingerprint, earlier_thread_id) in fingerprints.iter() {
-            if let Some(id) = fingerprint.recover_id(&tip).filter(is_active) {
-                let is_same_thread = *earlier_thread_id == thread_id;
-                return is_same_thread.then_some(id).ok_or(InputError::RepeatedTip.into());
+            if let Some(status) = fingerprint.recover_id(&tip).and_then(find_unfinished_tip) {
+                if *earlier_thread_id == thread_id && status.state != TipState::Expired {
+                    return Ok(status.id);
+                }
+                return Err(InputError::RepeatedTip { number: status.number }.into());
             }
         }
-        fingerprints.push((Fingerprint::new(&tip), thread_id));
-        let (id, entry) = (tip.id, self.outbox.create_entry(view.directory.network)?);
-        let mut claim = ClaimedEntry { entry, submission: Submission::from_tip(tip) };
-        if let Err(error) = self.store_tip(&mut claim).await {
-            claim.entry.remove().await?;
+        let stored_entries = self.outbox.read_entries(view.directory.network)?;
+        self.check_not_stored(&tip, &stored_entries)?;
+        let numbers = statuses.iter().map(|status| status.number);
+        let number = numbers.fold(find_max_number(&stored_entries), u32::max).saturating_add(1);
+        let (id, fingerprint) = (tip.id, Fingerprint::new(&tip));
+        fingerprints.push((fingerprint.clone(), thread_id));
+        let fingerprint = self.outbox.keeps_text().then_some(fingerprint);
+        let mut submission = Submission { number, fingerprint, ..Submission::from_tip(tip) };
+        let entry = self.outbox.create_entry(view.directory.network, true)?;
+        if let Err(error) = self.source.store_submission(&mut submission, &entry).await {
+            entry.remove().await?;
             return Err(error);
         }
-        let mut job = Job::new(claim);
-        if job.claim.submission.count_parts().1 > 1 {
-            // The parts leave in their stored form.
-            job.claim.submission.tip = None;
-        }
-        self.add_job(job);
+        self.add_job(Job::new(ClaimedEntry { entry, submission }));
         Ok(id)
+    }
+
+    /// Fails if an earlier run or another process has stored `tip`, and may still deliver it.
+    fn check_not_stored(
+        &self,
+        tip: &Tip,
+        stored_entries: &[(EntryName, Submission)],
+    ) -> Result<(), SendError> {
+        let statuses = self.get_status().tips;
+        let has_failed = |name| {
+            (statuses.iter()).any(|status| {
+                status.id == TipId(name) && matches!(status.state, TipState::Failed(_))
+            })
+        };
+        let equal_entry = stored_entries.iter().find(|(name, stored)| {
+            stored.fingerprint.as_ref().is_some_and(|item| item.recover_id(tip).is_some())
+                && !has_failed(*name)
+        });
+        match equal_entry {
+            None => Ok(()),
+            Some((_, stored)) if stored.requires_proxy && self.source.proxy.is_none() => {
+                Err(SendError::ProxyRequired)
+            }
+            Some((_, stored)) => Err(InputError::RepeatedTip { number: stored.number }.into()),
+        }
     }
 
     /// Like [`Self::enqueue_tip`], for up to [`Self::get_text_limit`] bytes. Each part takes one slot.
@@ -124,25 +172,29 @@ impl Scheduler {
         self.enqueue_tip(tip).await
     }
 
-    /// Parts need the version 2 seal, and an outbox that stores them. With `has_thread`, it fails
-    /// unless `mailbox` can reply.
+    /// Parts need an outbox that stores them. With `has_thread`, it fails unless `mailbox` can reply.
     pub fn get_text_limit(&self, mailbox: &Mailbox, has_thread: bool) -> Result<usize, InputError> {
         if has_thread {
             check_replies(&self.source.get_directory(), mailbox)?;
         }
-        Ok(match (!needs_v1_seal(mailbox) && self.outbox.keeps_text(), has_thread) {
+        Ok(match (self.outbox.keeps_text(), has_thread) {
             (true, _) => MAX_TEXT_BYTES,
             (false, true) => MAX_PART_BYTES,
             (false, false) => MAX_TIP_BYTES,
         })
     }
 
-    /// Discards a tip that is queued or waits for the user. Returns `false` if `id` is no such tip.
+    /// Discards a tip that has no unsettled packet, or waits for the user. Returns `false` if `id`
+    /// is no such tip.
     pub async fn cancel_tip(&self, id: TipId) -> Result<bool, FileError> {
-        let job = {
+        let (running_entry, job) = {
             let state = &mut *self.lock_state();
-            take_job(&mut state.queued, id).or_else(|| take_job(&mut state.held, id))
+            let job = take_job(&mut state.queued, id).or_else(|| take_job(&mut state.held, id));
+            (state.discard_running_tip(id), job)
         };
+        if let Some(entry) = running_entry {
+            return entry.remove().await.map(|()| true);
+        }
         let Some(job) = job else { return Ok(false) };
         if let Err(error) = job.claim.entry.remove().await {
             self.add_job(job);
@@ -163,56 +215,26 @@ impl Scheduler {
     }
 
     pub fn get_status(&self) -> SchedulerStatus {
-        let state = self.lock_state();
-        let slot_time = state.next_slot_time.filter(|_| self.slot_interval.is_some());
-        let next_slot_seconds = slot_time.map(|time| (time - Instant::now()).as_secs_f64());
-        let slot_interval_seconds = self.slot_interval.as_ref().map(Duration::as_secs_f64);
-        SchedulerStatus { next_slot_seconds, slot_interval_seconds, ..state.status.clone() }
+        let proxy_tip_count = self.proxy_tip_paths.iter().filter(|path| path.exists()).count();
+        SchedulerStatus { proxy_tip_count, ..self.lock_state().build_status() }
     }
 
     /// Runs until `stop` completes.
     pub async fn run(&self, stop: impl Future<Output = ()>) {
         let stop = pin!(stop);
         let stop = stop.shared();
-        let mut epoch_probe = pin!(self.probe_epochs().fuse());
         let mut jobs = FuturesUnordered::new();
-        let mut slot_time = self.schedule_slot();
+        let mut slot_time = self.schedule_first_slot();
         loop {
             tokio::select! {
                 () = stop.clone() => break,
-                () = &mut epoch_probe => continue,
                 Some(()) = jobs.next() => continue,
                 () = sleep_until(slot_time) => slot_time = self.schedule_slot(),
-                () = self.tip_added.notified(), if self.slot_interval.is_none() => {}
+                () = self.tip_added.notified(), if self.cover_mode == CoverMode::Off => {}
             }
             jobs.extend(self.fill_slot().into_iter().map(|job| self.run_job(job, stop.clone())));
         }
         jobs.count().await;
-    }
-
-    /// Learns the epochs for which version 1 entries are sealed. With cover this happens once, at the
-    /// start, so that a new tip causes no traffic.
-    async fn probe_epochs(&self) {
-        let probe = async || {
-            let view = self.source.network.get_view();
-            let mut mailboxes = view.directory.mailboxes.iter();
-            if mailboxes
-                .any(|mailbox| mailbox.state == MailboxState::Open && needs_v1_seal(mailbox))
-            {
-                let active_ids = view.partition_cascades().0.into_iter();
-                let ids = active_ids.choose_multiple(&mut rand::rng(), MAX_V1_CASCADE_COUNT);
-                join_all(ids.into_iter().map(|id| self.source.check_cascade(id))).await;
-            }
-        };
-        self.epoch_probe.get_or_init(probe).await;
-        if self.slot_interval.is_none() && self.source.network.list_known_epochs().is_empty() {
-            probe().await;
-        }
-    }
-
-    async fn store_tip(&self, claim: &mut ClaimedEntry) -> Result<(), SendError> {
-        self.probe_epochs().await;
-        self.source.store_submission(&mut claim.submission, &claim.entry).await
     }
 
     fn add_job(&self, job: Job) {
@@ -221,47 +243,78 @@ impl Scheduler {
         self.tip_added.notify_one();
     }
 
+    fn schedule_first_slot(&self) -> Instant {
+        let (state, now) = (&mut *self.lock_state(), Instant::now());
+        if state.queued.iter().any(|job| job.mailbox.is_none()) {
+            state.next_tip_time = state.pacing.map(|pacing| now + pacing.get_resume_delay());
+        }
+        let interval = state.pacing.map_or(RETRY_INTERVAL, |pacing| pacing.get_slot_interval());
+        *state.next_slot_time.insert(now + interval.mul_f64(rand::random()))
+    }
+
     fn schedule_slot(&self) -> Instant {
-        let delay = match self.slot_interval {
-            Some(mean) => mean.mul_f64(rand::rng().sample(rand_distr::Exp1)),
+        let (directory, has_proxy) = (self.source.get_directory(), self.source.proxy.is_some());
+        let was_overloaded = self.source.network.take_overload();
+        let state = &mut *self.lock_state();
+        state.pacing = (Pacing::select(self.cover_mode, &directory, has_proxy).zip(state.pacing))
+            .map(|(pacing, previous)| pacing.follow(&previous, was_overloaded));
+        let delay = match state.pacing {
+            Some(pacing) => pacing.draw_slot_delay(&mut rand::rng()),
             None => RETRY_INTERVAL.mul_f64(rand::random_range(0.0..2.0)),
         };
-        *self.lock_state().next_slot_time.insert(Instant::now() + delay)
+        *state.next_slot_time.insert(Instant::now() + delay)
     }
 
     fn fill_slot(&self) -> Vec<Job> {
         let state = &mut *self.lock_state();
-        if self.slot_interval.is_none() {
-            return state.unsettled.drain(..).chain(state.queued.drain(..)).collect();
-        }
-        state.was_last_slot_retry = !state.was_last_slot_retry && !state.unsettled.is_empty();
-        let jobs = if state.was_last_slot_retry { &mut state.unsettled } else { &mut state.queued };
-        let create_cover = || {
-            let entry = self.outbox.create_entry(self.source.get_directory().network);
-            let entry = entry.inspect_err(|error| tracing::warn!("outbox: {error}")).ok()?;
-            Some(Job::new(ClaimedEntry { entry, submission: Submission::new_cover() }))
+        let mut jobs: Vec<_> = match self.cover_mode {
+            CoverMode::Off => state.unsettled.drain(..).chain(state.queued.drain(..)).collect(),
+            _ => self.take_next_job(state).into_iter().collect(),
         };
-        jobs.pop_front().or_else(create_cover).into_iter().collect()
+        jobs.iter_mut().for_each(|job| state.start_job(job));
+        jobs
+    }
+
+    fn take_next_job(&self, state: &mut JobQueues) -> Option<Job> {
+        state.was_last_slot_retry = state.unsettled.len() >= MAX_UNSETTLED_COUNT
+            || (!state.was_last_slot_retry && !state.unsettled.is_empty());
+        if state.was_last_slot_retry {
+            return state.unsettled.pop_front();
+        }
+        if !state.queued.is_empty() && state.next_tip_time <= Some(Instant::now()) {
+            return state.queued.pop_front();
+        }
+        let entry = self.outbox.create_entry(self.source.get_directory().network, true);
+        let entry = entry.inspect_err(|error| tracing::warn!("outbox: {error}")).ok()?;
+        Some(Job::new(ClaimedEntry { entry, submission: Submission::new_cover() }))
     }
 
     async fn run_job(&self, mut job: Job, stop: impl Future<Output = ()> + Unpin) {
-        self.lock_state().set_tip_state(&job, TipState::Pending);
         let ClaimedEntry { entry, submission } = &mut job.claim;
-        let is_cover = submission.kind == ContentKind::Cover;
         let attempt_timeout = pin!(sleep(2 * self.source.timing.request_timeout));
         let stop = select(stop, attempt_timeout).map(drop);
         let error = self.source.submit(submission, Some(entry), stop).await.err();
         // The entry stays without its tip, so that the failure is reported after a restart too.
-        if let Some(SendError::Input(_) | SendError::Excluded) = error {
+        if let Some(SendError::Input(_) | SendError::Excluded | SendError::ClosedRecipient) = error
+            && submission.post_gate.try_post()
+        {
             (submission.tip, submission.sealed, submission.fingerprint) = (None, None, None);
             if let Err(error) = entry.store(submission).await {
                 tracing::warn!("outbox: {error}");
             }
         }
         let mut state = self.lock_state();
+        state.running.retain(|tip| tip.id != job.id);
+        if !submission.post_gate.try_post() {
+            submission.replace_with_cover();
+        }
         match &error {
             None => {
-                state.status.saved_cover_count += u64::from(is_cover);
+                if submission.kind == ContentKind::Cover {
+                    state.status.saved_cover_count += 1;
+                } else {
+                    state.delay_next_tip();
+                }
                 state.status.refusal = None;
                 // The packet of any earlier part has been removed.
                 if job.claim.submission.packet.is_some() {

@@ -1,25 +1,16 @@
 //! The form in which a tip is stored. It opens only with the newsroom's key.
-//!
-//! A newsroom without the version 2 seal opens only entries for the cascade and epoch that carry
-//! them, so its tips are also sealed in advance for each coming epoch.
 
 use std::collections::BTreeSet;
 
 use qmix_crypto::{
-    BUCKET_ENTRY_BYTES, Digest, MAX_TIP_BYTES, MailboxPublicKey, SealContext, TipId, TipPart,
-    hash_value, seal_part, seal_tip, seal_tip_v2,
+    BUCKET_ENTRY_BYTES, Digest, MailboxPublicKey, TipId, TipPart, hash_value, seal_part,
+    seal_tip_v2,
 };
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
-use qmix_protocol::{CascadeId, Epoch};
 use serde::{Deserialize, Serialize};
 
 use super::network::DirectoryView;
-use super::{InputError, OutboxEntry, RefusalError, SendError, Tip, VerifiedEpoch};
-
-/// The number of version 1 entries per cascade: a week of default epochs, in 2.2 MB.
-const V1_EPOCH_COUNT: u64 = 1024;
-/// The number of cascades for which version 1 entries are sealed.
-pub(super) const MAX_V1_CASCADE_COUNT: usize = 8;
+use super::{InputError, RefusalError, SendError, Tip, VerifiedEpoch};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct SealedTip {
@@ -27,43 +18,38 @@ pub(super) struct SealedTip {
     #[serde(with = "hex")]
     v2_entries: Vec<u8>,
     saved_part_count: u8,
-    /// The keys of the open mailboxes that shared the recipient's bucket and seal version.
+    /// The keys of the open mailboxes that shared the recipient's bucket.
     candidates: BTreeSet<MailboxPublicKey>,
-    /// The first epoch of each run of `V1_EPOCH_COUNT` entries in the entry's version 1 table.
-    pub v1_ranges: Vec<(CascadeId, Epoch)>,
+    /// The recipient's key, which only the process that sealed the tip knows.
+    #[serde(skip)]
+    recipient: Option<MailboxPublicKey>,
 }
 
 impl SealedTip {
     pub fn new(view: &DirectoryView, tip: &Tip) -> Result<Self, InputError> {
         let mailbox = view.find_mailbox(&tip.mailbox)?;
-        let (network, key) = (view.directory.network, &mailbox.sealing_key);
-        let (rng, bucket) = (&mut rand::rng(), mailbox.bucket.0);
-        let reply_key = match &tip.thread {
-            Some(thread) => thread.derive_reply_key(&view.directory, mailbox)?,
-            None => [0; 32],
-        };
-        let v2_entries = if tip.body.len() <= MAX_TIP_BYTES && tip.thread.is_none() {
-            seal_tip_v2(rng, network, bucket, key, tip.id, &tip.body)
-        } else {
-            let bodies = tip.split_body();
-            let entries = (0..).zip(&bodies).map(|(index, body)| {
-                let part = TipPart { index, count: bodies.len() as u8, reply_key };
-                seal_part(rng, network, bucket, key, tip.id, part, body)
-            });
-            entries.collect::<Result<Vec<_>, _>>().map(|entries| entries.concat())
-        };
-        let v2_entries =
-            v2_entries.map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })?;
-        let candidates = (view.directory.mailboxes.iter())
-            .filter(|item| item.state == MailboxState::Open && item.bucket == mailbox.bucket)
-            .filter(|item| needs_v1_seal(item) == needs_v1_seal(mailbox))
-            .map(|item| item.sealing_key);
+        let entries =
+            (0..tip.count_parts()).map(|index| seal_entry(&view.directory, mailbox, tip, index));
         Ok(Self {
-            v2_entries,
+            v2_entries: entries.collect::<Result<Vec<_>, _>>()?.concat(),
             saved_part_count: 0,
-            candidates: candidates.collect(),
-            v1_ranges: Vec::new(),
+            candidates: collect_candidates(&view.directory, mailbox),
+            recipient: Some(mailbox.sealing_key),
         })
+    }
+
+    /// Follows the key changes in the bucket of `tip`, so that a later run has no question about them.
+    /// No packet of the current part may be unsettled. Fails if saved parts have a replaced key.
+    pub fn update_keys(&mut self, view: &DirectoryView, tip: &Tip) -> Result<(), SendError> {
+        let mailbox = view.find_mailbox(&tip.mailbox)?;
+        if self.recipient == Some(mailbox.sealing_key) {
+            self.candidates = &self.candidates & &collect_candidates(&view.directory, mailbox);
+        } else if self.saved_part_count == 0 {
+            *self = Self::new(view, tip)?;
+        } else {
+            return Err(SendError::ClosedRecipient);
+        }
+        Ok(())
     }
 
     pub fn is_well_formed(&self) -> bool {
@@ -120,47 +106,39 @@ impl SealedTip {
         &self,
         view: &DirectoryView,
         epoch: &VerifiedEpoch,
-        outbox_entry: &OutboxEntry,
     ) -> Result<Vec<u8>, SendError> {
-        let candidates = self.find_candidates(view)?;
-        candidates.iter().try_for_each(|mailbox| epoch.check_mailbox(mailbox))?;
-        if !candidates.into_iter().any(needs_v1_seal) {
-            return Ok(self.v2_entries[..BUCKET_ENTRY_BYTES].to_vec());
-        }
-        let index =
-            (0..).zip(&self.v1_ranges).find_map(|(range_index, &(cascade, first_epoch))| {
-                let offset = epoch.epoch.0.checked_sub(first_epoch.0)?;
-                (cascade == epoch.cascade && offset < V1_EPOCH_COUNT)
-                    .then(|| range_index * V1_EPOCH_COUNT + offset)
-            });
-        Ok(outbox_entry.read_v1_entry(index.ok_or(RefusalError::NoEntryForEpoch)?)?)
+        self.find_candidates(view)?.iter().try_for_each(|mailbox| epoch.check_mailbox(mailbox))?;
+        Ok(self.v2_entries[..BUCKET_ENTRY_BYTES].to_vec())
     }
 }
 
-pub(super) fn needs_v1_seal(mailbox: &Mailbox) -> bool {
-    mailbox.seal_version < 2
+fn collect_candidates(directory: &Directory, recipient: &Mailbox) -> BTreeSet<MailboxPublicKey> {
+    (directory.mailboxes.iter())
+        .filter(|mailbox| mailbox.state == MailboxState::Open && mailbox.bucket == recipient.bucket)
+        .map(|mailbox| mailbox.sealing_key)
+        .collect()
 }
 
-/// Returns the concatenated version 1 entries of `tip` for `ranges`.
-pub(super) fn build_v1_table(
-    network: Digest,
+/// Returns a new version 2 entry for the part of `tip` at `index`.
+pub(super) fn seal_entry(
+    directory: &Directory,
     mailbox: &Mailbox,
     tip: &Tip,
-    ranges: &[(CascadeId, Epoch)],
+    index: usize,
 ) -> Result<Vec<u8>, InputError> {
-    let (mut table, key) = (Vec::new(), &mailbox.sealing_key);
-    for (cascade, first_epoch) in ranges {
-        for offset in 0..V1_EPOCH_COUNT {
-            let epoch = first_epoch.0.saturating_add(offset);
-            let context = SealContext { network, cascade: cascade.0, epoch };
-            let entry =
-                seal_tip(&mut rand::rng(), &context, mailbox.bucket.0, key, tip.id, &tip.body);
-            table.extend(
-                entry.map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })?,
-            );
-        }
-    }
-    Ok(table)
+    let (rng, bucket, key) = (&mut rand::rng(), mailbox.bucket.0, &mailbox.sealing_key);
+    let entry = if !tip.has_part_header() {
+        seal_tip_v2(rng, directory.network, bucket, key, tip.id, &tip.body)
+    } else {
+        let reply_key = match &tip.thread {
+            Some(thread) => thread.derive_reply_key(directory, mailbox)?,
+            None => [0; 32],
+        };
+        let bodies = tip.split_body();
+        let part = TipPart { index: index as u8, count: bodies.len() as u8, reply_key };
+        seal_part(rng, directory.network, bucket, key, tip.id, part, bodies[index])
+    };
+    entry.map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })
 }
 
 /// Recognises a tip that is sent again. It also confirms a guess of the recipient, the whole text

@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use qmix_protocol::api::VerifiedReceipt;
-use rand::seq::IteratorRandom;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -12,12 +11,11 @@ use super::builder::Payload;
 use super::health::{EpochEvidence, Route};
 use super::network::DirectoryView;
 use super::post::Exchange;
-use super::sealed::{MAX_V1_CASCADE_COUNT, SealedTip, build_v1_table, needs_v1_seal};
+use super::sealed::{SealedTip, seal_entry};
 use super::submission::Submission;
 use super::{
     ContentKind, OutboxEntry, Packet, RefusalError, Saved, SendError, Source, VerifiedEpoch,
 };
-use crate::threads::run_blocking;
 
 /// The final answer of an entry group about a packet.
 pub(super) enum Settlement {
@@ -60,6 +58,7 @@ impl Source {
         entry: Option<&OutboxEntry>,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
+        self.bind_route(submission)?;
         let progress = Progress::default();
         let result = tokio::select! {
             biased;
@@ -99,28 +98,18 @@ impl Source {
         submission: &mut Submission,
         entry: &OutboxEntry,
     ) -> Result<(), SendError> {
-        let view = self.network.get_view();
-        seal_submission(&view, submission, entry)?;
-        if let (Some(tip), Some(sealed)) = (&submission.tip, &mut submission.sealed)
-            && let Ok(mailbox) = view.find_mailbox(&tip.mailbox)
-            && needs_v1_seal(mailbox)
-            && sealed.v1_ranges.is_empty()
-        {
-            let mut epochs = self.network.list_known_epochs();
-            if let Some(packet) = &submission.packet {
-                epochs.entry(packet.cascade).or_insert(packet.epoch);
-            }
-            let ranges = epochs.into_iter().choose_multiple(&mut rand::rng(), MAX_V1_CASCADE_COUNT);
-            if ranges.is_empty() {
-                return Err(RefusalError::NoKnownEpoch.into());
-            }
-            let (network, mailbox, tip) = (view.directory.network, mailbox.clone(), tip.clone());
-            let build = move || (build_v1_table(network, &mailbox, &tip, &ranges), ranges);
-            let (table, ranges) = run_blocking(build).await;
-            entry.store_v1_table(table?).await?;
-            sealed.v1_ranges = ranges;
-        }
+        self.bind_route(submission)?;
+        seal_submission(&self.network.get_view(), submission, entry)?;
         Ok(entry.store(submission).await?)
+    }
+
+    /// Makes `submission` require a proxy if this source has one. Fails if it lacks a required one.
+    fn bind_route(&self, submission: &mut Submission) -> Result<(), SendError> {
+        if submission.requires_proxy && self.proxy.is_none() {
+            return Err(SendError::ProxyRequired);
+        }
+        submission.requires_proxy = self.proxy.is_some();
+        Ok(())
     }
 
     /// Replaces a refusal if the recipient is not in a directory that may be current.
@@ -161,9 +150,9 @@ impl Source {
                     Settlement::Excluded => {}
                 }
             }
-            let result = match &submission.packet {
-                None => self.prepare_packet(submission, entry, EpochEvidence::ProofOrVotes).await,
-                Some(excluded) => self.replace_packet(excluded, submission, entry, progress).await,
+            let result = match submission.packet.clone() {
+                None => self.prepare_packet(submission, EpochEvidence::ProofOrVotes).await,
+                Some(excluded) => self.replace_packet(&excluded, submission, progress).await,
             };
             let is_replacement = submission.packet.take().is_some();
             let packet;
@@ -206,8 +195,7 @@ impl Source {
 
     async fn prepare_packet(
         &self,
-        submission: &Submission,
-        entry: Option<&OutboxEntry>,
+        submission: &mut Submission,
         mut evidence: EpochEvidence,
     ) -> Result<(Packet, Route), SendError> {
         let (mut has_posted_cover, mut retry_count) = (false, 0);
@@ -222,8 +210,14 @@ impl Source {
                 result => result?,
             };
             let cover = admission.epoch.draw_cover(&view);
-            let error = match build_packet(&view, &admission.epoch, submission, entry).await {
-                Ok(packet) => return Ok((packet, admission.route)),
+            let error = match build_packet(&view, &admission.epoch, submission).await {
+                Ok(packet) if submission.post_gate.try_post() => {
+                    return Ok((packet, admission.route));
+                }
+                Ok(_) => {
+                    submission.replace_with_cover();
+                    return Ok((admission.epoch.build_packet(cover).await?, admission.route));
+                }
                 Err(error) => error,
             };
             // A mirror chooses the directory version. If the traffic showed that the recipient is
@@ -244,13 +238,12 @@ impl Source {
     async fn replace_packet(
         &self,
         excluded: &Packet,
-        submission: &Submission,
-        entry: Option<&OutboxEntry>,
+        submission: &mut Submission,
         progress: &Progress,
     ) -> Result<(Packet, Route), SendError> {
         let mut retry_count = 0;
         loop {
-            match self.prepare_packet(submission, entry, EpochEvidence::Votes).await {
+            match self.prepare_packet(submission, EpochEvidence::Votes).await {
                 Ok((new, _)) if new.cascade == excluded.cascade && new.epoch <= excluded.epoch => {}
                 Err(SendError::Refused(error)) if !error.depends_on_recipient() => {
                     progress.set_reason(error.to_string());
@@ -278,10 +271,18 @@ fn seal_submission(
 async fn build_packet(
     view: &DirectoryView,
     epoch: &Arc<VerifiedEpoch>,
-    submission: &Submission,
-    entry: Option<&OutboxEntry>,
+    submission: &mut Submission,
 ) -> Result<Packet, SendError> {
-    let payload = match (&submission.tip, submission.sealed.as_ref().zip(entry)) {
+    if let (Some(tip), Some(sealed)) = (&submission.tip, &mut submission.sealed) {
+        sealed.update_keys(view, tip)?;
+    }
+    let (part_index, part_count) = submission.count_parts();
+    let payload = match (&submission.tip, &submission.sealed) {
+        (Some(tip), _) if part_count > 1 => {
+            let mailbox = view.find_mailbox(&tip.mailbox)?;
+            epoch.check_mailbox(mailbox)?;
+            Payload::Entry(seal_entry(&view.directory, mailbox, tip, part_index)?)
+        }
         (Some(tip), _) => {
             let mailbox = view.find_mailbox(&tip.mailbox)?;
             epoch.check_mailbox(mailbox)?;
@@ -291,7 +292,7 @@ async fn build_packet(
             let (bucket, key) = (mailbox.bucket.0, mailbox.sealing_key);
             Payload::Tip { tip: tip.clone(), bucket, key, reply_key }
         }
-        (None, Some((sealed, entry))) => Payload::Entry(sealed.select_entry(view, epoch, entry)?),
+        (None, Some(sealed)) => Payload::Entry(sealed.select_entry(view, epoch)?),
         (None, None) if submission.kind == ContentKind::Cover => epoch.draw_cover(view),
         (None, None) => return Err(SendError::Excluded),
     };

@@ -1,5 +1,7 @@
 //! The state of one tip or cover entry that has no receipt yet.
 
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 use qmix_crypto::hash_packet;
 use qmix_protocol::api::{InclusionQuery, Receipt};
@@ -68,6 +70,34 @@ pub(super) struct Submission {
     pub tip: Option<Tip>,
     pub sealed: Option<SealedTip>,
     pub fingerprint: Option<Fingerprint>,
+    /// A source with a proxy has had this entry, so a direct connection must never carry it.
+    #[serde(default)]
+    pub requires_proxy: bool,
+    /// Orders and names the tips of one outbox, from 1. It is 0 for cover and in older formats.
+    #[serde(default)]
+    pub number: u32,
+    #[serde(skip)]
+    pub post_gate: PostGate,
+}
+
+/// Decides once between the first post of a tip and its user's request to discard it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PostGate(Arc<OnceLock<bool>>);
+
+impl PostGate {
+    /// Returns `false` if the tip is discarded.
+    pub fn try_post(&self) -> bool {
+        *self.0.get_or_init(|| true)
+    }
+
+    /// Returns `false` if the tip may have been posted.
+    pub fn try_discard(&self) -> bool {
+        !*self.0.get_or_init(|| false)
+    }
+
+    pub fn is_posted(&self) -> bool {
+        self.0.get() == Some(&true)
+    }
 }
 
 impl Submission {
@@ -77,6 +107,11 @@ impl Submission {
 
     pub fn new_cover() -> Self {
         Self { kind: ContentKind::Cover, ..Self::default() }
+    }
+
+    /// Erases a discarded tip. Its slot continues with cover, so that the traffic does not change.
+    pub fn replace_with_cover(&mut self) {
+        *self = Self { requires_proxy: self.requires_proxy, ..Self::new_cover() };
     }
 
     /// Returns the number of saved parts, and of all parts.

@@ -7,7 +7,6 @@ use qmix_protocol::directory::{Directory, Mailbox};
 
 use super::InputError;
 use super::passphrase::Passphrase;
-use super::sealed::needs_v1_seal;
 use crate::threads::run_blocking;
 
 /// Lets a newsroom reply to a tip, and link it to its other tips with the same passphrase.
@@ -46,7 +45,7 @@ impl Eq for Thread {}
 
 /// Fails unless `mailbox` can reply.
 pub(super) fn check_replies(directory: &Directory, mailbox: &Mailbox) -> Result<(), InputError> {
-    if needs_v1_seal(mailbox) || directory.get_reply_cascade().is_none() {
+    if directory.get_reply_cascade().is_none() {
         return Err(InputError::RepliesUnsupported { name: mailbox.name.clone() });
     }
     Ok(())

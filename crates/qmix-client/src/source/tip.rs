@@ -49,6 +49,14 @@ impl Tip {
         matches.is_empty().then_some(()).ok_or(InputError::PassphraseInTip)
     }
 
+    pub(super) fn has_part_header(&self) -> bool {
+        self.body.len() > MAX_TIP_BYTES || self.thread.is_some()
+    }
+
+    pub(super) fn count_parts(&self) -> usize {
+        if self.has_part_header() { self.split_body().len() } else { 1 }
+    }
+
     /// Splits the body between UTF-8 characters, so that each part is readable if another is missing.
     pub(super) fn split_body(&self) -> Vec<&[u8]> {
         let (mut parts, mut remainder) = (Vec::new(), &self.body[..]);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qmix_client::source::{RefusalError, Scheduler, SendError, Timing};
+use qmix_client::source::{CoverMode, RefusalError, Scheduler, SendError, Timing};
 use qmix_client::stamp::{CHALLENGE_PATH, Challenge};
 
 use crate::mock::{Behavior, MockNetwork, TEXT, TIMEOUT, UNHEDGED, create_tip};
@@ -88,8 +88,9 @@ async fn cover_makes_the_same_requests_as_a_tip_in_a_flood() {
     for tip in [Some(create_tip()), None] {
         let network = start_flooded_network(&[]).await;
         let (source, interval) = (network.open_source().await, Duration::from_millis(300));
-        let scheduler =
-            Scheduler::open(source, network.open_outbox(), Some(interval)).await.unwrap();
+        let scheduler = Scheduler::open(source, network.open_outbox(), CoverMode::Fixed(interval))
+            .await
+            .unwrap();
         if let Some(tip) = tip {
             scheduler.enqueue_tip(tip).await.unwrap();
         }

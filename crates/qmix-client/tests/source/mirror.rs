@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use qmix_client::source::{Scheduler, Timing, Tip};
+use qmix_client::source::{CoverMode, Scheduler, Timing, Tip};
 use qmix_crypto::get_entry_bucket;
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, SignedDirectory};
@@ -79,7 +79,9 @@ async fn source_sends_no_cover_to_a_bucket_that_only_its_own_version_has() {
         network.lock_state().directory_version = certified_version;
         let (source, slot_interval) = (network.open_source().await, Duration::from_millis(30));
         let scheduler =
-            Scheduler::open(source, network.open_outbox(), Some(slot_interval)).await.unwrap();
+            Scheduler::open(source, network.open_outbox(), CoverMode::Fixed(slot_interval))
+                .await
+                .unwrap();
         scheduler.run(network.wait_until(|state| state.included.len() >= 100)).await;
         let packets = network.lock_state().included.clone();
         let buckets =

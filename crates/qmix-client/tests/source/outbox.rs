@@ -1,6 +1,6 @@
 //! What the outbox holds, and how later runs continue.
 
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use qmix_client::source::{Outbox, Packet, Saved, SendError, Tip};
 use qmix_crypto::{Digest, TipId};
@@ -59,6 +59,22 @@ async fn later_run_posts_the_same_bytes() {
     assert!(outbox.claim_entries(Digest::default()).unwrap().is_empty());
     assert_eq!(resume_only_entry(&network).await.unwrap().packet, packet);
     assert_eq!(network.deliver_tips(), [(id, TEXT.into())]);
+}
+
+#[tokio::test]
+async fn modification_times_show_neither_the_post_nor_the_receipt() {
+    let network = MockNetwork::start(&[]).await;
+    let outbox = network.open_outbox();
+    let assert_times_are_fixed = |expected_count| {
+        let paths = outbox.path().read_dir().unwrap().map(|item| item.unwrap().path());
+        let paths = paths.chain([outbox.path().into()]);
+        let times = paths.map(|path| path.metadata().unwrap().mtime());
+        assert_eq!(Vec::from_iter(times), vec![946_684_800; expected_count]);
+    };
+    leave_pending_tip(&network, &outbox).await;
+    assert_times_are_fixed(2);
+    resume_only_entry(&network).await.unwrap();
+    assert_times_are_fixed(1);
 }
 
 #[tokio::test]
@@ -159,7 +175,7 @@ async fn sample_of_format_1_is_resumed_with_or_without_being_sealed_first() {
 async fn unreadable_entries_are_skipped_and_kept() {
     let network = MockNetwork::start(&[]).await;
     let outbox = network.open_outbox();
-    for text in [&SAMPLE[..100], &SAMPLE.replace("\"format_version\": 1", "\"format_version\": 3")]
+    for text in [&SAMPLE[..100], &SAMPLE.replace("\"format_version\": 1", "\"format_version\": 4")]
     {
         std::fs::write(outbox.path().join(SAMPLE_NAME), text).unwrap();
         assert!(outbox.claim_entries(network.directory.network).unwrap().is_empty());

@@ -6,11 +6,12 @@ use std::sync::{Arc, Mutex};
 use fast_socks5::server::{Socks5ServerProtocol, run_tcp_proxy};
 use fast_socks5::util::target_addr::TargetAddr;
 use qmix_client::config::{ClientConfig, DirectoryLocation};
-use qmix_client::source::{RefusalError, SendError, Source};
+use qmix_client::source::{CoverMode, RefusalError, Scheduler, SendError, Source};
 use qmix_protocol::directory::Directory;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::mock::{Behavior, MockNetwork, TIMEOUT, UNHEDGED, create_tip};
+use crate::scheduler::{LONG_INTERVAL, create_scheduler, list_states};
 
 /// A name that only the proxy resolves.
 const HIDDEN_HOST: &str = "hidden.invalid";
@@ -89,4 +90,35 @@ async fn failed_proxy_never_leads_to_a_direct_connection() {
         assert!(error.to_string().contains("SOCKS5 proxy"), "{error}");
     }
     assert_eq!(network.lock_state().connection_count, 0);
+}
+
+#[tokio::test]
+async fn tip_that_a_proxied_source_has_had_never_leaves_directly() {
+    for is_written_with_proxy in [true, false] {
+        let network = MockNetwork::start(&[]).await;
+        let proxy = Some(start_proxy(ProxyLog::default()).await);
+        let proxied =
+            Source::open(&ClientConfig { proxy, ..network.config.clone() }).await.unwrap();
+        let (direct, outbox) = (network.open_source().await, network.open_outbox());
+        let author = if is_written_with_proxy { &proxied } else { &direct };
+        let open_scheduler = async |source: &Source| {
+            Scheduler::open(source.clone(), outbox.clone(), LONG_INTERVAL).await
+        };
+        open_scheduler(author).await.unwrap().enqueue_tip(create_tip()).await.unwrap();
+        if !is_written_with_proxy {
+            open_scheduler(&proxied).await.unwrap();
+        }
+
+        let scheduler = create_scheduler(&network, CoverMode::Off).await;
+        assert_eq!((list_states(&scheduler), scheduler.get_status().proxy_tip_count), (vec![], 1));
+        let entry = outbox.claim_entries(network.directory.network).unwrap().remove(0);
+        let errors = [
+            direct.resume(entry, tokio::time::sleep(TIMEOUT)).await.err(),
+            direct.send_with_outbox(create_tip(), &outbox, tokio::time::sleep(TIMEOUT)).await.err(),
+            scheduler.enqueue_tip(create_tip()).await.err(),
+        ];
+        assert!(errors.iter().all(|error| matches!(error, Some(SendError::ProxyRequired))));
+        assert_eq!(network.lock_state().connection_count, 0);
+        assert_eq!(list_states(&open_scheduler(&proxied).await.unwrap()).len(), 1);
+    }
 }

@@ -1,15 +1,28 @@
 //! Tips that a later run knows only in sealed form.
 
-use qmix_client::source::{Scheduler, TipState};
-use qmix_crypto::{MailboxSecret, TipId};
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
+
+use qmix_client::source::{CoverMode, Scheduler, TipState};
+use qmix_crypto::{BUCKET_ENTRY_BYTES, MailboxSecret, TipId, seal_tip_v2};
 use qmix_protocol::Epoch;
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
+use serde_json::json;
 
-use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, create_tip, wait_until};
+use crate::mock::{MAILBOX, MockNetwork, TEXT, create_tip, wait_until};
 use crate::scheduler::{LONG_INTERVAL, create_scheduler, list_states};
 
-/// Publishes a directory in which the recipient shares its bucket with the mailbox `neighbor`.
 fn publish_mailboxes(network: &MockNetwork, version: u64, change: impl Fn(&mut [Mailbox])) {
+    network.publish_directory(build_directory(network, version, change));
+}
+
+/// Returns a directory in which the recipient shares its bucket with the mailbox `neighbor`.
+fn build_directory(
+    network: &MockNetwork,
+    version: u64,
+    change: impl Fn(&mut [Mailbox]),
+) -> Directory {
     let mut directory = Directory { version, ..network.directory.clone() };
     directory.mailboxes.push(Mailbox {
         name: "neighbor".into(),
@@ -18,7 +31,7 @@ fn publish_mailboxes(network: &MockNetwork, version: u64, change: impl Fn(&mut [
         ..directory.mailboxes[0].clone()
     });
     change(&mut directory.mailboxes);
-    network.publish_directory(directory);
+    directory
 }
 
 /// Queues a tip in a scheduler that never runs, and so never shuts down.
@@ -34,48 +47,49 @@ async fn run_until_saved(scheduler: &Scheduler) {
 }
 
 #[tokio::test]
-async fn older_newsroom_gets_only_version_1_entries() {
-    for (seal_version, epoch, expected_v2_count) in [(1, 5000, 0), (1, 6023, 0), (2, 9000, 1)] {
-        let network = MockNetwork::start(&[]).await;
-        publish_mailboxes(&network, 2, |mailboxes| mailboxes[0].seal_version = seal_version);
-        let id = leave_sealed_tip(&network).await;
-        network.lock_state().epoch = Epoch(epoch);
-        run_until_saved(&create_scheduler(&network, None).await).await;
-        assert_eq!(network.deliver_tips(), [(id, TEXT.into())]);
-        assert_eq!(network.count_v2_tips(), expected_v2_count);
-        assert_eq!(std::fs::read_dir(network.open_outbox().path()).unwrap().count(), 0);
-    }
-}
-
-#[tokio::test]
-async fn tip_beyond_its_sealed_epochs_waits_for_the_newsrooms_upgrade() {
+async fn tip_for_a_version_1_key_is_one_small_file_and_needs_no_connection() {
     let network = MockNetwork::start(&[]).await;
     publish_mailboxes(&network, 2, |mailboxes| mailboxes[0].seal_version = 1);
     let id = leave_sealed_tip(&network).await;
-    network.lock_state().epoch = Epoch(6024);
-    let scheduler = create_scheduler(&network, None).await;
-    scheduler
-        .run(wait_until(|| matches!(list_states(&scheduler)[..], [TipState::Refused(_)])))
-        .await;
-    assert!(!network.lock_state().included.is_empty());
-    assert_eq!(network.deliver_tips(), []);
-    drop(scheduler);
-
-    publish_mailboxes(&network, 3, |_| ());
-    run_until_saved(&create_scheduler(&network, None).await).await;
-    assert_eq!(network.deliver_tips(), [(id, TEXT.into())]);
+    let [file] = &network.read_outbox_files()[..] else { panic!("expected one file") };
+    assert!(file.len() < 3 * BUCKET_ENTRY_BYTES && network.lock_state().connection_count == 0);
+    network.lock_state().epoch = Epoch(9000);
+    run_until_saved(&create_scheduler(&network, CoverMode::Off).await).await;
+    assert_eq!((network.deliver_tips(), network.count_v2_tips()), (vec![(id, TEXT.into())], 1));
 }
 
+/// Release 0.2 wrote these fields, and a table of version 1 entries for a version 1 key.
 #[tokio::test]
-async fn tip_for_an_older_newsroom_is_not_accepted_without_a_known_epoch() {
+async fn entries_of_format_2_are_numbered_by_age_and_delivered() {
     let network = MockNetwork::start(&[]).await;
-    network.lock_state().default_behavior = Behavior::Disconnect;
     publish_mailboxes(&network, 2, |mailboxes| mailboxes[0].seal_version = 1);
-    let scheduler = create_scheduler(&network, None).await;
-    scheduler.enqueue_tip(create_tip()).await.unwrap_err();
-    assert!(list_states(&scheduler).is_empty() && network.read_outbox_files().is_empty());
-    network.lock_state().default_behavior = Behavior::Honest;
-    scheduler.enqueue_tip(create_tip()).await.unwrap();
+    let (outbox, directory) = (network.open_outbox(), &network.directory);
+    let key = directory.mailboxes[0].sealing_key;
+    let ids = [2, 3, 1].map(|byte| TipId([byte; 16]));
+    for (seconds, id) in (0..).zip(ids) {
+        let entry = seal_tip_v2(&mut rand::rng(), directory.network, 2, &key, id, TEXT.as_bytes());
+        let sealed = json!({
+            "v2_entries": hex::encode(entry.unwrap()), "saved_part_count": 0, "candidates": [key],
+            "v1_ranges": [[0, 5000]],
+        });
+        let content = json!({
+            "format_version": 2, "network": directory.network, "kind": "tip", "packet": null,
+            "is_expired": false, "sealed": sealed, "fingerprint": null,
+        });
+        let path = outbox.path().join(format!("{}.json", hex::encode(id.0)));
+        fs::write(path.with_extension("sealed"), [0; BUCKET_ENTRY_BYTES]).unwrap();
+        fs::write(&path, content.to_string()).unwrap();
+        let time = UNIX_EPOCH + Duration::from_secs(seconds);
+        fs::File::open(path).unwrap().set_modified(time).unwrap();
+    }
+    for _ in 0..2 {
+        let tips = create_scheduler(&network, LONG_INTERVAL).await.get_status().tips;
+        assert!(tips.iter().map(|tip| (tip.number, tip.id)).eq((1..).zip(ids)));
+    }
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    scheduler.run(wait_until(|| list_states(&scheduler) == vec![TipState::Saved; 3])).await;
+    assert_eq!(BTreeMap::from_iter(network.deliver_tips()), ids.map(|id| (id, TEXT.into())).into());
+    assert_eq!(fs::read_dir(outbox.path()).unwrap().count(), 0);
 }
 
 #[tokio::test]
@@ -84,7 +98,7 @@ async fn closed_mailbox_in_the_bucket_holds_the_tip_until_the_user_rules_it_out(
     publish_mailboxes(&network, 2, |_| ());
     let id = leave_sealed_tip(&network).await;
     publish_mailboxes(&network, 3, |mailboxes| mailboxes[1].state = MailboxState::Closed);
-    let scheduler = create_scheduler(&network, None).await;
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
     let (entry_id, names) = (scheduler.get_status().tips[0].id, vec!["neighbor".to_owned()]);
     assert!(scheduler.confirm_tip(entry_id, &[]));
     assert_eq!(list_states(&scheduler), [TipState::UncertainRecipient(names.clone())]);
@@ -97,7 +111,7 @@ async fn closed_mailbox_in_the_bucket_holds_the_tip_until_the_user_rules_it_out(
 async fn sealed_tip_is_not_posted_for_a_mailbox_that_closed_after_the_start() {
     let network = MockNetwork::start(&[]).await;
     leave_sealed_tip(&network).await;
-    let scheduler = create_scheduler(&network, None).await;
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
     let mut directory = Directory { version: 2, ..network.directory.clone() };
     directory.mailboxes[0].state = MailboxState::Closed;
     network.lock_state().served_directory = Some(network.sign_directory(directory));
@@ -110,17 +124,76 @@ async fn sealed_tip_is_not_posted_for_a_mailbox_that_closed_after_the_start() {
 #[tokio::test]
 async fn long_tip_continues_after_a_restart_with_one_packet_per_part() {
     let network = MockNetwork::start(&[]).await;
-    publish_mailboxes(&network, 2, |mailboxes| mailboxes[1].seal_version = 1);
-    let (scheduler, text) = (create_scheduler(&network, None).await, "😀".repeat(4096));
-    scheduler.enqueue_text("neighbor".into(), text.clone(), None).await.unwrap_err();
+    let (scheduler, text) = (create_scheduler(&network, CoverMode::Off).await, "😀".repeat(4096));
     scheduler.enqueue_text(MAILBOX.into(), text.clone() + "x", None).await.unwrap_err();
     let id = scheduler.enqueue_text(MAILBOX.into(), text.clone(), None).await.unwrap();
     scheduler.run(network.wait_until(|state| state.included.len() >= 3)).await;
     assert_ne!(list_states(&scheduler), [TipState::Saved]);
     drop(scheduler);
 
-    run_until_saved(&create_scheduler(&network, None).await).await;
+    run_until_saved(&create_scheduler(&network, CoverMode::Off).await).await;
     let (ids, bodies): (Vec<_>, Vec<_>) = network.deliver_tips().into_iter().unzip();
     assert_eq!((ids, network.count_distinct_packets()), (vec![id; 9], 9));
     assert_eq!(String::from_iter(bodies.into_iter().flat_map(String::from_utf8)), text);
+}
+
+/// Queues a tip of 9 parts, and replaces the key of the mailbox at `index` after the second.
+async fn replace_key_during_long_tip(network: &MockNetwork, index: usize) -> Scheduler {
+    publish_mailboxes(network, 2, |_| ());
+    let scheduler = create_scheduler(network, CoverMode::Off).await;
+    scheduler.enqueue_text(MAILBOX.into(), "a".repeat(16_384), None).await.unwrap();
+    scheduler.run(network.wait_until(|state| state.included.len() >= 2)).await;
+    let mut directory =
+        build_directory(network, 3, |mailboxes| mailboxes[index].state = MailboxState::Closed);
+    directory.mailboxes.push(Mailbox {
+        sealing_key: MailboxSecret::from_bytes([6; 32]).get_public(),
+        acknowledgement_key: [3; 32],
+        state: MailboxState::Open,
+        added_version: 3,
+        ..directory.mailboxes[index].clone()
+    });
+    network.publish_directory(directory);
+    network.lock_state().directory_version = 3;
+    scheduler
+}
+
+#[tokio::test]
+async fn key_change_of_a_neighbor_stops_no_long_tip_in_this_run_or_the_next() {
+    let network = MockNetwork::start(&[]).await;
+    let scheduler = replace_key_during_long_tip(&network, 1).await;
+    scheduler.run(network.wait_until(|state| state.included.len() >= 5)).await;
+    drop(scheduler);
+    run_until_saved(&create_scheduler(&network, CoverMode::Off).await).await;
+    assert_eq!(network.deliver_tips().iter().map(|(_, body)| body.len()).sum::<usize>(), 16_384);
+}
+
+#[tokio::test]
+async fn key_change_of_the_recipient_ends_a_long_tip_with_an_error() {
+    let network = MockNetwork::start(&[]).await;
+    let scheduler = replace_key_during_long_tip(&network, 0).await;
+    let has_failed = || matches!(list_states(&scheduler)[..], [TipState::Failed(_)]);
+    scheduler.run(wait_until(has_failed)).await;
+    assert!(network.deliver_tips().len() <= 3);
+}
+
+#[tokio::test]
+async fn long_tip_leaves_in_its_stored_form_only_after_a_restart() {
+    for is_restarted in [false, true] {
+        let network = MockNetwork::start(&[]).await;
+        let mut scheduler = create_scheduler(&network, CoverMode::Off).await;
+        scheduler.enqueue_text(MAILBOX.into(), "a".repeat(5000), None).await.unwrap();
+        let file = network.read_outbox_files().remove(0);
+        if is_restarted {
+            drop(scheduler);
+            scheduler = create_scheduler(&network, CoverMode::Off).await;
+        }
+        run_until_saved(&scheduler).await;
+        let packets = network.lock_state().included.clone();
+        // The last 32 bytes of an entry are ciphertext.
+        let is_stored = |packet| {
+            file.contains(&hex::encode(network.peel_all_layers(packet).last_chunk::<32>().unwrap()))
+        };
+        assert_eq!(Vec::from_iter(packets.iter().map(is_stored)), [is_restarted; 3]);
+        assert_eq!(network.deliver_tips().len(), 3);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qmix_client::source::{InputError, Passphrase, SendError, Thread, Tip, TipState};
+use qmix_client::source::{CoverMode, InputError, Passphrase, SendError, Thread, Tip, TipState};
 use qmix_protocol::directory::{Directory, ReplyCascade};
 use qmix_protocol::{CascadeId, Epoch};
 
@@ -43,7 +43,7 @@ async fn every_part_has_the_reply_key_after_a_restart_and_the_outbox_lacks_it() 
         network.assert_outbox_lacks(&[&reply_key]);
         drop(scheduler);
         network.lock_state().epoch = Epoch(5001);
-        let scheduler = create_scheduler(&network, None).await;
+        let scheduler = create_scheduler(&network, CoverMode::Off).await;
         scheduler.run(wait_until(|| list_states(&scheduler) == [TipState::Saved])).await;
         assert_eq!(list_reply_keys(&network), vec![reply_key; expected_part_count]);
     }

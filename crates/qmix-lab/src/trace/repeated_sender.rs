@@ -12,7 +12,7 @@ use anyhow::Result;
 use qmix::arguments::parse_seconds;
 use qmix::authority::{DEFAULT_BUCKET_SIZE, Newsroom, add_mailboxes};
 use qmix_client::newsroom::NewsroomKey;
-use qmix_client::source::DEFAULT_SLOT_INTERVAL;
+use qmix_client::source::Pacing;
 use qmix_crypto::Digest;
 use qmix_protocol::directory::{Directory, Parameters};
 use qmix_protocol::window::MAX_SLICE_COUNT;
@@ -105,7 +105,8 @@ struct Bucket {
 
 /// Prints the table and returns whether every row meets its goal.
 pub fn run_command(arguments: Arguments) -> Result<bool> {
-    let slot_interval = arguments.cover_interval.unwrap_or(DEFAULT_SLOT_INTERVAL);
+    let default_interval = Pacing::new(&Parameters::default(), false).get_slot_interval();
+    let slot_interval = arguments.cover_interval.unwrap_or(default_interval);
     let packets_per_tip = arguments.tip_interval.div_duration_f64(slot_interval).max(1.0);
     let slice_count = if arguments.only_exit_private { MAX_SLICE_COUNT } else { 1 };
     let mut rows = Vec::new();

@@ -62,8 +62,8 @@ function getByteLimit() {
 
 function describeLongTip(byteCount, packetLimit) {
   const partCount = Math.ceil(byteCount / MAX_PART_BYTES);
-  return `This tip leaves in about ${partCount} parts, over ${formatDuration(partCount * latestStatus.slot_interval_seconds)}. ` +
-    "Each further part makes it easier for a newsroom that works with someone who watches the internet to identify you. " +
+  return `This tip leaves in about ${partCount} parts, over ${formatDuration(partCount * latestStatus.tip_interval_seconds)}. ` +
+    "A newsroom that works with someone who watches the internet can tell who ran this program during all that time. " +
     `Use Tor, or stay within ${formatNumber(packetLimit)} bytes.`;
 }
 

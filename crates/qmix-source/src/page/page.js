@@ -7,9 +7,10 @@ import { chooseMailbox } from "./mailboxes.js";
 import { hasVisiblePassphrase } from "./passphrases.js";
 import { closeConversation, conversation, openConversation } from "./replies.js";
 import { addStatusListener, isStarting, isStopped, latestStatus, pollStatus } from "./status.js";
-import { listActiveTips } from "./tips.js";
+import { hasUndecidedTip, listActiveTips } from "./tips.js";
 
 const viewButtons = getElement("views").querySelectorAll("button");
+const hasUnfinishedTip = () => listActiveTips().length > 0 || hasUndecidedTip();
 
 /** `name` is "tip" or "replies". */
 function showView(name) {
@@ -54,6 +55,7 @@ function describeClosingProgram() {
     : "you may have to write your tips again.";
   if (isStarting) return "Nothing is being sent yet, so you can close the program.";
   if (isStopped) return isSending ? `The program stopped before every tip was saved, so ${outcome}` : "The program has stopped.";
+  if (hasUndecidedTip()) return "A tip waits for your decision above, and nothing more of it is sent until you choose.";
   if (isSending) return `Please keep the program running until every tip is saved. If it stops earlier, ${outcome}`;
   const advice = latestStatus.next_slot_seconds === null ? "" : " Leaving it running for a while hides what you used it for.";
   return `Nothing is being sent, so you can close the program.${advice}`;
@@ -65,11 +67,11 @@ function renderClosingAdvice() {
   if (hasDraft()) tabAdvice = "Closing this tab discards the text that you have not sent.";
   if (hasVisiblePassphrase()) tabAdvice = "Keep this tab open until you have written down your passphrase.";
   setText(getElement("closing-advice"), `${tabAdvice}\n\n${describeClosingProgram()}`);
-  getElement("closing-advice").classList.toggle("warning", hasDraft() || hasVisiblePassphrase() || listActiveTips().length > 0);
+  getElement("closing-advice").classList.toggle("warning", hasDraft() || hasVisiblePassphrase() || hasUnfinishedTip());
 }
 
 async function quitProgram() {
-  if (listActiveTips().length > 0 && !confirm(`${describeClosingProgram()} Close it anyway?`)) return;
+  if (hasUnfinishedTip() && !confirm(`${describeClosingProgram()} Close it anyway?`)) return;
   // The program may exit before it responds. The next poll shows whether it has stopped.
   await requestApi("POST", "quit").catch(() => null);
 }

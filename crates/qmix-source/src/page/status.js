@@ -1,7 +1,7 @@
-// Polling of the program, and the display of its problems and its cover traffic.
+// Polling of the program, and the display of its problems, its route and its cover traffic.
 
 import { RefusalError, requestApi } from "./api.js";
-import { getElement, setOptionalText, setText } from "./dom.js";
+import { formatCount, getElement, setOptionalText, setText } from "./dom.js";
 import { setMailboxes } from "./mailboxes.js";
 import { formatNumber } from "./text.js";
 
@@ -10,7 +10,7 @@ const STOPPED_TEXT =
   "The program has stopped or does not answer, so nothing is being sent. Start it again. " +
   "If this page does not continue then, open the address that the program shows.";
 const COVER_ON_TEXT =
-  "The program sends packets at random times, and a tip takes the next one. Someone who watches " +
+  "The program sends packets at regular intervals, and a tip replaces one of them. Someone who watches " +
   "your connection can see that you run it, but not whether you sent a tip or read an answer. Leave it running before and after.";
 const COVER_OFF_TEXT = "Cover is off. Someone who watches your connection can see when you send a tip.";
 
@@ -40,7 +40,10 @@ export async function refreshStatus() {
   isStarting = stoppedText !== STOPPED_TEXT;
   document.body.classList.toggle("starting", isStarting && !latestStatus);
   setOptionalText("network-notice", isStopped ? stoppedText : describeProblems(latestStatus));
-  if (latestStatus) renderCover(latestStatus);
+  if (latestStatus) {
+    renderRoute(latestStatus);
+    renderCover(latestStatus);
+  }
   for (const listener of listeners) listener();
 }
 
@@ -49,13 +52,24 @@ export async function pollStatus() {
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-function describeProblems({ refusal, clock_error_minutes }) {
+function describeProblems({ refusal, is_slowed, proxy_tip_count, clock_error_minutes }) {
   const hours = Math.round(Math.abs(clock_error_minutes) / 60);
   return [
     refusal && `Tips cannot leave right now: ${refusal}.`,
+    is_slowed && "The network is overloaded, so everyone sends less often. That makes a long tip or a follow-up easier to trace.",
+    proxy_tip_count > 0 && `The Tor edition of the program has ${formatCount(proxy_tip_count, "unsent tip")} on this computer. ` +
+      "This edition does not use Tor, so start that one to continue.",
     hours > 0 && `This computer’s clock is about ${formatNumber(hours)} h ${clock_error_minutes > 0 ? "ahead" : "behind"}, ` +
       "which can make you recognisable. Correct its time and time zone.",
   ].filter(Boolean).join(" ");
+}
+
+function renderRoute({ proxy }) {
+  setOptionalText("route-badge", proxy ? "Through Tor or a proxy" : "Direct connection");
+  getElement("route-badge").classList.toggle("warning", !proxy);
+  setText(getElement("route-text"), proxy
+    ? `This tip leaves only through Tor or another proxy, now at ${proxy}.`
+    : "This tip leaves without Tor, so your network and the relays can see that you run this program.");
 }
 
 function renderCover({ next_slot_seconds, saved_cover_count }) {

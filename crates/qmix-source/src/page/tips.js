@@ -1,4 +1,4 @@
-// The list of this run's tips.
+// The list of this run's tips and of those that earlier runs left, newest first.
 
 import { describeError, requestApi } from "./api.js";
 import { cloneTemplate, getElement, selectElement, setOptionalText, setText } from "./dom.js";
@@ -29,9 +29,9 @@ const TIP_STATES = {
     explain: (tip) => `This tip will not be delivered: ${tip.reason}.`,
   },
   uncertain_recipient: {
-    label: "Needs a decision", style: "danger", discard: "Discard", confirm: "No, send it",
-    explain: (tip) => `Not sent yet. Is this tip for ${tip.reason.join(" or ")}? Since you wrote it, that newsroom has ` +
-      "closed or changed its key. If it is, discard it and write it again.",
+    label: "Needs a decision", style: "danger", discard: "Discard", confirm: "I chose another, send it",
+    explain: (tip) => `Paused until you answer. ${tip.reason.join(" and ")} closed or changed its key, and for your safety ` +
+      "the program has not stored which newsroom you chose. If you chose that one, discard this tip and write it again.",
   },
   expired: {
     label: "Unconfirmed", style: "danger", discard: "Discard", confirm: "Send again",
@@ -48,12 +48,17 @@ const isWaiting = ({ state }) => state === "queued" || state === "refused";
 const countUnsavedParts = ({ progress: [partIndex, partCount] }) => partCount - partIndex;
 
 export const listActiveTips = () => latestStatus?.tips.filter((tip) => isWaiting(tip) || tip.state === "pending") ?? [];
+export const hasUndecidedTip = () => latestStatus?.tips.some(({ state }) => TIP_STATES[state].confirm) ?? false;
 export const revealTip = (id) => tipElements.get(id)?.scrollIntoView({ block: "nearest" });
 
-/** Estimates the time of a future slot. The next one has `slotIndex` 0. */
+/** Estimates the time of a future packet of a tip. The next one has `slotIndex` 0. */
 function describeSlotTime(slotIndex) {
-  const { next_slot_seconds, slot_interval_seconds } = latestStatus;
-  return next_slot_seconds === null ? "within a minute" : `in ${formatDuration(next_slot_seconds + slotIndex * slot_interval_seconds)}`;
+  const { next_tip_seconds, tip_interval_seconds } = latestStatus;
+  if (next_tip_seconds === null) return "within a minute";
+  const seconds = next_tip_seconds + slotIndex * tip_interval_seconds;
+  // The list is a live region, so its text changes rarely.
+  if (seconds <= 10) return "in a few seconds";
+  return seconds <= 40 ? "in about half a minute" : `in ${formatDuration(seconds)}`;
 }
 
 function describeWait(tip) {
@@ -96,8 +101,8 @@ function renderButton(button, label, handleClick) {
 function renderTip(tip) {
   if (!tipElements.has(tip.id)) {
     const element = cloneTemplate("tip-template");
-    const earlierTitle = tip.kind === "tip" ? "Tip from an earlier run" : "Tip or cover from an earlier run";
-    selectElement(element, "strong").textContent = tip.mailbox ?? earlierTitle;
+    const name = `${tip.kind === "tip" ? "Tip" : "Tip or cover"} ${tip.number}`;
+    selectElement(element, "strong").textContent = tip.mailbox ? `${name}, to ${tip.mailbox}` : `${name}, from an earlier run`;
     getElement("tips").prepend(element);
     tipElements.set(tip.id, element);
   }

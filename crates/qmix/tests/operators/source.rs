@@ -17,7 +17,7 @@ use crate::support::{Process, TIMEOUT, assert_exit_code, wait_until};
 const LONG_INTERVAL: &str = "30000000";
 const RETENTION: &str = "retained_epoch_count = 3\n";
 
-/// Starts one group. `newsroom-0` has the public key of a program without the version 2 seal.
+/// Starts one group. `newsroom-0` has a version 1 public key.
 fn start_network() -> Network {
     let network = Network::create(1);
     let operators = &network.operators;
@@ -81,7 +81,7 @@ async fn wait_until_first_epoch_expires(network: &Network) {
 }
 
 #[test]
-fn stored_tips_survive_an_older_newsroom_a_closed_mailbox_and_an_expired_packet() {
+fn stored_tips_survive_a_version_1_key_a_closed_mailbox_and_an_expired_packet() {
     let network = &start_network();
     let resume = |options: &str| {
         network.operators.get_output(&format!("source resume {CONFIG} --outbox {options}"))
@@ -94,9 +94,6 @@ fn stored_tips_survive_an_older_newsroom_a_closed_mailbox_and_an_expired_packet(
         }
     });
 
-    // Without its version 2 entry, the tip arrives only if it travels with the version 1 seal.
-    let empty_entry = hex::encode([0; qmix_crypto::BUCKET_ENTRY_BYTES]);
-    edit_entry(network, "older", "/sealed/v2_entries", empty_entry.into());
     assert_exit_code(&resume("older"), 0, "");
 
     // A prompt mirror does not shorten the wait for a new version: 2 s, and 3 s for a gateway.

@@ -1,5 +1,5 @@
-//! One running program per data directory. A second one would double the rate of cover traffic, and
-//! its page would not list the tips that the first is sending.
+//! One running program per data directory and edition. A second one would double the rate of cover
+//! traffic, and its page would not list the tips that the first is sending.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -27,8 +27,10 @@ pub struct InstanceLock {
 
 impl Instance {
     /// Waits until this process has the lock, or the holder of the lock has published its URL.
-    pub async fn acquire(data_directory: &Path) -> anyhow::Result<Self> {
-        let [lock_path, url_path] = ["lock", "url"].map(|name| data_directory.join(name));
+    /// The names of both files start with `prefix`.
+    pub async fn acquire(data_directory: &Path, prefix: &str) -> anyhow::Result<Self> {
+        let [lock_path, url_path] =
+            ["lock", "url"].map(|name| data_directory.join(format!("{prefix}{name}")));
         let describe_failure = || format!("cannot lock {}", lock_path.display());
         let file = File::options().create(true).write(true).truncate(false).open(&lock_path);
         let file = file.with_context(describe_failure)?;

@@ -15,9 +15,10 @@ use anyhow::Context;
 use clap::{Args, FromArgMatches};
 use qmix_client::config::ClientConfig;
 use qmix_client::embedded::{Slot, build_empty_slot, read_slot};
-use qmix_client::files::{create_directory, replace_secret_file};
+use qmix_client::files::{create_directory, read_toml, replace_secret_file};
 use qmix_client::shutdown::wait_for_shutdown;
-use qmix_source::serve::ServeArguments;
+use qmix_client::source::Outbox;
+use qmix_source::serve::{DIRECT_ADDRESS_FILE_NAME, ServeArguments};
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
 use qmix_ui::program::{run_async, run_program};
 use qmix_ui::{errln, outln};
@@ -65,10 +66,15 @@ async fn run_source() -> anyhow::Result<()> {
         data_directory.join("qmix").join(hex::encode(&config.authorities.network.0[..8]));
     create_directory(&data_directory, 0o700)
         .with_context(|| format!("cannot create {}", data_directory.display()))?;
-    let config_path = data_directory.join("client.toml");
+    // The editions share the outbox, whose entries record their route, and no other file.
+    let prefix = if config.proxy.is_some() { "proxy-" } else { "" };
+    let config_path = data_directory.join(format!("{prefix}client.toml"));
     let arguments = parse_arguments(&config_path);
-    match Instance::acquire(&data_directory).await? {
+    match Instance::acquire(&data_directory, prefix).await? {
         Instance::First(lock) => {
+            if config.proxy.is_none() {
+                migrate_proxy_outbox(&config_path).await?;
+            }
             replace_secret_file(&config_path, content)?;
             errln!("Connecting. This program keeps its files in {}", data_directory.display());
             serve_page(arguments, &lock).await
@@ -79,6 +85,17 @@ async fn run_source() -> anyhow::Result<()> {
             Ok(())
         }
     }
+}
+
+/// In release 0.2, both editions wrote `config_path`, and no entry recorded its route. If the Tor
+/// edition ran last, the outbox's tips and open tabs must not continue without Tor.
+async fn migrate_proxy_outbox(config_path: &Path) -> anyhow::Result<()> {
+    if let Ok(ClientConfig { proxy: Some(_), authorities, .. }) = read_toml(config_path) {
+        let outbox = Outbox::open(&config_path.with_file_name("outbox"))?;
+        outbox.require_proxy(authorities.network).await?;
+        drop(std::fs::remove_file(outbox.path().join(DIRECT_ADDRESS_FILE_NAME)));
+    }
+    Ok(())
 }
 
 /// Accepts the options of `qmix source serve`, with `config_path` as the configuration.
