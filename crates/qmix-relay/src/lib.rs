@@ -15,6 +15,7 @@ mod runtime;
 pub mod storage;
 mod supervisor;
 mod transport;
+mod uplink;
 
 pub use config::{RelayConfig, identity_file};
 pub use https::gateway;

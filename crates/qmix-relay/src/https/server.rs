@@ -30,6 +30,7 @@ use crate::https::handshake::PublicAcceptor;
 use crate::https::response_budget::{Charge, ResponseBudget};
 use crate::monitoring::metrics::Metrics;
 use crate::net::listener::{EvictionLock, accept_connections};
+use crate::uplink::Uplink;
 
 /// The limits of the HTTPS server.
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +84,7 @@ pub struct Server {
     pub router: Router,
     pub limits: ServerLimits,
     pub metrics: Arc<Metrics>,
+    pub uplink: Arc<Uplink>,
 }
 
 impl Server {
@@ -126,6 +128,7 @@ impl Server {
         else {
             return;
         };
+        let stream = self.uplink.wrap_client_stream(stream);
         let (eviction, stream_token) = (CancellationToken::new(), Arc::new(()));
         // Has a receiver for each running handler, and a new value for each request.
         let (handlers, requests) = (watch::Sender::new(()), watch::Sender::new(()));

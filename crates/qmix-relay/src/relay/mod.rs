@@ -29,7 +29,8 @@ use crate::runtime::scope::Scope;
 use crate::storage::Disk;
 use crate::supervisor::Supervisor;
 use crate::supervisor::invalid_state::NoPeerQuorum;
-use crate::transport::{Uplink, open_server_endpoint, serve_peers};
+use crate::transport::{PeerPort, open_peer_port, serve_peers};
+use crate::uplink::Uplink;
 use crate::{Environment, RelayHandle, buckets, gateway, monitoring};
 
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,7 +47,7 @@ pub struct Relay {
     scope: Scope,
     handle: RelayHandle,
     supervisor: Supervisor,
-    peer_endpoint: quinn::Endpoint,
+    peer_port: PeerPort,
     _scope_guard: DropGuard,
 }
 
@@ -62,20 +63,20 @@ impl Relay {
         link_runtime: Handle,
     ) -> Result<Self> {
         let identity = read_identity_file(&config.identity_key_file)?;
+        let scope = Scope::create_root();
+        let scope_guard = scope.cancel_on_drop();
         let services = Arc::new(Services {
             disk: Disk::open(&config.data_directory, environment.volume.clone())?,
             environment,
             custody: Default::default(),
             metrics: Arc::default(),
             tls: TlsIdentity::new(&identity)?,
+            uplink: Uplink::start(&scope.with_runtime(&link_runtime), config.bandwidth_mbit),
             link_runtime,
-            uplink: Uplink::new(config.bandwidth_mbit),
         });
-        let scope = Scope::create_root();
-        let scope_guard = scope.cancel_on_drop();
         let (peer_address, public_address) =
             (config.peer_listen_address, config.public_listen_address);
-        let peer_endpoint = open_server_endpoint(&scope, &services, &identity, peer_address)
+        let peer_port = open_peer_port(&scope, &services, &identity, peer_address)
             .with_context(|| format!("cannot listen on peer_listen_address {peer_address}"))?;
         let public_listener = bind_listener(public_address)
             .with_context(|| format!("cannot listen on public_listen_address {public_address}"))?;
@@ -101,8 +102,7 @@ impl Relay {
             directory,
             members,
         };
-        let mut relay =
-            Self { scope, handle, supervisor, peer_endpoint, _scope_guard: scope_guard };
+        let mut relay = Self { scope, handle, supervisor, peer_port, _scope_guard: scope_guard };
         match relay.supervisor.update_members().await {
             // The supervisor logs this error, and retries until the member can recover.
             Err(error) if error.is::<NoPeerQuorum>() => {}
@@ -114,11 +114,12 @@ impl Relay {
         let (gateway, check_health) = (handle.clone(), services.environment.check_health.clone());
         let acceptor =
             PublicAcceptor::new(&services.tls, move |address| check_health(&gateway, address));
-        let server = Server { acceptor, router, limits, metrics: services.metrics.clone() };
+        let (metrics, uplink) = (services.metrics.clone(), services.uplink.clone());
+        let server = Server { acceptor, router, limits, metrics, uplink };
         scope.spawn_task(server.serve_clients(public_listener));
         scope.spawn_task(gossip.run_exchanges());
         let find_transport = move |cascade| Some(handle.get_member(cascade)?.transport.clone());
-        scope.spawn_task(serve_peers(scope.clone(), relay.peer_endpoint.clone(), find_transport));
+        scope.spawn_task(serve_peers(scope.clone(), relay.peer_port.clone(), find_transport));
         let handle = relay.get_handle();
         scope.spawn_task(async move {
             loop {
@@ -149,8 +150,8 @@ impl Relay {
             never = self.supervisor.follow_directory() => match never {},
         };
         let stop = async {
-            self.peer_endpoint.close(0u32.into(), b"the relay is stopping");
-            let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.peer_endpoint.wait_idle()).await;
+            self.peer_port.endpoint.close(0u32.into(), b"the relay is stopping");
+            let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.peer_port.endpoint.wait_idle()).await;
             self.scope.stop().await;
             self.supervisor.stop_members().await;
         };

@@ -7,7 +7,7 @@ use crate::buckets::custody::Custody;
 use crate::monitoring::metrics::Metrics;
 use crate::net::tls::TlsIdentity;
 use crate::storage::Disk;
-use crate::transport::Uplink;
+use crate::uplink::Uplink;
 
 pub struct Services {
     pub environment: Environment,
@@ -15,7 +15,7 @@ pub struct Services {
     pub custody: Custody,
     pub metrics: Arc<Metrics>,
     pub tls: TlsIdentity,
-    pub uplink: Uplink,
+    pub uplink: Arc<Uplink>,
     /// Runs the links between relays.
     pub link_runtime: tokio::runtime::Handle,
 }

@@ -202,7 +202,7 @@ impl Supervisor {
             scope.spawn_task(buckets.clone().run());
         }
         let inputs = Arc::new(InputQueue::default());
-        let transport = Arc::new(Transport::start(scope, &services, &inputs, cascade, position));
+        let transport = Transport::start(scope, &services, &inputs, cascade, &config);
         let parts = DriverParts {
             scope: scope.clone(),
             services,

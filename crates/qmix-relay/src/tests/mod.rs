@@ -1,5 +1,6 @@
 //! Tests of real relays on loopback whose members are replaced by probes.
 
+mod budgets;
 mod driver;
 mod fixture;
 mod gossip;

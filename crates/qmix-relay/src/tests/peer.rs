@@ -36,7 +36,16 @@ impl MockPeer {
         config: rustls::ClientConfig,
         cascade: u32,
     ) -> Option<(Self, OneTimePublicKey)> {
-        let config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(config).unwrap()));
+        Self::connect_with(network, Arc::new(QuicClientConfig::try_from(config).unwrap()), cascade)
+            .await
+    }
+
+    pub async fn connect_with(
+        network: &Network,
+        config: Arc<dyn quinn::crypto::ClientConfig>,
+        cascade: u32,
+    ) -> Option<(Self, OneTimePublicKey)> {
+        let config = ClientConfig::new(config);
         let address = network.get_descriptor(0).peer_address.parse().unwrap();
         let endpoint = Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
         let connection = endpoint.connect_with(config, address, "relay").unwrap().await.ok()?;

@@ -13,7 +13,6 @@ use tokio::time::timeout;
 use super::fixture::{GROUP_SIZE, Network, build_message, send_to, wait_until};
 use super::peer::{MockPeer, build_tls_config, listen_as};
 
-const COPIES_KIND: u8 = 2;
 const SEED: [u8; 32] = [0x5e; 32];
 
 fn build_secret_message() -> Message {
@@ -144,9 +143,6 @@ async fn each_secret_is_sealed_to_a_new_key_and_keeps_its_order() {
         assert_eq!(build_key(key_byte).open_message(body).unwrap(), encode(&messages[0]));
     }
     assert_eq!(peer.read_frame().await, (false, encode(&messages[2])));
-    // Only the frame without secrets is repeated.
-    let frame = peer.connection.accept_uni().await.unwrap().read_to_end(1000).await.unwrap();
-    assert_eq!(frame, encode(&(COPIES_KIND, encode(&vec![(2u64, encode(&messages[2]))]))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -162,23 +158,4 @@ async fn relay_opens_one_message_with_each_key() {
     peer.writer.write_all(&encode(&(true, &body))).await.unwrap();
     assert_closed_by_relay(&peer).await;
     assert_eq!(count_messages(), 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn copies_pass_a_stalled_control_stream_in_order_and_without_duplicates() {
-    let network = Network::new();
-    let (_relay, probe) = network.start_relay(0).await;
-    let (mut peer, _) = connect_as_member(&network).await;
-    let encode_body = |index: u64| encode(&build_message(index, None));
-    let copies = [1, 0, 3, u64::MAX].map(|index| (index, encode_body(index))).to_vec();
-    let mut stream = peer.connection.open_uni().await.unwrap();
-    stream.write_all(&encode(&(COPIES_KIND, encode(&copies)))).await.unwrap();
-    wait_until("the copies before the gap", || probe.list_received(1, false) == [0, 1]).await;
-    for (indexes, expected_count) in [(0..3, 4), (3..5, 5)] {
-        for index in indexes {
-            peer.writer.write_all(&encode(&(false, encode_body(index)))).await.unwrap();
-        }
-        let expected = Vec::from_iter(0..expected_count);
-        wait_until("each message once", || probe.list_received(1, false) == expected).await;
-    }
 }

@@ -20,6 +20,7 @@ use tokio_rustls::client::TlsStream;
 use crate::https::handshake::PublicAcceptor;
 use crate::https::server::{Server, ServerLimits};
 use crate::net::listener::bind_listener;
+use crate::uplink::Uplink;
 
 /// Starts a server that echoes `POST /`.
 fn start_server(limits: ServerLimits) -> RelayDescriptor {
@@ -27,12 +28,21 @@ fn start_server(limits: ServerLimits) -> RelayDescriptor {
 }
 
 pub(super) fn serve_router(router: Router, limits: ServerLimits) -> RelayDescriptor {
+    serve_router_on(Uplink::start_unlimited(), router, limits)
+}
+
+pub(super) fn serve_router_on(
+    uplink: Arc<Uplink>,
+    router: Router,
+    limits: ServerLimits,
+) -> RelayDescriptor {
     let identity = IdentitySecret::generate(&mut rand::rng());
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let acceptor = PublicAcceptor::without_health(&identity);
     tokio::spawn(
-        Server { acceptor, router, limits, metrics: Arc::default() }.serve_clients(listener),
+        Server { acceptor, router, limits, metrics: Arc::default(), uplink }
+            .serve_clients(listener),
     );
     RelayDescriptor {
         name: "relay".into(),

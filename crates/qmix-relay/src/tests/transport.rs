@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use qmix_crypto::OneTimePublicKey;
 use qmix_netem::LinkSettings;
-use qmix_protocol::context::encode;
 use qmix_protocol::transfer::{self, ObjectId, Part};
 use qmix_protocol::{Action, BatchNumber, CascadeId, Input, Message};
 
@@ -198,19 +197,4 @@ async fn peer_that_never_reads_has_a_bounded_queue_and_delays_no_other() {
     probe.queue_poll(send_shards(1, 1, 3000));
     wait_until("the signal of the loss", || probe.count_connections(1) == 2).await;
     assert_eq!(relay.get_handle().services.metrics.queue_overflows.get(), 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn recent_heartbeats_are_repeated_only_before_another_frame() {
-    let network = Network::new();
-    let endpoint = listen_as(&network, &network.identities[1]);
-    let (_relay, probe) = network.start_relay(0).await;
-    let peer = MockPeer::accept_relay(&endpoint, OneTimePublicKey([9; 32])).await;
-    wait_until("the link", || probe.count_connections(1) == 1).await;
-    let mut messages = vec![Message::Heartbeat(Default::default()); 6];
-    messages.push(build_message(1, None));
-    probe.queue_poll(messages.iter().map(|message| send_to(1, message.clone())));
-    let frame = peer.connection.accept_uni().await.unwrap().read_to_end(1000).await.unwrap();
-    let expected_copies: Vec<_> = (0u64..).zip(messages.iter().map(encode)).skip(2).collect();
-    assert_eq!(frame[1..], encode(&encode(&expected_copies)));
 }

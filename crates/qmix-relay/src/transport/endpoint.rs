@@ -1,29 +1,27 @@
 //! The QUIC endpoints of links, and their settings.
 
-use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::pin::Pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use qmix_crypto::{IdentitySecret, hash_bytes};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
-    AckFrequencyConfig, AsyncTimer, AsyncUdpSocket, ClientConfig, Connecting, Endpoint,
-    EndpointConfig, MtuDiscoveryConfig, Runtime, ServerConfig, TokioRuntime, TransportConfig,
+    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, MtuDiscoveryConfig, ServerConfig,
+    TransportConfig,
 };
 use quinn_proto::RandomConnectionIdGenerator;
 
 use super::Link;
+use super::budget::MAX_WINDOW_BYTES;
 use super::congestion::RateController;
+use super::connection::{EndpointRuntime, OwnedConnection};
 use super::wire::Class;
 use crate::net::udp::MAX_PAYLOAD_BYTES;
 use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
 
-/// The memory for the unread data of one connection. It allows 100 MB/s at a round trip of 600 ms.
-pub const WINDOW_BYTES: u32 = 64 << 20;
 /// What a connection may send before it is known to come from a peer.
 const INITIAL_WINDOW_BYTES: u32 = 1 << 10;
 const IDLE_TIMEOUT_MS: u32 = 8000;
@@ -48,7 +46,7 @@ fn build_transport_config() -> TransportConfig {
         .datagram_receive_buffer_size(None)
         .receive_window(INITIAL_WINDOW_BYTES.into())
         .stream_receive_window((2 * Class::Bulk.get_max_message_bytes() as u32).into())
-        .send_window(WINDOW_BYTES.into())
+        .send_window(MAX_WINDOW_BYTES.into())
         .send_fairness(false)
         .max_idle_timeout(Some(quinn::VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
         .mtu_discovery_config(Some(mtu_discovery))
@@ -56,13 +54,20 @@ fn build_transport_config() -> TransportConfig {
     config
 }
 
+/// The endpoint on which a relay accepts connections.
+#[derive(Clone)]
+pub struct PeerPort {
+    pub endpoint: Endpoint,
+    pub(super) runtime: Arc<EndpointRuntime>,
+}
+
 /// Opens the peer port. It is released when `scope` stops.
-pub fn open_server_endpoint(
+pub fn open_peer_port(
     scope: &Scope,
     services: &Services,
     identity: &IdentitySecret,
     address: SocketAddr,
-) -> anyhow::Result<Endpoint> {
+) -> anyhow::Result<PeerPort> {
     let tls_config = QuicServerConfig::try_from(services.tls.build_peer_server_config())?;
     let mut transport = build_transport_config();
     transport.mtu_discovery_config(None);
@@ -75,13 +80,15 @@ pub fn open_server_endpoint(
     config.max_udp_payload_size(MAX_PAYLOAD_BYTES)?;
     let _guard = services.link_runtime.enter();
     let socket = (services.environment.bind_socket)(address, None)?;
-    let runtime = Arc::new(scope.with_runtime(&services.link_runtime));
-    Ok(Endpoint::new_with_abstract_socket(config, Some(server_config), socket, runtime)?)
+    let runtime = EndpointRuntime::new(scope.with_runtime(&services.link_runtime));
+    let endpoint =
+        Endpoint::new_with_abstract_socket(config, Some(server_config), socket, runtime.clone())?;
+    Ok(PeerPort { endpoint, runtime })
 }
 
 impl Link {
     /// Each connection has its own socket, of the family of `address`.
-    pub(super) fn start_handshake(&self, address: SocketAddr) -> anyhow::Result<Connecting> {
+    pub(super) async fn connect_to(&self, address: SocketAddr) -> anyhow::Result<OwnedConnection> {
         let controller = RateController::new(self.backlog.clone(), &self.services.uplink);
         let mut transport = build_transport_config();
         transport.congestion_controller_factory(Arc::new(controller));
@@ -95,24 +102,11 @@ impl Link {
         };
         let socket =
             (self.services.environment.bind_socket)((local_ip, 0).into(), Some(&self.name))?;
-        let runtime = Arc::new(self.scope.clone());
+        let runtime = EndpointRuntime::new(self.scope.clone());
         let endpoint =
-            Endpoint::new_with_abstract_socket(Default::default(), None, socket, runtime)?;
-        Ok(endpoint.connect_with(config, address, &qmix_client::tls::get_server_name().to_str())?)
-    }
-}
-
-/// quinn's tasks end with the scope, and their panics stop the relay.
-impl Runtime for Scope {
-    fn new_timer(&self, deadline: Instant) -> Pin<Box<dyn AsyncTimer>> {
-        TokioRuntime.new_timer(deadline)
-    }
-
-    fn spawn(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
-        self.spawn_task(task);
-    }
-
-    fn wrap_udp_socket(&self, socket: std::net::UdpSocket) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-        TokioRuntime.wrap_udp_socket(socket)
+            Endpoint::new_with_abstract_socket(Default::default(), None, socket, runtime.clone())?;
+        let server_name = qmix_client::tls::get_server_name();
+        let connect = || endpoint.connect_with(config, address, &server_name.to_str());
+        Ok(runtime.start_connection(connect)?.await?)
     }
 }

@@ -7,18 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use parking_lot::Mutex;
 use qmix_client::tls::extract_signing_key;
-use qmix_protocol::{CascadeId, Message};
-use quinn::{Connection, Endpoint, Incoming, RecvStream, SendStream};
+use qmix_protocol::CascadeId;
+use quinn::{Connection, RecvStream, SendStream};
 use rustls::pki_types::CertificateDer;
 use tokio::io::AsyncReadExt;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::endpoint::WINDOW_BYTES;
-use super::sequencer::Sequencer;
+use super::connection::OwnedConnection;
+use super::endpoint::PeerPort;
 use super::wire::{
     Class, FrameHeader, FrameKind, build_invalid_data_error, decode_body, read_array,
 };
@@ -33,15 +32,10 @@ const MAX_UNVALIDATED_HANDSHAKE_COUNT: usize = 64;
 /// The bulk messages that one peer may have in flight.
 const MAX_BULK_STREAM_COUNT: u32 = 2048;
 
-/// Returns the memory that a queued message takes.
-fn count_budget_bytes(body_length: usize) -> u32 {
-    (body_length + size_of::<Message>()) as u32
-}
-
 /// Accepts connections from the peers of every cascade that `find_transport` knows.
 pub async fn serve_peers(
     scope: Scope,
-    endpoint: Endpoint,
+    PeerPort { endpoint, runtime }: PeerPort,
     find_transport: impl Fn(CascadeId) -> Option<Arc<Transport>> + Clone + Send + Sync + 'static,
 ) {
     let mut handshakes = VecDeque::<AbortOnDropHandle<_>>::new();
@@ -55,25 +49,26 @@ pub async fn serve_peers(
             handshakes.pop_front();
         }
         // The port is public, so a failure may concern a client and is not logged.
-        let handshake = timeout(HANDSHAKE_TIMEOUT, accept_peer(incoming, find_transport.clone()));
+        let Ok(connecting) = runtime.start_connection(|| incoming.accept()) else { continue };
+        let find_transport = find_transport.clone();
+        let handshake = timeout(HANDSHAKE_TIMEOUT, async move {
+            accept_peer(connecting.await.ok()?, find_transport).await
+        });
         handshakes
             .push_back(AbortOnDropHandle::new(scope.spawn_task(async { _ = handshake.await })));
     }
 }
 
 async fn accept_peer(
-    incoming: Incoming,
+    connection: OwnedConnection,
     find_transport: impl Fn(CascadeId) -> Option<Arc<Transport>>,
 ) -> Option<()> {
-    let connection = incoming.await.ok()?;
     let certificates = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
     let signing_key = extract_signing_key(certificates.first()?).ok()?;
     let (keys, mut frames) = connection.accept_bi().await.ok()?;
     let cascade = CascadeId(u32::from_le_bytes(read_array(&mut frames).await.ok()?));
     let transport = find_transport(cascade)?;
     let link = transport.links.values().find(|link| link.signing_key == signing_key)?;
-    connection.set_receive_window(WINDOW_BYTES.into());
-    connection.set_max_concurrent_uni_streams(MAX_BULK_STREAM_COUNT.into());
     link.start_reader(connection, keys, frames);
     Some(())
 }
@@ -88,7 +83,7 @@ impl Link {
     /// Closes the peer's previous connection.
     fn start_reader(
         self: &Arc<Self>,
-        connection: Connection,
+        connection: OwnedConnection,
         keys: SendStream,
         frames: RecvStream,
     ) {
@@ -99,13 +94,15 @@ impl Link {
             if let Some(replaced) = replaced {
                 let _ = replaced.await;
             }
+            link.budget.acquire_window().await;
+            connection.set_receive_window(link.budget.window_bytes.into());
+            connection.set_max_concurrent_uni_streams(MAX_BULK_STREAM_COUNT.into());
             // The peer has restarted or dropped messages, which may include replies.
             link.peer_seen.notify_waiters();
             link.loss.notify_one();
-            let sequencer = Mutex::default();
             let Err(error) = tokio::select! {
-                result = link.read_control_stream(keys, frames, &sequencer) => result,
-                result = link.read_bulk_streams(&connection, &sequencer) => result,
+                result = link.read_control_stream(keys, frames) => result,
+                result = link.read_bulk_streams(&connection) => result,
             };
             if error.kind() == io::ErrorKind::InvalidData {
                 link.services.metrics.invalid_frames.inc();
@@ -118,73 +115,41 @@ impl Link {
         &self,
         mut keys: SendStream,
         mut frames: RecvStream,
-        sequencer: &Mutex<Sequencer>,
     ) -> io::Result<Infallible> {
         loop {
             let key = (self.services.environment.generate_key)(None);
             keys.write_all(&key.get_public().0).await?;
             let mut frame = self.read_frame(&mut frames, Class::Control).await?;
             while frame.kind != FrameKind::Sealed {
-                self.deliver_original(frame, &mut sequencer.lock())?;
+                self.deliver_frame(frame, Class::Control)?;
                 frame = self.read_frame(&mut frames, Class::Control).await?;
             }
             frame.body = key.open_message(frame.body).map_err(build_invalid_data_error)?;
-            self.deliver_original(frame, &mut sequencer.lock())?;
-        }
-    }
-
-    fn deliver_original(&self, frame: Frame, sequencer: &mut Sequencer) -> io::Result<()> {
-        if sequencer.admit_original() {
             self.deliver_frame(frame, Class::Control)?;
         }
-        self.deliver_copies(sequencer)
     }
 
-    fn deliver_copies(&self, sequencer: &mut Sequencer) -> io::Result<()> {
-        let budget = &self.budgets[Class::Control as usize];
-        let reserve =
-            |length| budget.clone().try_acquire_many_owned(count_budget_bytes(length)).ok();
-        while let Some((body, permit)) = sequencer.pop_copy(reserve) {
-            self.deliver_frame(Frame { kind: FrameKind::Plain, body, permit }, Class::Control)?;
-        }
-        Ok(())
-    }
-
-    async fn read_bulk_streams(
-        &self,
-        connection: &Connection,
-        sequencer: &Mutex<Sequencer>,
-    ) -> io::Result<Infallible> {
+    async fn read_bulk_streams(&self, connection: &Connection) -> io::Result<Infallible> {
         let mut readers = FuturesUnordered::new();
         loop {
             tokio::select! {
                 stream = connection.accept_uni() => {
-                    readers.push(self.read_bulk_stream(stream?, sequencer));
+                    readers.push(self.read_bulk_stream(stream?));
                 }
                 Some(result) = readers.next() => result?,
             }
         }
     }
 
-    async fn read_bulk_stream(
-        &self,
-        mut stream: RecvStream,
-        sequencer: &Mutex<Sequencer>,
-    ) -> io::Result<()> {
+    async fn read_bulk_stream(&self, mut stream: RecvStream) -> io::Result<()> {
         let frame = self.read_frame(&mut stream, Class::Bulk).await?;
-        if frame.kind == FrameKind::Copies {
-            let mut sequencer = sequencer.lock();
-            sequencer.insert_copies(borsh::from_slice(&frame.body)?);
-            self.deliver_copies(&mut sequencer)?;
-        } else {
-            self.deliver_frame(frame, Class::Bulk)?;
-        }
+        self.deliver_frame(frame, Class::Bulk)?;
         // Dropping a stream before its end would make the peer reset it.
         stream.read_chunk(1, true).await?;
         Ok(())
     }
 
-    /// Waits while too much from this peer is queued for the member.
+    /// Waits while the peer is over its budget.
     async fn read_frame(&self, stream: &mut RecvStream, class: Class) -> io::Result<Frame> {
         let header = read_array::<{ FrameHeader::BYTE_COUNT }>(stream).await?;
         let FrameHeader { kind, body_length } = borsh::from_slice(&header)?;
@@ -193,8 +158,7 @@ impl Link {
             let message = format!("a frame has {length} bytes; the limit is {max_bytes}");
             return Err(build_invalid_data_error(message));
         }
-        let budget = self.budgets[class as usize].clone();
-        let permit = budget.acquire_many_owned(count_budget_bytes(length)).await;
+        let permit = self.budget.acquire_frame(class, length).await;
         let mut body = Vec::with_capacity(length);
         let mut reader = stream.take(body_length.into());
         while body.len() < length {
@@ -203,7 +167,7 @@ impl Link {
             }
         }
         self.services.metrics.received_bytes.inc_by((FrameHeader::BYTE_COUNT + length) as u64);
-        Ok(Frame { kind, body, permit: permit.expect("the semaphore is never closed") })
+        Ok(Frame { kind, body, permit })
     }
 
     fn deliver_frame(&self, frame: Frame, class: Class) -> io::Result<()> {

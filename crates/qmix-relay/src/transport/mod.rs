@@ -1,13 +1,13 @@
 //! Mutually authenticated links between a member and the members of its own and adjacent groups.
 
 mod backlog;
+mod budget;
 mod congestion;
+mod connection;
 mod endpoint;
 mod inbound;
 mod outbound;
 mod send_queue;
-mod sequencer;
-mod uplink;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -15,32 +15,35 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
 use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, Peer};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
 use backlog::Backlog;
-pub use endpoint::open_server_endpoint;
+use budget::{ReceiveBudget, build_control_limit};
+pub use endpoint::{PeerPort, open_peer_port};
 pub use inbound::serve_peers;
 pub use outbound::Command;
 use send_queue::SendQueue;
-pub use uplink::Uplink;
 
 use crate::driver::InputQueue;
 use crate::relay::services::Services;
+use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
+use crate::uplink::{TrafficClass, TrafficQueue, Uplink};
 
 /// The bytes of control and of bulk messages that may wait to be sent to one peer. Queued bulk
 /// messages share their data with the member.
 const SEND_QUEUE_BYTES: [usize; 2] = [32 << 20, 512 << 20];
-/// The bytes of control and of bulk messages from one peer that may wait for the member.
-const RECEIVE_BUDGET_BYTES: [usize; 2] = [2 << 20, 64 << 20];
 
 /// One member's links.
 pub struct Transport {
     links: BTreeMap<Peer, Arc<Link>>,
+    /// All links, the one that has sent a bulk message most recently last.
+    send_order: Mutex<Vec<Arc<Link>>>,
 }
 
 /// A peer to which the relay has no connection.
@@ -66,9 +69,9 @@ struct Link {
     /// The bulk message that has its share of the uplink and waits for the connection.
     released: SendQueue,
     backlog: Arc<Backlog>,
-    /// Some link of the member may have become able to send a bulk message.
-    readiness: Arc<Notify>,
-    budgets: [Arc<Semaphore>; 2],
+    /// The limit on the control messages to the peer.
+    control_limit: ByteRateLimit,
+    budget: ReceiveBudget,
     reader: Mutex<Option<JoinHandle<()>>>,
     /// Messages may have been lost.
     loss: Notify,
@@ -88,19 +91,20 @@ pub fn list_members(cascade: &Cascade) -> impl Iterator<Item = (Peer, &RelayDesc
 }
 
 impl Transport {
-    /// Starts to connect to the peers of `own_position`, and delivers their messages to `inputs`.
+    /// Starts to connect to the member's peers, and delivers their messages to `inputs`.
     pub fn start(
         scope: &Scope,
         services: &Arc<Services>,
         inputs: &Arc<InputQueue>,
         cascade: &Cascade,
-        own_position: Peer,
-    ) -> Self {
+        config: &MemberConfig,
+    ) -> Arc<Self> {
+        let own_position =
+            Peer { group: config.signer.committee.group, member: config.signer.index };
         let scope = scope.with_runtime(&services.link_runtime);
         let peers = list_members(cascade).filter(|&(peer, _)| {
             peer != own_position && peer.group.0.abs_diff(own_position.group.0) <= 1
         });
-        let readiness = Arc::new(Notify::new());
         let links = peers.map(|(peer, descriptor)| {
             let link = Arc::new(Link {
                 scope: scope.clone(),
@@ -115,9 +119,9 @@ impl Transport {
                 last_error: Mutex::new(Some("no connection was attempted yet".into())),
                 queues: SEND_QUEUE_BYTES.map(SendQueue::new),
                 released: SendQueue::new(usize::MAX),
-                backlog: Arc::new(Backlog::new(readiness.clone())),
-                readiness: readiness.clone(),
-                budgets: RECEIVE_BUDGET_BYTES.map(|bytes| Arc::new(Semaphore::new(bytes))),
+                backlog: Arc::new(Backlog::new(services.uplink.readiness.clone())),
+                control_limit: build_control_limit(config, peer),
+                budget: ReceiveBudget::new(config, peer, services.uplink.max_rate),
                 reader: Mutex::default(),
                 loss: Notify::new(),
                 overflow: Notify::new(),
@@ -128,9 +132,10 @@ impl Transport {
             (peer, link)
         });
         let links: BTreeMap<_, _> = links.collect();
-        let (services, order) = (services.clone(), links.values().cloned().collect());
-        scope.spawn_task(async move { services.uplink.schedule_links(order, &readiness).await });
-        Self { links }
+        let send_order = Mutex::new(links.values().cloned().collect());
+        let transport = Arc::new(Self { links, send_order });
+        services.uplink.register_queue(&transport);
+        transport
     }
 
     /// Never blocks. If a message is lost, the member later gets an `Input::Connected` for `peer`.
@@ -157,5 +162,21 @@ impl Transport {
             error: link.last_error.lock().clone().unwrap_or_default(),
         };
         links.map(describe).collect()
+    }
+}
+
+/// Lane blocks go first and then the oldest batch, whichever peers they are for. Links of equal
+/// priority alternate, and a link whose connection takes no more is skipped.
+impl TrafficQueue for Transport {
+    fn release_item(&self, class: TrafficClass) -> Option<usize> {
+        let mut links = self.send_order.lock();
+        let ready_links = (links.iter().zip(0..))
+            .filter_map(|(link, index)| Some((link.get_ready_priority()?, index)))
+            .filter(|(priority, _)| priority.get_traffic_class() == class);
+        let (_, index) = ready_links.min()?;
+        let byte_count = links[index].release_bulk_message();
+        links[index..].rotate_left(1);
+        // The message may have been cancelled meanwhile, and another link may be ready.
+        Some(byte_count.unwrap_or(0))
     }
 }

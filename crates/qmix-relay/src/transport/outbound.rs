@@ -1,6 +1,5 @@
 //! The connection that carries a member's messages to one peer. Its lifetime is a session.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,12 +12,11 @@ use qmix_protocol::message::queue::QueuedMessage;
 use qmix_protocol::transfer::ObjectId;
 use qmix_protocol::{Input, Message};
 use quinn::{Connection, RecvStream, SendStream};
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Link;
+use super::connection::OwnedConnection;
 use super::send_queue::Priority;
-use super::sequencer::{FrameCopy, MAX_COPY_BYTES};
 use super::wire::{Class, FrameHeader, FrameKind, encode_frame, read_array};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,12 +24,6 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// A peer that reconnects repeatedly makes the member resend its state at most this often.
 const MIN_SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
-/// Losses come in bursts, so the copies of control frames follow later, and together.
-const COPY_DELAY: Duration = Duration::from_millis(50);
-const MAX_QUEUED_COPY_COUNT: usize = 128;
-/// A lost heartbeat matters only when it blocks a later frame, so its copy waits for one. A heartbeat
-/// that precedes this many others has had the time for a retransmission.
-const MAX_DEFERRED_COPY_COUNT: usize = 4;
 /// Within a connection, streams with a higher value go first.
 const CONTROL_PRIORITY: i32 = 2;
 const BLOCK_PRIORITY: i32 = 1;
@@ -74,7 +66,7 @@ impl Link {
         let queue = &self.queues[class as usize];
         if queue.push_message(QueuedMessage { message, encoded_length }) {
             if class == Class::Bulk {
-                self.readiness.notify_one();
+                self.services.uplink.readiness.notify_one();
             }
             return;
         }
@@ -95,14 +87,12 @@ impl Link {
         is_ready.then(|| self.queues[Class::Bulk as usize].get_first_priority())?
     }
 
-    /// Lets the connection send the next bulk message. Returns the bytes to charge to the uplink.
-    pub(super) fn release_bulk_message(&self) -> usize {
-        self.queues[Class::Bulk as usize].pop_message().map_or(0, |queued| {
-            // Clients share the machine's link, so repeats leave them half of what is idle.
-            let byte_count = queued.encoded_length * if queued.message.is_repeat() { 2 } else { 1 };
-            self.released.push_message(queued);
-            byte_count
-        })
+    /// Lets the connection send the next bulk message, and returns its length.
+    pub(super) fn release_bulk_message(&self) -> Option<usize> {
+        let queued = self.queues[Class::Bulk as usize].pop_message()?;
+        let byte_count = queued.encoded_length;
+        self.released.push_message(queued);
+        Some(byte_count)
     }
 
     /// Gives the member an [`Input::Connected`] after each possible loss.
@@ -147,17 +137,13 @@ impl Link {
         self.services.metrics.sessions.inc();
         *self.last_error.lock() = None;
         tracing::debug!("linked to relay {:?}, round trip {:?}", self.name, connection.rtt());
-        let (copy_sender, copy_receiver) = mpsc::channel(MAX_QUEUED_COPY_COUNT);
-        let result = tokio::select! {
+        tokio::select! {
             biased;
             error = connection.closed() => Err(error.into()),
             () = overflow => Err(anyhow!("the peer does not read its messages")),
-            result = self.write_control_messages(control, copy_sender) => result,
-            result = self.write_copies(&connection, copy_receiver) => result,
+            result = self.write_control_messages(control) => result,
             result = self.write_bulk_messages(&connection) => result,
-        };
-        connection.close(0u32.into(), &[]);
-        result
+        }
     }
 
     fn clear_queues(&self) {
@@ -165,7 +151,7 @@ impl Link {
         self.backlog.clear();
     }
 
-    async fn open_session(&self, address: &str) -> Result<(Connection, ControlStream)> {
+    async fn open_session(&self, address: &str) -> Result<(OwnedConnection, ControlStream)> {
         // A handshake is retransmitted at growing intervals, so a second one starts when the peer
         // shows that it is back.
         let connect_when_seen = async {
@@ -186,62 +172,28 @@ impl Link {
     }
 
     /// Tries all IP addresses of `address` at once.
-    async fn open_connection(&self, address: &str) -> Result<Connection> {
-        let connect = |address| Box::pin(async move { Ok(self.start_handshake(address)?.await?) });
+    async fn open_connection(&self, address: &str) -> Result<OwnedConnection> {
+        let connect = |address| Box::pin(self.connect_to(address));
         let handshakes: Vec<_> = tokio::net::lookup_host(address).await?.map(connect).collect();
         anyhow::ensure!(!handshakes.is_empty(), "{address} has no IP address");
         futures_util::future::select_ok(handshakes).await.map(|(connection, _)| connection)
     }
 
-    async fn write_control_messages(
-        &self,
-        mut stream: ControlStream,
-        copies: mpsc::Sender<FrameCopy>,
-    ) -> Result<Infallible> {
-        let (mut frame_index, mut deferred_copies) = (0, VecDeque::new());
+    /// Sends no faster than the peer reads, which also bounds the replies that its requests cause.
+    async fn write_control_messages(&self, mut stream: ControlStream) -> Result<Infallible> {
         loop {
             let queued = self.queues[Class::Control as usize].wait_for_message().await;
-            self.record_control_bytes(FrameHeader::BYTE_COUNT + queued.encoded_length);
+            let frame_length = FrameHeader::BYTE_COUNT + queued.encoded_length;
+            self.control_limit.acquire_bytes(frame_length).await;
+            self.services.uplink.charge_bytes(frame_length);
+            self.services.metrics.sent_bytes.inc_by(frame_length as u64);
             if queued.message.has_secrets() {
                 self.write_sealed_frame(&mut stream, queued.message).await?;
             } else {
-                let body = encode(&queued.message);
-                stream.frames.write_all(&encode(&(FrameKind::Plain, &body))).await?;
-                if body.len() <= MAX_COPY_BYTES {
-                    deferred_copies.push_back((frame_index, body));
-                }
-                if !matches!(queued.message, Message::Heartbeat(_)) {
-                    // The original arrives even if the queue of copies is full.
-                    deferred_copies.drain(..).for_each(|copy| _ = copies.try_send(copy));
-                } else if deferred_copies.len() > MAX_DEFERRED_COPY_COUNT {
-                    deferred_copies.pop_front();
-                }
+                let frame = encode(&(FrameKind::Plain, encode(&queued.message)));
+                stream.frames.write_all(&frame).await?;
             }
-            frame_index += 1;
         }
-    }
-
-    async fn write_copies(
-        &self,
-        connection: &Connection,
-        mut queue: mpsc::Receiver<FrameCopy>,
-    ) -> Result<Infallible> {
-        loop {
-            let mut copies = vec![queue.recv().await.context("the control stream has ended")?];
-            sleep(COPY_DELAY).await;
-            copies.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            let frame = encode(&(FrameKind::Copies, encode(&copies)));
-            self.record_control_bytes(frame.len());
-            let mut stream = connection.open_uni().await?;
-            stream.set_priority(CONTROL_PRIORITY)?;
-            stream.write_all(&frame).await?;
-            stream.finish()?;
-        }
-    }
-
-    fn record_control_bytes(&self, byte_count: usize) {
-        self.services.uplink.charge_bytes(byte_count);
-        self.services.metrics.sent_bytes.inc_by(byte_count as u64);
     }
 
     /// TLS keys last as long as their connection, so secrets get a key that both ends erase at once.
@@ -262,7 +214,7 @@ impl Link {
             let QueuedMessage { message, encoded_length } = self.released.wait_for_message().await;
             let frame_length = (FrameHeader::BYTE_COUNT + encoded_length) as u64;
             self.backlog.add_bytes(frame_length);
-            self.readiness.notify_one();
+            self.services.uplink.readiness.notify_one();
             let mut stream = connection.open_uni().await?;
             if message.get_shard_object().is_none() {
                 stream.set_priority(BLOCK_PRIORITY)?;

@@ -5,18 +5,29 @@ use qmix_protocol::message::queue::{MessageQueue, QueuedMessage};
 use qmix_protocol::transfer::ObjectId;
 use tokio::sync::Notify;
 
+use crate::uplink::TrafficClass;
+
 /// Repeats must not displace other messages. The member's fragments bound their number.
 fn count_bytes(queued: &QueuedMessage) -> usize {
     if queued.message.is_repeat() { 0 } else { queued.encoded_length + size_of_val(queued) }
 }
 
-/// The queue whose first message has the lowest value gets the uplink.
+/// Within a traffic class, the queue whose first message has the lowest value gets the uplink.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// Holds the object of a shard, so all other messages precede shards.
     FirstSend(Option<ObjectId>),
     /// Equal for all objects, so that requests for old ones starve no other peer.
     Repeat,
+}
+
+impl Priority {
+    pub fn get_traffic_class(&self) -> TrafficClass {
+        match self {
+            Self::FirstSend(_) => TrafficClass::Batch,
+            Self::Repeat => TrafficClass::Repeat,
+        }
+    }
 }
 
 pub struct SendQueue {

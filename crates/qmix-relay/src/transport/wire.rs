@@ -39,8 +39,6 @@ impl Class {
 pub enum FrameKind {
     Plain,
     Sealed,
-    /// A list of [`super::sequencer::FrameCopy`], on a unidirectional stream.
-    Copies,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

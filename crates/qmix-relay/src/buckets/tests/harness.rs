@@ -232,6 +232,7 @@ impl Group {
                 router: Router::new().route(&path, post(serve_request)).with_state(member.clone()),
                 limits: ServerLimits::new(20_000),
                 metrics: Arc::default(),
+                uplink: crate::uplink::Uplink::start_unlimited(),
             };
             servers.spawn(server.serve_clients(listener));
             members.push(member);

@@ -1,0 +1,113 @@
+//! The part of the downlink and of the memory that one peer may take. See `journal/budgets.md`.
+//!
+//! A packet costs the same bytes whichever members fail, so each peer has a known share of the link.
+//! The member reads a peer's frames no faster than that, and QUIC's flow control stops the peer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::capacity::PacketWork;
+use qmix_protocol::{Message, Peer};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::wire::{Class, FrameHeader};
+use crate::runtime::byte_rate_limit::ByteRateLimit;
+
+/// A peer may send its share of this time at once. Batches are closer together than this.
+const BURST_DURATION: Duration = Duration::from_secs(8);
+/// A window holds the data of the longest round trip, and the eighth that quinn grants late.
+const WINDOW_SECONDS: f64 = 0.7;
+/// It allows 100 MB/s at a round trip of 600 ms.
+pub const MAX_WINDOW_BYTES: u32 = 64 << 20;
+/// The bytes per second of control messages, which do not grow with the link.
+const GROUP_CONTROL_RATE: f64 = 512e3;
+const ADJACENT_CONTROL_RATE: f64 = 64e3;
+/// The bytes of control messages from one peer that may wait for the member.
+const CONTROL_QUEUE_BYTES: usize = 2 << 20;
+
+/// The limits on one class of frames from one peer.
+struct ClassBudget {
+    rate_limit: ByteRateLimit,
+    /// Has a permit for each byte that may wait for the member.
+    queue_capacity: Arc<Semaphore>,
+}
+
+/// It outlasts the peer's connections, so a reconnection gains nothing.
+pub struct ReceiveBudget {
+    /// The bytes that the peer may send ahead of the member's reads.
+    pub window_bytes: u32,
+    /// Indexed by [`Class`].
+    classes: [ClassBudget; 2],
+}
+
+/// Returns the limit on the control messages between the member and `peer`, in one direction.
+pub fn build_control_limit(config: &MemberConfig, peer: Peer) -> ByteRateLimit {
+    let is_in_group = peer.group == config.signer.committee.group;
+    let rate = if is_in_group { GROUP_CONTROL_RATE } else { ADJACENT_CONTROL_RATE };
+    ByteRateLimit::new(rate, BURST_DURATION)
+}
+
+/// Returns the mean and the peak fraction of the member's link that bulk messages from `peer` take,
+/// when the cascade's packets fill that link.
+fn compute_link_fractions(config: &MemberConfig, peer: Peer) -> (f64, f64) {
+    let committee = &config.signer.committee;
+    let required_count = (committee.fault_count() + 1) as f64;
+    let copy_count = PacketWork::new(committee.layout, config.committees.len()).copy_count;
+    let fragment_fraction = (copy_count * required_count).recip();
+    if peer.group == committee.group {
+        let joins = committee.iter_joins(config.signer.index);
+        let steps = joins.filter(|step| committee.get_holders(step - 1).contains(peer.member));
+        // One further fragment covers the peer's lane or the exit's output, and fetches.
+        ((steps.count() + 1) as f64 * fragment_fraction, required_count.recip())
+    } else if peer.group < committee.group {
+        // It sends its fragment of a handoff to all members at once.
+        (fragment_fraction, (committee.member_count() as f64).recip())
+    } else {
+        (0.0, 0.0)
+    }
+}
+
+/// Returns the memory that a queued message takes.
+fn count_queued_bytes(body_length: usize) -> usize {
+    body_length + size_of::<Message>()
+}
+
+impl ReceiveBudget {
+    /// `link_rate` is the bandwidth of the member's link in bytes per second.
+    pub fn new(config: &MemberConfig, peer: Peer, link_rate: f64) -> Self {
+        let (mean_fraction, peak_fraction) = compute_link_fractions(config, peer);
+        let compute_rate = |fraction: f64| (fraction * link_rate).max(ADJACENT_CONTROL_RATE);
+        let window_bytes =
+            ((compute_rate(peak_fraction) * WINDOW_SECONDS) as u32).min(MAX_WINDOW_BYTES);
+        let bulk_limit = ByteRateLimit::new(compute_rate(mean_fraction), BURST_DURATION);
+        let bulk_queue_bytes =
+            count_queued_bytes(Class::Bulk.get_max_message_bytes()).max(window_bytes as usize);
+        let classes = [
+            (build_control_limit(config, peer), CONTROL_QUEUE_BYTES),
+            (bulk_limit, bulk_queue_bytes),
+        ];
+        let classes = classes.map(|(rate_limit, byte_count)| ClassBudget {
+            rate_limit,
+            queue_capacity: Arc::new(Semaphore::new(byte_count)),
+        });
+        Self { window_bytes, classes }
+    }
+
+    /// Waits until a new connection may get its window, which counts as received.
+    pub async fn acquire_window(&self) {
+        let rate_limit = &self.classes[Class::Bulk as usize].rate_limit;
+        // A connection that is replaced while it waits has got nothing, so it is not charged.
+        rate_limit.wait_until_ready().await;
+        rate_limit.charge_bytes(self.window_bytes as usize);
+    }
+
+    /// Waits until a frame may be read. Its memory counts until the permit is dropped.
+    pub async fn acquire_frame(&self, class: Class, body_length: usize) -> OwnedSemaphorePermit {
+        let ClassBudget { rate_limit, queue_capacity } = &self.classes[class as usize];
+        let permit_count = count_queued_bytes(body_length) as u32;
+        let permit = queue_capacity.clone().acquire_many_owned(permit_count).await;
+        rate_limit.acquire_bytes(FrameHeader::BYTE_COUNT + body_length).await;
+        permit.expect("the semaphore is never closed")
+    }
+}

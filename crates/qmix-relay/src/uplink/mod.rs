@@ -1,0 +1,186 @@
+//! The scheduler for all bytes that a relay sends. See `journal/budgets.md`.
+//!
+//! The relay sends no faster than its link, so the queue forms here and not in a router, which knows
+//! no priorities. Control messages and short responses are charged and never wait. All other data
+//! belongs to a [`TrafficClass`], and the classes that have data share the link by their weights.
+
+mod downloads;
+
+use std::collections::VecDeque;
+use std::num::NonZeroU32;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qmix_protocol::directory::capacity::PAYLOAD_FRACTION;
+use tokio::sync::Notify;
+
+use crate::runtime::byte_rate_limit::ByteRateLimit;
+use crate::runtime::scope::Scope;
+use downloads::DownloadQueue;
+
+/// Unused capacity is kept for this long, which compensates for late timers.
+const BURST_DURATION: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrafficClass {
+    /// Lane blocks and shards that a peer gets for the first time. Admission bounds their rate.
+    Batch,
+    /// Long HTTPS responses. A bucket page is the last transfer of a tip, so they must not starve.
+    Download,
+    /// Data that a peer requests again, and archives. Any peer can request them without a limit.
+    Repeat,
+}
+
+impl TrafficClass {
+    const ALL: [Self; 3] = [Self::Batch, Self::Download, Self::Repeat];
+
+    /// Returns the percentage of the link that the class gets while all classes have data.
+    fn get_weight(self) -> f64 {
+        match self {
+            Self::Batch => 80.0,
+            Self::Download => 15.0,
+            Self::Repeat => 5.0,
+        }
+    }
+
+    /// Repeats leave half of the idle link unused, so that a queue in a router drains while a faulty
+    /// peer requests them.
+    fn get_cost_factor(self) -> usize {
+        if self == Self::Repeat { 2 } else { 1 }
+    }
+}
+
+/// Data that waits for the uplink.
+pub trait TrafficQueue: Send + Sync {
+    /// Starts to send the next item of `class`, if one is ready, and returns its length in bytes.
+    fn release_item(&self, class: TrafficClass) -> Option<usize>;
+}
+
+pub struct Uplink {
+    /// The bytes of messages per second at the configured bandwidth.
+    pub max_rate: f64,
+    /// Notified when a queue may have an item that is ready.
+    pub readiness: Arc<Notify>,
+    limit: ByteRateLimit,
+    downloads: Arc<DownloadQueue>,
+    scheduler: Mutex<Scheduler>,
+}
+
+/// Start-time fair queuing among the classes, and round robin among the queues within a class.
+#[derive(Default)]
+struct Scheduler {
+    queues: VecDeque<Weak<dyn TrafficQueue>>,
+    /// For each class, the bytes per weight by which it is ahead of the last released item.
+    leads: [f64; TrafficClass::ALL.len()],
+}
+
+impl Scheduler {
+    /// Returns the bytes to charge, or `None` if no item is ready.
+    fn release_item(&mut self) -> Option<usize> {
+        let mut classes = TrafficClass::ALL;
+        classes.sort_by(|&a, &b| self.leads[a as usize].total_cmp(&self.leads[b as usize]));
+        let (class, index, byte_count) = classes.into_iter().find_map(|class| {
+            (self.queues.iter().zip(0..)).find_map(|(queue, index)| {
+                Some((class, index, queue.upgrade()?.release_item(class)?))
+            })
+        })?;
+        self.queues.make_contiguous()[index..].rotate_left(1);
+        let (cost, elapsed) = (byte_count * class.get_cost_factor(), self.leads[class as usize]);
+        self.leads = self.leads.map(|lead| (lead - elapsed).max(0.0));
+        self.leads[class as usize] = cost as f64 / class.get_weight();
+        Some(cost)
+    }
+}
+
+impl Uplink {
+    pub fn new(bandwidth_mbit: NonZeroU32) -> Self {
+        let max_rate = PAYLOAD_FRACTION * f64::from(bandwidth_mbit.get()) * 1e6 / 8.0;
+        let uplink = Self {
+            max_rate,
+            readiness: Arc::default(),
+            limit: ByteRateLimit::new(max_rate, BURST_DURATION),
+            downloads: Arc::default(),
+            scheduler: Mutex::default(),
+        };
+        uplink.register_queue(&uplink.downloads);
+        uplink
+    }
+
+    /// Runs the scheduler until `scope` stops.
+    pub fn start(scope: &Scope, bandwidth_mbit: NonZeroU32) -> Arc<Self> {
+        let uplink = Arc::new(Self::new(bandwidth_mbit));
+        scope.spawn_task(uplink.clone().run_scheduler());
+        uplink
+    }
+
+    #[cfg(test)]
+    pub fn start_unlimited() -> Arc<Self> {
+        Self::start(&Scope::create_root(), NonZeroU32::MAX)
+    }
+
+    /// Schedules the items of `queue` until it is dropped.
+    pub fn register_queue(&self, queue: &Arc<impl TrafficQueue + 'static>) {
+        let queues = &mut self.scheduler.lock().queues;
+        queues.retain(|queue| queue.strong_count() > 0);
+        queues.push_back(Arc::downgrade(queue) as Weak<_>);
+    }
+
+    /// Counts bytes that are sent without waiting.
+    pub fn charge_bytes(&self, byte_count: usize) {
+        self.limit.charge_bytes(byte_count);
+    }
+
+    async fn run_scheduler(self: Arc<Self>) {
+        loop {
+            self.limit.wait_until_ready().await;
+            let cost = self.scheduler.lock().release_item();
+            match cost {
+                Some(byte_count) => self.charge_bytes(byte_count),
+                None => self.readiness.notified().await,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has unlimited items of the classes that have an item length, and sums the released bytes.
+    #[derive(Default)]
+    struct BusyQueue {
+        item_lengths: Mutex<[Option<usize>; 3]>,
+        released_bytes: Mutex<[usize; 3]>,
+    }
+
+    impl TrafficQueue for BusyQueue {
+        fn release_item(&self, class: TrafficClass) -> Option<usize> {
+            let length = self.item_lengths.lock()[class as usize]?;
+            self.released_bytes.lock()[class as usize] += length;
+            Some(length)
+        }
+    }
+
+    #[test]
+    fn classes_share_the_link_by_weight_whatever_their_item_lengths_and_earlier_idle_time() {
+        let (uplink, queue) = (Uplink::new(NonZeroU32::MIN), Arc::new(BusyQueue::default()));
+        uplink.register_queue(&queue);
+        for (item_lengths, expected_permilles) in [
+            ([None, Some(65), None], [0, 1000, 0]),
+            ([Some(140), Some(65), Some(700)], [800, 150, 25]),
+            ([None, Some(8), Some(140)], [0, 750, 125]),
+            ([Some(140), None, None], [1000, 0, 0]),
+        ] {
+            *queue.item_lengths.lock() = item_lengths;
+            let mut cost = 0;
+            while cost < 1_000_000 {
+                cost += uplink.scheduler.lock().release_item().unwrap();
+            }
+            let released_bytes = std::mem::take(&mut *queue.released_bytes.lock());
+            for (byte_count, expected) in released_bytes.into_iter().zip(expected_permilles) {
+                assert!((byte_count / 1000).abs_diff(expected) <= 3, "{released_bytes:?}");
+            }
+        }
+    }
+}
