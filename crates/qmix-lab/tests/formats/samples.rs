@@ -102,8 +102,8 @@ impl Network {
 
     pub async fn start_relay(&self, relay: RelayId) -> anyhow::Result<Relay> {
         let mut config = RelayConfig::load(&relay.get_config_path(self.root.path()))?;
-        // Member 0 of the exit group keeps its backlog in the database.
-        let bucket_quota_bytes = if relay.member == 0 { u64::MAX } else { 1 };
+        // Only one member of the exit group can use the location. The others keep their backlog.
+        let bucket_quota_bytes = if relay.member == 1 { 1 } else { u64::MAX };
         let location = self.root.path().join("archive").to_string_lossy().into();
         config.archive = Some(ArchiveConfig { location, bucket_quota_bytes });
         Relay::start(Environment::new(&config), config).await
@@ -180,7 +180,7 @@ async fn write_samples() {
         source.send(Tip::new(get_mailbox_name(0), text).unwrap(), TIMEOUT).await.unwrap();
     };
     send_tip(TIP_TEXTS[0]).await;
-    wait_for_buckets(&exit_relays[1..], |status| status.archived_bytes > 0).await;
+    wait_for_buckets(&exit_relays[1..2], |status| status.archived_bytes > 0).await;
     send_tip(TIP_TEXTS[1]).await;
     wait_for_buckets(&exit_relays, |status| status.latest_batch.0 >= 2).await;
     stop_relays(exit_relays).await;

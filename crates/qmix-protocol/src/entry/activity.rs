@@ -29,7 +29,7 @@ pub(super) struct Activity {
     pub active_version: Option<u64>,
     earliest_drained_time: Time,
     /// The epoch of the open batch.
-    epoch: Epoch,
+    pub epoch: Epoch,
     pub stage: EpochStage,
 }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use super::activity::Activity;
 use super::view::View;
+use crate::api::EpochKeys;
 use crate::context::Context;
+use crate::directory::Directory;
 use crate::ids::Time;
 use crate::rate_limit::RateLimit;
 
@@ -15,6 +17,39 @@ const EARLY_END_BURST: u32 = 4;
 /// A recovering member abstains for this many batches. It cannot use an epoch that opens sooner, so
 /// ending the epoch before they are decided would only use up the rate limit.
 const EARLY_END_DELAY_BATCH_COUNT: u32 = 2;
+
+/// A version reaches the keys after two epoch ends, or more if a later group gets it late. The limit
+/// stops early ends while a group lacks it.
+const MAX_DIRECTORY_END_COUNT: u32 = 6;
+
+/// Ends epochs early until their keys name the version that added the newest mailbox key or reply
+/// cascade, since sources and newsrooms cannot use those before.
+#[derive(Debug, Default)]
+struct DirectoryEnds {
+    /// The directory version from which `required_version` was computed.
+    known_version: u64,
+    required_version: u64,
+    /// The epochs that have ended for `required_version`.
+    end_count: u32,
+    /// The member asks to end the open epoch.
+    is_requested: bool,
+}
+
+impl DirectoryEnds {
+    fn is_end_due(&mut self, directory: &Directory, keys: &EpochKeys) -> bool {
+        if mem::replace(&mut self.known_version, directory.version) != directory.version {
+            let versions = (directory.mailboxes.iter().map(|mailbox| mailbox.added_version))
+                .chain(directory.reply_cascades.iter().map(|cascade| cascade.added_version));
+            let version = versions.max().unwrap_or_default();
+            if mem::replace(&mut self.required_version, version) != version {
+                self.end_count = 0;
+            }
+        }
+        self.is_requested = keys.get_min_directory_version() < self.required_version
+            && self.end_count < MAX_DIRECTORY_END_COUNT;
+        self.is_requested
+    }
+}
 
 /// The allowance for ending epochs early for one reason.
 #[derive(Debug, Default)]
@@ -41,6 +76,7 @@ pub(super) struct EpochTimer {
     opened_at: Time,
     recovery_ends: EarlyEnds,
     deactivation_ends: EarlyEnds,
+    directory_ends: DirectoryEnds,
     /// The number of batches decided in this epoch since its end was requested.
     requested_batch_count: Option<u32>,
 }
@@ -54,8 +90,10 @@ impl EpochTimer {
         self.requested_batch_count =
             self.requested_batch_count.filter(|_| !is_new_epoch).map(|count| count + 1);
         if is_new_epoch {
+            let is_directory_end = mem::take(&mut self.directory_ends.is_requested);
+            self.directory_ends.end_count += u32::from(is_directory_end);
             // Cheaters could otherwise use the allowance of one member after another.
-            if !mem::take(&mut self.deactivation_ends.is_reserved) {
+            if !mem::take(&mut self.deactivation_ends.is_reserved) && !is_directory_end {
                 self.recovery_ends.try_reserve(context, self.opened_at);
             }
             self.recovery_ends.is_reserved = false;
@@ -78,8 +116,10 @@ impl EpochTimer {
         self.requested_batch_count =
             view.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));
         let is_end_useful = self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT);
-        let parameters = &context.config.parameters;
+        let (parameters, keys) = (&context.config.parameters, view.epoch_keys.get(&activity.epoch));
         (activity.is_deactivating() && self.deactivation_ends.try_reserve(context, self.opened_at))
+            || keys
+                .is_some_and(|keys| self.directory_ends.is_end_due(&context.config.directory, keys))
             || (is_end_useful && self.recovery_ends.try_reserve(context, self.opened_at))
             || packet_count >= parameters.epoch_packet_count.into()
             || context.is_due(self.opened_at + Duration::from_secs(parameters.epoch_seconds.into()))

@@ -33,7 +33,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use object_store::aws::AmazonS3Builder;
 use qmix_client::buckets::ExitGroup;
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::blob::Blob;
@@ -139,17 +138,15 @@ impl BucketStore {
         let retention = config.retention_hours.map(|hours| Duration::from_secs(3600) * hours);
         let limits = Limits { retention: retention.unwrap_or(LIMITS.retention), ..LIMITS };
         let context = format!("cannot open the bucket store {}", config.path.display());
-        Self::open_with_limits(config, limits, AmazonS3Builder::from_env).context(context)
+        Self::open_with_limits(config, limits).context(context)
     }
 
     fn open_with_limits(
         StoreConfig { path, committee, member, secret, archive, directory, volume, .. }: StoreConfig,
         limits: Limits,
-        s3_builder: impl FnOnce() -> AmazonS3Builder,
     ) -> Result<Arc<Self>> {
-        let archive = archive
-            .map(|archive| Archive::open(&archive, &committee, member, s3_builder))
-            .transpose()?;
+        let archive =
+            archive.map(|archive| Archive::open(&archive, &committee, member)).transpose()?;
         let first_directory = directory.borrow().clone();
         let group = first_directory.get_bucket_group(committee.cascade);
         let relays = group.context("the directory does not list the store's cascade")?.relays;

@@ -1,63 +1,89 @@
-//! Exit relays with their archive in MinIO, which must be in `PATH`.
+//! Exit relays with an archive.
 
 use std::fs;
-use std::net::{TcpListener, TcpStream};
-use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 
+use qmix_client::connection::Connection;
+use qmix_protocol::BatchNumber;
+use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::mailbox::{MAX_REPLY_BYTES, ReadQuery, ReadReply};
 use rustix::process::Signal;
 
 use crate::network::{CONFIG, Network};
-use crate::support::{Process, assert_exit_code, wait_until};
+use crate::s3_server::S3Server;
+use crate::support::{assert_exit_code, wait_until};
 
-const ACCESS_KEY: &str = "test-access-key";
-const SECRET_KEY: &str = "test-secret-key";
-const ARCHIVE_TABLE: &str = "\n# The operator's comment.\n[archive]\nlocation = \"s3://tips/qmix\"\nbucket_quota_bytes = 1\n";
-
-struct Minio {
-    directory: PathBuf,
-    address: String,
-}
-
-impl Minio {
-    fn start_server(&self) -> Process {
-        fs::create_dir_all(self.directory.join("tips")).unwrap();
-        let mut command = Command::new("minio");
-        command.args(["server", "--quiet", "--address", &self.address]);
-        command.arg("--certs-dir").arg(self.directory.with_extension("certs")).arg(&self.directory);
-        command.envs([
-            ("MINIO_ROOT_USER", ACCESS_KEY),
-            ("MINIO_ROOT_PASSWORD", SECRET_KEY),
-            ("MINIO_BROWSER", "off"),
-            ("MINIO_UPDATE", "off"),
-        ]);
-        let child = command.stdout(Stdio::null()).spawn().expect("minio is in PATH; see .ci/run");
-        let process = Process(child);
-        wait_until(|| TcpStream::connect(&self.address).is_ok());
-        process
+impl Network {
+    fn get_config_path(&self, index: usize) -> PathBuf {
+        self.operators.get_path(&format!("relay-{index}/relay.toml"))
     }
 
-    fn create_relay_command(&self, network: &Network, index: usize) -> Command {
-        let mut command = network.create_relay_command(index);
-        let endpoint = format!("http://{}", self.address);
-        command.envs([
-            ("AWS_ENDPOINT", endpoint.as_str()),
-            // A relay that looks for other credentials must still stay on this machine.
-            ("AWS_METADATA_ENDPOINT", &endpoint),
-            ("AWS_ALLOW_HTTP", "true"),
-            ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
-            ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
-        ]);
-        command
+    /// Makes the relay archive every page and retain none. Returns the appended text.
+    fn configure_archive(&self, index: usize, location: &str) -> String {
+        let table = format!(
+            "\n# The operator's comment.\n[archive]\nlocation = {location:?}\nbucket_quota_bytes = 1\n"
+        );
+        let config = fs::read_to_string(self.get_config_path(index)).unwrap();
+        fs::write(self.get_config_path(index), format!("retention_hours = 0\n{config}{table}"))
+            .unwrap();
+        table
     }
 
-    /// Returns whether `member` has an object that starts with batch 1.
-    fn has_first_batch(&self, network: &Network, member: usize) -> bool {
-        let id = network.operators.read_published().network;
-        let path = format!("tips/qmix/{id:.16}/cascade-0/member-{member}/bucket-0");
-        let mut entries = fs::read_dir(self.directory.join(path)).into_iter().flatten().flatten();
+    /// Returns whether `member` has an object in `location` that starts with batch 1.
+    fn has_first_batch(&self, location: &Path, member: usize) -> bool {
+        let id = self.operators.read_published().network;
+        let path = format!("{id:.16}/cascade-0/member-{member}/bucket-0");
+        let mut entries = fs::read_dir(location.join(path)).into_iter().flatten().flatten();
         entries.any(|entry| entry.file_name().to_string_lossy().starts_with("1-"))
     }
+
+    /// Returns whether `member` serves the first page of bucket 0.
+    fn serves_first_batch(&self, member: usize) -> bool {
+        let relay = &self.operators.read_published().cascades[0].groups[0][member];
+        let (bucket, batch) = (BucketIndex(0), BatchNumber(1));
+        let query = ReadQuery { bucket, batch, page_index: 0, batch_count: 1, wait_ms: 0 };
+        let reply = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut connection = Connection::open(relay, None).await.unwrap();
+            connection.post_borsh("/v1/cascades/0/buckets/read", &query, MAX_REPLY_BYTES).await
+        });
+        matches!(reply.unwrap(), ReadReply::Pages(pages) if !pages.is_empty())
+    }
+
+    pub fn get_status_text(&self) -> String {
+        String::from_utf8(self.operators.get_output(&format!("status {CONFIG}")).stdout).unwrap()
+    }
+}
+
+#[test]
+fn deleting_a_shared_archive_location_takes_at_most_one_copy() {
+    let network = Network::create(1);
+    network.operators.sign_and_publish();
+    let location = network.operators.get_path("shared");
+    for index in 0..4 {
+        network.configure_archive(index, location.to_str().unwrap());
+        network.start_relay(index);
+    }
+    wait_until(|| network.send_tip(0, "for an absent newsroom".into()) == 0);
+    let alarm = "archiving failed: the archive location also has";
+    wait_until(|| network.get_status_text().matches(alarm).count() == 4);
+
+    // Without the other members, a member can serve only its own copy.
+    (0..4).for_each(|index| network.stop_relay(index, Signal::TERM));
+    fs::remove_dir_all(&location).unwrap();
+    let has_copy = |&index: &usize| {
+        network.start_relay(index);
+        wait_until(|| {
+            network.get_status(0)["groups"][0]["members"][index]["disk_free_bytes"].is_u64()
+                && !network.get_status_text().contains("does not run this cascade")
+        });
+        let has_copy = network.serves_first_batch(index);
+        network.stop_relay(index, Signal::TERM);
+        has_copy
+    };
+    assert!((0..4).filter(has_copy).count() >= 3);
+    (0..4).for_each(|index| network.start_relay(index));
+    network.assert_delivered(&[0]);
 }
 
 #[test]
@@ -65,15 +91,16 @@ fn s3_archive_is_checked_survives_a_move_and_serves_an_absent_newsroom() {
     let network = Network::create(1);
     let operators = &network.operators;
     operators.sign_and_publish();
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let minio = Minio { directory: operators.get_path("minio"), address };
-    let server = minio.start_server();
-    let get_config_path = |index| operators.get_path(&format!("relay-{index}/relay.toml"));
-    for path in (0..4).map(get_config_path) {
-        fs::write(&path, fs::read_to_string(&path).unwrap() + ARCHIVE_TABLE).unwrap();
-    }
-    let start_relay =
-        |index| network.spawn_relay(index, minio.create_relay_command(&network, index));
+    let server = S3Server::start(operators.get_path("s3"));
+    let tables = [0, 1, 2, 3].map(|index| {
+        fs::create_dir(server.directory.join(format!("tips-{index}"))).unwrap();
+        network.configure_archive(index, &format!("s3://tips-{index}/qmix"))
+    });
+    let create_command = |index| server.configure_command(network.create_relay_command(index));
+    let start_relay = |index| network.spawn_relay(index, create_command(index));
+    let has_first_batch = |member| {
+        network.has_first_batch(&server.directory.join(format!("tips-{member}/qmix")), member)
+    };
     (0..4).for_each(start_relay);
     wait_until(|| network.send_tip(0, "for an absent newsroom".into()) == 0);
 
@@ -84,40 +111,49 @@ fn s3_archive_is_checked_survives_a_move_and_serves_an_absent_newsroom() {
         ("AWS_SECRET_ACCESS_KEY", "", "AWS_SECRET_ACCESS_KEY is not set"),
         ("AWS_ALLOW_HTTP", "false", "requires AWS_ALLOW_HTTP=true"),
     ] {
-        let output = minio.create_relay_command(&network, 0).env(name, value).output().unwrap();
+        let output = create_command(0).env(name, value).output().unwrap();
         assert_exit_code(&output, 2, expected_text);
     }
-    let mut command = minio.create_relay_command(&network, 0);
-    let config = fs::read_to_string(get_config_path(0)).unwrap();
-    fs::write(get_config_path(0), config.replace("s3://tips", "s3://typo")).unwrap();
+    let mut command = create_command(0);
+    let config = fs::read_to_string(network.get_config_path(0)).unwrap();
+    fs::write(network.get_config_path(0), config.replace("s3://tips", "s3://typo")).unwrap();
     assert_exit_code(&command.output().unwrap(), 2, "lacks the S3 bucket");
-    fs::write(get_config_path(0), config).unwrap();
+    fs::write(network.get_config_path(0), config).unwrap();
     command.env_remove("AWS_ACCESS_KEY_ID").env_remove("AWS_SECRET_ACCESS_KEY");
     assert_exit_code(&command.output().unwrap(), 2, "AWS_ACCESS_KEY_ID is not set");
 
     let old_address = &operators.read_published().cascades[0].groups[0][0].peer_address;
     operators
         .run(&format!("relay move --dir relay-0 --host {}", old_address.replace(".1:7400", ".99")));
-    assert!(fs::read_to_string(get_config_path(0)).unwrap().ends_with(ARCHIVE_TABLE));
+    assert!(fs::read_to_string(network.get_config_path(0)).unwrap().ends_with(&tables[0]));
     network.publish(&["member update relay-0/descriptor.toml"]);
     start_relay(0);
     network.wait_until_up(0);
-    wait_until(|| (0..4).all(|member| minio.has_first_batch(&network, member)));
-
-    // Relays start during an outage, and report it. Afterwards only the archive has batch 1.
-    drop(server);
-    for index in 0..4 {
-        network.stop_relay(index, Signal::TERM);
-        let path = operators.get_path(&format!("relay-{index}/data/cascade-0/buckets/retained"));
-        fs::remove_dir_all(path).unwrap();
-    }
-    (0..4).for_each(start_relay);
-    let get_status =
-        || String::from_utf8(operators.get_output(&format!("status {CONFIG}")).stdout).unwrap();
     wait_until(|| {
-        get_status().matches("probing the archive failed: the archive is unreachable").count() == 4
+        (0..4).all(has_first_batch) && !network.get_status(0).to_string().contains("alarm")
     });
-    assert!(!get_status().contains(&minio.address));
-    let _server = minio.start_server();
-    network.assert_delivered(&[0]);
+    // An upload precedes the deletion of its pages from the relay's disk.
+    wait_until(|| {
+        server.outage.is_active.store(true, SeqCst);
+        let is_only_archived = (0..4).all(|member| !network.serves_first_batch(member));
+        server.outage.is_active.store(is_only_archived, SeqCst);
+        is_only_archived
+    });
+
+    // Relays start during an outage, and report it. A read makes three attempts, and is no damage.
+    (0..4).for_each(|index| network.stop_relay(index, Signal::TERM));
+    (0..4).for_each(start_relay);
+    let alarm = "probing the archive failed: the archive is unreachable";
+    wait_until(|| network.get_status_text().matches(alarm).count() == 4);
+    server.outage.download_count.store(0, SeqCst);
+    assert!(!network.serves_first_batch(0));
+    assert!((1..=3).contains(&server.outage.download_count.load(SeqCst)));
+    wait_until(|| network.get_status_text().contains("reading the archive failed"));
+    assert!(!network.get_status_text().contains(&server.address));
+    let log = fs::read_to_string(operators.get_path("relay-0/relay.log")).unwrap();
+    assert!(!log.contains("will be fetched from other members"), "{log}");
+
+    server.outage.is_active.store(false, SeqCst);
+    network.assert_delivered(&[0, 1, 2]);
+    wait_until(|| !(0..4).any(has_first_batch));
 }

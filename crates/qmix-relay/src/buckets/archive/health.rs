@@ -3,6 +3,7 @@
 use anyhow::{Result, anyhow};
 use tokio::time::sleep;
 
+use super::READ_TASK;
 use super::location::{probe_location, summarize_error};
 use crate::buckets::BucketStore;
 
@@ -10,10 +11,12 @@ impl BucketStore {
     pub(in crate::buckets) async fn run_archive_probe_loop(&self) {
         let Some(archive) = &self.archive else { return };
         loop {
-            self.record_archive_outcome(
-                "probing the archive",
-                probe_location(&archive.objects).await,
-            );
+            let probe = async {
+                probe_location(&archive.objects).await?;
+                self.record_outcome(READ_TASK, Ok(()));
+                archive.check_exclusive_use().await
+            };
+            self.record_archive_outcome("probing the archive", probe.await);
             sleep(self.limits.archive_probe_interval).await;
         }
     }

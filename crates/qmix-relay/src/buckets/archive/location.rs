@@ -8,12 +8,15 @@ use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use qmix_client::files::create_directory;
 use serde::{Deserialize, Serialize};
 
 const S3_SCHEME: &str = "s3://";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// No retry starts later than this. With the library's limit of 30 s on each attempt, a request ends
+/// well before the HTTPS handler that waits for it. Readers and background tasks have their own retries.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 pub const DEFAULT_QUOTA_BYTES: u64 = 8 << 20;
 
 /// The `[archive]` table of a relay's configuration.
@@ -21,7 +24,7 @@ pub const DEFAULT_QUOTA_BYTES: u64 = 8 << 20;
 #[serde(deny_unknown_fields)]
 pub struct ArchiveConfig {
     /// A directory, or `s3://BUCKET/PREFIX` with the endpoint and the credentials in the `AWS_*`
-    /// environment variables. Several relays may share a location.
+    /// environment variables. Each relay needs its own.
     pub location: String,
     /// A bucket whose backlog exceeds this size moves its oldest entries to the archive.
     #[serde(default = "get_default_quota")]
@@ -55,10 +58,10 @@ impl ArchiveConfig {
         }
     }
 
-    /// Fails if the location rejects this configuration. An outage is only logged: relays may share a
-    /// location, and must be able to restart without it.
+    /// Fails if the location rejects this configuration. An outage is only logged: a group's
+    /// relays may have one provider, and must be able to restart without it.
     pub async fn check_location(&self) -> Result<()> {
-        let objects = self.open_location(AmazonS3Builder::from_env)?;
+        let objects = self.open_location()?;
         match probe_location(&objects).await.with_context(|| self.describe_failure()) {
             Err(error) if find_misconfiguration(&error).is_none() => tracing::warn!("{error:#}"),
             result => result?,
@@ -70,14 +73,10 @@ impl ArchiveConfig {
         format!("cannot use the archive location {:?}", self.location)
     }
 
-    /// `s3_builder` has the endpoint and the credentials for an S3 location.
-    pub(super) fn open_location(
-        &self,
-        s3_builder: impl FnOnce() -> AmazonS3Builder,
-    ) -> Result<Box<dyn ObjectStore>> {
+    pub(super) fn open_location(&self) -> Result<Box<dyn ObjectStore>> {
         let objects = match self.get_directory()? {
             Some(path) => open_directory(path),
-            None => open_s3_bucket(s3_builder(), &self.location[S3_SCHEME.len()..]),
+            None => open_s3_bucket(&self.location[S3_SCHEME.len()..]),
         };
         objects.with_context(|| self.describe_failure())
     }
@@ -89,7 +88,8 @@ fn open_directory(path: &Path) -> Result<Box<dyn ObjectStore>> {
 }
 
 /// `address` is `BUCKET/PREFIX`.
-fn open_s3_bucket(builder: AmazonS3Builder, address: &str) -> Result<Box<dyn ObjectStore>> {
+fn open_s3_bucket(address: &str) -> Result<Box<dyn ObjectStore>> {
+    let builder = AmazonS3Builder::from_env();
     let get_value = |key| builder.get_config_value(&key).unwrap_or_default();
     // Without these, the library would use whatever role a cloud provider gives the machine.
     for key in [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey] {
@@ -102,6 +102,9 @@ fn open_s3_bucket(builder: AmazonS3Builder, address: &str) -> Result<Box<dyn Obj
         "AWS_ENDPOINT starts with http://, which requires AWS_ALLOW_HTTP=true"
     );
     let (name, prefix) = address.split_once('/').unwrap_or((address, ""));
+    let retries =
+        RetryConfig { max_retries: 2, retry_timeout: RETRY_TIMEOUT, ..Default::default() };
+    let builder = builder.with_retry(retries);
     // Not every S3-compatible server has the request that deletes several objects.
     let objects = builder.with_bucket_name(name).with_disable_bulk_delete(true).build()?;
     Ok(Box::new(PrefixStore::new(objects, prefix)))

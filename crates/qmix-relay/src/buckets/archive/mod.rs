@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
 use object_store::path::Path as ObjectPath;
 use object_store::{ObjectStore, ObjectStoreExt};
 use qmix_protocol::committee::Committee;
@@ -28,6 +27,8 @@ use super::read::Lookup;
 use super::state::BucketRange;
 
 const FORMAT_VERSION: u32 = 1;
+/// Its alarm lasts until the next successful probe.
+const READ_TASK: &str = "reading the archive";
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Limits on the work for one bucket in one round, so that a flooded bucket delays no other.
 const ROUND_RECORD_COUNT: usize = 4096;
@@ -35,26 +36,42 @@ const ROUND_OBJECT_COUNT: usize = 256;
 
 pub(super) struct Archive {
     objects: Box<dyn ObjectStore>,
-    prefix: String,
+    /// The parent of `member_path`.
+    cascade_path: ObjectPath,
+    member_path: ObjectPath,
     quota_bytes: u64,
 }
 
 impl Archive {
-    /// `s3_builder` has the endpoint and the credentials for an S3 location.
     pub fn open(
         config: &ArchiveConfig,
         committee: &Committee,
         member: MemberIndex,
-        s3_builder: impl FnOnce() -> AmazonS3Builder,
     ) -> Result<Self> {
-        let objects = config.open_location(s3_builder)?;
-        let prefix =
-            format!("{:.16}/cascade-{}/member-{member}", committee.network, committee.cascade);
-        Ok(Self { objects, prefix, quota_bytes: config.bucket_quota_bytes })
+        let objects = config.open_location()?;
+        let cascade_path =
+            ObjectPath::from(format!("{:.16}/cascade-{}", committee.network, committee.cascade));
+        let member_path = cascade_path.clone().join(format!("member-{member}"));
+        Ok(Self { objects, cascade_path, member_path, quota_bytes: config.bucket_quota_bytes })
     }
 
     fn get_bucket_path(&self, bucket: BucketIndex) -> ObjectPath {
-        format!("{}/bucket-{bucket}", self.prefix).into()
+        self.member_path.clone().join(format!("bucket-{bucket}"))
+    }
+
+    /// Fails if another member of the group has objects in this location, since it could delete
+    /// this member's too.
+    async fn check_exclusive_use(&self) -> Result<()> {
+        let listing = self.objects.list_with_delimiter(Some(&self.cascade_path)).await?;
+        for path in listing.common_prefixes.iter().filter(|&path| *path != self.member_path) {
+            // A local directory stays listed when it is empty.
+            ensure!(
+                self.objects.list(Some(path)).try_next().await?.is_none(),
+                "the archive location also has {path}, so another relay could delete this one's \
+                 objects; pages stay on the relay's disk until it has a location of its own"
+            );
+        }
+        Ok(())
     }
 
     fn get_path(&self, object: &Record) -> ObjectPath {
@@ -95,14 +112,17 @@ impl Archive {
 }
 
 impl BucketStore {
-    /// Returns no pages if the object is unreadable, and has it fetched from the peers then.
+    /// Returns no pages if the object is unreadable. If it is missing or invalid, it is fetched from
+    /// the peers. An outage only raises an alarm: a refill would copy the archive to this disk.
     pub(super) async fn read_object(&self, object: &Record) -> Vec<Page> {
         let pages = match &self.archive {
             Some(archive) => archive.download_object(object).await,
             None => Err(anyhow::anyhow!("the configuration has no archive")),
         };
         pages.unwrap_or_else(|error| {
-            if object.range.last_batch > self.lock_state().floors.get(object.range.bucket) {
+            if !matches!(error.downcast_ref(), None | Some(object_store::Error::NotFound { .. })) {
+                self.record_archive_outcome(READ_TASK, Err(error));
+            } else if object.range.last_batch > self.lock_state().floors.get(object.range.bucket) {
                 self.report_damage(object.range, &format!("the archive ({error:#})"));
             }
             Vec::new()
@@ -128,10 +148,13 @@ impl BucketStore {
             self.run_blocking(move |store| store.backlog.delete_objects(&objects)).await?;
         }
         for objects in planned.chunks(ROUND_OBJECT_COUNT).map(<[Record]>::to_vec) {
+            archive.check_exclusive_use().await?;
             let uploads = stream::iter(objects).map(|object| self.upload_object(archive, object));
             let uploaded: Vec<_> =
                 uploads.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
             let uploaded: Vec<_> = uploaded.into_iter().flatten().collect();
+            // Another member may have started at the same time. The next step deletes the pages.
+            archive.check_exclusive_use().await?;
             self.run_blocking(move |store| {
                 store.volume.check_writable()?;
                 store.backlog.insert_objects(&uploaded)

@@ -26,7 +26,7 @@ impl BucketStore {
         loop {
             let floors: Vec<_> = self.lock_state().floors.iter().collect();
             for (bucket, floor) in floors {
-                // This raises no alarm: nothing else needs the permission to list objects.
+                // The probe raises the alarm.
                 if let Err(error) = self.scan_bucket(archive, bucket, floor).await {
                     tracing::warn!("cannot compare the archive with its index: {error:#}");
                     break;

@@ -1,20 +1,25 @@
 //! The backlog's SQLite file, which is replaced by an empty one when it is damaged.
 
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use rusqlite::{Connection, ErrorCode};
+use rusqlite::{Connection, ErrorCode, ffi};
 use tokio::sync::watch;
 
 use super::{FORMAT_VERSION, OPTIONAL_SCHEMA, SCHEMA};
+
+/// The field "file format write version" of SQLite's header.
+const WRITE_VERSION_OFFSET: u64 = 18;
+const MAX_WRITE_VERSION: u8 = 2;
 
 pub struct Database {
     path: PathBuf,
     /// `None` before the first operation on the current file.
     connection: Mutex<Option<Connection>>,
-    /// Signals each loss of the database's content.
+    /// Signals each time that the path has another file, which may lack content.
     pub replacements: watch::Sender<()>,
 }
 
@@ -32,9 +37,18 @@ impl Database {
         let mut slot = self.connection.lock().expect("no code panics under the lock");
         let connection = slot.take().map_or_else(|| self.open_connection(), Ok);
         let result = connection.and_then(|connection| operation(slot.insert(connection)));
-        if let Err(error) = &result
-            && error.downcast_ref().is_some_and(is_caused_by_damage)
-        {
+        let Some(error) = result.as_ref().err().and_then(|error| error.downcast_ref()) else {
+            return result;
+        };
+        let is_read_only = rusqlite::Error::sqlite_error_code(error) == Some(ErrorCode::ReadOnly);
+        if is_read_only {
+            // SQLite keeps a connection read-only after the file has become writable again.
+            *slot = None;
+        }
+        if error.sqlite_extended_error_code() == Some(ffi::SQLITE_READONLY_DBMOVED) {
+            self.replacements.send_replace(());
+        }
+        if is_caused_by_damage(error) || (is_read_only && self.has_damaged_write_version()) {
             *slot = None;
             let description = format!("{} is damaged ({error})", self.path.display());
             let new_path = self.rename_damaged_file().context(description.clone())?;
@@ -72,6 +86,14 @@ impl Database {
         Ok(connection)
     }
 
+    /// This is the only damage that causes `ReadOnly`. Permissions and mounts cause it too.
+    fn has_damaged_write_version(&self) -> bool {
+        let mut version = [0];
+        let file = fs::File::open(&self.path);
+        file.and_then(|file| file.read_exact_at(&mut version, WRITE_VERSION_OFFSET)).is_ok()
+            && version[0] > MAX_WRITE_VERSION
+    }
+
     /// Overwrites no earlier damaged file: after more than f faults, any of them may hold the only
     /// copy of a page.
     fn rename_damaged_file(&self) -> io::Result<PathBuf> {
@@ -98,14 +120,10 @@ fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
 fn is_caused_by_damage(error: &rusqlite::Error) -> bool {
     use rusqlite::Error::*;
     match error {
-        // The statements are constant, so `Unknown` (`SQLITE_ERROR`) means a damaged schema. A
-        // damaged version byte in the header causes `ReadOnly`.
+        // The statements are constant, so `Unknown` (`SQLITE_ERROR`) means a damaged schema.
         SqliteFailure(error, _) | SqlInputError { error, .. } => matches!(
             error.code,
-            ErrorCode::DatabaseCorrupt
-                | ErrorCode::NotADatabase
-                | ErrorCode::ReadOnly
-                | ErrorCode::Unknown
+            ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown
         ),
         InvalidColumnType(..) | IntegralValueOutOfRange(..) => true,
         _ => false,

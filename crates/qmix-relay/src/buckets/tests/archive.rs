@@ -1,15 +1,8 @@
 //! Quotas and the archive.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::body::Bytes;
-use axum::extract::State;
-use axum::http::{Method, StatusCode, Uri};
-use axum::response::{IntoResponse, Response};
 use futures_util::future::join_all;
-use object_store::aws::AmazonS3Builder;
 
 use super::harness::{ALL_MEMBERS, Group, flip_last_bytes, list_files, wait_until};
 use crate::buckets::{ArchiveConfig, BucketStore};
@@ -136,55 +129,4 @@ async fn lost_archive_is_reported_and_refilled_before_any_read() {
     .await;
     super::refill::stop_other_stores(&mut group).await;
     group.expect_tips(&mut group.start_newsroom(0)).await;
-}
-
-type Objects = Arc<Mutex<BTreeMap<String, Bytes>>>;
-
-/// The part of the S3 protocol that the archive uses.
-async fn serve_s3(
-    State(objects): State<Objects>,
-    method: Method,
-    uri: Uri,
-    body: Bytes,
-) -> Response {
-    let mut objects = objects.lock().unwrap();
-    let headers = [("etag", "\"0\""), ("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT")];
-    match (method, objects.get(uri.path()).cloned()) {
-        (Method::PUT, _) => {
-            objects.insert(uri.path().into(), body);
-            headers.into_response()
-        }
-        (Method::GET, Some(bytes)) => (headers, bytes).into_response(),
-        (Method::DELETE, _) => {
-            objects.remove(uri.path());
-            StatusCode::NO_CONTENT.into_response()
-        }
-        _ => StatusCode::NOT_FOUND.into_response(),
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn s3_archive_stores_serves_and_deletes() {
-    let objects = Objects::default();
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let builder = AmazonS3Builder::new()
-        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
-        .with_allow_http(true)
-        .with_access_key_id("test")
-        .with_secret_access_key("test");
-    let router = axum::Router::new().fallback(serve_s3).with_state(objects.clone());
-    tokio::spawn(async { axum::serve(listener, router).await });
-    let mut group = Group::prepare(1);
-    let location = "s3://tips/qmix".into();
-    group.archive = Some(ArchiveConfig { location, bucket_quota_bytes: QUOTA_BYTES });
-    group.s3_builder = builder;
-    ALL_MEMBERS.for_each(|member| group.start_store(member));
-    group.add_batch(&[(0, 300)]);
-    group.wait_until_settled(ALL_MEMBERS).await;
-    group.wait_for_stores("the quota holds", ALL_MEMBERS, is_within_quota).await;
-    let first_key = objects.lock().unwrap().keys().next().cloned().unwrap();
-    assert_eq!(first_key, "/tips/qmix/0909090909090909/cascade-3/member-0/bucket-0/1-1-0.pages");
-    group.fetch_and_acknowledge(0).await;
-    group.wait_until_empty(ALL_MEMBERS).await;
-    assert!(objects.lock().unwrap().is_empty());
 }

@@ -82,6 +82,34 @@ async fn backlog_that_is_damaged_while_in_use_is_refilled_without_a_restart() {
     expect_tips_from_first_store(&mut group).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn intact_backlog_that_becomes_read_only_is_kept() {
+    let (mut group, path) = start_with_backlog().await;
+    // Unlike permissions, a moved file makes SQLite return `ReadOnly` for root too.
+    let copy_path = path.with_extension("copy");
+    fs::copy(&path, &copy_path).unwrap();
+    fs::rename(copy_path, &path).unwrap();
+    group.add_batch(&[(3, 5)]);
+    group.wait_until_settled(ALL_MEMBERS).await;
+    wait_until_refilled(&group).await;
+    assert!(!path.with_added_extension("corrupt-1").exists());
+    expect_tips_from_first_store(&mut group).await;
+}
+
+#[test]
+fn damaged_write_version_replaces_the_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("backlog.sqlite");
+    drop(Backlog::open(&path).unwrap());
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[18] = 3;
+    fs::write(&path, &bytes).unwrap();
+    let backlog = Backlog::open(&path).unwrap();
+    assert!(backlog.save_snapshot(&Default::default()).is_err());
+    assert_eq!(fs::read(path.with_added_extension("corrupt-1")).unwrap(), bytes);
+    backlog.save_snapshot(&Default::default()).unwrap();
+}
+
 #[test]
 fn invalid_parameter_and_newer_format_version_do_not_replace_the_file() {
     let directory = tempfile::tempdir().unwrap();

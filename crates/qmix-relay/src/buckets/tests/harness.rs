@@ -11,7 +11,6 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
-use object_store::aws::AmazonS3Builder;
 use qmix_client::buckets::{BucketChunk, BucketReader, ExitGroup};
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox, NewsroomKey};
 use qmix_crypto::{
@@ -172,8 +171,8 @@ pub struct Group {
     /// The directory of the newsrooms and of the certificates.
     pub client_directory: watch::Sender<Arc<Directory>>,
     pub network: ExitNetwork,
+    /// The archive of member 0. Each other member has a subdirectory of its location.
     pub archive: Option<ArchiveConfig>,
-    pub s3_builder: AmazonS3Builder,
     pub limits: Limits,
     last_batch: BatchNumber,
     /// The tips that each mailbox must receive.
@@ -278,7 +277,6 @@ impl Group {
             client_directory,
             directory: watch::Sender::new(directory),
             archive: None,
-            s3_builder: AmazonS3Builder::new(),
             limits: TEST_LIMITS,
             last_batch: BatchNumber(0),
             expected_tips: BTreeMap::new(),
@@ -293,17 +291,21 @@ impl Group {
 
     pub fn open_store(&self, member: usize) -> anyhow::Result<Arc<BucketStore>> {
         let signer = &self.configs[member].signer;
+        let mut archive = self.archive.clone();
+        if let Some(archive) = archive.as_mut().filter(|_| member > 0) {
+            archive.location += &format!("/relay-{member}");
+        }
         let config = StoreConfig {
             path: self.get_path(member),
             committee: signer.committee.clone(),
             member: signer.index,
             secret: signer.secret.clone(),
-            archive: self.archive.clone(),
+            archive,
             retention_hours: None,
             directory: self.directory.subscribe(),
             volume: self.members[member].clone(),
         };
-        BucketStore::open_with_limits(config, self.limits, || self.s3_builder.clone())
+        BucketStore::open_with_limits(config, self.limits)
     }
 
     pub fn start_store(&mut self, member: usize) {

@@ -1,0 +1,77 @@
+//! An S3 server on loopback that checks signatures and stores objects as files.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use s3s::auth::SimpleAuth;
+use s3s::service::S3ServiceBuilder;
+use tokio::runtime::Runtime;
+
+const ACCESS_KEY: &str = "test-access-key";
+const SECRET_KEY: &str = "test-secret-key";
+
+#[derive(Default)]
+pub struct Outage {
+    /// Every request gets status 503.
+    pub is_active: AtomicBool,
+    /// The failed downloads of archived pages.
+    pub download_count: AtomicUsize,
+}
+
+pub struct S3Server {
+    /// Each subdirectory is a bucket.
+    pub directory: PathBuf,
+    pub address: String,
+    pub outage: Arc<Outage>,
+    _runtime: Runtime,
+}
+
+impl S3Server {
+    pub fn start(directory: PathBuf) -> Self {
+        std::fs::create_dir(&directory).unwrap();
+        let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(&directory).unwrap());
+        builder.set_auth(SimpleAuth::from_single(ACCESS_KEY, SECRET_KEY));
+        let (service, outage) = (builder.build(), Arc::<Outage>::default());
+        let (state, root) = (outage.clone(), directory.clone());
+        let serve_request = async move |request: Request| {
+            if state.is_active.load(SeqCst) {
+                let is_download =
+                    request.method() == "GET" && request.uri().path().ends_with(".pages");
+                state.download_count.fetch_add(is_download.into(), SeqCst);
+                return StatusCode::SERVICE_UNAVAILABLE.into_response();
+            }
+            // Unlike S3, the library would create a missing bucket.
+            if !root.join(request.uri().path().split('/').nth(1).unwrap()).exists() {
+                return StatusCode::NOT_FOUND.into_response();
+            }
+            let response = service.call(request.map(s3s::Body::http_body_unsync)).await;
+            response.unwrap().map(axum::body::Body::new)
+        };
+        let runtime = Runtime::new().unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        runtime.spawn(
+            axum::serve(listener, axum::Router::new().fallback(serve_request)).into_future(),
+        );
+        Self { directory, address, outage, _runtime: runtime }
+    }
+
+    /// Gives `command` the endpoint and the credentials.
+    pub fn configure_command(&self, mut command: Command) -> Command {
+        let endpoint = format!("http://{}", self.address);
+        command.envs([
+            ("AWS_ENDPOINT", endpoint.as_str()),
+            // A relay that looks for other credentials must still stay on this machine.
+            ("AWS_METADATA_ENDPOINT", &endpoint),
+            ("AWS_ALLOW_HTTP", "true"),
+            ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
+            ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
+        ]);
+        command
+    }
+}
