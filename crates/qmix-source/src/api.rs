@@ -12,7 +12,7 @@ use qmix_client::replies::ReplyFeed;
 use qmix_client::source::{Passphrase, Scheduler, SendError, Source, Thread};
 use qmix_crypto::TipId;
 use qmix_protocol::directory::{Mailbox, MailboxState};
-use qmix_protocol::replies::RETAINED_FILE_COUNT;
+use qmix_protocol::replies::RETENTION_PERIOD;
 use qmix_ui::web::ApiResult;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -171,8 +171,7 @@ fn describe_feed(state: &PageState) -> Value {
         "round_count": status.round_count,
         "is_complete": status.is_complete,
         "round_seconds": epoch_seconds,
-        // Cheating members can halve the duration of epochs.
-        "retention_seconds": epoch_seconds.map(|seconds| u64::from(seconds) * RETAINED_FILE_COUNT / 2),
+        "retention_seconds": RETENTION_PERIOD.as_secs(),
     })
 }
 

@@ -23,7 +23,7 @@ use crate::threads::run_blocking;
 /// Limit on the download of about 1 MiB, which may pass through Tor.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Opens a new connection for each request.
+/// Opens a new connection for each download and each status.
 pub(super) struct ExitClient<'a> {
     cascade: CascadeId,
     /// In random order.
@@ -56,36 +56,50 @@ impl<'a> ExitClient<'a> {
 
     async fn post<T: BorshDeserialize>(
         &self,
-        relay: &RelayDescriptor,
+        connection: &mut Connection,
         operation: &str,
         body: impl BorshSerialize,
     ) -> Option<T> {
         let path = format!("/v1/cascades/{}/buckets/{operation}", self.cascade);
-        let request = async {
-            let mut connection = Connection::open(relay, self.proxy).await?;
-            connection.post_borsh(&path, &body, qmix_protocol::replies::MAX_FILE_BYTES).await
-        };
-        timeout(REQUEST_TIMEOUT, request).await.ok()?.ok()
+        connection.post_borsh(&path, &body, qmix_protocol::replies::MAX_FILE_BYTES).await.ok()
+    }
+
+    /// Returns the member's status and its expiry epoch.
+    async fn request_status(&self, relay: &RelayDescriptor) -> Option<(ReplyStatus, Epoch)> {
+        let connection = &mut Connection::open(relay, self.proxy).await.ok()?;
+        let status = self.post(connection, "reply-status", ()).await?;
+        Some((status, self.post(connection, "reply-expiry", ()).await?))
+    }
+
+    async fn request_files(
+        &self,
+        relay: &RelayDescriptor,
+        epochs: (Epoch, Epoch),
+    ) -> Option<Vec<Arc<ReplyFile>>> {
+        self.post(&mut Connection::open(relay, self.proxy).await.ok()?, "reply-files", epochs).await
     }
 
     /// Raises the head of `log` to the highest among 2f+1 valid responses, of which one is from an
-    /// honest signer of the newest file. Returns the latest batch that they prove.
+    /// honest signer of the newest file, and its expiry epoch to their median. Returns the latest
+    /// batch that they prove.
     pub async fn fetch_head(
         &self,
         log: &mut ReplyLog,
     ) -> Result<Option<BatchStatement>, ReplyError> {
-        let request_status = |relay| self.post::<ReplyStatus>(relay, "reply-status", ());
+        let request_status = |relay| timeout(REQUEST_TIMEOUT, self.request_status(relay));
         let mut requests = FuturesUnordered::from_iter(self.relays.iter().map(request_status));
-        let mut batches = Vec::new();
+        let (mut batches, mut expiry_epochs) = (Vec::new(), Vec::new());
         while batches.len() < log.committee.quorum_size() {
             let response = requests.next().await.ok_or(ReplyError::NoQuorum(self.cascade))?;
-            if let Some(ReplyStatus { head, latest_batch, .. }) = response
+            if let Ok(Some((ReplyStatus { head, latest_batch, .. }, expiry_epoch))) = response
                 && head.is_none_or(|head| log.raise_head(&head).is_ok())
                 && latest_batch.iter().all(|item| log.committee.verify_certificate(item).is_some())
             {
                 batches.push(latest_batch.map(|certificate| certificate.statement));
+                expiry_epochs.push(expiry_epoch);
             }
         }
+        log.raise_expiry_epoch(log.select_expiry_epoch(expiry_epochs));
         Ok(batches.into_iter().flatten().max_by_key(|batch| batch.position.number))
     }
 
@@ -102,8 +116,9 @@ impl<'a> ExitClient<'a> {
             let (total_time, relay) =
                 members.pop().ok_or(ReplyError::MissingFile { cascade: self.cascade, epoch })?;
             let start_time = Instant::now();
-            let files = self.post(relay, "reply-files", (epoch, last_epoch)).await;
-            insert_files(log, files.unwrap_or_default()).await;
+            let files =
+                timeout(REQUEST_TIMEOUT, self.request_files(relay, (epoch, last_epoch))).await;
+            insert_files(log, files.ok().flatten().unwrap_or_default()).await;
             epochs.retain(|&epoch| log.is_missing(epoch));
             if !log.is_missing(epoch) {
                 members.push((total_time + start_time.elapsed(), relay));

@@ -59,7 +59,14 @@ impl ReplyReader {
         let exits = ExitClient::new(directory, cascade, config.proxy.as_deref());
         let latest_batch = exits.fetch_head(log).await?;
         fetch_from_mirrors(config, log).await;
-        exits.fetch_files(log, log.list_missing_epochs()).await?;
+        while let Err(error) = exits.fetch_files(log, log.list_missing_epochs()).await {
+            // The oldest file may have expired since the status.
+            let first_epoch = log.get_first_retained_epoch();
+            exits.fetch_head(log).await?;
+            if log.get_first_retained_epoch() == first_epoch {
+                return Err(error);
+            }
+        }
         let Some(batch) = latest_batch else { return Ok(()) };
         let lag =
             log.get_head().map_or(0, |head| batch.position.epoch.0.saturating_sub(head.epoch.0));

@@ -8,7 +8,7 @@ use qmix_client::source::Passphrase;
 use qmix_crypto::{Digest, MailboxSecret, SealContext, SealedReply};
 use qmix_protocol::directory::Mailbox;
 use qmix_protocol::mailbox::AcknowledgementSecret;
-use qmix_protocol::replies::{RETAINED_FILE_COUNT, Reply, ReplyFile, ReplyHeader};
+use qmix_protocol::replies::{MIN_RETAINED_FILE_COUNT, Reply, ReplyFile, ReplyHeader};
 use qmix_protocol::{BatchNumber, CascadeId, Epoch};
 use rayon::prelude::*;
 
@@ -46,9 +46,9 @@ async fn measure_reply_search() {
     };
     for reply_count in [56_000, 900_000] {
         let mut previous_digest = Digest::default();
-        let files = Vec::from_iter((0..RETAINED_FILE_COUNT).map(|epoch| {
+        let files = Vec::from_iter((0..MIN_RETAINED_FILE_COUNT).map(|epoch| {
             let [start, end] =
-                [epoch, epoch + 1].map(|epoch| epoch * reply_count / RETAINED_FILE_COUNT);
+                [epoch, epoch + 1].map(|epoch| epoch * reply_count / MIN_RETAINED_FILE_COUNT);
             let replies = Vec::from_par_iter(
                 (start..end).into_par_iter().map(|index| create_reply(epoch, index)),
             );

@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{ReplyFile, ReplyFileError, ReplyHeader};
 use crate::committee::{Certificate, Committee};
 use crate::ids::Epoch;
 
-/// The number of newest files that are served and read: 14 days of default epochs.
-pub const RETAINED_FILE_COUNT: u64 = 2016;
+/// Files are served and read for at least this long, however quickly epochs end.
+pub const RETENTION_PERIOD: Duration = Duration::from_hours(14 * 24);
+/// This many of the newest files are kept at any age: 14 days of default epochs.
+pub const MIN_RETAINED_FILE_COUNT: u64 = 2016;
 /// The open epoch has no file, and its predecessor's may not be certified yet.
 pub const MAX_LAG_EPOCH_COUNT: u64 = 2;
 
@@ -19,12 +22,14 @@ pub struct ReplyLog {
     /// The cascade's exit group.
     pub committee: Arc<Committee>,
     head: Option<ReplyHeader>,
+    /// The files of all earlier epochs are older than [`RETENTION_PERIOD`].
+    expiry_epoch: Epoch,
     files: BTreeMap<Epoch, Arc<ReplyFile>>,
 }
 
 impl ReplyLog {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self { committee, head: None, files: BTreeMap::new() }
+        Self { committee, head: None, expiry_epoch: Epoch(0), files: BTreeMap::new() }
     }
 
     /// Returns the newest header that is known to be certified. Its file may be missing.
@@ -35,9 +40,30 @@ impl ReplyLog {
     /// Returns the epoch below which all files have expired.
     pub fn get_first_retained_epoch(&self) -> Epoch {
         let get_first = |head: ReplyHeader| {
-            Epoch(head.epoch.0.saturating_sub(RETAINED_FILE_COUNT - 1)).max(head.first_epoch)
+            head.get_count_limited_epoch().min(self.expiry_epoch).max(head.first_epoch)
         };
         self.head.map(get_first).unwrap_or_default()
+    }
+
+    pub fn get_expiry_epoch(&self) -> Epoch {
+        self.expiry_epoch
+    }
+
+    /// Returns the highest expiry epoch that f+1 of the members' `claims` reach. One of those members
+    /// is honest, so faulty members and wrong clocks expire no file early.
+    pub fn select_expiry_epoch(&self, mut claims: Vec<Epoch>) -> Epoch {
+        claims.sort_unstable();
+        claims.into_iter().nth_back(self.committee.fault_count()).unwrap_or_default()
+    }
+
+    /// Records that the files before `epoch` are older than [`RETENTION_PERIOD`].
+    pub fn raise_expiry_epoch(&mut self, epoch: Epoch) {
+        self.expiry_epoch = self.expiry_epoch.max(epoch);
+        self.drop_expired_files();
+    }
+
+    fn drop_expired_files(&mut self) {
+        self.files = self.files.split_off(&self.get_first_retained_epoch());
     }
 
     /// Returns the retained epochs up to the head that have no file here, in ascending order.
@@ -79,7 +105,7 @@ impl ReplyLog {
         }
         if self.head.is_none_or(|head| head.epoch < header.epoch) {
             self.head = Some(header);
-            self.files = self.files.split_off(&self.get_first_retained_epoch());
+            self.drop_expired_files();
         }
         Ok(())
     }
@@ -94,6 +120,13 @@ impl ReplyLog {
             self.files.insert(file.header().epoch, file);
         }
         Ok(())
+    }
+}
+
+impl ReplyHeader {
+    /// Returns the first of the [`MIN_RETAINED_FILE_COUNT`] epochs that end with this one.
+    pub fn get_count_limited_epoch(&self) -> Epoch {
+        Epoch(self.epoch.0.saturating_sub(MIN_RETAINED_FILE_COUNT - 1))
     }
 }
 

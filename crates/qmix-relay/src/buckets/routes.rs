@@ -74,6 +74,7 @@ impl BucketStore {
             "sync" => Ok(encode(&self.answer_sync(&decode_request(body)?))),
             "reply-status" => (self.get_reply_status().map(|status| encode(&status)))
                 .ok_or((StatusCode::NOT_FOUND, "this relay serves no replies yet".into())),
+            "reply-expiry" => Ok(encode(&self.replies.get_expiry_claim())),
             "reply-files" => Ok(encode(&self.replies.serve_client(decode_request(body)?).await)),
             "reply-refill" => match self.replies.serve_member(decode_request(body)?).await {
                 Some(files) => Ok(encode(&files)),

@@ -65,8 +65,9 @@ fn deleting_a_shared_archive_location_takes_at_most_one_copy() {
         network.start_relay(index);
     }
     wait_until(|| network.send_tip(0, "for an absent newsroom".into()) == 0);
+    // The first member to upload may see no other's objects.
     let alarm = "archiving failed: the archive location also has";
-    wait_until(|| network.get_status_text().matches(alarm).count() == 4);
+    wait_until(|| network.get_status_text().matches(alarm).count() >= 3);
 
     // Without the other members, a member can serve only its own copy.
     (0..4).for_each(|index| network.stop_relay(index, Signal::TERM));

@@ -16,6 +16,7 @@ mod relay_check;
 mod relay_setup;
 mod removal;
 mod replies;
+mod reply_retention;
 mod s3_server;
 mod source;
 mod succession;

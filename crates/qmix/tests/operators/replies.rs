@@ -21,19 +21,26 @@ impl Network {
         ClientConfig::new(location, config.authorities)
     }
 
+    pub fn load_newsroom_key(&self, directory: &str) -> NewsroomKey {
+        NewsroomKey::load(&self.operators.get_path(&format!("{directory}/secret.key"))).unwrap()
+    }
+
+    /// Seals `text` to the source that has `PASSPHRASE` and wrote to newsroom 0's first key.
+    pub fn seal_reply(&self, text: &str) -> SealedReply {
+        let network = self.operators.read_published().network;
+        let sealing_key = self.load_newsroom_key("newsroom-0").get_public().sealing_key;
+        let reply_key = ReplySeed::derive(PASSPHRASE, network).derive_key(&sealing_key);
+        SealedReply::seal(&mut rand::rng(), network, &reply_key, text.as_bytes()).unwrap()
+    }
+
     /// Posts `text` as newsroom 0, and waits until a mirror has it in a file of `cascade`.
     pub fn publish_reply(&self, cascade: u32, text: &str) {
         let line = format!("mirror-replies {CONFIG} --output www");
         let _mirror = Process(self.operators.create_command(&line).spawn().unwrap());
         let (runtime, config) =
             (Runtime::new().unwrap(), self.build_client_config("www/directory.bin"));
-        let (source, network) =
-            (runtime.block_on(Source::open(&config)).unwrap(), config.authorities.network);
-        let key = NewsroomKey::load(&self.operators.get_path("newsroom-0/secret.key")).unwrap();
-        let reply_key =
-            ReplySeed::derive(PASSPHRASE, network).derive_key(&key.get_public().sealing_key);
-        let sealed =
-            SealedReply::seal(&mut rand::rng(), network, &reply_key, text.as_bytes()).unwrap();
+        let source = runtime.block_on(Source::open(&config)).unwrap();
+        let (key, sealed) = (self.load_newsroom_key("newsroom-0"), self.seal_reply(text));
         let mut posted = None;
         wait_until(|| {
             let post = post_reply(&source, key.acknowledgement_secret(), &sealed, TIMEOUT);

@@ -32,7 +32,7 @@ impl BucketStore {
         }
     }
 
-    async fn query_peer<T: BorshDeserialize>(
+    pub(super) async fn query_peer<T: BorshDeserialize>(
         &self,
         peer: MemberIndex,
         operation: &str,

@@ -4,6 +4,7 @@
 //! refills the pages of every later file.
 
 mod exchange;
+mod expiry;
 pub(super) mod serving;
 mod signing;
 mod status;
@@ -14,6 +15,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use qmix_client::replies::disk;
 use qmix_protocol::committee::Signer;
 use qmix_protocol::replies::{ReplyFile, ReplyLog, ReplyStatus};
@@ -31,6 +33,8 @@ pub(super) struct Replies {
     /// Its files, including the head's, are durable. It also notifies of a raised floor.
     pub log: watch::Sender<ReplyLog>,
     is_loaded: AtomicBool,
+    /// The epoch after the last file that has been on this disk for the retention period.
+    local_expiry_epoch: Mutex<Epoch>,
     candidate: watch::Sender<Option<Arc<Candidate>>>,
     /// The first epoch with replies since this process started. An empty log's lag counts from it.
     first_seen_epoch: OnceLock<Epoch>,
@@ -47,6 +51,7 @@ impl Replies {
             queues: Queues::new(signer.committee.member_count()),
             signer,
             is_loaded: AtomicBool::new(false),
+            local_expiry_epoch: Mutex::default(),
             candidate: watch::Sender::default(),
             first_seen_epoch: OnceLock::new(),
             thread: ThreadPool::new("replies", 1)?,
@@ -63,14 +68,16 @@ impl BucketStore {
         let outcome = self.run_in_pool(&self.replies.thread, Self::load_reply_files).await;
         self.record_outcome("loading reply files", outcome);
         let exchanges = self.peers.iter().map(|peer| self.run_exchange_loop(peer, added_version));
-        tokio::join!(self.run_signing_loop(), join_all(exchanges));
+        tokio::join!(self.run_signing_loop(), self.run_expiry_loop(), join_all(exchanges));
         None
     }
 
-    /// Returns `None` unless the cascade carries replies and the stored files are loaded.
+    /// Returns `None` while the stored files are loading. A reader may have the directory version that
+    /// lists the cascade for replies before this member, which then has signed no file.
     pub(super) fn get_reply_status(&self) -> Option<ReplyStatus> {
         let Replies { log, is_loaded, candidate, .. } = &self.replies;
-        is_loaded.load(Ordering::SeqCst).then(|| {
+        let listing = self.directory.borrow().find_reply_cascade(self.group.committee.cascade);
+        (listing.is_none() || is_loaded.load(Ordering::SeqCst)).then(|| {
             let head = log.borrow().iter_files(..).next_back().map(|file| file.certificate.clone());
             let share = candidate.borrow().as_ref().map(|item| (item.header, item.signature));
             let latest_batch = self.latest_certificate.borrow().as_deref().cloned();
@@ -81,9 +88,9 @@ impl BucketStore {
     fn load_reply_files(&self) -> Result<()> {
         let mut log = self.replies.log.borrow().clone();
         disk::load_files(&self.replies.path, &mut log);
-        self.publish_reply_log(log);
+        let outcome = self.replies.load_expiry_epoch(&mut log).and(self.publish_reply_log(log));
         self.replies.is_loaded.store(true, Ordering::SeqCst);
-        Ok(())
+        outcome
     }
 
     /// Stores the new ones among `files`, up to the first invalid one.
@@ -99,22 +106,19 @@ impl BucketStore {
                     has_new_file = true;
                 }
             }
-            if has_new_file {
-                let first_epoch = log.get_first_retained_epoch();
-                store.publish_reply_log(log);
-                disk::remove_files_before(path, first_epoch)?;
-            }
-            Ok(())
+            if has_new_file { store.publish_reply_log(log) } else { Ok(()) }
         };
         let outcome = self.run_in_pool(&self.replies.thread, store_files).await;
         self.record_outcome("storing reply files", outcome);
     }
 
-    /// Runs on the replies' thread, which is the only writer of the log.
-    fn publish_reply_log(&self, log: ReplyLog) {
+    /// Also deletes the expired files. Runs on the replies' thread, which is the only writer of the log.
+    fn publish_reply_log(&self, log: ReplyLog) -> Result<()> {
+        let first_epoch = log.get_first_retained_epoch();
         let last_batch = log.get_head().map(|head| head.last_batch).unwrap_or_default();
         self.replies.log.send_replace(log);
         self.raise_reply_floor(last_batch);
+        Ok(disk::remove_files_before(&self.replies.path, first_epoch)?)
     }
 
     fn raise_reply_floor(&self, batch: BatchNumber) {

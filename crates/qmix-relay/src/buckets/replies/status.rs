@@ -3,13 +3,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use qmix_client::replies::disk;
 use qmix_protocol::replies::MAX_LAG_EPOCH_COUNT;
 
 use crate::buckets::BucketStore;
-
-/// The time for which a source expects to be able to read a reply.
-const READING_PERIOD: Duration = Duration::from_hours(14 * 24);
 
 impl BucketStore {
     /// Returns an alarm if the newest file lags the newest batch.
@@ -29,14 +25,11 @@ impl BucketStore {
         })
     }
 
-    /// Returns the rest of the `READING_PERIOD` of the newest reply, or `None` if it is unknown.
+    /// Returns the rest of the retention period of the newest reply, or `None` if it is unknown.
     pub(in crate::buckets) fn compute_reply_expiry_delay(&self) -> Option<Duration> {
         let log = self.replies.is_loaded.load(Ordering::SeqCst).then_some(&self.replies.log)?;
         let file = log.borrow().iter_files(..).rfind(|file| !file.replies.is_empty()).cloned();
         let Some(file) = file else { return Some(Duration::ZERO) };
-        // A reply's own `unix_seconds` is a newsroom's claim.
-        let metadata = disk::get_file_path(&self.replies.path, &file).metadata().ok()?;
-        let age = metadata.modified().ok()?.elapsed().unwrap_or_default();
-        Some(READING_PERIOD.saturating_sub(age))
+        self.replies.compute_remaining_period(&file)
     }
 }

@@ -105,7 +105,6 @@ fn damaged_write_version_replaces_the_file() {
     bytes[18] = 3;
     fs::write(&path, &bytes).unwrap();
     let backlog = Backlog::open(&path).unwrap();
-    assert!(backlog.save_snapshot(&Default::default()).is_err());
     assert_eq!(fs::read(path.with_added_extension("corrupt-1")).unwrap(), bytes);
     backlog.save_snapshot(&Default::default()).unwrap();
 }

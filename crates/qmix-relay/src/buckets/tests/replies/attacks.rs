@@ -58,9 +58,9 @@ impl Group {
         let trace = Trace::default();
         for (member, trace) in ALL_MEMBERS.map(|member| (member, trace.clone())) {
             self.set_rewriter(member, move |operation, body, response| {
-                if !["sync", "read", "certificate", "before", "reply-status", "reply-refill"]
-                    .contains(&operation)
-                {
+                let peer_operations =
+                    "sync read certificate before reply-status reply-expiry reply-refill";
+                if !peer_operations.split(' ').any(|name| name == operation) {
                     trace.lock().unwrap().insert((operation.into(), body.into()));
                 }
                 response

@@ -1,11 +1,17 @@
 //! Members that miss batches, restart or lose their disks.
 
 use std::fs;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::SystemTime;
 
+use qmix_protocol::context::encode;
 use qmix_protocol::directory::MailboxState;
-use qmix_protocol::replies::{REPLY_BUCKET, RETAINED_FILE_COUNT, ReplyHeader};
+use qmix_protocol::replies::{
+    MIN_RETAINED_FILE_COUNT, REPLY_BUCKET, RETENTION_PERIOD, ReplyHeader,
+};
 
 use super::*;
+use crate::buckets::BucketStore;
 
 /// Stops the store of `member`, and waits until no thread can write its files.
 async fn close_store(group: &mut Group, member: usize) {
@@ -48,7 +54,7 @@ async fn reply_survives_the_loss_of_every_disk_within_its_epoch() {
         group.clear_rewriters();
     }
     group.wait_until_settled(ALL_MEMBERS).await;
-    let has_no_reply_page = |store: &crate::buckets::BucketStore| {
+    let has_no_reply_page = |store: &BucketStore| {
         store.backlog.list_records(REPLY_BUCKET, Default::default(), 1).unwrap().is_empty()
     };
     group.wait_for_stores("the reply bucket is deleted", ALL_MEMBERS, has_no_reply_page).await;
@@ -74,9 +80,28 @@ async fn files_survive_a_restart_of_the_group_until_they_expire() {
         fs::read(paths[0].join("0.bin")).unwrap()
     );
 
-    let header = ReplyHeader { epoch: Epoch(RETAINED_FILE_COUNT), ..*file.header() };
+    let header = ReplyHeader { epoch: Epoch(MIN_RETAINED_FILE_COUNT), ..*file.header() };
     let file = ReplyFile { certificate: group.certify_statement(header, 5), replies: Vec::new() };
     group.get_store(0).store_reply_files(vec![file.into()]).await;
+    let has_head = |store: &BucketStore| store.replies.log.borrow().get_head() == Some(header);
+    group.wait_for_stores("the head has spread", ALL_MEMBERS, has_head).await;
+
+    // Neither the number of files nor two members expire one.
+    let query_count = Arc::new(AtomicUsize::new(0));
+    for (member, query_count) in [5, 6].map(|member| (member, query_count.clone())) {
+        group.set_rewriter(member, move |operation, _, response| {
+            query_count.fetch_add((operation == "reply-expiry").into(), Ordering::SeqCst);
+            if operation == "reply-expiry" { encode(&Epoch(u64::MAX)) } else { response }
+        });
+    }
+    wait_until("the claims are known", || query_count.load(Ordering::SeqCst) > 60).await;
+    assert!(paths.iter().all(|path| path.join("0.bin").exists()));
+    group.clear_rewriters();
+
+    // Three members do, also at those whose copies are younger. The newest files stay at any age.
+    for path in paths[..3].iter().flat_map(|path| [path.join("0.bin"), path.join("1.bin")]) {
+        fs::File::open(path).unwrap().set_modified(SystemTime::now() - RETENTION_PERIOD).unwrap();
+    }
     for path in paths {
         wait_until("the oldest file expires", || !path.join("0.bin").exists()).await;
         assert!(path.join("1.bin").exists());
