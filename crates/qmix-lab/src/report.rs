@@ -59,6 +59,8 @@ pub struct Measurements {
     pub fault_action_count: Vec<u64>,
     pub faults: Vec<FaultSummary>,
     pub max_member_rss_bytes: u64,
+    /// The share of parity and its framing in the bytes that relays sent to each other.
+    pub parity_percent: f64,
     pub delay_model: DelayModel,
     /// Machines whose history is missing or ends abruptly.
     pub incomplete_machines: Vec<usize>,
@@ -291,11 +293,12 @@ impl fmt::Display for Report {
         writeln!(
             formatter,
             "per tip: {:.2} ms relay CPU, {:.2} ms client CPU, {:.1} KB egress of the busiest \
-             member; largest RSS {} MiB",
+             member; largest RSS {} MiB; parity {:.2}% of link bytes",
             self.relay_cpu_seconds_per_tip * 1e3,
             self.client_cpu_seconds_per_tip * 1e3,
             self.max_member_egress_bytes_per_tip / 1e3,
-            self.measurements.max_member_rss_bytes >> 20
+            self.measurements.max_member_rss_bytes >> 20,
+            self.measurements.parity_percent
         )?;
         let downloads = &self.measurements.downloads;
         if downloads.max_newsroom_bytes > 0 {

@@ -290,6 +290,7 @@ pub(crate) fn collect_measurements<'a>(
     let mut stages = vec![BTreeMap::<&String, Vec<f32>>::new(); group_count];
     let mut views = BTreeMap::<_, BTreeMap<_, u64>>::new();
     let mut egress_totals = BTreeMap::<_, u64>::new();
+    let (mut link_total, mut parity_total) = (0, 0);
     let mut resource_rows = vec![Vec::new(); group_count];
     for record in records {
         match *record {
@@ -319,6 +320,10 @@ pub(crate) fn collect_measurements<'a>(
                     result.max_member_rss_bytes.max(resources.peak_rss_bytes);
                 resource_rows[usize::from(relay.group)].push(resources);
             }
+            Record::LinkBytes { quic_bytes, parity_bytes } => {
+                link_total += quic_bytes + parity_bytes;
+                parity_total += parity_bytes;
+            }
             Record::FaultStarted { fault, relay } => result.faults[fault].members.push(relay),
             Record::FaultActions { fault, count } => result.fault_action_count[fault] += count,
             Record::ClientTotals { cpu_ms, invalid_packet_count, resubmission_count } => {
@@ -343,6 +348,7 @@ pub(crate) fn collect_measurements<'a>(
         stages.into_iter().map(|group| group.into_iter().map(summarize_stage).collect()).collect();
     result.max_view_changes_per_group =
         views.values().map(|group_views| group_views.values().sum()).max().unwrap_or(0);
+    result.parity_percent = 100.0 * parity_total as f64 / link_total.max(1) as f64;
     for (relay, total) in egress_totals {
         let highest_total = result.max_member_egress_bytes.entry(relay.cascade).or_default();
         *highest_total = total.max(*highest_total);

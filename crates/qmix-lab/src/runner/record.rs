@@ -51,6 +51,11 @@ pub enum Record {
         cpu_ms: u64,
         egress_bytes: u64,
     },
+    /// What one relay's outgoing connections sent since its previous record.
+    LinkBytes {
+        quic_bytes: u64,
+        parity_bytes: u64,
+    },
     FaultStarted {
         fault: usize,
         relay: RelayId,

@@ -40,7 +40,7 @@ pub enum Control {
 pub enum Notice {
     Event { monotonic_seconds: f64, event: Event },
     Status { open_batch: u64, leader: MemberIndex, retired_batch: BatchNumber },
-    Egress { byte_count: u64 },
+    Egress { byte_count: u64, quic_bytes: u64, parity_bytes: u64 },
     FaultActions { fault: usize, count: u64 },
 }
 
@@ -172,12 +172,17 @@ impl LabHooks {
     }
 
     fn send_samples(&self) {
-        let mut previous_total = 0;
+        let mut previous_totals = [0; 3];
         loop {
             std::thread::sleep(SAMPLE_INTERVAL);
-            let total = self.relay.get().map_or(0, RelayHandle::get_egress_byte_count);
-            let byte_count = total - std::mem::replace(&mut previous_total, total);
-            send_notice(&Notice::Egress { byte_count });
+            let totals = self.relay.get().map_or([0; 3], |relay| {
+                let [quic_bytes, parity_bytes] = relay.get_link_byte_counts();
+                [relay.get_egress_byte_count(), quic_bytes, parity_bytes]
+            });
+            let [byte_count, quic_bytes, parity_bytes] =
+                std::array::from_fn(|index| totals[index] - previous_totals[index]);
+            previous_totals = totals;
+            send_notice(&Notice::Egress { byte_count, quic_bytes, parity_bytes });
             self.send_status();
             self.send_action_counts();
         }

@@ -45,6 +45,8 @@ struct Observations {
     is_leader: AtomicBool,
     is_byzantine: AtomicBool,
     egress_bytes: AtomicU64,
+    quic_bytes: AtomicU64,
+    parity_bytes: AtomicU64,
 }
 
 struct RunningRelay {
@@ -286,6 +288,8 @@ impl Supervisor {
         let Ok(usage) = usage::measure_process(running.process.get_pid()) else { return };
         let cpu_ms = usage.cpu_ms - std::mem::replace(&mut running.recorded_cpu_ms, usage.cpu_ms);
         let egress_bytes = self.observations.egress_bytes.swap(0, Relaxed);
+        let quic_bytes = self.observations.quic_bytes.swap(0, Relaxed);
+        let parity_bytes = self.observations.parity_bytes.swap(0, Relaxed);
         if !is_baseline {
             let resources = ResourceRow {
                 second: interval_start as u32,
@@ -298,6 +302,7 @@ impl Supervisor {
             };
             let relay = self.relay;
             self.agent.recorder.record(Record::Usage { relay, resources, cpu_ms, egress_bytes });
+            self.agent.recorder.record(Record::LinkBytes { quic_bytes, parity_bytes });
         }
     }
 }
@@ -331,8 +336,10 @@ fn read_notices(agent: &Agent, relay: RelayId, observations: &Observations, outp
                     retired_batch = batch;
                 }
             }
-            Notice::Egress { byte_count } => {
-                _ = observations.egress_bytes.fetch_add(byte_count, Relaxed)
+            Notice::Egress { byte_count, quic_bytes, parity_bytes } => {
+                observations.egress_bytes.fetch_add(byte_count, Relaxed);
+                observations.quic_bytes.fetch_add(quic_bytes, Relaxed);
+                observations.parity_bytes.fetch_add(parity_bytes, Relaxed);
             }
             Notice::FaultActions { fault, count } => {
                 agent.recorder.record(Record::FaultActions { fault, count });

@@ -50,6 +50,8 @@ pub type Labels = Vec<(&'static str, String)>;
 pub struct Metrics {
     pub sent_bytes: Counter,
     pub received_bytes: Counter,
+    pub quic_bytes: Counter,
+    pub parity_bytes: Counter,
     pub response_bytes: Counter,
     pub sessions: Counter,
     pub queue_overflows: Counter,
@@ -68,6 +70,8 @@ impl Default for Metrics {
         Self {
             sent_bytes: Counter::default(),
             received_bytes: Counter::default(),
+            quic_bytes: Counter::default(),
+            parity_bytes: Counter::default(),
             response_bytes: Counter::default(),
             sessions: Counter::default(),
             queue_overflows: Counter::default(),
@@ -92,6 +96,8 @@ impl Metrics {
         for (name, help, counter) in [
             ("peer_sent_bytes", "Frames sent to relays", &self.sent_bytes),
             ("peer_received_bytes", "Frames received from relays", &self.received_bytes),
+            ("peer_quic_bytes", "QUIC datagrams of outgoing connections", &self.quic_bytes),
+            ("peer_parity_bytes", "Parity and its framing, in addition", &self.parity_bytes),
             ("response_bytes", "HTTPS response bodies", &self.response_bytes),
             ("link_sessions", "Links established", &self.sessions),
             ("link_overflows", "Send queues that overflowed", &self.queue_overflows),

@@ -2,5 +2,6 @@
 
 mod dual_stack;
 pub(crate) mod listener;
+pub(crate) mod parity;
 pub(crate) mod tls;
 pub(crate) mod udp;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Once};
 use std::task::{Context, Poll};
 
 use quinn::udp::{RecvMeta, Transmit};
-use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
+use quinn::{AsyncUdpSocket, EndpointConfig, Runtime, TokioRuntime, UdpPoller};
 use socket2::{SockRef, Type};
 
 use super::dual_stack::bind_dual_stack;
@@ -39,16 +39,26 @@ pub fn bind_socket(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
             );
         });
     }
-    Ok(Arc::new(LargeMtuSocket(TokioRuntime.wrap_udp_socket(socket)?)))
+    Ok(build_layered_socket(Arc::new(LargeMtuSocket(TokioRuntime.wrap_udp_socket(socket)?))))
+}
+
+/// Returns `config` with receive buffers of [`MAX_PAYLOAD_BYTES`]. The kernel coalesces datagrams up
+/// to that size, and truncates what exceeds the buffer.
+pub fn enlarge_receive_buffers(mut config: EndpointConfig) -> EndpointConfig {
+    config.max_udp_payload_size(MAX_PAYLOAD_BYTES).expect("the size is valid for UDP");
+    config
 }
 
 /// quinn batches datagrams by their number, which exceeds [`MAX_PAYLOAD_BYTES`] on a path with jumbo
 /// frames. This socket batches them by size.
-#[derive(Debug)]
 struct LargeMtuSocket(Arc<dyn AsyncUdpSocket>);
 
-impl AsyncUdpSocket for LargeMtuSocket {
-    fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+impl SocketLayer for LargeMtuSocket {
+    fn get_inner_socket(&self) -> &Arc<dyn AsyncUdpSocket> {
+        &self.0
+    }
+
+    fn send_batch(&self, transmit: &Transmit) -> io::Result<()> {
         let Some(segment_size) = transmit.segment_size else { return self.0.try_send(transmit) };
         let batch_bytes = usize::from(MAX_PAYLOAD_BYTES) / segment_size * segment_size;
         for (index, contents) in transmit.contents.chunks(batch_bytes).enumerate() {
@@ -60,6 +70,39 @@ impl AsyncUdpSocket for LargeMtuSocket {
         }
         Ok(())
     }
+}
+
+/// Changes what another socket sends or receives.
+pub trait SocketLayer: Send + Sync {
+    fn get_inner_socket(&self) -> &Arc<dyn AsyncUdpSocket>;
+
+    fn send_batch(&self, transmit: &Transmit) -> io::Result<()> {
+        self.get_inner_socket().try_send(transmit)
+    }
+
+    fn poll_batches(
+        &self,
+        context: &mut Context,
+        buffers: &mut [IoSliceMut<'_>],
+        metadata: &mut [RecvMeta],
+    ) -> Poll<io::Result<usize>> {
+        self.get_inner_socket().poll_recv(context, buffers, metadata)
+    }
+}
+
+/// An endpoint on the result needs [`enlarge_receive_buffers`].
+pub fn build_layered_socket(layer: Arc<dyn SocketLayer>) -> Arc<dyn AsyncUdpSocket> {
+    Arc::new(LayeredSocket(layer))
+}
+
+#[derive(derive_more::Debug)]
+#[debug("LayeredSocket({:?})", _0.get_inner_socket())]
+struct LayeredSocket(Arc<dyn SocketLayer>);
+
+impl AsyncUdpSocket for LayeredSocket {
+    fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        self.0.send_batch(transmit)
+    }
 
     fn poll_recv(
         &self,
@@ -67,27 +110,27 @@ impl AsyncUdpSocket for LargeMtuSocket {
         buffers: &mut [IoSliceMut<'_>],
         metadata: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        self.0.poll_recv(context, buffers, metadata)
+        self.0.poll_batches(context, buffers, metadata)
     }
 
     fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
-        self.0.clone().create_io_poller()
+        self.0.get_inner_socket().clone().create_io_poller()
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.0.local_addr()
+        self.0.get_inner_socket().local_addr()
     }
 
     fn max_transmit_segments(&self) -> usize {
-        self.0.max_transmit_segments()
+        self.0.get_inner_socket().max_transmit_segments()
     }
 
-    /// quinn sizes a receive buffer as this many of the largest datagrams.
+    /// quinn sizes a receive buffer as this many of the endpoint's largest datagrams.
     fn max_receive_segments(&self) -> usize {
         1
     }
 
     fn may_fragment(&self) -> bool {
-        self.0.may_fragment()
+        self.0.get_inner_socket().may_fragment()
     }
 }

@@ -51,6 +51,11 @@ impl RelayHandle {
     pub fn get_egress_byte_count(&self) -> u64 {
         self.services.metrics.sent_bytes.get() + self.services.metrics.response_bytes.get()
     }
+
+    /// Returns the bytes of QUIC datagrams and of parity that the outgoing connections have sent.
+    pub fn get_link_byte_counts(&self) -> [u64; 2] {
+        [self.services.metrics.quic_bytes.get(), self.services.metrics.parity_bytes.get()]
+    }
 }
 
 /// This relay's member of one cascade.

@@ -71,6 +71,7 @@ impl Relay {
             custody: Default::default(),
             metrics: Arc::default(),
             tls: TlsIdentity::new(&identity)?,
+            parity: Arc::default(),
             uplink: Uplink::start(&scope.with_runtime(&link_runtime), config.bandwidth_mbit),
             link_runtime,
         });

@@ -23,11 +23,20 @@ impl ByteRateLimit {
 
     /// Counts `byte_count` bytes without waiting. Returns the ready time before they were counted.
     pub fn charge_bytes(&self, byte_count: usize) -> Instant {
-        let cost = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second);
         let mut limit = self.limit.lock();
         let ready_time = limit.get_ready_time(self.burst);
-        limit.consume(Time(self.start.elapsed()), cost);
+        limit.consume(Time(self.start.elapsed()), self.compute_cost(byte_count));
         self.start + ready_time.0
+    }
+
+    /// Counts `byte_count` bytes if those before them are within the limit. Returns whether it did.
+    pub fn try_charge_bytes(&self, byte_count: usize) -> bool {
+        let now = Time(self.start.elapsed());
+        self.limit.lock().try_consume(now, self.compute_cost(byte_count), self.burst)
+    }
+
+    fn compute_cost(&self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second)
     }
 
     /// Waits until the bytes that were counted before this call are within the limit.

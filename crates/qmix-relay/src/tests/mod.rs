@@ -4,6 +4,7 @@ mod budgets;
 mod driver;
 mod fixture;
 mod gossip;
+mod loss;
 mod monitoring;
 mod overload;
 mod peer;

@@ -14,6 +14,7 @@ use quinn_proto::RttEstimator;
 
 use super::Uplink;
 use super::backlog::Backlog;
+use crate::net::parity::LossMonitor;
 
 /// The first rate and the lowest, as fractions of the relay's bandwidth. A member sends a handoff
 /// to seven peers at once.
@@ -23,6 +24,9 @@ const MIN_RATE_FRACTION: f64 = 1.0 / 64.0;
 const MAX_RANDOM_LOSS: f64 = 0.03;
 /// So few lost datagrams show nothing, however small the round is.
 const MAX_RANDOM_LOSS_COUNT: u64 = 2;
+/// One burst of random loss can exceed `MAX_RANDOM_LOSS` of a small round, so a round may also lose
+/// what earlier ones left of their share, up to this much.
+const MAX_LOSS_CREDIT_BYTES: f64 = 64e3;
 /// Votes wait in the path's queue too, so with a longer delay there neither the rate nor the window
 /// grows. Delay never lowers them: other traffic or a busy peer may cause it, whatever the rate is.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
@@ -52,7 +56,9 @@ const BASE_RTT_PERIOD: Duration = Duration::from_secs(10);
 struct Round {
     start: Option<Instant>,
     acknowledged_bytes: u64,
+    /// The loss that QUIC detected, and the loss that parity repaired. They overlap.
     lost_bytes: u64,
+    repaired_bytes: u64,
     /// The sum of the round-trip times of all acknowledged bytes.
     byte_seconds: f64,
 }
@@ -61,6 +67,8 @@ struct Round {
 #[derive(Clone)]
 pub struct RateController {
     backlog: Arc<Backlog>,
+    monitor: Arc<LossMonitor>,
+    loss_credit_bytes: f64,
     max_rate: f64,
     rate: f64,
     increase: f64,
@@ -75,9 +83,11 @@ pub struct RateController {
 }
 
 impl RateController {
-    pub fn new(backlog: Arc<Backlog>, uplink: &Uplink) -> Self {
+    pub fn new(backlog: Arc<Backlog>, monitor: Arc<LossMonitor>, uplink: &Uplink) -> Self {
         Self {
             backlog,
+            monitor,
+            loss_credit_bytes: MAX_LOSS_CREDIT_BYTES,
             max_rate: uplink.max_rate,
             rate: INITIAL_RATE_FRACTION * uplink.max_rate,
             increase: MAX_INCREASE,
@@ -104,7 +114,11 @@ impl RateController {
     }
 
     fn update_rate(&mut self, now: Instant) {
-        let duration = self.round.start.map_or(Duration::ZERO, |start| now - start);
+        // Before a round starts, repairs concern datagrams that were sent at the previous rate.
+        let repaired_bytes = self.monitor.take_repaired_bytes();
+        let Some(start) = self.round.start else { return };
+        self.round.repaired_bytes = self.round.repaired_bytes.saturating_add(repaired_bytes);
+        let duration = now - start;
         let min_duration = self.rtt.max(MIN_ROUND_DURATION);
         if duration < min_duration {
             return;
@@ -112,11 +126,15 @@ impl RateController {
         let round = std::mem::take(&mut self.round);
         let sent_bytes = (round.acknowledged_bytes + round.lost_bytes) as f64;
         let excused_bytes = MAX_RANDOM_LOSS_COUNT * self.datagram_bytes;
-        let loss = round.lost_bytes.saturating_sub(excused_bytes) as f64 / sent_bytes;
+        let lost_bytes = round.lost_bytes.max(round.repaired_bytes);
+        let loss = lost_bytes.saturating_sub(excused_bytes) as f64 / sent_bytes;
+        let credit_bytes = self.loss_credit_bytes + (MAX_RANDOM_LOSS - loss) * sent_bytes;
+        self.loss_credit_bytes = credit_bytes.clamp(0.0, MAX_LOSS_CREDIT_BYTES);
         let mean_rtt = round.byte_seconds / round.acknowledged_bytes as f64;
         let queue_delay = mean_rtt - self.get_base_rtt().as_secs_f64();
         let utilization = sent_bytes / (self.rate * min_duration.as_secs_f64());
-        if loss > MAX_RANDOM_LOSS {
+        if credit_bytes < 0.0 {
+            self.monitor.record_congestion(now);
             let delivery_rate = round.acknowledged_bytes as f64 / duration.as_secs_f64();
             let carried_fraction =
                 if utilization > SATURATION { delivery_rate / self.rate } else { 1.0 - loss };
@@ -140,6 +158,7 @@ impl RateController {
 
 impl ControllerFactory for RateController {
     fn build(self: Arc<Self>, _now: Instant, mtu: u16) -> Box<dyn Controller> {
+        self.monitor.set_mtu(mtu);
         Box::new(Self { datagram_bytes: mtu.into(), ..Self::clone(&self) })
     }
 }
@@ -161,7 +180,8 @@ impl Controller for RateController {
         self.update_rate(now);
     }
 
-    fn on_congestion_event(&mut self, _: Instant, send_time: Instant, _: bool, lost_bytes: u64) {
+    fn on_congestion_event(&mut self, now: Instant, send_time: Instant, _: bool, lost_bytes: u64) {
+        self.monitor.record_detected_loss(now, lost_bytes);
         self.backlog.add_bytes(lost_bytes);
         if send_time >= self.decrease_time {
             // Zero bytes mean that a router has marked a datagram instead of dropping it.
@@ -170,6 +190,7 @@ impl Controller for RateController {
     }
 
     fn on_mtu_update(&mut self, mtu: u16) {
+        self.monitor.set_mtu(mtu);
         self.datagram_bytes = mtu.into();
     }
 
@@ -197,6 +218,7 @@ impl Controller for RateController {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::net::parity::LossReport;
 
     const RTT: Duration = Duration::from_millis(400);
     const MAX_RATE: f64 = 100e6;
@@ -215,7 +237,11 @@ mod tests {
         fn new(capacity: f64) -> Self {
             let mut uplink = Uplink::new(std::num::NonZeroU32::MIN);
             uplink.max_rate = MAX_RATE;
-            let controller = RateController::new(Arc::new(Backlog::new(Arc::default())), &uplink);
+            let controller = RateController::new(
+                Arc::new(Backlog::new(Arc::default())),
+                Arc::default(),
+                &uplink,
+            );
             let controller = RateController { rtt: RTT, datagram_bytes: 1400, ..controller };
             let (now, random_loss) = (Instant::now(), 0.0);
             Self {
@@ -277,6 +303,38 @@ mod tests {
         let mut path = Path { random_loss: 0.01, ..Path::new(MAX_RATE) };
         path.run_rounds(20);
         assert_eq!(path.run_rounds(10), MAX_RATE);
+    }
+
+    /// Returns the factor by which rounds of 100 kB change the rate. `record_loss` gets the round's
+    /// index and its end.
+    fn run_small_rounds(mut record_loss: impl FnMut(&mut RateController, u32, Instant)) -> f64 {
+        let Path { mut controller, mut now, .. } = Path::new(MAX_RATE);
+        let rate = controller.rate;
+        for index in 0..100 {
+            now += 2 * RTT;
+            controller.record_delivery(now - RTT, now - 2 * RTT, 100_000);
+            record_loss(&mut controller, index, now);
+            controller.update_rate(now);
+        }
+        controller.rate / rate
+    }
+
+    #[test]
+    fn bursts_of_random_loss_do_not_lower_the_rate() {
+        let factor = run_small_rounds(|controller, index, now| {
+            let lost_bytes = if index % 14 == 0 { 14_000 } else { 1 };
+            controller.on_congestion_event(now, now - RTT, false, lost_bytes);
+        });
+        assert_eq!(factor, 1.0);
+    }
+
+    #[test]
+    fn heavy_loss_lowers_the_rate_even_if_parity_repairs_it() {
+        let factor = run_small_rounds(|controller, _, now| {
+            let report = LossReport { lost_count: 7, burst_count: 7, repaired_bytes: 10_000 };
+            controller.monitor.record_report(now, report);
+        });
+        assert!(factor < 0.2, "{factor}");
     }
 
     #[test]

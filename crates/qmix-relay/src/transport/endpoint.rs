@@ -8,8 +8,8 @@ use aws_lc_rs::hmac;
 use qmix_crypto::{IdentitySecret, hash_bytes};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
-    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, MtuDiscoveryConfig, ServerConfig,
-    TransportConfig,
+    AckFrequencyConfig, AsyncUdpSocket, ClientConfig, Endpoint, EndpointConfig, MtuDiscoveryConfig,
+    ServerConfig, TransportConfig,
 };
 use quinn_proto::RandomConnectionIdGenerator;
 
@@ -18,7 +18,8 @@ use super::budget::MAX_WINDOW_BYTES;
 use super::congestion::RateController;
 use super::connection::{EndpointRuntime, OwnedConnection};
 use super::wire::Class;
-use crate::net::udp::MAX_PAYLOAD_BYTES;
+use crate::net::parity::{self, LossMonitor, ParitySender, SentBytes};
+use crate::net::udp::{MAX_PAYLOAD_BYTES, build_layered_socket, enlarge_receive_buffers};
 use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
 
@@ -31,10 +32,14 @@ const MTU_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Acknowledging every second datagram, as is the default, would cost CPU time and gain nothing.
 const DATAGRAMS_PER_ACKNOWLEDGEMENT: u32 = 32;
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(5);
+/// The memory for loss reports, which are QUIC datagrams, at each end.
+const REPORT_BUFFER_BYTES: usize = 1 << 10;
 
 fn build_transport_config() -> TransportConfig {
     let mut mtu_discovery = MtuDiscoveryConfig::default();
-    mtu_discovery.upper_bound(MAX_PAYLOAD_BYTES).black_hole_cooldown(MTU_RETRY_DELAY);
+    mtu_discovery
+        .upper_bound(MAX_PAYLOAD_BYTES - parity::OVERHEAD_BYTES)
+        .black_hole_cooldown(MTU_RETRY_DELAY);
     let mut acknowledgements = AckFrequencyConfig::default();
     acknowledgements
         .ack_eliciting_threshold(DATAGRAMS_PER_ACKNOWLEDGEMENT.into())
@@ -43,7 +48,8 @@ fn build_transport_config() -> TransportConfig {
     config
         .max_concurrent_bidi_streams(1u32.into())
         .max_concurrent_uni_streams(0u32.into())
-        .datagram_receive_buffer_size(None)
+        // With `None`, quinn would not send datagrams either.
+        .datagram_receive_buffer_size(Some(0))
         .receive_window(INITIAL_WINDOW_BYTES.into())
         .stream_receive_window((2 * Class::Bulk.get_max_message_bytes() as u32).into())
         .send_window(MAX_WINDOW_BYTES.into())
@@ -70,28 +76,44 @@ pub fn open_peer_port(
 ) -> anyhow::Result<PeerPort> {
     let tls_config = QuicServerConfig::try_from(services.tls.build_peer_server_config())?;
     let mut transport = build_transport_config();
-    transport.mtu_discovery_config(None);
+    transport.mtu_discovery_config(None).datagram_send_buffer_size(REPORT_BUFFER_BYTES);
     let mut server_config = ServerConfig::with_crypto(Arc::new(tls_config));
     server_config.transport_config(transport.into()).migration(false);
     // With this key, a restarted relay ends its old connections without a timeout at the peers.
     let reset_key = hash_bytes("qmix v1 stateless reset", identity.expose_seed());
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key.0)));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::default()));
-    config.max_udp_payload_size(MAX_PAYLOAD_BYTES)?;
+    // The fixed bit distinguishes QUIC's datagrams from parity frames.
+    config.grease_quic_bit(false);
+    let config = enlarge_receive_buffers(config);
     let _guard = services.link_runtime.enter();
     let socket = (services.environment.bind_socket)(address, None)?;
+    let socket = services.parity.clone().wrap_socket(socket);
     let runtime = EndpointRuntime::new(scope.with_runtime(&services.link_runtime));
     let endpoint =
         Endpoint::new_with_abstract_socket(config, Some(server_config), socket, runtime.clone())?;
     Ok(PeerPort { endpoint, runtime })
 }
 
+#[derive(derive_more::Deref)]
+pub(super) struct OutgoingConnection {
+    #[deref]
+    connection: OwnedConnection,
+    pub parity: Arc<ParitySender>,
+}
+
 impl Link {
     /// Each connection has its own socket, of the family of `address`.
-    pub(super) async fn connect_to(&self, address: SocketAddr) -> anyhow::Result<OwnedConnection> {
-        let controller = RateController::new(self.backlog.clone(), &self.services.uplink);
+    pub(super) async fn connect_to(
+        &self,
+        address: SocketAddr,
+    ) -> anyhow::Result<OutgoingConnection> {
+        let monitor = Arc::<LossMonitor>::default();
+        let controller =
+            RateController::new(self.backlog.clone(), monitor.clone(), &self.services.uplink);
         let mut transport = build_transport_config();
         transport.congestion_controller_factory(Arc::new(controller));
+        transport.datagram_receive_buffer_size(Some(REPORT_BUFFER_BYTES));
         transport.keep_alive_interval(Some(KEEP_ALIVE_INTERVAL));
         let tls_config = self.services.tls.build_peer_client_config(self.signing_key);
         let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls_config)?));
@@ -103,10 +125,29 @@ impl Link {
         let socket =
             (self.services.environment.bind_socket)((local_ip, 0).into(), Some(&self.name))?;
         let runtime = EndpointRuntime::new(self.scope.clone());
+        let parity = Arc::new(self.build_parity_sender(socket, monitor));
+        let socket = build_layered_socket(parity.clone());
+        let endpoint_config = enlarge_receive_buffers(EndpointConfig::default());
         let endpoint =
-            Endpoint::new_with_abstract_socket(Default::default(), None, socket, runtime.clone())?;
+            Endpoint::new_with_abstract_socket(endpoint_config, None, socket, runtime.clone())?;
         let server_name = qmix_client::tls::get_server_name();
         let connect = || endpoint.connect_with(config, address, &server_name.to_str());
-        Ok(runtime.start_connection(connect)?.await?)
+        Ok(OutgoingConnection { connection: runtime.start_connection(connect)?.await?, parity })
+    }
+
+    fn build_parity_sender(
+        &self,
+        socket: Arc<dyn AsyncUdpSocket>,
+        monitor: Arc<LossMonitor>,
+    ) -> ParitySender {
+        let services = self.services.clone();
+        let record_bytes = move |SentBytes { quic_bytes, parity_bytes }| {
+            services.metrics.quic_bytes.inc_by(quic_bytes as u64);
+            if parity_bytes > 0 {
+                services.metrics.parity_bytes.inc_by(parity_bytes as u64);
+                services.uplink.charge_bytes(parity_bytes);
+            }
+        };
+        ParitySender::new(socket, monitor, self.services.uplink.max_rate, record_bytes)
     }
 }

@@ -101,6 +101,7 @@ impl Link {
             link.peer_seen.notify_waiters();
             link.loss.notify_one();
             let Err(error) = tokio::select! {
+                never = link.services.parity.repair_connection(&connection) => Ok(never),
                 result = link.read_control_stream(keys, frames) => result,
                 result = link.read_bulk_streams(&connection) => result,
             };

@@ -15,7 +15,7 @@ use quinn::{Connection, RecvStream, SendStream};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Link;
-use super::connection::OwnedConnection;
+use super::endpoint::OutgoingConnection;
 use super::send_queue::Priority;
 use super::wire::{Class, FrameHeader, FrameKind, encode_frame, read_array};
 
@@ -141,6 +141,7 @@ impl Link {
             biased;
             error = connection.closed() => Err(error.into()),
             () = overflow => Err(anyhow!("the peer does not read its messages")),
+            result = connection.parity.protect_connection(&connection) => Ok(result?),
             result = self.write_control_messages(control) => result,
             result = self.write_bulk_messages(&connection) => result,
         }
@@ -151,7 +152,7 @@ impl Link {
         self.backlog.clear();
     }
 
-    async fn open_session(&self, address: &str) -> Result<(OwnedConnection, ControlStream)> {
+    async fn open_session(&self, address: &str) -> Result<(OutgoingConnection, ControlStream)> {
         // A handshake is retransmitted at growing intervals, so a second one starts when the peer
         // shows that it is back.
         let connect_when_seen = async {
@@ -172,7 +173,7 @@ impl Link {
     }
 
     /// Tries all IP addresses of `address` at once.
-    async fn open_connection(&self, address: &str) -> Result<OwnedConnection> {
+    async fn open_connection(&self, address: &str) -> Result<OutgoingConnection> {
         let connect = |address| Box::pin(self.connect_to(address));
         let handshakes: Vec<_> = tokio::net::lookup_host(address).await?.map(connect).collect();
         anyhow::ensure!(!handshakes.is_empty(), "{address} has no IP address");

@@ -1,0 +1,153 @@
+//! The sender's estimate of a link's random loss, and the parity that follows from it.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+
+use super::MAX_PARITY_COUNT;
+
+/// The weight of a datagram in the estimate falls by a factor of e in this time.
+const HISTORY_DURATION: Duration = Duration::from_secs(60);
+/// Parity would add to congestion, so there is none for this time after it.
+const CONGESTION_HOLD_DURATION: Duration = Duration::from_secs(5);
+/// The estimate assumes this many delivered datagrams in addition to the measured ones.
+const PRIOR_DATAGRAM_COUNT: f64 = 100.0;
+/// The target for the probability that a block loses more than its parity repairs. A batch depends
+/// on about a thousand blocks.
+const MAX_FAILURE_PROBABILITY: f64 = 5e-4;
+
+/// What the receiver has observed since its previous report. A burst is a run of lost frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LossReport {
+    pub lost_count: u64,
+    pub burst_count: u64,
+    pub repaired_bytes: u64,
+}
+
+/// Sums whose terms decay with their age.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LossEstimate {
+    pub sent_count: f64,
+    pub lost_count: f64,
+    pub burst_count: f64,
+}
+
+impl LossEstimate {
+    /// Returns the number of parity frames for a block of `data_count` data frames. The model is a
+    /// Poisson process of bursts, which all have the mean length.
+    pub fn count_parity(&self, data_count: usize) -> usize {
+        let burst_rate = self.burst_count / (self.sent_count + PRIOR_DATAGRAM_COUNT);
+        let burst_length = (self.lost_count / self.burst_count).max(1.0);
+        let is_sufficient = |&(burst_count, parity_count): &(u32, usize)| {
+            // A burst that starts before the block may reach into it.
+            let mean = burst_rate * ((data_count + parity_count - 1) as f64 + burst_length);
+            compute_poisson_tail(mean, burst_count) <= MAX_FAILURE_PROBABILITY
+        };
+        (0u32..)
+            .map(|burst_count| {
+                (burst_count, (f64::from(burst_count) * burst_length).round() as usize)
+            })
+            .take_while(|&(_, parity_count)| parity_count < MAX_PARITY_COUNT)
+            .find(is_sufficient)
+            .map_or(MAX_PARITY_COUNT, |(_, parity_count)| parity_count)
+    }
+}
+
+/// Returns the probability that a Poisson variable with this `mean` exceeds `count`.
+fn compute_poisson_tail(mean: f64, count: u32) -> f64 {
+    let series = (1..=count).rev().fold(1.0, |sum, index| 1.0 + sum * mean / f64::from(index));
+    1.0 - series * (-mean).exp()
+}
+
+struct History {
+    estimate: LossEstimate,
+    update_time: Instant,
+    /// Earlier losses are attributed to congestion.
+    hold_end: Instant,
+    /// The receiver measures the loss, because the latest datagrams were numbered.
+    is_reported: bool,
+}
+
+impl History {
+    fn add_losses(&mut self, now: Instant, lost_count: u64, burst_count: u64) {
+        if now >= self.hold_end {
+            self.estimate.lost_count += lost_count as f64;
+            self.estimate.burst_count += burst_count.min(lost_count) as f64;
+        }
+    }
+}
+
+/// The state that a connection's congestion controller shares with its [`super::ParitySender`].
+pub struct LossMonitor {
+    history: Mutex<History>,
+    repaired_bytes: AtomicU64,
+    mtu: AtomicU16,
+}
+
+impl Default for LossMonitor {
+    fn default() -> Self {
+        let (estimate, now) = (LossEstimate::default(), Instant::now());
+        let history = History { estimate, update_time: now, hold_end: now, is_reported: false };
+        Self { history: history.into(), repaired_bytes: 0.into(), mtu: u16::MAX.into() }
+    }
+}
+
+impl LossMonitor {
+    /// Sets the length of QUIC's largest datagram. A longer one is a probe for the path's MTU.
+    pub fn set_mtu(&self, mtu: u16) {
+        self.mtu.store(mtu, Relaxed);
+    }
+
+    pub(super) fn get_mtu(&self) -> usize {
+        self.mtu.load(Relaxed).into()
+    }
+
+    /// Records that QUIC has declared consecutive datagrams of `byte_count` bytes in total as lost.
+    pub fn record_detected_loss(&self, now: Instant, byte_count: u64) {
+        let mut history = self.history.lock();
+        if !history.is_reported {
+            history.add_losses(now, byte_count.div_ceil(self.get_mtu() as u64), 1);
+        }
+    }
+
+    pub fn record_congestion(&self, now: Instant) {
+        self.clear_estimate(now + CONGESTION_HOLD_DURATION);
+    }
+
+    /// Returns the bytes that the receiver has repaired since the previous call.
+    pub fn take_repaired_bytes(&self) -> u64 {
+        self.repaired_bytes.swap(0, Relaxed)
+    }
+
+    /// Discards the estimate, and the losses until `hold_end`.
+    pub(super) fn clear_estimate(&self, hold_end: Instant) {
+        let mut history = self.history.lock();
+        (history.estimate, history.hold_end) = (LossEstimate::default(), hold_end);
+    }
+
+    pub fn record_report(&self, now: Instant, report: LossReport) {
+        self.repaired_bytes.fetch_add(report.repaired_bytes, Relaxed);
+        self.history.lock().add_losses(now, report.lost_count, report.burst_count);
+    }
+
+    pub(super) fn record_sent(&self, now: Instant, datagram_count: usize, is_numbered: bool) {
+        let mut history = self.history.lock();
+        let age = now - std::mem::replace(&mut history.update_time, now);
+        let weight = (-age.div_duration_f64(HISTORY_DURATION)).exp();
+        let LossEstimate { sent_count, lost_count, burst_count } = history.estimate;
+        let datagram_count = if now >= history.hold_end { datagram_count } else { 0 };
+        history.estimate = LossEstimate {
+            sent_count: weight * sent_count + datagram_count as f64,
+            lost_count: weight * lost_count,
+            burst_count: weight * burst_count,
+        };
+        history.is_reported = is_numbered;
+    }
+
+    pub(super) fn get_estimate(&self) -> LossEstimate {
+        self.history.lock().estimate
+    }
+}

@@ -1,0 +1,59 @@
+//! Links that lose datagrams, and links that must not.
+
+use std::time::{Duration, Instant};
+
+use qmix_crypto::OneTimePublicKey;
+use qmix_netem::LinkSettings;
+
+use super::fixture::{Network, build_message, send_to, start_probed_relay, wait_until};
+use super::peer::{MockPeer, listen_as};
+
+const DELAY: Duration = Duration::from_millis(600);
+
+/// Returns the duration of each of 4 bursts of 1 MB, and the share of parity in the sent bytes.
+async fn measure_bursts(loss_percent: f64) -> (Vec<Duration>, f64) {
+    let network = Network::new();
+    let (_receiver, probe) = network.start_relay(1).await;
+    let delay_ms = [("relay-1".into(), DELAY.as_millis() as u32)].into();
+    let links = LinkSettings { delay_ms, mtu: Some(1500), loss_percent, ..Default::default() };
+    let (sender, sender_probe) = start_probed_relay(network.build_config(0), links).await;
+    wait_until("the link", || sender_probe.count_connections(1) > 0).await;
+    let mut durations = Vec::new();
+    for number in 0..4 {
+        let start = Instant::now();
+        sender_probe.queue_poll([send_to(1, build_message(number, Some(1_000_000)))]);
+        wait_until("the burst", || probe.list_received(0, true).contains(&number)).await;
+        durations.push(start.elapsed());
+    }
+    let [quic_bytes, parity_bytes] = sender.get_handle().get_link_byte_counts();
+    (durations, parity_bytes as f64 / (quic_bytes + parity_bytes) as f64)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn measured_loss_costs_no_round_trip() {
+    let (durations, parity_share) = measure_bursts(1.5).await;
+    // Each burst loses about 12 datagrams, and a retransmission arrives after 3 delays.
+    assert!(durations.iter().any(|&duration| duration < 3 * DELAY), "{durations:?}");
+    assert!((0.01..0.2).contains(&parity_share), "{parity_share}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clean_link_has_no_parity() {
+    let (_, parity_share) = measure_bursts(0.0).await;
+    assert!(parity_share < 0.001, "{parity_share}");
+}
+
+// On one thread, the mock queues all reports before it sends them in one batch of datagrams.
+#[tokio::test]
+async fn outgoing_connection_reads_all_of_a_coalesced_batch() {
+    let network = Network::new();
+    let endpoint = listen_as(&network, &network.identities[1]);
+    let (_relay, probe) = network.start_relay(0).await;
+    let peer = MockPeer::accept_relay(&endpoint, OneTimePublicKey([9; 32])).await;
+    wait_until("the link", || probe.count_connections(1) == 1).await;
+    // QUIC does not retransmit these. Only the last one is malformed, which ends the connection.
+    for length in std::iter::repeat_n(24, 200).chain([25]) {
+        peer.connection.send_datagram(vec![0; length].into()).unwrap();
+    }
+    wait_until("the end of the connection", || peer.connection.close_reason().is_some()).await;
+}
