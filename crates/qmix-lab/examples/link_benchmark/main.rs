@@ -19,8 +19,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use qmix::devnet::NetworkSpec;
-use qmix_relay::{Environment, Relay, RelayConfig};
+use qmix::devnet::{LinkSpec, NetworkSpec, RelayFile, emulate_links};
+use qmix_netem::Emulator;
+use qmix_relay::{Environment, Relay};
 use rustix::time::{ClockId, clock_gettime};
 
 use member::{Burst, BurstMember, Sample};
@@ -40,6 +41,15 @@ struct Arguments {
     port: u16,
     #[arg(long)]
     bandwidth_mbit: Option<NonZeroU32>,
+    /// An emulated one-way delay, in addition to that of the network
+    #[arg(long, default_value_t = 0)]
+    delay_ms: u32,
+    /// An emulated limit on the size of IP packets
+    #[arg(long)]
+    mtu: Option<u16>,
+    /// An emulated share of lost datagrams, each way
+    #[arg(long, default_value_t = 0.0)]
+    loss_percent: f64,
     /// The burst size of each series
     #[arg(long, value_delimiter = ',', default_value = "1,10")]
     burst_megabytes: Vec<usize>,
@@ -54,10 +64,17 @@ struct Arguments {
 }
 
 impl Arguments {
-    fn write_config(&self, root: &Path) -> Result<RelayConfig> {
+    fn write_config(&self, root: &Path) -> Result<RelayFile> {
+        let Self { delay_ms, mtu, loss_percent, .. } = *self;
         let spec = NetworkSpec {
             seed: Default::default(),
             group_count: 1,
+            links: Some(LinkSpec {
+                delay_ms: [delay_ms; 2],
+                mtu,
+                loss_percent,
+                ..Default::default()
+            }),
             bandwidth_mbit: self.bandwidth_mbit,
             ..NetworkSpec::generate_default()
         };
@@ -67,7 +84,7 @@ impl Arguments {
         let relays = spec.list_relays();
         let own_relay = relays[self.index];
         spec.write_files(root, &relays.into_iter().zip(addresses).collect(), &[own_relay])?;
-        RelayConfig::load(&own_relay.get_config_path(root))
+        RelayFile::load(&own_relay.get_config_path(root))
     }
 
     fn list_bursts(&self) -> Vec<Burst> {
@@ -83,7 +100,7 @@ impl Arguments {
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir()?;
-    let config = arguments.write_config(directory.path())?;
+    let RelayFile { config, link_delay } = arguments.write_config(directory.path())?;
     let (bursts, host_count) = (arguments.list_bursts(), arguments.hosts.len());
     let duration = bursts.last().map_or(Duration::ZERO, |burst| burst.start) + DRAIN_DURATION;
     let megabytes = bursts.iter().map(|burst| burst.megabytes).sum::<usize>() * (host_count - 1);
@@ -94,6 +111,7 @@ async fn main() -> Result<()> {
         }),
         ..Environment::new(&config)
     };
+    let environment = emulate_links(environment, Emulator::new(link_delay.unwrap_or_default()));
     Relay::start(environment, config).await?.run_until(tokio::time::sleep(duration)).await?;
     print_samples(samples.try_iter().collect());
     let cpu_seconds = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?.as_secs_f64();
