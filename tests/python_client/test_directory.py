@@ -60,3 +60,25 @@ def test_redirect_is_not_followed(tmp_path: Path) -> None:
             load_directory(config)
         server.shutdown()
     assert paths == ["/file"]
+
+
+def test_replaced_key_is_used_until_the_epoch_names_its_successor(tmp_path: Path) -> None:
+    authority = shutil.copytree(SAMPLE, tmp_path / "authority")
+    run_authority(authority, "publish --output directory.bin")
+
+    def create_key(name: str) -> str:
+        arguments = [BINARY, "newsroom", "keygen", "--key", str(tmp_path / name)]
+        return subprocess.check_output(arguments, stdin=subprocess.DEVNULL, text=True)
+
+    def list_added_versions(versions: range) -> list[int | None]:
+        directory = load_directory(authority / "client.toml")
+        mailboxes = [directory.find_mailbox_at("desk", version) for version in versions]
+        return [mailbox.added_version if mailbox else None for mailbox in mailboxes]
+
+    publish_change(authority, f"mailbox add desk {create_key('first')}", ["signer"])
+    publish_change(authority, f"mailbox replace desk {create_key('second')}", ["signer"])
+    assert list_added_versions(range(3, 5)) == [3, 4]
+    publish_change(authority, "mailbox close desk", ["signer"])
+    assert list_added_versions(range(3, 5)) == [None, None]
+    publish_change(authority, f"mailbox replace desk {create_key('third')}", ["signer"])
+    assert list_added_versions(range(3, 7)) == [6] * 4

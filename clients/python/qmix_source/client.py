@@ -55,16 +55,16 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
     accepts_proof = True
     while True:
         directory, offer = choose_directory_and_offer(directory, accepts_proof)
-        mailbox = directory.mailboxes.get(name)
         known_version = min(offer.directory_versions)
-        if not mailbox or not mailbox.is_open or mailbox.added_version > known_version:
+        mailbox = directory.find_mailbox_at(name, known_version)
+        if not mailbox or mailbox.added_version > known_version:
             # The traffic must not show which directory versions list the recipient.
             cover = build_cover(directory, offer)
             with contextlib.suppress(PendingError):
                 if settle_packet(offer.cascade, offer.epoch, cover, deadline) is None:
                     accepts_proof = False
                     continue
-            if not mailbox or not mailbox.is_open:
+            if not mailbox:
                 raise ValueError(f"mailbox {name!r} is unknown or retired")
             raise RefusedError(f"mailbox {name!r} is new and opens with a later epoch")
         packet = build_packet(offer, mailbox, tip_id, tip)

@@ -12,6 +12,7 @@ import urllib.parse
 import warnings
 from pathlib import Path
 
+from .connection import HTTPConnection, HTTPSConnection
 from .directory import MAX_DIRECTORY_BYTES, Authorities, Directory, decode_directory
 
 DOWNLOAD_TIMEOUT_SECONDS = 30
@@ -43,22 +44,22 @@ def load_directory(config_path: Path) -> Directory:
     return cached
 
 
-def create_relay_connection(address: str, timeout_seconds: float) -> http.client.HTTPSConnection:
+def create_relay_connection(address: str, timeout_seconds: float) -> HTTPSConnection:
     """Accepts any certificate, since a relay's is self-signed."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
-    return http.client.HTTPSConnection(address, timeout=timeout_seconds, context=context)
+    return HTTPSConnection(address, timeout=timeout_seconds, context=context)
 
 
 def fetch_file(location: str, base_path: Path) -> bytes:
     """Does not follow redirects, with which a mirror could identify a client."""
     url = urllib.parse.urlsplit(location)
     if url.scheme == "http":
-        connection = http.client.HTTPConnection(url.netloc, timeout=DOWNLOAD_TIMEOUT_SECONDS)
+        connection = HTTPConnection(url.netloc, timeout=DOWNLOAD_TIMEOUT_SECONDS)
     elif url.scheme == "https":
-        connection = http.client.HTTPSConnection(url.netloc, timeout=DOWNLOAD_TIMEOUT_SECONDS)
+        connection = HTTPSConnection(url.netloc, timeout=DOWNLOAD_TIMEOUT_SECONDS)
     elif url.scheme == "relay":
         connection = create_relay_connection(url.netloc, DOWNLOAD_TIMEOUT_SECONDS)
         url = url._replace(path="/v1/directory")

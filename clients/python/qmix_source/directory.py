@@ -13,6 +13,7 @@ FILE_HEADER_BYTES = 8
 MAX_DIRECTORY_BYTES = 16 << 20
 MAX_AUTHORITY_SET_COUNT = 101
 PARAMETER_BYTES = 40
+MAILBOX_OPEN, MAILBOX_CLOSED = 0, 2
 REPLY_CASCADE_BYTES = 12
 
 
@@ -66,8 +67,13 @@ class Mailbox:
     bucket: int
     sealing_key: bytes
     added_version: int
-    is_open: bool
+    state: int
     seal_version: int = 1
+    is_closed_by_replacement: bool = False
+
+    @property
+    def is_open(self) -> bool:
+        return self.state == MAILBOX_OPEN
 
 
 @dataclass(frozen=True)
@@ -103,6 +109,21 @@ class Directory:
     authority_sets: list[Authorities]
     cache_path: Path | None = None
 
+    def find_mailbox_at(self, name: str, version: int) -> Mailbox | None:
+        """Returns the key of the open mailbox name for an epoch whose keys name version."""
+        entries = [entry for entry in self.mailbox_entries if entry.name == name]
+        if not entries or not entries[-1].is_open:
+            return None
+        mailbox = entries.pop()
+        while (
+            mailbox.added_version > version
+            and entries
+            and entries[-1].is_closed_by_replacement
+            and entries[-1].state == MAILBOX_CLOSED
+        ):
+            mailbox = entries.pop()
+        return mailbox
+
     def check_successor(self, successor: "Directory") -> None:
         if successor.version < self.version:
             raise ValueError(f"version {successor.version} is a rollback from {self.version}")
@@ -132,7 +153,10 @@ def decode_directory(data: bytes, pinned: Authorities) -> Directory:
     if header == FILE_HEADERS[2]:
         reader.read_list(lambda: skip_named_parameters(reader))
         seal_versions = zip(entries, reader.read_bytes(reader.read_integer(4)), strict=True)
-        entries = [replace(entry, seal_version=value) for entry, value in seal_versions]
+        entries = [
+            replace(entry, seal_version=byte & 0x7F, is_closed_by_replacement=byte >= 0x80)
+            for entry, byte in seal_versions
+        ]
         reader.read_list(lambda: skip_removed_cascade(reader))
         sets = reader.read_list(lambda: read_authority_set(reader, network))
         reader.read_list(lambda: reader.read_bytes(REPLY_CASCADE_BYTES))
@@ -190,4 +214,4 @@ def read_relay(reader: Reader) -> Relay:
 def read_mailbox(reader: Reader) -> Mailbox:
     name, bucket = reader.read_string(), reader.read_integer(4)
     sealing_key, _acknowledgement_key = reader.read_bytes(32), reader.read_bytes(32)
-    return Mailbox(name, bucket, sealing_key, reader.read_integer(8), reader.read_integer(1) == 0)
+    return Mailbox(name, bucket, sealing_key, reader.read_integer(8), reader.read_integer(1))

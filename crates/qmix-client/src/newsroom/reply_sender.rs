@@ -14,7 +14,9 @@ use qmix_protocol::{CascadeId, Epoch};
 
 use super::{Inbox, KeyRing, NewsroomError, ReplySlot, ReplyState, StoredReply};
 use crate::config::ClientConfig;
-use crate::replies::{PostedReply, Publication, ReplyError, check_reply, post_reply};
+use crate::replies::{
+    PostedReply, Publication, ReplyError, check_reply, post_reply, wait_for_reply_epoch,
+};
 use crate::source::{SendError, Source};
 use crate::threads::run_blocking;
 
@@ -45,10 +47,11 @@ struct NetworkChannel<'a> {
 impl ReplyChannel for NetworkChannel<'_> {
     async fn fetch_slot(&self) -> Result<ReplySlot, NewsroomError> {
         let directory = self.source.refresh_directory().await;
-        let key_version = self.keys.find_signing_key(&directory)?.0.added_version;
-        let cascade = directory.get_reply_cascade().ok_or(NewsroomError::NoReplyCascade)?.id;
-        let epoch = self.source.check_cascade(cascade).await?.epoch;
-        Ok(ReplySlot { cascade: cascade.0, epoch: epoch.0, key_version })
+        let mailbox = self.keys.find_signing_key(&directory)?.0;
+        directory.get_reply_cascade().ok_or(NewsroomError::NoReplyCascade)?;
+        let keys = wait_for_reply_epoch(&self.source, mailbox.acknowledgement_key).await?;
+        let key_version = mailbox.added_version;
+        Ok(ReplySlot { cascade: keys.cascade.0, epoch: keys.epoch.0, key_version })
     }
 
     async fn post_reply(&self, reply: &SealedReply) -> Result<ReplySlot, NewsroomError> {

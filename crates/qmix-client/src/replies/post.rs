@@ -1,17 +1,23 @@
 //! A newsroom's posting of one reply, and the check that it was published.
 
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use qmix_crypto::{SealedReply, wrap_packets};
+use qmix_protocol::api::RefusalReason;
 use qmix_protocol::directory::MailboxState;
 use qmix_protocol::mailbox::AcknowledgementSecret;
 use qmix_protocol::replies::{MAX_FILE_REPLY_COUNT, Reply};
 use qmix_protocol::{CascadeId, Epoch};
+use tokio::time::{Instant, sleep};
 
 use super::ReplyError;
 use super::exits::{ExitClient, create_log};
-use crate::source::{Packet, SendError, Source};
+use crate::source::{Packet, RefusalError, SendError, Source, VerifiedEpoch};
 use crate::threads::run_blocking;
+
+const OPENING_TIMEOUT: Duration = Duration::from_secs(120);
+const OPENING_POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The only file in which a posted reply can appear.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +37,42 @@ pub enum Publication {
     Missing,
 }
 
+/// Returns the open epoch of the reply cascade, once the exits accept replies from `key` in it. After
+/// a replacement of the key or of the cascade, that takes a few batches.
+pub async fn wait_for_reply_epoch(
+    source: &Source,
+    key: [u8; 32],
+) -> Result<Arc<VerifiedEpoch>, ReplyError> {
+    let deadline = Instant::now() + OPENING_TIMEOUT;
+    loop {
+        let directory = source.refresh_directory().await;
+        let listing = directory.reply_cascades.last().ok_or(ReplyError::NoReplyCascade)?;
+        let mailbox = (directory.mailboxes.iter())
+            .find(|item| item.acknowledgement_key == key && item.state == MailboxState::Open)
+            .ok_or(ReplyError::KeyNotOpen)?;
+        let error = match source.check_cascade(listing.id).await {
+            Ok(keys) if keys.min_directory_version < listing.added_version => {
+                ReplyError::NoReplyCascade
+            }
+            Ok(keys) if keys.min_directory_version < mailbox.added_version => {
+                ReplyError::KeyNotOpen
+            }
+            Ok(keys) => return Ok(keys),
+            // The relays and the mirror have different versions.
+            Err(error @ RefusalError::Refusing { reason: RefusalReason::Inactive, .. })
+                if directory.is_cascade_active(listing.id) =>
+            {
+                SendError::from(error).into()
+            }
+            Err(error) => return Err(SendError::from(error).into()),
+        };
+        if Instant::now() >= deadline {
+            return Err(error);
+        }
+        sleep(OPENING_POLL_INTERVAL).await;
+    }
+}
+
 /// Signs `sealed` for the open epoch, and posts it until it has a receipt. After an error, call it
 /// again later: readers show a reply once, however often it is published.
 pub async fn post_reply(
@@ -39,15 +81,8 @@ pub async fn post_reply(
     sealed: &SealedReply,
     timeout: Duration,
 ) -> Result<PostedReply, ReplyError> {
-    let (directory, key) = (source.refresh_directory().await, secret.get_public());
-    let cascade = directory.get_reply_cascade().ok_or(ReplyError::NoReplyCascade)?.id;
-    let keys = source.check_cascade(cascade).await.map_err(SendError::from)?;
-    let (epoch, version) = (keys.epoch, keys.min_directory_version);
-    (directory.find_reply_cascade(cascade).filter(|entry| entry.added_version <= version))
-        .ok_or(ReplyError::NoReplyCascade)?;
-    (directory.mailboxes.iter().find(|mailbox| mailbox.acknowledgement_key == key))
-        .filter(|mailbox| mailbox.state == MailboxState::Open && mailbox.added_version <= version)
-        .ok_or(ReplyError::KeyNotOpen)?;
+    let keys = wait_for_reply_epoch(source, secret.get_public()).await?;
+    let (cascade, epoch) = (keys.cascade, keys.epoch);
     let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let entries =
         [Reply::sign(secret, &keys.seal_context, unix_seconds, sealed.clone()).to_entry()];

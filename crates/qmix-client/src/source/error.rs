@@ -121,7 +121,9 @@ impl RefusalError {
                 "the network cannot be reached; check your internet connection, and Tor or another \
                  SOCKS5 proxy if you use one"
             }
-            Self::MailboxNotOpen { .. } => "the newsroom is new and opens within about 20 minutes",
+            Self::MailboxNotOpen { .. } => {
+                "the newsroom's key is new and opens within about a minute"
+            }
             _ => "a part of the network is out of service",
         };
         text.into()

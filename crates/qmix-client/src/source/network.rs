@@ -112,16 +112,20 @@ pub(super) struct DirectoryView {
     pub directory: Arc<Directory>,
     /// A linear search would take a time that depends on the recipient.
     mailbox_indexes: HashMap<String, usize>,
+    /// The index of the key that each mailbox has replaced, if any.
+    predecessor_indexes: Vec<Option<usize>>,
     /// Built on first use, in the directory's order.
     cascades: Vec<OnceLock<Option<Arc<CascadeView>>>>,
 }
 
 impl DirectoryView {
     fn new(directory: Arc<Directory>) -> Arc<Self> {
+        let mut mailbox_indexes = HashMap::new();
         let names = directory.mailboxes.iter().map(|mailbox| mailbox.name.clone());
-        let mailbox_indexes = names.zip(0..).collect();
+        let predecessor_indexes =
+            names.zip(0..).map(|(name, index)| mailbox_indexes.insert(name, index)).collect();
         let cascades = vec![OnceLock::new(); directory.cascades.len()];
-        Arc::new(Self { directory, mailbox_indexes, cascades })
+        Arc::new(Self { directory, mailbox_indexes, predecessor_indexes, cascades })
     }
 
     pub fn find_mailbox(&self, name: &str) -> Result<&Mailbox, InputError> {
@@ -134,6 +138,21 @@ impl DirectoryView {
                 mailbox_count: mailboxes.len(),
             }),
         }
+    }
+
+    /// Like [`Self::find_mailbox`], but returns a replaced key that was still open in `version`. All
+    /// sources of an epoch then use the same key, whichever later versions a mirror has given them.
+    pub fn find_mailbox_at(&self, name: &str, version: u64) -> Result<&Mailbox, InputError> {
+        let (mut mailbox, mut index) = (self.find_mailbox(name)?, self.mailbox_indexes[name]);
+        while mailbox.added_version > version
+            && let Some(predecessor_index) = self.predecessor_indexes[index]
+            && let predecessor = &self.directory.mailboxes[predecessor_index]
+            && predecessor.is_closed_by_replacement
+            && predecessor.state == MailboxState::Closed
+        {
+            (mailbox, index) = (predecessor, predecessor_index);
+        }
+        Ok(mailbox)
     }
 
     /// Returns the active cascades and the others.

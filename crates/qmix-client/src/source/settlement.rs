@@ -284,7 +284,7 @@ async fn build_packet(
             Payload::Entry(seal_entry(&view.directory, mailbox, tip, part_index)?)
         }
         (Some(tip), _) => {
-            let mailbox = view.find_mailbox(&tip.mailbox)?;
+            let mailbox = view.find_mailbox_at(&tip.mailbox, epoch.min_directory_version)?;
             epoch.check_mailbox(mailbox)?;
             let reply_key = (tip.thread.as_ref())
                 .map(|thread| thread.derive_reply_key(&view.directory, mailbox))

@@ -182,6 +182,7 @@ impl MockExitGroup {
             added_version: 1,
             state: MailboxState::Open,
             seal_version: 2,
+            is_closed_by_replacement: false,
         };
         let directory = Directory {
             network: CONTEXT.network,

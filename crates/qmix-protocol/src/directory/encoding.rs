@@ -9,11 +9,15 @@ use std::num::NonZeroU32;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AuthoritySet, Cascade, Directory, MailboxState, Parameters, RemovedCascade, ReplyCascade,
+    AuthoritySet, Cascade, Directory, Mailbox, MailboxState, Parameters, RemovedCascade,
+    ReplyCascade,
 };
 use crate::encoding::encode;
 
 pub(super) const FORMAT_VERSION: u8 = 3;
+/// The bit of a seal version that holds `is_closed_by_replacement`. Release 0.2 reads it as a higher
+/// seal version of a closed key, which has no effect.
+const REPLACEMENT_FLAG: u8 = 0x80;
 
 /// The fields that format 3 appends.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -41,7 +45,7 @@ impl Directory {
         } = self;
         let extension = Extension {
             named_parameters: cascades.iter().map(collect_stored_values).collect(),
-            seal_versions: mailboxes.iter().map(|mailbox| mailbox.seal_version).collect(),
+            seal_versions: mailboxes.iter().map(encode_seal_version).collect(),
             removed_cascades: removed_cascades.clone(),
             authority_sets: authority_sets.clone(),
             reply_cascades: reply_cascades.clone(),
@@ -78,7 +82,9 @@ impl Directory {
             );
         }
         for (index, mailbox) in directory.mailboxes.iter_mut().enumerate() {
-            mailbox.seal_version = seal_versions.get(index).copied().unwrap_or(1);
+            let byte = seal_versions.get(index).copied().unwrap_or(1);
+            mailbox.seal_version = byte & !REPLACEMENT_FLAG;
+            mailbox.is_closed_by_replacement = byte & REPLACEMENT_FLAG != 0;
         }
         let matches_format = if has_extension {
             named_parameters.len() == directory.cascades.len()
@@ -93,6 +99,10 @@ impl Directory {
             io::Error::other(format!("the content does not have format version {format_version}"))
         })
     }
+}
+
+fn encode_seal_version(mailbox: &Mailbox) -> u8 {
+    mailbox.seal_version | if mailbox.is_closed_by_replacement { REPLACEMENT_FLAG } else { 0 }
 }
 
 fn collect_named_values(parameters: &Parameters) -> BTreeMap<String, u32> {

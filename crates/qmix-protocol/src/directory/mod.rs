@@ -109,6 +109,9 @@ pub struct Mailbox {
     /// The highest version of the tip seal that the newsroom opens. Encoded in the extension.
     #[borsh(skip)]
     pub seal_version: u8,
+    /// The key was open until the version that added its successor. Encoded in the extension.
+    #[borsh(skip)]
+    pub is_closed_by_replacement: bool,
 }
 
 /// A mailbox never returns to `Open`, and never leaves `Retired`.

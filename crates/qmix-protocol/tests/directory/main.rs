@@ -33,6 +33,7 @@ fn build_directory() -> Directory {
         added_version: 1,
         state: if index == 1 { MailboxState::Retired } else { MailboxState::Open },
         seal_version: 1,
+        is_closed_by_replacement: false,
     };
     let cascade = Cascade {
         id: CascadeId(3),

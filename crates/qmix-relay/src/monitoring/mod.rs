@@ -1,6 +1,7 @@
 //! The routes for operators: `/v1/status`, `/health` and `/metrics`.
 
 pub(crate) mod log;
+mod machine;
 pub(crate) mod metrics;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use crate::buckets::BucketStatus;
 use crate::net::tls::PEER_PROTOCOL;
 use crate::storage::DiskStatus;
 pub use crate::transport::LinkFailure;
+pub use machine::MachineStatus;
 
 /// Anyone can read `/metrics`, and fresh byte counters would reveal when a packet arrives.
 const METRICS_LIFETIME: Duration = Duration::from_secs(10);
@@ -39,6 +41,8 @@ pub struct RelayStatus {
     /// The relay's clock.
     pub unix_minute: Option<u32>,
     pub disk: DiskStatus,
+    /// Release 0.2 reports none.
+    pub machine: Option<MachineStatus>,
     /// One for each cascade that the relay serves.
     pub members: Vec<MemberDetails>,
     /// The bucket stores of the removed cascades that the relay serves.
@@ -93,6 +97,7 @@ impl RelayHandle {
             directory_version: self.get_directory().version,
             unix_minute: Some(get_unix_minute()),
             disk: self.services.disk.get_status(),
+            machine: MachineStatus::measure(self.get_egress_byte_count()),
             members: members.collect(),
             removed_cascades: self.services.custody.get_statuses(),
         }

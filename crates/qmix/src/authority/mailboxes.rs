@@ -139,7 +139,7 @@ pub fn replace_mailbox_key(
         return Ok(false);
     }
     if current.state == MailboxState::Open {
-        current.state = MailboxState::Closed;
+        (current.state, current.is_closed_by_replacement) = (MailboxState::Closed, true);
     }
     directory.mailboxes.push(successor);
     Ok(true)
@@ -223,5 +223,14 @@ fn build_mailbox(
 ) -> Mailbox {
     let &NewsroomPublicKey { sealing_key, acknowledgement_key, seal_version } = key;
     let (name, state) = (name.to_owned(), MailboxState::Open);
-    Mailbox { name, bucket, sealing_key, acknowledgement_key, added_version, state, seal_version }
+    Mailbox {
+        name,
+        bucket,
+        sealing_key,
+        acknowledgement_key,
+        added_version,
+        state,
+        seal_version,
+        is_closed_by_replacement: false,
+    }
 }

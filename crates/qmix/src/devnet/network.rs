@@ -195,6 +195,7 @@ impl NetworkSpec {
                 added_version: 0,
                 state: MailboxState::Open,
                 seal_version: public_key.seal_version,
+                is_closed_by_replacement: false,
             }
         };
         let mut directory = Directory {

@@ -15,6 +15,7 @@ mod output_streams;
 mod relay_check;
 mod relay_setup;
 mod removal;
+mod replacements;
 mod replies;
 mod reply_retention;
 mod s3_server;

@@ -33,6 +33,10 @@ pub struct Network {
 
 impl Network {
     pub fn create(group_count: usize) -> Self {
+        Self::create_with_parameters(group_count, PARAMETERS)
+    }
+
+    pub fn create_with_parameters(group_count: usize, parameters: &str) -> Self {
         let web_server = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .enable_all()
@@ -52,7 +56,7 @@ impl Network {
             format!("poll_seconds = 1\n{}", fs::read_to_string(&config_path).unwrap()),
         )
         .unwrap();
-        operators.build_directory(group_count, 3, PARAMETERS);
+        operators.build_directory(group_count, 3, parameters);
         Self {
             relays: Mutex::default(),
             operators,

@@ -15,7 +15,7 @@ const PASSPHRASE: &str = "passphrase";
 
 impl Network {
     /// Returns a configuration whose only directory location is `directory_path`.
-    fn build_client_config(&self, directory_path: &str) -> ClientConfig {
+    pub fn build_client_config(&self, directory_path: &str) -> ClientConfig {
         let config = ClientConfig::load(&self.operators.get_path("authority/client.toml")).unwrap();
         let location = self.operators.get_path(directory_path).to_str().unwrap().parse().unwrap();
         ClientConfig::new(location, config.authorities)

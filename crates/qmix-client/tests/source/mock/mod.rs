@@ -171,6 +171,7 @@ impl MockNetwork {
             state: MailboxState::Open,
             added_version: 1,
             seal_version: 2,
+            is_closed_by_replacement: false,
         };
         let root = TempDir::new().unwrap();
         let authorities =
@@ -236,6 +237,7 @@ impl MockNetwork {
             added_version: 2,
             state: MailboxState::Open,
             seal_version: 2,
+            is_closed_by_replacement: false,
         });
         directory
     }

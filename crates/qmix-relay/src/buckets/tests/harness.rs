@@ -199,6 +199,7 @@ pub fn build_mailbox(mailbox: usize, added_version: u64) -> Mailbox {
         added_version,
         state: MailboxState::Open,
         seal_version: 2,
+        is_closed_by_replacement: false,
     }
 }
 

@@ -4,7 +4,9 @@
 //! needs f+1 of them, and a relay's own text is always printed with escapes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
+use qmix_crypto::LayerLayout;
 use qmix_protocol::api::{MemberStatus, RefusalReason};
 use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
 use qmix_protocol::{BatchNumber, GroupIndex, MemberIndex, MemberSet};
@@ -16,6 +18,7 @@ use super::report::{
     CascadeReport, GroupReport, Health, MemberReport, NetworkReport, Problem, format_bytes,
     format_duration,
 };
+use super::sizing::{MedianClock, Sizing};
 use crate::authority::check_cascade_is_drained;
 
 /// A member that has retired this many batches fewer than its group is behind.
@@ -29,11 +32,13 @@ const MAX_LISTED_MAILBOX_COUNT: usize = 5;
 pub type Answers = BTreeMap<[u8; 32], Result<RelayStatus, String>>;
 
 pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkReport {
+    let clock = MedianClock::compute(answers, None);
     let diagnose_cascade = |cascade: &Cascade| {
         let peer_protocol = find_common_protocol(cascade, answers);
         let groups = (0..).zip(&cascade.groups).map(|(index, relays)| {
             let relays = relays.iter().map(|relay| Relay::new(cascade, relay, answers)).collect();
-            Group { directory, peer_protocol, index: GroupIndex(index), relays }.diagnose_group()
+            Group { directory, cascade, clock, peer_protocol, index: GroupIndex(index), relays }
+                .diagnose_group()
         });
         let groups: Vec<_> = groups.collect();
         let health = groups.iter().map(|group| group.health).max().unwrap_or(Health::Down);
@@ -71,7 +76,7 @@ fn has_kind(problems: &[Problem], kinds: &[ProblemKind]) -> bool {
 }
 
 struct Relay<'a> {
-    name: &'a str,
+    descriptor: &'a RelayDescriptor,
     answer: Result<&'a RelayStatus, &'a String>,
     details: Option<&'a MemberDetails>,
 }
@@ -81,12 +86,14 @@ impl<'a> Relay<'a> {
         let answer = answers[&descriptor.identity.signing_key].as_ref();
         let mut members = answer.into_iter().flat_map(|status| &status.members);
         let details = members.find(|member| member.status.cascade == cascade.id);
-        Self { name: &descriptor.name, answer, details }
+        Self { descriptor, answer, details }
     }
 }
 
 struct Group<'a> {
     directory: &'a Directory,
+    cascade: &'a Cascade,
+    clock: Option<MedianClock>,
     /// The most frequent one in the cascade.
     peer_protocol: &'a str,
     index: GroupIndex,
@@ -136,6 +143,7 @@ impl Group<'_> {
         if members.iter().any(|member| has_kind(&member.problems, &[Disk])) {
             problems.append(&mut notices);
         }
+        notices.extend(self.find_undersized_members(&members));
         let has_problem =
             !problems.is_empty() || members.iter().any(|member| member.health != Health::Healthy);
         GroupReport {
@@ -152,6 +160,32 @@ impl Group<'_> {
             notices,
             members,
         }
+    }
+
+    /// Such members work until the load nears the `admission_rate`.
+    fn find_undersized_members(&self, members: &[MemberReport]) -> Vec<Problem> {
+        let Cascade { parameters, groups, .. } = self.cascade;
+        let (rate, layout) = (parameters.admission_rate, LayerLayout::new(self.fault_count()));
+        let core_count = Sizing::new(rate).core_count;
+        let is_slow = |mbit: NonZeroU32| {
+            let derive_rate =
+                |&layout| parameters.derive_admission_rate(layout, groups.len(), mbit.get());
+            layout.as_ref().is_ok_and(|layout| derive_rate(layout) < rate)
+        };
+        let build_notice = |kind, resource: String, is_short: &dyn Fn(&MemberReport) -> bool| {
+            let indexes = members.iter().filter(|item| is_short(item)).map(|item| item.member.0);
+            let indexes = Vec::from_iter(indexes);
+            let reason =
+                format!("members {indexes:?} lack the {resource} for admission_rate {rate}");
+            (!indexes.is_empty()).then(|| Problem::new(kind, reason))
+        };
+        let cores = build_notice(FewCores, format!("{core_count} cores"), &|member| {
+            member.machine.is_some_and(|machine| machine.core_count < core_count)
+        });
+        let links = build_notice(SlowLink, "bandwidth".into(), &|member| {
+            member.bandwidth_mbit.is_some_and(is_slow)
+        });
+        cores.into_iter().chain(links).collect()
     }
 
     fn find_refusal(&self) -> Option<Problem> {
@@ -227,10 +261,12 @@ impl Group<'_> {
             || disk.is_some_and(|disk| disk.write_error.is_some());
         MemberReport {
             member,
-            name: relay.name.into(),
+            name: relay.descriptor.name.clone(),
             health: Health::classify(is_down, !problems.is_empty()),
             software_version: relay.answer.ok().map(|status| status.software_version.clone()),
             peer_protocol: relay.answer.ok().map(|status| status.peer_protocol.clone()),
+            machine: relay.answer.ok().and_then(|status| status.machine),
+            bandwidth_mbit: relay.descriptor.bandwidth_mbit,
             disk_free_bytes: disk.map(|disk| disk.free_bytes),
             disk_remaining_seconds: disk.and_then(|disk| disk.remaining_seconds),
             problems,
@@ -289,6 +325,19 @@ impl Group<'_> {
             }),
         };
         let mut problems = Vec::from_iter(disk_reason.map(|reason| Problem::new(Disk, reason)));
+        let clocks = self.clock.zip(status.unix_minute);
+        if let Some(error) = clocks.and_then(|(clock, minute)| clock.describe_error(minute)) {
+            problems.push(Problem::new(WrongClock, format!("its clock is {error}")));
+        }
+        let sizing = Sizing::new(self.cascade.parameters.admission_rate);
+        if let Some(machine) = status.machine
+            && !sizing.is_memory_sufficient(machine.memory_bytes)
+        {
+            let [size, min_size] = [machine.memory_bytes, sizing.memory_bytes].map(format_bytes);
+            let reason =
+                format!("it has {size} of memory; the cascade's admission_rate needs {min_size}");
+            problems.push(Problem::new(LowMemory, reason));
+        }
         let (version, expected) = (status.directory_version, self.directory.version);
         if version < expected {
             let reason = format!("it uses directory version {version}, not {expected}");

@@ -2,6 +2,7 @@
 
 mod diagnosis;
 mod report;
+pub mod sizing;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use anyhow::{Result, ensure};
 use qmix_client::config::ClientConfig;
 use qmix_client::connection::Connection;
 use qmix_client::directory::load_directory;
+use qmix_client::source::get_unix_minute;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
 use qmix_relay::monitoring::RelayStatus;
 use tokio::sync::Semaphore;
@@ -54,6 +56,10 @@ impl Arguments {
         }
         let relays = loaded.directory.cascades.iter().flat_map(Cascade::iter_members);
         let answers = query_relays(relays, config.proxy).await;
+        let clock = sizing::MedianClock::compute(&answers, None);
+        if let Some(error) = clock.and_then(|clock| clock.describe_error(get_unix_minute())) {
+            errln!("warning: this computer's clock is {error}");
+        }
         let report = diagnose_network(&loaded.directory, &answers);
         let text = match self.json {
             true => serde_json::to_string(&report)? + "\n",

@@ -1,7 +1,10 @@
 //! The output of `qmix status`.
 
+use std::num::NonZeroU32;
+
 use qmix_protocol::directory::CascadeState;
 use qmix_protocol::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex};
+use qmix_relay::monitoring::MachineStatus;
 use serde::Serialize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -45,6 +48,10 @@ pub enum ProblemKind {
     OldDirectory,
     ProtocolMismatch,
     Disk,
+    WrongClock,
+    LowMemory,
+    FewCores,
+    SlowLink,
     Alarm,
     NoQuorum,
     Ceremony,
@@ -72,6 +79,9 @@ impl ProblemKind {
             }
             Self::ProtocolMismatch => "Install the same release on all relays of the cascade.",
             Self::Disk => "Free or add disk space. On an exit relay, configure an archive.",
+            Self::WrongClock => "Synchronize the relay's clock with NTP.",
+            Self::LowMemory => "Add memory, or the authority must lower admission_rate.",
+            Self::FewCores | Self::SlowLink => "Run `qmix relay check` on these relays.",
             Self::Alarm => "Read the relay's log.",
             Self::NoQuorum => "Restore the members below. Saved tips wait until then.",
             Self::Ceremony => "Start every member. The ceremony then continues by itself.",
@@ -138,6 +148,10 @@ pub struct MemberReport {
     pub health: Health,
     pub software_version: Option<String>,
     pub peer_protocol: Option<String>,
+    #[serde(flatten)]
+    pub machine: Option<MachineStatus>,
+    /// The bandwidth that the directory lists.
+    pub bandwidth_mbit: Option<NonZeroU32>,
     pub disk_free_bytes: Option<u64>,
     pub disk_remaining_seconds: Option<u64>,
     pub problems: Vec<Problem>,
@@ -193,6 +207,14 @@ impl MemberReport {
         if let (Some(version), Some(protocol)) = (&self.software_version, &self.peer_protocol) {
             line += &format!(", {}", format_release(version, protocol));
         }
+        if let Some(MachineStatus { core_count, memory_bytes, monthly_sent_bytes }) = self.machine {
+            let [memory, traffic] = [memory_bytes, monthly_sent_bytes].map(format_bytes);
+            line +=
+                &format!(", {core_count} cores, {memory} of memory, sends {traffic} in 30 days");
+        }
+        if let Some(mbit) = self.bandwidth_mbit {
+            line += &format!(", {mbit} Mbit/s");
+        }
         if let Some(byte_count) = self.disk_free_bytes {
             line += &format!(", {} free", format_bytes(byte_count));
         }
@@ -215,6 +237,7 @@ pub fn format_release(software_version: &str, peer_protocol: &str) -> String {
 
 pub fn format_bytes(byte_count: u64) -> String {
     match byte_count as f64 {
+        count @ 1e13.. => format!("{:.0} TB", count / 1e12),
         count @ 1e9.. => format!("{:.1} GB", count / 1e9),
         count => format!("{:.1} MB", count / 1e6),
     }

@@ -43,12 +43,13 @@ pub struct Role {
 }
 
 impl Role {
-    fn is_exit(&self) -> bool {
+    pub(super) fn is_exit(&self) -> bool {
         self.group_index + 1 == self.group_count
     }
 
     pub(super) fn check_machine(&self, config: &RelayConfig, report: &mut Report) {
         report.print_finding("CPU", Ok(self.check_processor(config)));
+        self.check_sizing(config, report);
         report.print_finding("bandwidth", Ok(self.check_bandwidth(config.bandwidth_mbit)));
         report.print_finding("disk speed", self.check_disk_speed(&config.data_directory));
         report.print_finding("disk space", check_disk_space(&config.data_directory));
@@ -170,7 +171,7 @@ fn check_exit_storage(config: &RelayConfig) -> Result<Finding> {
     let directory = find_storage_directory(config, &config.data_directory)?;
     let free_bytes = directory.map_or(Ok(u64::MAX), measure_free_bytes)?;
     let text = describe_storage(directory)?;
-    Ok(if free_bytes < EXIT_STORAGE_BYTES { Finding::Warning(text) } else { Finding::Passed(text) })
+    Ok(Finding::warn_unless(free_bytes >= EXIT_STORAGE_BYTES, text))
 }
 
 pub(super) fn check_udp_buffers() -> Result<Finding> {

@@ -4,6 +4,7 @@ mod link;
 mod machine;
 mod network;
 mod processor;
+mod sizing;
 
 use std::path::PathBuf;
 
@@ -33,11 +34,17 @@ pub struct Arguments {
 #[derive(Debug, PartialEq)]
 enum Finding {
     Passed(String),
+    /// A requirement that only the operator can verify.
+    Unmeasured(String),
     Warning(String),
     Failed(String),
 }
 
 impl Finding {
+    fn warn_unless(has_passed: bool, text: String) -> Self {
+        if has_passed { Self::Passed(text) } else { Self::Warning(text) }
+    }
+
     fn new(has_passed: bool, measurement: String, advice: &str) -> Self {
         match has_passed {
             true => Self::Passed(measurement),
@@ -57,6 +64,7 @@ impl Report {
         self.failure_count += usize::from(matches!(finding, Finding::Failed(_)));
         let (label, text) = match finding {
             Finding::Passed(text) => ("ok", text),
+            Finding::Unmeasured(text) => ("note", text),
             Finding::Warning(text) => ("warning", text),
             Finding::Failed(text) => ("FAILED", text),
         };

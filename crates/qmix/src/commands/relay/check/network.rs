@@ -1,14 +1,15 @@
 //! The checks of the clock and both ports, which ask the other relays.
 
+use std::net::SocketAddr;
+
+use futures_util::future::join_all;
 use qmix_client::source::get_unix_minute;
 use qmix_crypto::PublicIdentity;
 use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
 
 use super::{Finding, Membership, Report};
+use crate::commands::status::sizing::{MAX_CLOCK_ERROR_MINUTES, MedianClock};
 use crate::commands::status::{Answers, query_relays};
-
-/// Sources allow for relays whose clocks are an hour apart.
-const MAX_CLOCK_ERROR_MINUTES: u32 = 30;
 
 pub(super) async fn check_network(
     directory: &Directory,
@@ -18,15 +19,14 @@ pub(super) async fn check_network(
 ) {
     let answers =
         query_relays(directory.cascades.iter().flat_map(Cascade::iter_members), None).await;
-    let other_answers = answers.iter().filter(|&(key, _)| *key != identity.signing_key);
-    let minutes = other_answers.filter_map(|(_, answer)| answer.as_ref().ok()?.unix_minute);
-    report.print_finding("clock", Ok(check_clock(get_unix_minute(), minutes.collect())));
+    let clock = MedianClock::compute(&answers, Some(&identity.signing_key));
+    report.print_finding("clock", Ok(check_clock(get_unix_minute(), clock)));
     let Some(Membership { descriptor, .. }) = memberships.first() else {
         let text = "not checked; repeat this once the directory lists the relay and it runs";
         return report.print_finding("ports", Ok(Finding::Warning(text.into())));
     };
     let finding = match &answers[&identity.signing_key] {
-        Ok(_) => Finding::Passed(format!("the relay answers at {}", descriptor.public_address)),
+        Ok(_) => check_each_address(descriptor).await,
         Err(error) => Finding::Failed(format!(
             "{}\nStart the relay, and open this TCP port.",
             error.escape_debug()
@@ -38,17 +38,32 @@ pub(super) async fn check_network(
     }
 }
 
-fn check_clock(own_minute: u32, mut other_minutes: Vec<u32>) -> Finding {
-    other_minutes.sort();
-    let Some(&median) = other_minutes.get(other_minutes.len() / 2) else {
-        return Finding::Warning("not checked; no other relay reports its time".into());
+fn check_clock(own_minute: u32, clock: Option<MedianClock>) -> Finding {
+    match clock.map(|clock| clock.describe_error(own_minute)) {
+        None => Finding::Warning("not checked; no other relay reports its time".into()),
+        Some(None) => {
+            Finding::Passed(format!("within {MAX_CLOCK_ERROR_MINUTES} min of most relays"))
+        }
+        Some(Some(error)) => Finding::Failed(format!("{error}\nSynchronize the clock with NTP.")),
+    }
+}
+
+/// The relay has answered at its name, which may have further addresses.
+async fn check_each_address(descriptor: &RelayDescriptor) -> Finding {
+    let name = &descriptor.public_address;
+    let find_failure = async |address: SocketAddr| {
+        let relay = RelayDescriptor { public_address: address.to_string(), ..descriptor.clone() };
+        query_relays([&relay].into_iter(), None).await.pop_first()?.1.err()
     };
-    let error = own_minute.abs_diff(median);
-    let measurement = format!(
-        "{error} min from the median of {} relays; expected at most {MAX_CLOCK_ERROR_MINUTES}",
-        other_minutes.len()
-    );
-    Finding::new(error <= MAX_CLOCK_ERROR_MINUTES, measurement, "Synchronize the clock with NTP.")
+    let addresses = tokio::net::lookup_host(name).await.into_iter().flatten();
+    match join_all(addresses.map(find_failure)).await.into_iter().flatten().next() {
+        None => Finding::Passed(format!("the relay answers at {name}")),
+        Some(error) => Finding::Warning(format!(
+            "the relay answers at only some addresses of {name}: {}\n\
+             Listen on [::] and open the ports for that address, or remove its DNS record.",
+            error.escape_debug()
+        )),
+    }
 }
 
 /// Considers only peers that run and have the relay's protocol. Up to f in each group may lie.
@@ -99,14 +114,20 @@ fn check_links(
 
 #[cfg(test)]
 mod tests {
-    use super::{Finding, check_clock};
+    use qmix_relay::monitoring::RelayStatus;
+
+    use super::*;
 
     #[test]
     fn clock_is_compared_with_the_median() {
-        let minutes = vec![1000, u32::MAX, 1001, 0, 999];
-        assert!(matches!(check_clock(1030, minutes.clone()), Finding::Passed(_)));
-        assert!(matches!(check_clock(1031, minutes.clone()), Finding::Failed(_)));
-        assert!(matches!(check_clock(969, minutes), Finding::Failed(_)));
-        assert!(matches!(check_clock(1000, Vec::new()), Finding::Warning(_)));
+        let answers = (0..).zip([1000, u32::MAX, 1001, 0, 999, 5000]).map(|(index, minute)| {
+            ([index; 32], Ok(RelayStatus { unix_minute: Some(minute), ..Default::default() }))
+        });
+        let clock = MedianClock::compute(&answers.collect(), Some(&[5; 32]));
+        assert!(matches!(check_clock(1005, clock), Finding::Passed(_)));
+        assert!(matches!(check_clock(1006, clock), Finding::Failed(_)));
+        assert!(matches!(check_clock(994, clock), Finding::Failed(_)));
+        let clock = MedianClock::compute(&Answers::new(), None);
+        assert!(matches!(check_clock(1000, clock), Finding::Warning(_)));
     }
 }
