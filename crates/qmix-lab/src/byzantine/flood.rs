@@ -1,22 +1,23 @@
 //! Fills the member's lane with valid packets, past its own admission control, and fills its peers'
-//! queues with requests and useless data.
+//! links and queues with requests and junk. It acknowledges nothing, so that they send everything.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use bytes::Bytes;
 use qmix_crypto::Signature;
+use qmix_protocol::api::MemberStatus;
 use qmix_protocol::committee::SignatureSet;
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::entry::{
     self, Block, BlockCertificate, BlockHeader, LaneTip, MAX_BLOCK_PACKET_COUNT,
     build_cover_packets,
 };
+use qmix_protocol::message::entry::ArchiveRequest;
 use qmix_protocol::transfer::{self, ObjectId, Part};
-use qmix_protocol::window::{BATCH_WINDOW, MAX_SLICE_COUNT};
+use qmix_protocol::window::MAX_SLICE_COUNT;
 use qmix_protocol::{
-    BatchNumber, Epoch, Input, MemberIndex, Message, Peer, Time, agreement, handoff,
+    BatchNumber, Epoch, GroupIndex, Input, MemberIndex, Message, Peer, Time, agreement, handoff,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -27,14 +28,14 @@ use super::forgery::build_packet_tree;
 const INTERVAL: Duration = Duration::from_millis(10);
 /// The number of blocks that wait for acknowledgements at once.
 const MAX_UNCERTIFIED_BLOCK_COUNT: usize = 24;
-/// A useless shard has this many bytes for each packet of `min_batch_size`, so that it scales too.
-const JUNK_BYTES_PER_PACKET: usize = 512;
+/// The number of batches after the open one that the member claims to have frozen.
+const FALSE_FROZEN_BATCH_COUNT: u64 = 8;
 
 /// The member's lane in one epoch, which the attack has taken over from the real member.
 #[derive(Default)]
 struct FloodedLane {
     head: LaneTip,
-    uncertified: BTreeMap<u64, (BlockHeader, SignatureSet)>,
+    uncertified: BTreeMap<u64, (Block, SignatureSet)>,
 }
 
 #[derive(Default)]
@@ -42,7 +43,7 @@ pub(super) struct Flood {
     lanes: BTreeMap<Epoch, FloodedLane>,
     /// Blocks that the peers hold and that the attack has not requested yet.
     known_blocks: Vec<ObjectId>,
-    junk: Option<Bytes>,
+    junk: super::junk::Junk,
     next_time: Time,
 }
 
@@ -55,10 +56,11 @@ impl Flood {
         signature: Signature,
     ) {
         let Some(lane) = self.lanes.get_mut(&epoch) else { return };
-        let Some((header, signatures)) = lane.uncertified.get_mut(&height) else { return };
+        let Some((block, signatures)) = lane.uncertified.get_mut(&height) else { return };
         signatures.0.insert(from, signature);
         if signatures.0.len() >= adversary.signer().committee.quorum_size() {
-            let certificate = BlockCertificate { header: *header, signatures: signatures.clone() };
+            let certificate =
+                BlockCertificate { header: block.header, signatures: signatures.clone() };
             lane.uncertified = lane.uncertified.split_off(&(height + 1));
             let message = entry::Message::RequestReceipts { certificate, ancestors: Vec::new() };
             for peer in adversary.list_group_peers() {
@@ -90,7 +92,7 @@ impl Flood {
         let block = Block::new(epoch, signer.index, lane.head, &tree, packets.into());
         let signatures = SignatureSet([(signer.index, signer.sign(&block.header))].into());
         lane.head = block.header.to_tip();
-        lane.uncertified.insert(lane.head.height, (block.header, signatures));
+        lane.uncertified.insert(lane.head.height, (block.clone(), signatures));
         for peer in adversary.list_group_peers() {
             adversary.send_message(peer, entry::Message::Block(block.clone()));
         }
@@ -128,25 +130,25 @@ impl Flood {
         }
     }
 
-    /// Sends a useless shard that a joiner must store, of an open batch or a future one.
-    fn fill_slot(&mut self, adversary: &mut Adversary, retired_batch: BatchNumber) {
-        let (committee, own_index) = (adversary.signer().committee.clone(), adversary.own_index());
-        let joins = (1..committee.layout.layer_count())
-            .filter(|step| committee.get_holders(step - 1).contains(own_index))
-            .filter_map(|step| Some((step as u8, committee.get_joiner(step)?)));
-        let rng = &mut adversary.rng;
-        let Some((step, member)) = joins.choose(rng) else { return };
-        let batch = BatchNumber(retired_batch.0 + rng.random_range(1..=BATCH_WINDOW));
-        let slice = rng.random_range(0..MAX_SLICE_COUNT);
-        let (object, index) = (ObjectId::Batch(batch, Part::Step { step, slice }), rng.random());
-        let length = adversary.config.parameters.min_batch_size as usize * JUNK_BYTES_PER_PACKET;
-        let bytes = self.junk.get_or_insert_with(|| vec![0; length].into()).clone();
-        let peer = Peer { group: committee.group, member };
-        adversary.send_message(
-            peer,
-            transfer::Message::Shard { object, index, bytes, is_repeat: false },
-        );
+    /// Requests a part of a past epoch's archive, and claims to have frozen reports far ahead.
+    fn send_entry_messages(adversary: &mut Adversary, status: &MemberStatus) {
+        let epoch = Epoch(status.epoch.0.saturating_sub(adversary.rng.random_range(1..=2)));
+        let request = ArchiveRequest::Chunk { index: 0 };
+        let frozen_batch = BatchNumber(status.open_batch.0 + FALSE_FROZEN_BATCH_COUNT);
+        for peer in adversary.list_group_peers() {
+            adversary.send_message(peer, entry::Message::FetchArchive { epoch, request });
+            adversary.send_message(peer, entry::Message::Frozen(frozen_batch));
+        }
     }
+}
+
+fn is_acknowledgement(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Entry(
+            entry::Message::AcknowledgeBlock { .. } | entry::Message::ReceiptShare { .. }
+        ) | Message::Transfer(transfer::Message::Done { .. })
+    )
 }
 
 impl Attack for Flood {
@@ -163,6 +165,17 @@ impl Attack for Flood {
                 _ => {}
             }
         }
+        // Junk overflows the member's send queues, which loses the blocks in them.
+        if let Input::Connected(peer) = input
+            && peer.group == adversary.own_group()
+        {
+            let lane = self.lanes.values().last();
+            for (block, signatures) in lane.iter().flat_map(|lane| lane.uncertified.values()) {
+                if !signatures.0.contains_key(&peer.member) {
+                    adversary.send_message(peer, entry::Message::Block(block.clone()));
+                }
+            }
+        }
         Some(input)
     }
 
@@ -170,9 +183,12 @@ impl Attack for Flood {
     fn intercept_message(
         &mut self,
         adversary: &mut Adversary,
-        _: Peer,
+        to: Peer,
         message: Message,
     ) -> Option<Message> {
+        if is_acknowledgement(&message) && !adversary.is_colluder(to) {
+            return adversary.drop_message();
+        }
         let Message::Entry(entry::Message::Block(block)) = &message else { return Some(message) };
         if let Entry::Vacant(slot) = self.lanes.entry(block.header.epoch) {
             slot.insert(FloodedLane { head: block.header.to_tip(), ..FloodedLane::default() });
@@ -187,9 +203,12 @@ impl Attack for Flood {
         if adversary.now >= self.next_time {
             self.next_time = adversary.now + INTERVAL;
             self.extend_lane(adversary, member);
-            let retired_batch = member.get_status(adversary.now).retired_batch;
-            self.send_requests(adversary, retired_batch);
-            self.fill_slot(adversary, retired_batch);
+            let status = member.get_status(adversary.now);
+            self.send_requests(adversary, status.retired_batch);
+            self.junk.send_shards(adversary, status.retired_batch);
+            if status.group == GroupIndex(0) {
+                Self::send_entry_messages(adversary, &status);
+            }
         }
     }
 }

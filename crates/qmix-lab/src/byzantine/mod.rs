@@ -10,6 +10,7 @@ mod equivocate;
 mod false_timeout;
 mod flood;
 pub(crate) mod forgery;
+mod junk;
 mod replay;
 mod silent;
 mod slow_leader;
