@@ -13,6 +13,7 @@ use qmix_protocol::{Epoch, MemberIndex};
 use tokio::sync::Mutex;
 
 use super::Replies;
+use crate::runtime::byte_rate_limit::ByteRateLimit;
 
 /// A response has one file, or else at most about this size.
 const TARGET_RESPONSE_BYTES: usize = 1 << 20;
@@ -20,11 +21,8 @@ const TARGET_RESPONSE_BYTES: usize = 1 << 20;
 /// The first and the last requested epoch.
 type EpochRange = (Epoch, Epoch);
 
-struct Queue {
-    /// Locked for the transmission time of each response.
-    lock: Mutex<()>,
-    bytes_per_second: f64,
-}
+/// Only the holder of the lock is charged, so a request that is cancelled while it waits costs nothing.
+type Queue = Mutex<ByteRateLimit>;
 
 pub(super) struct Queues {
     /// For clients that are starting.
@@ -37,7 +35,7 @@ pub(super) struct Queues {
 
 impl Queues {
     pub fn new(member_count: usize) -> Self {
-        let create_queue = |bytes_per_second| Queue { lock: Mutex::default(), bytes_per_second };
+        let create_queue = |rate| Queue::new(ByteRateLimit::new(rate, Duration::ZERO));
         let refills = (0..member_count).map(|_| create_queue(1e6)).collect();
         Self { range: create_queue(8e6), single_epoch: create_queue(4e6), refills }
     }
@@ -73,10 +71,10 @@ impl Replies {
     }
 
     async fn serve_files(&self, queue: &Queue, epochs: EpochRange) -> Vec<Arc<ReplyFile>> {
-        let _guard = queue.lock.lock().await;
+        let limit = queue.lock().await;
+        limit.wait_until_ready().await;
         let files = self.list_files(epochs);
-        let byte_count = borsh::object_length(&files).expect("the lists are short") as f64;
-        tokio::time::sleep(Duration::from_secs_f64(byte_count / queue.bytes_per_second)).await;
+        limit.charge_bytes(borsh::object_length(&files).expect("the lists are short"));
         files
     }
 
