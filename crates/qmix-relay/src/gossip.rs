@@ -14,16 +14,15 @@ use qmix_client::connection::Connection;
 use qmix_client::directory::{
     DirectoryFile, DirectoryLoader, LoadError, RELAY_FILE_PATH, RELAY_VERSION_PATH,
 };
-use qmix_protocol::MemberIndex;
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::context::encode;
-use qmix_protocol::directory::{Cascade, MAX_DIRECTORY_BYTES, RelayDescriptor, SignedDirectory};
+use qmix_protocol::directory::{
+    Cascade, Directory, MAX_DIRECTORY_BYTES, RelayDescriptor, SignedDirectory,
+};
 use rand::seq::IteratorRandom;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-
-use crate::{MemberHandle, RelayHandle};
 
 /// The time between two exchanges after a new version. It grows by a quarter with each exchange.
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
@@ -64,22 +63,21 @@ impl Gossip {
         }
     }
 
-    /// Asks `peer` for its directory whenever the epoch keys of `member` name a newer version. An
+    /// Asks a peer for its directory whenever the epoch keys in `statuses` name a newer version. An
     /// entry member cannot report without that version, and an honest member of its group has it.
     pub async fn fetch_missing_versions(
         self: Arc<Self>,
-        member: Arc<MemberHandle>,
-        peer: MemberIndex,
+        mut statuses: watch::Receiver<Arc<MemberStatus>>,
+        find_relay: impl Fn(&Directory) -> Option<RelayDescriptor>,
     ) {
         let is_version_missing = |status: &Arc<MemberStatus>| {
             let own_version = self.get_file().directory.version;
             status.epoch_keys.values().any(|keys| keys.get_min_directory_version() > own_version)
         };
-        let mut statuses = member.status.clone();
         while statuses.wait_for(is_version_missing).await.is_ok() {
             let directory = self.get_file().directory;
-            let Some(relay) = member.find_relay(peer, &directory) else { return };
-            timeout(EXCHANGE_TIMEOUT, self.clone().exchange_files(relay.clone())).await.ok();
+            let Some(relay) = find_relay(&directory) else { return };
+            timeout(EXCHANGE_TIMEOUT, self.clone().exchange_files(relay)).await.ok();
             sleep(FETCH_RETRY_DELAY).await;
         }
     }
@@ -122,16 +120,17 @@ impl Gossip {
     }
 }
 
-pub fn build_router() -> Router<RelayHandle> {
-    let get_file = async |State(relay): State<RelayHandle>| relay.gossip.get_file().bytes;
+pub fn build_router(gossip: Arc<Gossip>) -> Router {
+    let get_file = async |State(gossip): State<Arc<Gossip>>| gossip.get_file().bytes;
     let get_version =
-        async |State(relay): State<RelayHandle>| encode(&relay.gossip.get_file().directory.version);
-    let post_file = async |State(relay): State<RelayHandle>, bytes: Bytes| {
-        let result = relay.gossip.import_file(bytes).await;
+        async |State(gossip): State<Arc<Gossip>>| encode(&gossip.get_file().directory.version);
+    let post_file = async |State(gossip): State<Arc<Gossip>>, bytes: Bytes| {
+        let result = gossip.import_file(bytes).await;
         result.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
     };
     Router::new()
         .route(RELAY_FILE_PATH, get(get_file).post(post_file))
         .route(RELAY_VERSION_PATH, get(get_version))
         .layer(DefaultBodyLimit::max(MAX_DIRECTORY_BYTES))
+        .with_state(gossip)
 }

@@ -15,25 +15,27 @@ use qmix_protocol::context::encode;
 use qmix_protocol::mailbox::{Acknowledgement, CertificateQuery, MAX_WAIT_MS};
 
 use super::BucketStore;
-use crate::RelayHandle;
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 
 type RouteError = (StatusCode, String);
 
-pub fn build_router() -> Router<RelayHandle> {
+/// Returns the relay's store for a cascade.
+type StoreFinder = dyn Fn(CascadeId) -> Option<Arc<BucketStore>> + Send + Sync;
+
+pub fn build_router(find_store: Arc<StoreFinder>) -> Router {
     Router::new()
         .route("/v1/cascades/{cascade}/buckets/{operation}", post(route_request))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .with_state(find_store)
 }
 
 async fn route_request(
-    State(relay): State<RelayHandle>,
+    State(find_store): State<Arc<StoreFinder>>,
     Path((cascade, operation)): Path<(CascadeId, String)>,
     body: Bytes,
 ) -> Result<Vec<u8>, RouteError> {
-    let store = relay.get_member(cascade).and_then(|member| member.buckets.clone());
-    let store = store.or_else(|| relay.services.custody.get_store(cascade)).ok_or_else(|| {
+    let store = find_store(cascade).ok_or_else(|| {
         (StatusCode::NOT_FOUND, format!("this relay is not an exit member of cascade {cascade}"))
     })?;
     store.handle_request(&operation, &body).await

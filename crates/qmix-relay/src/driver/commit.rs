@@ -7,8 +7,8 @@ use std::time::Instant;
 use qmix_protocol::driver::Secrets;
 
 use super::effects::{Effect, EffectExecutor};
-use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
+use crate::services::Services;
 use crate::storage::{RecordChange, RecordLog, SecretsFile};
 
 /// What one poll of the member writes, and what must wait for those writes.
@@ -106,12 +106,8 @@ impl Writer {
         }
         self.commit_group(group)?;
         if self.records.needs_compaction()
-            && let Err(error) = self
-                .services
-                .environment
-                .volume
-                .check_writable()
-                .and_then(|()| self.records.compact_log())
+            && let Err(error) =
+                self.services.volume.check_writable().and_then(|()| self.records.compact_log())
         {
             tracing::warn!("cannot compact the record log: {error}");
         }

@@ -7,7 +7,7 @@ use qmix_protocol::driver::Event;
 use qmix_protocol::{CascadeId, Peer};
 use tokio::sync::oneshot;
 
-use crate::relay::services::Services;
+use crate::services::Services;
 use crate::transport::{Command, Transport};
 
 pub enum Effect {
@@ -34,7 +34,7 @@ impl EffectExecutor {
                 Effect::Call(function) => function(),
                 Effect::Emit(event) => {
                     self.services.metrics.record_event(self.cascade, &event);
-                    (self.services.environment.report_event)(self.cascade, &event);
+                    (self.services.report_event)(self.cascade, &event);
                 }
             }
         }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use qmix_protocol::Input;
 use qmix_protocol::driver::Job;
 
-use super::InputQueue;
+use crate::input_queue::InputQueue;
 use crate::runtime::scope::Scope;
 use crate::storage::BlobStore;
 

@@ -2,7 +2,6 @@
 
 mod commit;
 mod effects;
-mod inputs;
 mod jobs;
 mod writes;
 
@@ -17,14 +16,13 @@ use tokio::sync::{oneshot, watch};
 
 use commit::{Committer, Transaction};
 use effects::{Effect, EffectExecutor};
-pub use inputs::InputQueue;
 use jobs::JobScheduler;
 use writes::{Target, WriteQueue};
 
 use crate::buckets::BucketStore;
-use crate::relay::handle::RETRY_AFTER_MS;
-use crate::relay::services::Services;
+use crate::input_queue::{InputQueue, RETRY_AFTER_MS};
 use crate::runtime::scope::Scope;
+use crate::services::Services;
 use crate::storage::{BlobStore, MemberStorage};
 use crate::transport::{Command, Transport};
 

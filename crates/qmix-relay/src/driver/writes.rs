@@ -10,10 +10,10 @@ use qmix_protocol::blob::BlobId;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
 
-use super::InputQueue;
 use super::effects::Effect;
-use crate::relay::services::Services;
+use crate::input_queue::InputQueue;
 use crate::runtime::scope::Scope;
+use crate::services::Services;
 
 /// Upper bound on the threads that one member's writes occupy.
 const MAX_CONCURRENT_WRITE_COUNT: usize = 16;

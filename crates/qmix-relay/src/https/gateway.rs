@@ -18,9 +18,9 @@ use serde::Deserialize;
 
 use super::challenge::ChallengeSlot;
 use super::stamp_load::StampLoad;
+use crate::handle::{MemberHandle, RelayHandle};
+use crate::input_queue::RETRY_AFTER_MS;
 use crate::net::listener::EvictionLock;
-use crate::relay::handle::RETRY_AFTER_MS;
-use crate::{MemberHandle, RelayHandle};
 
 /// Exceeds the packet length of the longest supported cascade.
 const MAX_REQUEST_BYTES: usize = 8192;

@@ -28,7 +28,7 @@ use tower::ServiceExt;
 use crate::https::challenge::ChallengeSlot;
 use crate::https::handshake::PublicAcceptor;
 use crate::https::response_budget::{Charge, ResponseBudget};
-use crate::monitoring::metrics::Metrics;
+use crate::metrics::Metrics;
 use crate::net::listener::{EvictionLock, accept_connections};
 use crate::uplink::Uplink;
 

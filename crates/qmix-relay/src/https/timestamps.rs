@@ -18,7 +18,7 @@ use qmix_protocol::{Epoch, MemberIndex};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::MemberHandle;
+use crate::handle::MemberHandle;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// The delay after a first failure. It grows by a quarter with each one, up to `REFRESH_INTERVAL`.

@@ -1,8 +1,8 @@
 //! The routes for operators: `/v1/status`, `/health` and `/metrics`.
 
+mod gauges;
 pub(crate) mod log;
 mod machine;
-pub(crate) mod metrics;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,8 +19,8 @@ use qmix_protocol::api::MemberStatus;
 use qmix_protocol::{BatchNumber, CascadeId};
 use serde::{Deserialize, Serialize};
 
-use crate::RelayHandle;
 use crate::buckets::BucketStatus;
+use crate::handle::RelayHandle;
 use crate::net::tls::PEER_PROTOCOL;
 use crate::storage::DiskStatus;
 pub use crate::transport::LinkFailure;
@@ -150,7 +150,7 @@ async fn get_metrics(
     let mut cache = cache.lock();
     cache.take_if(|(time, _)| time.elapsed() >= METRICS_LIFETIME);
     let (_, text) = cache.get_or_insert_with(|| {
-        (Instant::now(), relay.services.metrics.encode_text(&relay.get_status()))
+        (Instant::now(), gauges::encode_metrics(&relay.services.metrics, &relay.get_status()))
     });
     ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text.clone())
 }

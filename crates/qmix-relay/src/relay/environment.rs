@@ -1,38 +1,24 @@
 //! The dependencies of a relay, which the program that runs it supplies.
 
 use std::future::ready;
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
-use qmix_crypto::{OneTimePublicKey, OneTimeSecret};
-use qmix_protocol::CascadeId;
-use qmix_protocol::context::MemberConfig;
-use qmix_protocol::driver::{Event, StateMachine};
-use qmix_protocol::member::Member;
-use quinn::AsyncUdpSocket;
+use qmix_crypto::OneTimeSecret;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use crate::monitoring::log::log_event;
 use crate::net::udp::bind_socket;
+use crate::services::{EventSink, KeyGenerator, MemberFactory, SocketFactory};
 use crate::storage::{LocalVolume, Volume};
 use crate::{HealthAnswer, RelayConfig, RelayHandle, build_router, gateway};
 
-/// Returns the state machine to run for a member that was restored from the disk.
-pub type MemberFactory = dyn Fn(Box<Member>, &MemberConfig) -> Box<dyn StateMachine> + Send + Sync;
 /// Returns the routes of the HTTPS port.
 pub type RouterFactory = dyn Fn(&RelayHandle) -> Router + Send + Sync;
 /// Answers the health check in the TLS handshake of the client at the given address.
 pub type HealthChecker = dyn Fn(&RelayHandle, SocketAddr) -> HealthAnswer + Send + Sync;
-/// Receives each event once the records before it are durable. It must not block.
-pub type EventSink = dyn Fn(CascadeId, &Event) + Send + Sync;
-/// Binds the socket of the connection to the named relay, or else that of the peer port.
-pub type SocketFactory =
-    dyn Fn(SocketAddr, Option<&str>) -> io::Result<Arc<dyn AsyncUdpSocket>> + Send + Sync;
-/// Returns a new key that seals one message to the given recipient, or else receives one.
-pub type KeyGenerator = dyn Fn(Option<OneTimePublicKey>) -> OneTimeSecret + Send + Sync;
 
 #[derive(Clone)]
 pub struct Environment {

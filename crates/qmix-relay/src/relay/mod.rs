@@ -1,8 +1,6 @@
 //! A relay process: two ports, and one member for each cascade that lists its identity.
 
 pub(crate) mod environment;
-pub(crate) mod handle;
-pub(crate) mod services;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,8 +22,8 @@ use crate::identity_file::read_identity_file;
 use crate::net::listener::bind_listener;
 use crate::net::tls::TlsIdentity;
 use crate::process::{raise_file_limit, wait_for_shutdown};
-use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
+use crate::services::Services;
 use crate::storage::Disk;
 use crate::supervisor::Supervisor;
 use crate::supervisor::invalid_state::NoPeerQuorum;
@@ -67,7 +65,11 @@ impl Relay {
         let scope_guard = scope.cancel_on_drop();
         let services = Arc::new(Services {
             disk: Disk::open(&config.data_directory, environment.volume.clone())?,
-            environment,
+            volume: environment.volume,
+            bind_socket: environment.bind_socket,
+            generate_key: environment.generate_key,
+            build_member: environment.build_member,
+            report_event: environment.report_event,
             custody: Default::default(),
             metrics: Arc::default(),
             tls: TlsIdentity::new(&identity)?,
@@ -111,8 +113,8 @@ impl Relay {
         }
 
         let (scope, handle) = (&relay.scope, relay.handle.clone());
-        let router = (services.environment.build_router)(&handle);
-        let (gateway, check_health) = (handle.clone(), services.environment.check_health.clone());
+        let router = (environment.build_router)(&handle);
+        let (gateway, check_health) = (handle.clone(), environment.check_health);
         let acceptor =
             PublicAcceptor::new(&services.tls, move |address| check_health(&gateway, address));
         let (metrics, uplink) = (services.metrics.clone(), services.uplink.clone());
@@ -169,11 +171,12 @@ impl Relay {
 
 /// Returns the routes of the HTTPS port.
 pub fn build_router(relay: &RelayHandle) -> Router {
+    let handle = relay.clone();
     gateway::build_router()
-        .merge(buckets::build_router())
-        .merge(gossip::build_router())
         .merge(monitoring::build_router())
         .with_state(relay.clone())
+        .merge(buckets::build_router(Arc::new(move |cascade| handle.find_bucket_store(cascade))))
+        .merge(gossip::build_router(relay.gossip.clone()))
 }
 
 /// Retries a failed download, since a relay may start before the first version is published.

@@ -16,14 +16,15 @@ use qmix_protocol::{CascadeId, GroupIndex, Input, MemberIndex, Peer, Time};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::MemberHandle;
 use crate::buckets::custody::find_store_index;
 use crate::buckets::{BucketStore, StoreConfig};
 use crate::config::RelayConfig;
-use crate::driver::{DriverParts, InputQueue, start_driver};
+use crate::driver::{DriverParts, start_driver};
 use crate::gossip::Gossip;
-use crate::relay::services::Services;
+use crate::handle::MemberHandle;
+use crate::input_queue::InputQueue;
 use crate::runtime::scope::Scope;
+use crate::services::Services;
 use crate::storage::MemberStorage;
 use crate::supervisor::invalid_state::{check_peer_quorum, is_caused_by_invalid_state};
 use crate::transport::{Transport, list_members};
@@ -184,7 +185,7 @@ impl Supervisor {
         let services = self.services.clone();
         let path = services.disk.get_cascade_directory(cascade.id);
         let load = {
-            let (config, environment) = (config.clone(), services.environment.clone());
+            let (config, build_member) = (config.clone(), services.build_member.clone());
             let is_exit = position.group.next().index() == config.committees.len();
             let store = is_exit
                 .then(|| self.build_store_config(config.signer.committee.clone(), position.member));
@@ -193,7 +194,7 @@ impl Supervisor {
                     .with_context(|| format!("cannot load {}", path.display()))?;
                 let buckets = store.map(BucketStore::open);
                 let member = Member::new(config.clone(), state, rand::random(), Time::default())?;
-                let member = (environment.build_member)(Box::new(member), &config);
+                let member = build_member(Box::new(member), &config);
                 Ok((storage, buckets.transpose()?, member))
             }
         };
@@ -224,7 +225,12 @@ impl Supervisor {
         });
         if position.group == GroupIndex(0) {
             member.scope.spawn_task(member.clone().collect_timestamps(self.directory.subscribe()));
-            let fetch = |peer| self.gossip.clone().fetch_missing_versions(member.clone(), peer);
+            let fetch = |peer| {
+                let (statuses, member) = (member.status.clone(), member.clone());
+                let find_relay =
+                    move |directory: &Directory| member.find_relay(peer, directory).cloned();
+                self.gossip.clone().fetch_missing_versions(statuses, find_relay)
+            };
             let fetches = futures_util::future::join_all(member.iter_peers().map(fetch));
             member.scope.spawn_task(async move { drop(fetches.await) });
         }
@@ -240,7 +246,7 @@ impl Supervisor {
             archive: self.config.archive.clone(),
             retention_hours: self.config.retention_hours,
             directory: self.directory.subscribe(),
-            volume: self.services.environment.volume.clone(),
+            volume: self.services.volume.clone(),
         }
     }
 

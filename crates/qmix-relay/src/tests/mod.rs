@@ -5,6 +5,7 @@ mod driver;
 mod fixture;
 mod gossip;
 mod loss;
+mod module_order;
 mod monitoring;
 mod overload;
 mod peer;

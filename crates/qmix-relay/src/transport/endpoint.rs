@@ -20,8 +20,8 @@ use super::connection::{EndpointRuntime, OwnedConnection};
 use super::wire::Class;
 use crate::net::parity::{self, LossMonitor, ParitySender, SentBytes};
 use crate::net::udp::{MAX_PAYLOAD_BYTES, build_layered_socket, enlarge_receive_buffers};
-use crate::relay::services::Services;
 use crate::runtime::scope::Scope;
+use crate::services::Services;
 
 /// What a connection may send before it is known to come from a peer.
 const INITIAL_WINDOW_BYTES: u32 = 1 << 10;
@@ -87,7 +87,7 @@ pub fn open_peer_port(
     config.grease_quic_bit(false);
     let config = enlarge_receive_buffers(config);
     let _guard = services.link_runtime.enter();
-    let socket = (services.environment.bind_socket)(address, None)?;
+    let socket = (services.bind_socket)(address, None)?;
     let socket = services.parity.clone().wrap_socket(socket);
     let runtime = EndpointRuntime::new(scope.with_runtime(&services.link_runtime));
     let endpoint =
@@ -122,8 +122,7 @@ impl Link {
             SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
-        let socket =
-            (self.services.environment.bind_socket)((local_ip, 0).into(), Some(&self.name))?;
+        let socket = (self.services.bind_socket)((local_ip, 0).into(), Some(&self.name))?;
         let runtime = EndpointRuntime::new(self.scope.clone());
         let parity = Arc::new(self.build_parity_sender(socket, monitor));
         let socket = build_layered_socket(parity.clone());

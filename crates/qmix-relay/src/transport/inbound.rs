@@ -118,7 +118,7 @@ impl Link {
         mut frames: RecvStream,
     ) -> io::Result<Infallible> {
         loop {
-            let key = (self.services.environment.generate_key)(None);
+            let key = (self.services.generate_key)(None);
             keys.write_all(&key.get_public().0).await?;
             let mut frame = self.read_frame(&mut frames, Class::Control).await?;
             while frame.kind != FrameKind::Sealed {

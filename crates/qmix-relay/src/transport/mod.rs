@@ -29,10 +29,10 @@ pub use inbound::serve_peers;
 pub use outbound::Command;
 use send_queue::SendQueue;
 
-use crate::driver::InputQueue;
-use crate::relay::services::Services;
+use crate::input_queue::InputQueue;
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
+use crate::services::Services;
 use crate::uplink::{TrafficClass, TrafficQueue, Uplink};
 
 /// The bytes of control and of bulk messages that may wait to be sent to one peer. Queued bulk

@@ -205,7 +205,7 @@ impl Link {
                 OneTimePublicKey(timeout(CONNECT_TIMEOUT, read_array(&mut stream.keys)).await??)
             }
         };
-        let key = (self.services.environment.generate_key)(Some(recipient));
+        let key = (self.services.generate_key)(Some(recipient));
         let body = key.seal_message(recipient, &encode(&{ message }))?;
         Ok(stream.frames.write_all(&encode(&(FrameKind::Sealed, body))).await?)
     }

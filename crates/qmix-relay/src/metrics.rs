@@ -4,45 +4,10 @@ use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use qmix_protocol::CascadeId;
-use qmix_protocol::api::RefusalReason;
 use qmix_protocol::driver::Event;
-
-use crate::monitoring::{MemberDetails, RelayStatus};
-
-type MemberGauge = (&'static str, &'static str, fn(&MemberDetails) -> Option<u64>);
-
-/// The name, the help text and the value of each gauge that has a `cascade` label.
-#[rustfmt::skip]
-const MEMBER_GAUGES: &[MemberGauge] = &[
-    ("open_batch", "The first undecided batch", |m| Some(m.status.open_batch.0)),
-    ("retired_batch", "The last batch that has left the group", |m| Some(m.status.retired_batch.0)),
-    ("epoch", "The epoch of the open batch", |m| Some(m.status.epoch.0)),
-    ("seed_generation", "The number of seedings", |m| Some(m.status.seed_generation)),
-    ("catching_up", "1 while the member does not sign everything",
-        |m| Some((m.status.is_recovering || m.status.is_abstaining).into())),
-    ("refusing", "1 while the gateway refuses packets for a reason other than Inactive", |m| {
-        let reason = m.status.refusal.as_ref().map(|refusal| &refusal.reason);
-        Some(reason.is_some_and(|reason| *reason != RefusalReason::Inactive).into())
-    }),
-    ("alarms", "The number of active alarms", |m| Some(m.iter_alarms().count() as u64)),
-    ("failed_links", "Peers without a connection", |m| Some(m.link_failures.len() as u64)),
-    ("unreachable_members", "Silent members of the group",
-        |m| Some(m.status.unreachable_members.len() as u64)),
-    ("slow_members", "Members that delayed a batch", |m| Some(m.status.slow_members.len() as u64)),
-    ("lying_members", "Members that attested a wrong digest",
-        |m| Some(m.status.lying_members.len() as u64)),
-    ("bucket_stored_bytes", "Bucket data on the disk", |m| Some(m.buckets.as_ref()?.stored_bytes)),
-    ("bucket_retained_bytes", "Stored bucket data that is deleted when space is short",
-        |m| Some(m.buckets.as_ref()?.retained_bytes)),
-    ("bucket_archived_bytes", "Bucket data in the archive",
-        |m| Some(m.buckets.as_ref()?.archived_bytes)),
-    ("lagging_mailboxes", "Mailboxes that hold back deletion",
-        |m| Some(m.buckets.as_ref()?.lagging_mailbox_count as u64)),
-];
 
 pub type Labels = Vec<(&'static str, String)>;
 
@@ -90,8 +55,7 @@ impl Default for Metrics {
 }
 
 impl Metrics {
-    /// Returns the counters, and the gauges of `status`, in the OpenMetrics text format.
-    pub fn encode_text(&self, status: &RelayStatus) -> String {
+    pub fn build_registry(&self) -> Registry {
         let mut registry = Registry::with_prefix("qmix");
         for (name, help, counter) in [
             ("peer_sent_bytes", "Frames sent to relays", &self.sent_bytes),
@@ -117,27 +81,7 @@ impl Metrics {
         registry.register("member_busy_seconds", "Work of the members' threads", busy_seconds);
         registry.register("commit_seconds", "Syncs of the record log", self.commit_seconds.clone());
         registry.register("stage_seconds", "Stages of a batch", self.stage_seconds.clone());
-        for (name, help, value) in [
-            ("directory_version", "The version of the directory in use", status.directory_version),
-            ("disk_free_bytes", "Free space under data_directory", status.disk.free_bytes),
-            ("disk_low", "1 while space is low or writes fail", status.disk.is_low.into()),
-        ] {
-            registry.register(name, help, ConstGauge::new(value as i64));
-        }
-        for &(name, help, get_value) in MEMBER_GAUGES {
-            let family = Family::<Labels, Gauge>::default();
-            for member in &status.members {
-                if let Some(value) = get_value(member) {
-                    let labels = vec![("cascade", member.status.cascade.to_string())];
-                    family.get_or_create(&labels).set(value as i64);
-                }
-            }
-            registry.register(name, help, family);
-        }
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry)
-            .expect("writing to a String cannot fail");
-        text
+        registry
     }
 
     pub fn record_event(&self, cascade: CascadeId, event: &Event) {

@@ -14,14 +14,11 @@ use qmix_protocol::{CascadeId, MemberIndex, MemberSet};
 use tokio::sync::{oneshot, watch};
 
 use crate::buckets::BucketStore;
-use crate::driver::InputQueue;
 use crate::gossip::Gossip;
-use crate::relay::services::Services;
+use crate::input_queue::{InputQueue, RETRY_AFTER_MS};
 use crate::runtime::scope::Scope;
+use crate::services::Services;
 use crate::transport::Transport;
-
-/// The retry time of a refusal that the member's state machine did not produce.
-pub(crate) const RETRY_AFTER_MS: u32 = 1000;
 
 /// The state of every route. Cloning is cheap.
 #[derive(Clone)]
@@ -36,6 +33,12 @@ impl RelayHandle {
     /// Returns this relay's member of `cascade`, if it has one.
     pub fn get_member(&self, cascade: CascadeId) -> Option<Arc<MemberHandle>> {
         self.members.borrow().get(&cascade).cloned()
+    }
+
+    /// Returns the store of this relay's exit member of `cascade`, or of that removed cascade.
+    pub(crate) fn find_bucket_store(&self, cascade: CascadeId) -> Option<Arc<BucketStore>> {
+        let store = self.get_member(cascade).and_then(|member| member.buckets.clone());
+        store.or_else(|| self.services.custody.get_store(cascade))
     }
 
     pub fn list_members(&self) -> Vec<Arc<MemberHandle>> {

@@ -8,6 +8,8 @@ use qmix_protocol::api::{Request, Response};
 use qmix_protocol::{Input, Message, Peer};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+/// The retry time of a refusal that the member's state machine did not produce.
+pub const RETRY_AFTER_MS: u32 = 1000;
 /// Further client requests are refused.
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 
