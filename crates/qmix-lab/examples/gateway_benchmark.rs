@@ -18,18 +18,19 @@ use clap::Parser;
 use procfs::process::Process;
 use qmix::devnet::NetworkSpec;
 use qmix_client::connection::Connection;
-use qmix_crypto::{BlsSignature, LayerPublicKey};
+use qmix_crypto::packet::{BODY_BYTES, sign_packet};
+use qmix_crypto::{BlsSignature, LayerPublicKey, SealContext};
 use qmix_protocol::api::{EpochKeys, MemberStatus, Response, SubmitResponse};
 use qmix_protocol::certificate::EpochKeysStatement;
 use qmix_protocol::committee::{Certificate, MultiSignature};
 use qmix_protocol::directory::RelayDescriptor;
 use qmix_protocol::driver::{RequestId, StateMachine};
+use qmix_protocol::packet_format::DirectorySummary;
 use qmix_protocol::{Action, Epoch, Input, MemberSet, Time};
 use qmix_relay::{Environment, RelayConfig};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-const PACKET: Bytes = Bytes::from_static(&[7; 3250]);
 /// Receipts leave in groups, one for each block.
 const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -81,7 +82,8 @@ impl StateMachine for HoldingMember {
 impl Arguments {
     fn build_member(&self) -> Box<dyn StateMachine> {
         let (epoch, layer_keys) = (Epoch(0), vec![LayerPublicKey([0; 32]); 21]);
-        let statement = EpochKeysStatement { epoch, directory_version: 1, layer_keys };
+        let directory = DirectorySummary { version: 1, bucket_count: Some(1) };
+        let statement = EpochKeysStatement { epoch, directory, layer_keys };
         let signature = MultiSignature { signers: MemberSet(0), signature: BlsSignature([0; 48]) };
         let keys = EpochKeys { certificates: vec![Certificate { statement, signature }; 3] };
         let epoch_keys = [(epoch, Arc::new(keys))].into();
@@ -113,9 +115,9 @@ fn main() -> Result<()> {
     }
 }
 
-async fn submit_packet(relay: Arc<RelayDescriptor>) -> Result<()> {
+async fn submit_packet(relay: Arc<RelayDescriptor>, packet: Bytes) -> Result<()> {
     let mut connection = Connection::open_for_health_check(&relay, None).await?;
-    connection.post("/v1/cascades/0/epochs/0/packets", PACKET, 1 << 16).await?;
+    connection.post("/v1/cascades/0/epochs/0/packets", packet, 1 << 16).await?;
     Ok(())
 }
 
@@ -132,7 +134,10 @@ async fn run_clients(Arguments { rate, hold_ms, seconds, .. }: Arguments) -> Res
         .kill_on_drop(true)
         .spawn()?;
     let process = Process::new(child.id().expect("the child is running") as i32)?;
-    let descriptor = Arc::new(spec.build_directory(&addresses).cascades[0].groups[0][0].clone());
+    let directory = spec.build_directory(&addresses);
+    let context = SealContext { network: directory.network, cascade: 0, epoch: 0 };
+    let packet = Bytes::from(sign_packet(&mut rand::rng(), &context, &[0; BODY_BYTES]));
+    let descriptor = Arc::new(directory.cascades[0].groups[0][0].clone());
     while Connection::open(&descriptor, None).await.is_err() {
         ensure!(process.is_alive(), "the relay has exited");
         sleep(Duration::from_millis(50)).await;
@@ -141,7 +146,7 @@ async fn run_clients(Arguments { rate, hold_ms, seconds, .. }: Arguments) -> Res
     let mut clients = JoinSet::new();
     for index in 0..tip_count {
         sleep_until(start + Duration::from_secs(index.into()) / rate).await;
-        clients.spawn(submit_packet(descriptor.clone()));
+        clients.spawn(submit_packet(descriptor.clone(), packet.clone()));
     }
     let (connection_count, loaded) = (process.fd_count()?, process.stat()?);
     clients.join_all().await.into_iter().collect::<Result<()>>()?;

@@ -2,17 +2,21 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use qmix_crypto::{BlsSignature, Digest, MerkleProof, Signature};
+use qmix_crypto::packet::{POSTED_PACKET_BYTES, hash_posted_element, verify_packets};
+use qmix_crypto::{
+    BlsSignature, Digest, EnvelopeKeys, LayerContext, MerkleProof, Signature, hash_packet,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::EpochKeysCertificate;
 use crate::committee::{Certificate, Committee, Statement, Verified};
 use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet};
+use crate::packet_format::PacketFormat;
 
 /// A request that needs the entry member's state machine.
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// `packet_hash` is `hash_packet(&packet)`, computed by the driver.
+    /// The driver builds it with [`Request::verify_submission`].
     Submit {
         epoch: Epoch,
         packet: Bytes,
@@ -21,6 +25,32 @@ pub enum Request {
         stamp_level: u8,
     },
     QueryInclusion(InclusionQuery),
+}
+
+impl Request {
+    /// Checks the length and the signature of `packet`, with the predicate that the other members
+    /// apply to the gateway's blocks. It takes too long for the member's thread.
+    pub fn verify_submission(
+        entry_committee: &Committee,
+        epoch: Epoch,
+        packet: Bytes,
+        stamp_level: u8,
+    ) -> Result<Self, Refusal> {
+        let reason = if packet.len() != POSTED_PACKET_BYTES {
+            let (length, expected_length) = (packet.len() as u32, POSTED_PACKET_BYTES as u32);
+            RefusalReason::WrongLength { length, expected_length }
+        } else if !verify_packets(&entry_committee.get_seal_context(epoch), &[&packet]) {
+            RefusalReason::InvalidSignature
+        } else {
+            return Ok(Self::Submit {
+                epoch,
+                packet_hash: hash_packet(&packet),
+                packet,
+                stamp_level,
+            });
+        };
+        Err(Refusal { reason, retry_after_ms: 0 })
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -70,6 +100,8 @@ pub enum RefusalReason {
     WrongLength { length: u32, expected_length: u32 },
     #[error("epoch {epoch} is not open yet")]
     UnknownEpoch { epoch: Epoch },
+    #[error("the packet's signature is not valid for this cascade and epoch")]
+    InvalidSignature,
 }
 
 /// States that the signer's next report is in `epoch` and covers this block.
@@ -109,20 +141,21 @@ impl Receipt {
         }
     }
 
-    /// Requires 2f+1 signatures of `entry_committee` that cover the packet in `query.epoch`.
+    /// Requires 2f+1 signatures of `entry_committee` that cover `packet` in `epoch`.
     pub fn verify(
         self,
         entry_committee: &Committee,
-        query: InclusionQuery,
+        epoch: Epoch,
+        packet: &[u8],
     ) -> Option<VerifiedReceipt> {
         let is_valid = match &self {
             Self::Lane(LaneReceipt { certificate, path }) => {
-                certificate.statement.epoch == query.epoch
-                    && path.compute_root(query.packet_hash) == Some(certificate.statement.root)
+                certificate.statement.epoch == epoch
+                    && path.compute_root(hash_packet(packet)) == Some(certificate.statement.root)
                     && entry_committee.verify_certificate(certificate).is_some()
             }
             Self::Decided(certificate) => {
-                certificate.statement.0 == query
+                certificate.statement.0 == InclusionQuery::new(epoch, packet)
                     && entry_committee.verify_certificate(certificate).is_some()
             }
         };
@@ -149,7 +182,18 @@ impl From<Verified<Certificate<IncludedStatement>>> for VerifiedReceipt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct InclusionQuery {
     pub epoch: Epoch,
+    /// The hash under which the replay filter keeps the packet.
     pub packet_hash: Digest,
+}
+
+impl InclusionQuery {
+    /// A `packet` of another length than format 2 has is from an outbox of an earlier release.
+    pub fn new(epoch: Epoch, packet: &[u8]) -> Self {
+        let is_format_2 = packet.len() == POSTED_PACKET_BYTES;
+        let packet_hash =
+            if is_format_2 { hash_posted_element(packet) } else { hash_packet(packet) };
+        Self { epoch, packet_hash }
+    }
 }
 
 /// States that a decided batch of the epoch holds the packet.
@@ -227,7 +271,23 @@ pub struct EpochKeys {
 impl EpochKeys {
     /// Returns the directory version whose mailboxes and buckets are open in this epoch.
     pub fn get_min_directory_version(&self) -> u64 {
-        self.certificates.iter().map(|item| item.statement.directory_version).min().unwrap_or(0)
+        self.certificates.iter().map(|item| item.statement.directory.version).min().unwrap_or(0)
+    }
+
+    /// Only the exit's certificate counts, since the exit decodes the selectors.
+    pub fn get_packet_format(&self) -> PacketFormat {
+        let exit_directory = self.certificates.last().map(|item| item.statement.directory);
+        exit_directory.unwrap_or_default().get_packet_format()
+    }
+
+    /// `committee` is any group of the cascade.
+    pub fn list_envelope_keys(&self, committee: &Committee) -> Vec<EnvelopeKeys> {
+        let (network, cascade) = (committee.network, committee.cascade.0);
+        let build_keys = |(group, certificate): (u8, &EpochKeysCertificate)| EnvelopeKeys {
+            context: LayerContext { network, cascade, group, epoch: certificate.statement.epoch.0 },
+            layers: certificate.statement.layer_keys.clone(),
+        };
+        (0..).zip(&self.certificates).map(build_keys).collect()
     }
 }
 

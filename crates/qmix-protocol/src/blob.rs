@@ -16,7 +16,7 @@ pub const CHUNK_PACKET_COUNT: usize = 64;
 pub enum BlobId {
     /// A lane block. A cheating gateway may sign several at one height, so the header digest is included.
     Block { epoch: Epoch, lane: MemberIndex, height: u64, digest: Digest },
-    /// An encrypted cover block.
+    /// An encrypted cover block from before release 0.3.
     Cover { batch: BatchNumber, owner: MemberIndex, digest: Digest },
     /// The upstream group's output.
     Input { batch: BatchNumber },

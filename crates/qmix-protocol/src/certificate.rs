@@ -5,6 +5,7 @@ use qmix_crypto::{Digest, LayerPublicKey};
 
 use crate::committee::{Certificate, Statement};
 use crate::ids::{BatchNumber, Epoch};
+use crate::packet_format::DirectorySummary;
 
 /// Position of a batch in the sequence of epochs, as the entry group decided it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,6 +19,7 @@ pub struct BatchPosition {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BatchStatement {
     pub position: BatchPosition,
+    /// The packets that passed the layers. The exit's output omits those that have no bucket.
     pub packet_count: u32,
     /// Digest of the output blob.
     pub output_digest: Digest,
@@ -55,8 +57,8 @@ pub type AcceptanceCertificate = Certificate<AcceptanceStatement>;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EpochKeysStatement {
     pub epoch: Epoch,
-    /// A directory version that the group agreed on, and that an honest member held or exceeded.
-    pub directory_version: u64,
+    /// Values that the group agreed on, and that an honest member's directory reached or exceeded.
+    pub directory: DirectorySummary,
     pub layer_keys: Vec<LayerPublicKey>,
 }
 

@@ -7,10 +7,10 @@ use std::sync::{Arc, Mutex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{
     BlsSignature, BlsVerifyingKey, CryptoError, Digest, IdentitySecret, LayerLayout,
-    PublicIdentity, Signature, aggregate_bls, hash_value, verify_bls,
+    PublicIdentity, SealContext, Signature, aggregate_bls, hash_value, verify_bls,
 };
 
-use crate::ids::{CascadeId, GroupIndex, MemberIndex, MemberSet};
+use crate::ids::{CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet};
 
 /// Number of successful verifications that a [`Committee`] remembers per generation.
 const CACHE_GENERATION_SIZE: usize = 4096;
@@ -123,6 +123,11 @@ impl Committee {
     /// Iterates over the steps at which `member` is the joiner.
     pub fn iter_joins(&self, member: MemberIndex) -> impl Iterator<Item = usize> {
         (1..self.layout.layer_count()).filter(move |&step| self.get_joiner(step) == Some(member))
+    }
+
+    /// Returns the values to which the packets and entries of `epoch` are bound.
+    pub fn get_seal_context(&self, epoch: Epoch) -> SealContext {
+        SealContext { network: self.network, cascade: self.cascade.0, epoch: epoch.0 }
     }
 
     /// Returns the digest that a signature on `statement` covers.

@@ -69,12 +69,6 @@ impl Context {
         Peer { group: self.own_group(), member: self.own_index() }
     }
 
-    /// Returns the length of the packets of this group after `step` layers.
-    pub fn get_packet_length(&self, step: usize) -> usize {
-        let envelope_count = self.config.committees.len() - self.own_group().index();
-        self.committee().layout.get_peeled_length(envelope_count, step)
-    }
-
     /// Returns the other members of this group.
     pub fn other_members(&self) -> MemberSet {
         self.committee().members().difference(MemberSet::of(self.own_index()))
@@ -203,7 +197,7 @@ impl Context {
     /// Returns the queued actions and the time of the next poll, and clears both. Replaces the
     /// key of `rng` if it was used.
     pub fn take_actions(&mut self) -> (Vec<Action>, Time) {
-        // A used key would let a later memory image recompute erased seeds and the paths of cover.
+        // A used key would let a later memory image recompute erased seeds.
         if self.rng.get_word_pos() != 0 {
             self.rng = ChaCha20Rng::from_rng(&mut self.rng);
         }

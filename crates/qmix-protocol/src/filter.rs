@@ -1,4 +1,4 @@
-//! The exact replay filter: the hashes of every packet that an epoch's batches contained.
+//! The exact replay filter: the hash of every element that an epoch's batches contained.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
@@ -7,7 +7,7 @@ use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use qmix_crypto::{Chunk, Digest, hash_packet};
+use qmix_crypto::{Chunk, Digest};
 use rayon::prelude::*;
 
 use crate::blob::{Blob, BlobId};
@@ -37,6 +37,8 @@ pub enum Lookup {
 pub struct FilteredBatch {
     /// In the order of their hashes.
     pub packets: Vec<Bytes>,
+    /// For each of `packets`, the number of packets after it in the input.
+    pub reverse_indexes: Vec<usize>,
     /// Their hashes, sorted.
     pub hashes: Blob,
 }
@@ -114,31 +116,35 @@ impl ReplayFilter {
         lists.push((batch, list));
     }
 
-    /// Keeps one copy of each packet of `input` that no earlier batch contained, and adds the
+    /// Keeps the lowest packet of `input` for each hash that no earlier batch contained, and adds the
     /// result to the filter. The filter must hold every earlier batch of the epoch.
     pub fn filter_batch(
         &self,
         batch: BatchNumber,
         input: &[Bytes],
         packet_length: usize,
+        compute_hash: fn(&[u8]) -> Digest,
     ) -> FilteredBatch {
         let packets = (input.iter())
             .flat_map(|bytes| bytes.chunks_exact(packet_length).map(|item| bytes.slice_ref(item)));
         let packets = packets.collect::<Vec<_>>().into_par_iter().with_min_len(256);
-        let mut entries: Vec<_> = packets.map(|packet| (hash_packet(&packet).0, packet)).collect();
+        let reverse_indexes = (0..packets.len()).into_par_iter().rev();
+        let mut entries: Vec<_> = (packets.zip(reverse_indexes))
+            .map(|(packet, reverse_index)| (compute_hash(&packet).0, packet, reverse_index))
+            .collect();
         let input_hashes: Vec<_> = entries.iter().map(|entry| entry.0).collect();
-        entries.sort_unstable_by_key(|entry| entry.0);
+        entries.sort_unstable();
         entries.dedup_by_key(|entry| entry.0);
         let lists = self.0.read().expect(LOCK_INVARIANT);
-        entries.retain(|(hash, _)| !lists.contains(hash, batch));
+        entries.retain(|(hash, ..)| !lists.contains(hash, batch));
         drop(lists);
 
-        let (hashes, packets): (Vec<_>, _) = entries.into_iter().unzip();
+        let (hashes, packets, reverse_indexes): (Vec<_>, _, _) = entries.into_iter().collect();
         let fractions = compute_duplicate_fractions(&input_hashes, &hashes);
         self.0.write().expect(LOCK_INVARIANT).duplicate_fractions = Some((batch, fractions));
         let hashes = build_list(hashes);
         self.insert(batch, hashes.clone());
-        FilteredBatch { packets, hashes }
+        FilteredBatch { packets, reverse_indexes, hashes }
     }
 
     /// Returns, for each input packet of `batch`, the fraction of its copies that the filter dropped.

@@ -9,7 +9,7 @@ use crate::api::InclusionResponse;
 use crate::blob::{Blob, BlobId, Manifest};
 use crate::fragment::Fragment;
 use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, RequestId};
-use crate::ledger::cover::{CoverKey, CoverSlot};
+use crate::ledger::block::VerifiedBlock;
 use crate::message::entry::ArchiveResponse;
 use crate::message::transfer::{Header, ObjectId};
 
@@ -27,7 +27,10 @@ type JobFunction = dyn FnOnce(&dyn BlobReader) -> JobOutput + Send;
 pub struct Work {
     /// The number of packets times the number of layers that they pass.
     pub peeled_packet_count: usize,
-    pub wrapped_packet_count: usize,
+    /// The packets whose signatures are verified.
+    pub verified_packet_count: usize,
+    /// The bodies that the exit rewrites as bucket entries.
+    pub decoded_packet_count: usize,
     /// The bytes that are hashed, coded or copied.
     pub byte_count: usize,
 }
@@ -60,11 +63,28 @@ pub enum JobOutput {
     Transfer(TransferOutput),
 }
 
-#[derive(Debug)]
+#[derive(derive_more::Debug)]
 pub enum EntryOutput {
-    Cover { slot: CoverSlot, key: CoverKey, ciphertext: Chunk },
-    Inclusion { id: RequestId, response: InclusionResponse },
-    ArchiveRead { member: MemberIndex, epoch: Epoch, response: ArchiveResponse },
+    /// The result for each block that the owner of `lane` sent; `None` if it is invalid.
+    Verified {
+        epoch: Epoch,
+        lane: MemberIndex,
+        blocks: Vec<Option<VerifiedBlock>>,
+    },
+    LaneCover {
+        batch: BatchNumber,
+        #[debug(skip)]
+        packets: Vec<Vec<u8>>,
+    },
+    Inclusion {
+        id: RequestId,
+        response: InclusionResponse,
+    },
+    ArchiveRead {
+        member: MemberIndex,
+        epoch: Epoch,
+        response: ArchiveResponse,
+    },
 }
 
 #[derive(derive_more::Debug)]
@@ -84,6 +104,7 @@ pub enum MixingOutput {
     Merged {
         batch: BatchNumber,
         output: Blob,
+        packet_count: u32,
         fragment: Fragment,
     },
     Indexed {

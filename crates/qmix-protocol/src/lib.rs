@@ -17,6 +17,7 @@ mod forgers;
 pub mod ids;
 pub mod ledger;
 pub mod mailbox;
+pub mod packet_format;
 pub mod rate_limit;
 pub mod replies;
 pub mod window;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use qmix_crypto::hash_packet;
+use qmix_crypto::packet::hash_element;
 use qmix_protocol::blob::{Blob, BlobId, Manifest};
 use qmix_protocol::driver::BlobReader;
 use qmix_protocol::filter::{
@@ -16,7 +17,8 @@ fn encode_packets(packets: impl IntoIterator<Item = u32>) -> Bytes {
 }
 
 fn filter_packets(filter: &ReplayFilter, batch: u64, input: &[Bytes]) -> Vec<u32> {
-    let mut packets = filter.filter_batch(BatchNumber(batch), input, PACKET_LENGTH).packets;
+    let mut packets =
+        filter.filter_batch(BatchNumber(batch), input, PACKET_LENGTH, hash_packet).packets;
     packets.sort();
     packets.concat().as_chunks().0.iter().copied().map(u32::from_be_bytes).collect()
 }
@@ -27,6 +29,16 @@ fn keeps_one_copy_within_a_batch_and_none_from_earlier_batches() {
     let input = [encode_packets([1, 2, 1]), encode_packets([3, 2])];
     assert_eq!(filter_packets(&filter, 1, &input), [1, 2, 3]);
     assert_eq!(filter_packets(&filter, 2, &[encode_packets([4, 3, 5, 1])]), [4, 5]);
+}
+
+#[test]
+fn lowest_packet_of_one_element_stays_in_any_order() {
+    let [low, high] = [0, 1].map(|body| Bytes::from([&[7; 32][..], &[body]].concat()));
+    for input in [[low.clone(), high.clone()], [high, low.clone()]] {
+        let filtered =
+            ReplayFilter::default().filter_batch(BatchNumber(1), &input, 33, hash_element);
+        assert_eq!(filtered.packets, std::slice::from_ref(&low));
+    }
 }
 
 #[test]

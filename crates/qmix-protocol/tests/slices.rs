@@ -1,14 +1,32 @@
 //! A batch is cut into equal slices that nobody can choose.
 
 use bytes::Bytes;
+use qmix_crypto::hash_packet;
 use qmix_protocol::BatchNumber;
-use qmix_protocol::filter::ReplayFilter;
+use qmix_protocol::filter::{FilteredBatch, ReplayFilter};
 use qmix_protocol::mixing::cut_slices;
 
-fn cut_packets(packets: impl IntoIterator<Item = u32>, group_count: usize) -> Vec<Vec<Bytes>> {
+fn filter_packets(packets: impl IntoIterator<Item = u32>) -> FilteredBatch {
     let input: Bytes = packets.into_iter().flat_map(u32::to_be_bytes).collect();
-    let filtered = ReplayFilter::default().filter_batch(BatchNumber(1), &[input], 4);
-    cut_slices(&filtered, 1000, group_count)
+    ReplayFilter::default().filter_batch(BatchNumber(1), &[input], 4, hash_packet)
+}
+
+fn cut_packets(packets: impl IntoIterator<Item = u32>, group_count: usize) -> Vec<Vec<Bytes>> {
+    cut_slices(&filter_packets(packets), 0, 1000, group_count)
+}
+
+#[test]
+fn each_slice_has_an_equal_share_of_the_cover() {
+    // The lanes have duplicates, and the cover is the last 1,000 packets.
+    let filtered = filter_packets((1000..9003).chain(1000..2000).chain(0..1000));
+    let count_cover = |slice: &Vec<Bytes>| {
+        slice.iter().filter(|packet| packet[..] < 1000_u32.to_be_bytes()[..]).count()
+    };
+    let list_shares = |cover_count| {
+        Vec::from_iter(cut_slices(&filtered, cover_count, 1000, 3).iter().map(count_cover))
+    };
+    assert_eq!(list_shares(1000), [125; 8]);
+    assert_ne!(list_shares(0), [125; 8]);
 }
 
 #[test]

@@ -231,16 +231,18 @@ fn describe_kind(kind: ContentKind) -> &'static str {
 
 fn describe_receipt(Saved { packet, receipt, .. }: &Saved) -> serde_json::Value {
     let signers: Vec<_> = receipt.get_signers().iter().collect();
-    let block = match receipt {
-        Receipt::Lane(receipt) => Some(&receipt.certificate.statement),
-        Receipt::Decided(_) => None,
+    let (block, packet_hash) = match receipt {
+        Receipt::Lane(receipt) => {
+            (Some(&receipt.certificate.statement), qmix_crypto::hash_packet(&packet.bytes))
+        }
+        Receipt::Decided(certificate) => (None, certificate.statement.0.packet_hash),
     };
     json!({
         "cascade": packet.cascade,
         "epoch": packet.epoch,
         "lane": block.map(|block| block.lane),
         "height": block.map(|block| block.height),
-        "packet_hash": packet.build_query().packet_hash,
+        "packet_hash": packet_hash,
         "signer_count": signers.len(),
         "signers": signers,
         "encoding": hex::encode(encode(receipt)),

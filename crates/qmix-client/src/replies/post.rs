@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use qmix_crypto::{SealedReply, wrap_packets};
+use qmix_crypto::SealedReply;
 use qmix_protocol::api::RefusalReason;
 use qmix_protocol::directory::MailboxState;
 use qmix_protocol::mailbox::AcknowledgementSecret;
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::ReplyError;
 use super::exits::{ExitClient, create_log};
-use crate::source::{Packet, RefusalError, SendError, Source, VerifiedEpoch};
+use crate::source::{RefusalError, SendError, Source, VerifiedEpoch};
 use crate::threads::run_blocking;
 
 const OPENING_TIMEOUT: Duration = Duration::from_secs(120);
@@ -84,10 +84,9 @@ pub async fn post_reply(
     let keys = wait_for_reply_epoch(source, secret.get_public()).await?;
     let (cascade, epoch) = (keys.cascade, keys.epoch);
     let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let entries =
-        [Reply::sign(secret, &keys.seal_context, unix_seconds, sealed.clone()).to_entry()];
-    let wrap = move || wrap_packets(&mut rand::rng(), &keys.envelopes, &entries).concat();
-    let packet = Packet { cascade, epoch, bytes: run_blocking(wrap).await.into() };
+    let entry = Reply::sign(secret, &keys.seal_context, unix_seconds, sealed.clone()).to_entry();
+    let body = keys.encode_body(&entry).expect("every entry of the reply bucket has an encoding");
+    let packet = run_blocking(move || keys.wrap_bodies(&[body])).await.remove(0);
     source.post_packet(packet, timeout).await?;
     Ok(PostedReply { cascade, epoch })
 }

@@ -3,11 +3,11 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use qmix_crypto::{MailboxPublicKey, TipPart, seal_cover, seal_part, seal_tip, wrap_packets};
+use qmix_crypto::packet::{SelectorRanges, build_cover_body, encode_body, wrap_packets};
+use qmix_crypto::{CryptoError, MailboxPublicKey, TipPart, seal_part, seal_tip};
 use qmix_protocol::directory::Mailbox;
 use tokio::sync::oneshot;
 
-use super::network::DirectoryView;
 use super::{InputError, Packet, RefusalError, Tip, VerifiedEpoch};
 
 /// Time for which the first request of a batch waits for others. A packet costs several times less
@@ -24,32 +24,35 @@ pub(super) enum Payload {
     },
     /// A bucket entry that is sealed already.
     Entry(Vec<u8>),
-    Cover {
-        bucket: u32,
-    },
+    Cover,
 }
 
 struct BuildRequest {
     payload: Payload,
-    response: oneshot::Sender<Result<Vec<u8>, InputError>>,
+    response: oneshot::Sender<Result<Packet, InputError>>,
 }
 
 #[derive(Default)]
 pub(super) struct BuildQueue(Mutex<Vec<BuildRequest>>);
 
 impl VerifiedEpoch {
-    /// Returns cover for a random bucket of the epoch's directory version. In a later bucket it
-    /// would be alone. The first call takes time, so it precedes the packets of tips too.
-    pub(super) fn draw_cover(&self, view: &DirectoryView) -> Payload {
-        let bucket_count = *(self.bucket_count)
-            .get_or_init(|| view.directory.count_buckets_at(self.min_directory_version));
-        Payload::Cover { bucket: rand::random_range(0..bucket_count) }
+    /// Returns the body that the exit group decodes to the bucket entry `entry`.
+    pub fn encode_body(&self, entry: &[u8]) -> Result<Vec<u8>, CryptoError> {
+        encode_body(&mut rand::rng(), SelectorRanges::new(self.bucket_count), entry)
     }
 
-    /// An exit group that does not know `mailbox` would delete its tips unread, and an entry group
-    /// that does not know its bucket would send no cover there.
+    /// Returns the packet of each of `bodies`. It runs on the calling thread.
+    pub fn wrap_bodies(&self, bodies: &[Vec<u8>]) -> Vec<Packet> {
+        let (cascade, epoch) = (self.cascade, self.epoch);
+        let packets = wrap_packets(&mut rand::rng(), &self.envelopes, bodies).into_iter();
+        packets.map(|bytes| Packet { cascade, epoch, bytes: bytes.into() }).collect()
+    }
+
+    /// An exit group that does not know `mailbox` or its bucket would delete its tips unread.
     pub(super) fn check_mailbox(&self, mailbox: &Mailbox) -> Result<(), RefusalError> {
-        if mailbox.added_version > self.min_directory_version {
+        if mailbox.added_version > self.min_directory_version
+            || mailbox.bucket.0 >= self.bucket_count
+        {
             return Err(RefusalError::MailboxNotOpen { name: mailbox.name.clone() });
         }
         Ok(())
@@ -61,8 +64,7 @@ impl VerifiedEpoch {
     ) -> Result<Packet, InputError> {
         let (response, receiver) = oneshot::channel();
         self.enqueue_request(BuildRequest { payload, response });
-        let bytes = receiver.await.expect("every queued request is answered")?.into();
-        Ok(Packet { cascade: self.cascade, epoch: self.epoch, bytes })
+        receiver.await.expect("every queued request is answered")
     }
 
     fn enqueue_request(self: &Arc<Self>, request: BuildRequest) {
@@ -89,34 +91,37 @@ impl VerifiedEpoch {
         }
     }
 
-    fn build_batch(&self, requests: Vec<BuildRequest>) {
-        let rng = &mut rand::rng();
-        let (mut entries, mut responses) = (Vec::new(), Vec::new());
-        for BuildRequest { payload, response } in requests {
-            let entry = match payload {
-                Payload::Tip { tip, bucket, key, reply_key } => {
-                    let (context, body) = (&self.seal_context, &tip.body);
-                    match reply_key.map(|reply_key| TipPart { index: 0, count: 1, reply_key }) {
-                        Some(part) => {
-                            seal_part(rng, context.network, bucket, &key, tip.id, part, body)
-                        }
-                        None => seal_tip(rng, context, bucket, &key, tip.id, body),
-                    }
-                    .map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })
+    fn build_body(&self, payload: Payload) -> Result<Vec<u8>, InputError> {
+        let (rng, context) = (&mut rand::rng(), &self.seal_context);
+        match payload {
+            Payload::Tip { tip, bucket, key, reply_key } => {
+                let body = &tip.body;
+                match reply_key.map(|reply_key| TipPart { index: 0, count: 1, reply_key }) {
+                    Some(part) => seal_part(rng, context.network, bucket, &key, tip.id, part, body),
+                    None => seal_tip(rng, context, bucket, &key, tip.id, body),
                 }
-                Payload::Entry(entry) => Ok(entry),
-                Payload::Cover { bucket } => Ok(seal_cover(rng, &self.seal_context, bucket)),
-            };
-            match entry {
-                Ok(entry) => {
-                    entries.push(entry);
+                .and_then(|entry| self.encode_body(&entry))
+                .map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })
+            }
+            Payload::Entry(entry) => {
+                self.encode_body(&entry).map_err(InputError::InvalidStoredEntry)
+            }
+            Payload::Cover => Ok(build_cover_body(rng, context)),
+        }
+    }
+
+    fn build_batch(&self, requests: Vec<BuildRequest>) {
+        let (mut bodies, mut responses) = (Vec::new(), Vec::new());
+        for BuildRequest { payload, response } in requests {
+            match self.build_body(payload) {
+                Ok(body) => {
+                    bodies.push(body);
                     responses.push(response);
                 }
                 Err(error) => drop(response.send(Err(error))),
             }
         }
-        let packets = wrap_packets(rng, &self.envelopes, &entries);
-        for (response, packet) in responses.into_iter().zip(packets) {
+        for (response, packet) in responses.into_iter().zip(self.wrap_bodies(&bodies)) {
             // The receiver is gone if the caller has stopped.
             drop(response.send(Ok(packet)));
         }

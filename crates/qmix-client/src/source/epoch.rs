@@ -1,10 +1,11 @@
 //! Verification of epoch keys, timestamps and receipt certificates.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use qmix_crypto::{Digest, EnvelopeKeys, LayerContext, SealContext, hash_value};
+use qmix_crypto::{Digest, EnvelopeKeys, SealContext, hash_value};
 use qmix_protocol::api::{EpochKeys, EpochTimestamps, ReceiptStatement, SignedTimestamp};
 use qmix_protocol::committee::{Certificate, Committee};
+use qmix_protocol::packet_format::PacketFormat;
 use qmix_protocol::{CascadeId, Epoch};
 use quick_cache::sync::Cache;
 
@@ -29,8 +30,8 @@ pub struct VerifiedEpoch {
     pub envelopes: Vec<EnvelopeKeys>,
     /// The lowest directory version that a certificate names.
     pub(crate) min_directory_version: u64,
-    /// The number of buckets in that version.
-    pub(super) bucket_count: OnceLock<u32>,
+    /// The number of buckets that the exit group has certified.
+    pub bucket_count: u32,
     pub(super) build_queue: BuildQueue,
 }
 
@@ -106,29 +107,24 @@ fn verify_certificates(
     if keys.certificates.len() != committees.len() {
         return None;
     }
-    let (network, cascade) = (committees[0].network, committees[0].cascade);
-    let mut envelopes = Vec::new();
+    let PacketFormat::V2 { bucket_count } = keys.get_packet_format() else { return None };
     for (committee, certificate) in committees.iter().zip(&keys.certificates) {
-        let layers = certificate.statement.layer_keys.clone();
         if certificate.statement.epoch != epoch
-            || layers.len() != committee.layout.layer_count()
+            || certificate.statement.layer_keys.len() != committee.layout.layer_count()
             || committee.verify_certificate(certificate).is_none()
         {
             return None;
         }
-        let group = committee.group.0;
-        let context = LayerContext { network, cascade: cascade.0, group, epoch: epoch.0 };
-        envelopes.push(EnvelopeKeys { context, layers });
     }
-    let versions = keys.certificates.iter().map(|item| item.statement.directory_version);
+    let versions = keys.certificates.iter().map(|item| item.statement.directory.version);
     Some(Arc::new(VerifiedEpoch {
-        cascade,
+        cascade: committees[0].cascade,
         epoch,
         directory_version: versions.max()?,
-        seal_context: SealContext { network, cascade: cascade.0, epoch: epoch.0 },
-        envelopes,
+        seal_context: committees[0].get_seal_context(epoch),
+        envelopes: keys.list_envelope_keys(&committees[0]),
         min_directory_version: keys.get_min_directory_version(),
-        bucket_count: OnceLock::new(),
+        bucket_count,
         build_queue: BuildQueue::default(),
     }))
 }

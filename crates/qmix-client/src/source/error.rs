@@ -70,6 +70,8 @@ pub enum InputError {
     RetiredMailbox { name: String },
     #[error("the directory lists an invalid key for mailbox {name:?}")]
     InvalidMailboxKey { name: String },
+    #[error("the sealed tip in the outbox is damaged: {0}")]
+    InvalidStoredEntry(qmix_crypto::CryptoError),
     #[error("the tip has {length} bytes; expected 1 to {MAX_PART_BYTES} with a passphrase")]
     ThreadTipLength { length: usize },
     #[error(

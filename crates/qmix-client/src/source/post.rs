@@ -186,7 +186,7 @@ impl Exchange<'_> {
                 // This fills the committee's cache, so `verify` computes no pairing on this thread.
                 let is_signed = self.cascade.verify_receipt_certificate(&receipt.certificate).await;
                 let verify =
-                    || Receipt::Lane(receipt).verify(self.cascade.entry_committee(), self.query);
+                    || Receipt::Lane(receipt).verify(self.cascade.entry_committee(), *epoch, bytes);
                 is_signed.then(verify).flatten().ok_or(PostFailure::InvalidReceipt)
             }
         }

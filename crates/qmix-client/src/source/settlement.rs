@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
+use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use qmix_protocol::api::VerifiedReceipt;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -182,6 +183,10 @@ impl Source {
         };
         let query = packet.build_query();
         let exchange = Exchange { source: self, cascade: &cascade, packet, query, progress };
+        // No gateway takes a packet of format 1, which an outbox of an earlier release may hold.
+        if packet.bytes.len() != POSTED_PACKET_BYTES {
+            return exchange.resolve_inclusion().await;
+        }
         let inclusion_trigger = Notify::new();
         let inclusion = async {
             inclusion_trigger.notified().await;
@@ -209,20 +214,22 @@ impl Source {
                 }
                 result => result?,
             };
-            let cover = admission.epoch.draw_cover(&view);
             let error = match build_packet(&view, &admission.epoch, submission).await {
                 Ok(packet) if submission.post_gate.try_post() => {
                     return Ok((packet, admission.route));
                 }
                 Ok(_) => {
                     submission.replace_with_cover();
-                    return Ok((admission.epoch.build_packet(cover).await?, admission.route));
+                    return Ok((
+                        admission.epoch.build_packet(Payload::Cover).await?,
+                        admission.route,
+                    ));
                 }
                 Err(error) => error,
             };
             // A mirror chooses the directory version. If the traffic showed that the recipient is
             // missing, new or retired in it, the mirror would learn when the recipient was listed.
-            let cover = admission.epoch.build_packet(cover).await?;
+            let cover = admission.epoch.build_packet(Payload::Cover).await?;
             let settlement =
                 self.settle_packet(&cover, admission.route, &Progress::default()).await;
             // If the cover is excluded, the epoch was stale, and the mailbox may be open by now.
@@ -293,7 +300,7 @@ async fn build_packet(
             Payload::Tip { tip: tip.clone(), bucket, key, reply_key }
         }
         (None, Some(sealed)) => Payload::Entry(sealed.select_entry(view, epoch)?),
-        (None, None) if submission.kind == ContentKind::Cover => epoch.draw_cover(view),
+        (None, None) if submission.kind == ContentKind::Cover => Payload::Cover,
         (None, None) => return Err(SendError::Excluded),
     };
     Ok(epoch.build_packet(payload).await?)

@@ -3,7 +3,6 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use qmix_crypto::hash_packet;
 use qmix_protocol::api::{InclusionQuery, Receipt};
 use qmix_protocol::{CascadeId, Epoch};
 use serde::{Deserialize, Serialize};
@@ -26,9 +25,9 @@ fn deserialize_hex<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 impl Packet {
-    /// Returns the epoch and hash that a receipt for this packet covers.
+    /// Returns the question whether a decided batch holds this packet.
     pub fn build_query(&self) -> InclusionQuery {
-        InclusionQuery { epoch: self.epoch, packet_hash: hash_packet(&self.bytes) }
+        InclusionQuery::new(self.epoch, &self.bytes)
     }
 }
 

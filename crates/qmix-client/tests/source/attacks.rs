@@ -8,15 +8,14 @@ use qmix_client::config::ClientConfig;
 use qmix_client::connection::Connection;
 use qmix_client::directory::load_directory;
 use qmix_client::source::{RefusalError, SendError, Source, Timing, Tip};
-use qmix_crypto::{
-    EnvelopeKeys, IdentitySecret, LayerContext, MailboxSecret, peel_packet, wrap_packets,
-};
+use qmix_crypto::packet::{SelectorRanges, decode_body, encode_body, wrap_packets};
+use qmix_crypto::{IdentitySecret, MailboxSecret, TipId, open_entries, seal_tip};
 use qmix_protocol::Epoch;
 use qmix_protocol::api::Health;
 use qmix_protocol::directory::SignedDirectory;
 
 use crate::mock::{
-    Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, TimestampDefect, UNHEDGED, create_tip,
+    Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, TimestampDefect, UNHEDGED, create_tip, peel_body,
 };
 
 /// Returns the number of tips that arrive if the attacker puts every packet that it saw in a batch.
@@ -64,33 +63,27 @@ async fn withheld_receipt_does_not_force_a_second_packet() {
 async fn packet_is_never_built_with_a_gateways_own_keys() {
     let network = MockNetwork::start(&[Behavior::ForgeAllKeys; 2]).await;
     let forged_keys = network.derive_forged_secrets(Epoch(5000));
-    let is_traced = |packet: &[u8]| {
-        forged_keys
-            .iter()
-            .try_fold(packet.to_vec(), |packet, key| peel_packet(key, &packet))
-            .is_some()
+    let (ranges, context) =
+        (SelectorRanges::new(1), network.entry_committee().get_seal_context(Epoch(5000)));
+    let is_traced = |network: &MockNetwork, packet: &[u8]| {
+        let entry = decode_body(ranges, &peel_body(&forged_keys, packet));
+        !open_entries(&network.mailbox_secret, &context, &entry).is_empty()
     };
     let saved = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap();
     assert_eq!(network.count_distinct_packets(), 1);
-    assert!(!is_traced(&saved.packet.bytes));
+    assert!(!is_traced(&network, &saved.packet.bytes));
 
     // The control does not verify the certificates.
     let network = MockNetwork::start(&[Behavior::ForgeAllKeys]).await;
     let gateway = &network.directory.cascades[0].groups[0][0];
     let mut connection = Connection::open(gateway, None).await.unwrap();
     let health = connection.get_borsh("/v1/cascades/0/health", 1 << 16).await.unwrap();
-    let Health::Accepting { epoch, keys, .. } = health else { panic!("{health:?}") };
-    let envelopes = (0..).zip(&keys.certificates).map(|(group, certificate)| EnvelopeKeys {
-        context: LayerContext {
-            network: network.directory.network,
-            cascade: 0,
-            group,
-            epoch: epoch.0,
-        },
-        layers: certificate.statement.layer_keys.clone(),
-    });
-    let entry = vec![0; qmix_crypto::BUCKET_ENTRY_BYTES];
-    assert!(is_traced(&wrap_packets(&mut rand::rng(), &Vec::from_iter(envelopes), &[entry])[0]));
+    let Health::Accepting { keys, .. } = health else { panic!("{health:?}") };
+    let (rng, key) = (&mut rand::rng(), network.mailbox_secret.get_public());
+    let entry = seal_tip(rng, &context, 0, &key, TipId([1; 16]), b"tip").unwrap();
+    let bodies = [encode_body(rng, ranges, &entry).unwrap()];
+    let envelopes = keys.list_envelope_keys(network.entry_committee());
+    assert!(is_traced(&network, &wrap_packets(rng, &envelopes, &bodies)[0]));
 }
 
 #[tokio::test]

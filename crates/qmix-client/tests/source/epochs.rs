@@ -90,7 +90,7 @@ async fn included_packet_of_a_closed_epoch_gets_a_decided_receipt() {
     network.lock_state().faults = [Behavior::FalselyExclude; 2].into();
     let receipt = source.post_packet(packet.clone(), TIMEOUT).await.unwrap().receipt;
     assert!(matches!(receipt, Receipt::Decided(_)));
-    assert!(receipt.verify(network.entry_committee(), packet.build_query()).is_some());
+    assert!(receipt.verify(network.entry_committee(), packet.epoch, &packet.bytes).is_some());
 }
 
 #[tokio::test]

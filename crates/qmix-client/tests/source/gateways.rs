@@ -19,7 +19,12 @@ async fn assert_saved_once(network: &MockNetwork, timing: Timing) -> u32 {
     let tip = create_tip();
     let source = network.open_source().await.with_timing(timing);
     let saved = source.send(tip.clone(), TIMEOUT / 2).await.unwrap();
-    assert!(saved.receipt.verify(network.entry_committee(), saved.packet.build_query()).is_some());
+    assert!(
+        saved
+            .receipt
+            .verify(network.entry_committee(), saved.packet.epoch, &saved.packet.bytes)
+            .is_some()
+    );
     assert_eq!(network.count_distinct_packets(), 1);
     assert_eq!(network.deliver_tips(), [(tip.id(), TEXT.into())]);
     saved.post_count

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use qmix_crypto::*;
 use qmix_protocol::MemberIndex;
 use qmix_protocol::blob::CHUNK_PACKET_COUNT;
-use qmix_protocol::mixing::compute_run;
+use qmix_protocol::mixing::{LayerMode, compute_run};
 use qmix_protocol::transfer::decode_chunk;
 use rand::{CryptoRng, Rng};
 use serde::Serialize;
@@ -101,7 +101,13 @@ fn measure_run(
 ) -> Result<(Vec<u8>, f64, f64)> {
     let packets = list_chunk_bytes(input);
     let compute_last_fragment = |sender| {
-        let mut result = compute_run(layout, sender, secrets, &packets, input.packet_length);
+        let mut result = compute_run(
+            layout,
+            sender,
+            LayerMode::Tagged { envelope_count: GROUP_COUNT.into() },
+            secrets,
+            &packets,
+        );
         (sender, result.fragments.swap_remove(secrets.len() - 1).1)
     };
     let (fragments, layer_microseconds) =

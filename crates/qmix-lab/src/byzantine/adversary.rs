@@ -63,10 +63,6 @@ impl Adversary {
         self.signer().committee.group
     }
 
-    pub fn get_entry_packet_length(&self) -> usize {
-        self.signer().committee.layout.get_packet_length(self.config.committees.len())
-    }
-
     pub fn get_honest_members(&self) -> MemberSet {
         self.signer().committee.members().difference(self.colluders)
     }

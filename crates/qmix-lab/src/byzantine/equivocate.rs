@@ -11,8 +11,7 @@ use qmix_protocol::{BatchNumber, Input, MemberSet, Message, Peer, entry, handoff
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::{
-    ReportPool, alter_chunk, alter_digest, alter_report, forge_fragment, fork_block, send_proposal,
-    send_votes,
+    ReportPool, alter_digest, alter_report, forge_fragment, fork_block, send_proposal, send_votes,
 };
 
 #[derive(Default)]
@@ -153,12 +152,8 @@ impl Attack for Equivocate {
             Message::Agreement(message) => self.alter_agreement(adversary, to, message),
             _ if !adversary.is_victim(to) => Some(message),
             Message::Entry(entry::Message::Block(block)) => {
-                let fork = fork_block(&block, adversary.get_entry_packet_length());
+                let fork = fork_block(&block, &adversary.signer().committee);
                 adversary.replace_message(entry::Message::Block(fork))
-            }
-            Message::Entry(entry::Message::Cover { epoch, batch, ciphertext }) => {
-                let ciphertext = alter_chunk(&ciphertext);
-                adversary.replace_message(entry::Message::Cover { epoch, batch, ciphertext })
             }
             Message::Handoff(message) => alter_handoff(adversary, *message),
             Message::Transfer(ref original) if let Some(forged) = forge_fragment(original) => {

@@ -8,10 +8,10 @@ use std::time::Duration;
 use qmix_crypto::Signature;
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::committee::SignatureSet;
+use qmix_protocol::context::MemberConfig;
 use qmix_protocol::driver::StateMachine;
 use qmix_protocol::entry::{
     self, Block, BlockCertificate, BlockHeader, LaneTip, MAX_BLOCK_PACKET_COUNT,
-    build_cover_packets,
 };
 use qmix_protocol::message::entry::ArchiveRequest;
 use qmix_protocol::transfer::{self, ObjectId, Part};
@@ -23,7 +23,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::adversary::{Adversary, Attack};
-use super::forgery::build_packet_tree;
+use super::forgery::{build_packet_tree, sign_random_packet};
 
 const INTERVAL: Duration = Duration::from_millis(10);
 /// The number of blocks that wait for acknowledgements at once.
@@ -73,22 +73,17 @@ impl Flood {
     fn extend_lane(&mut self, adversary: &mut Adversary, member: &dyn StateMachine) {
         let status = member.get_status(adversary.now);
         let Some(epoch) = status.submission_epoch else { return };
-        let (Some(lane), Some(keys)) = (self.lanes.get_mut(&epoch), status.epoch_keys.get(&epoch))
-        else {
-            return;
-        };
+        let Some(lane) = self.lanes.get_mut(&epoch) else { return };
         if lane.uncertified.len() >= MAX_UNCERTIFIED_BLOCK_COUNT {
             return;
         }
-        let (seed, signer) = (adversary.rng.random(), adversary.signer());
-        let bucket_count = adversary.config.directory.bucket_count;
+        let Adversary { config: MemberConfig { signer, parameters, .. }, rng, .. } = adversary;
         // With default parameters this is a full block, and it shrinks with scaled-down ones.
-        let cover_count =
-            adversary.config.parameters.get_cover_packet_count(signer.committee.fault_count());
-        let packet_count = cover_count.min(MAX_BLOCK_PACKET_COUNT);
-        let packets =
-            build_cover_packets(&signer.committee, epoch, keys, bucket_count, packet_count, seed);
-        let tree = build_packet_tree(&packets, adversary.get_entry_packet_length());
+        let packet_count = (parameters.min_batch_size as usize * 35).div_ceil(100);
+        let packets: Vec<u8> = (0..packet_count.min(MAX_BLOCK_PACKET_COUNT))
+            .flat_map(|_| sign_random_packet(rng, &signer.committee, epoch))
+            .collect();
+        let tree = build_packet_tree(&packets);
         let block = Block::new(epoch, signer.index, lane.head, &tree, packets.into());
         let signatures = SignatureSet([(signer.index, signer.sign(&block.header))].into());
         lane.head = block.header.to_tip();

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use qmix_crypto::packet::{BODY_BYTES, POSTED_PACKET_BYTES, sign_packet};
 use qmix_crypto::{Chunk, Digest, MerkleTree, hash_packet, hash_value};
 use qmix_protocol::agreement::{self, Phase, ViewMessage, VoteStatement, hash_proposal};
-use qmix_protocol::committee::Signer;
-use qmix_protocol::entry::Block;
+use qmix_protocol::committee::{Committee, Signer};
+use qmix_protocol::entry::{Block, BlockHeader};
 use qmix_protocol::report::{Report, SignedReport, Value};
 use qmix_protocol::transfer::{self, ChunkSummary, Header, ObjectId};
-use qmix_protocol::{BatchNumber, MemberIndex, Peer};
+use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Peer};
+use rand::rngs::StdRng;
+use rand::{CryptoRng, SeedableRng};
 
 use super::adversary::Adversary;
 
@@ -25,10 +28,6 @@ pub(super) fn alter_bytes(bytes: &[u8], offset: usize) -> Bytes {
         altered[index] ^= 0xff;
     }
     altered.into()
-}
-
-pub(super) fn alter_chunk(chunk: &Chunk) -> Chunk {
-    Chunk::new(alter_bytes(chunk.bytes(), chunk.bytes().len() / 2))
 }
 
 /// Returns the forgery that replaces a header or a shard, if there is one. The object selects it, so
@@ -65,15 +64,32 @@ pub(crate) fn forge_fragment(message: &transfer::Message) -> Option<transfer::Me
     }
 }
 
-pub(super) fn build_packet_tree(packets: &[u8], packet_length: usize) -> MerkleTree {
-    MerkleTree::new(packets.chunks(packet_length).map(hash_packet).collect())
+pub(super) fn build_packet_tree(packets: &[u8]) -> MerkleTree {
+    MerkleTree::new(packets.chunks(POSTED_PACKET_BYTES).map(hash_packet).collect())
 }
 
-/// Returns a well-formed block with the same parent and one altered packet.
-pub(crate) fn fork_block(block: &Block, packet_length: usize) -> Block {
-    let mut fork = Block { header: block.header, packets: alter_chunk(&block.packets) };
-    fork.header.root = build_packet_tree(fork.packets.bytes(), packet_length).root();
-    fork
+/// Returns a valid packet with a random body. It costs every layer as much as a tip.
+pub(crate) fn sign_random_packet(
+    rng: &mut impl CryptoRng,
+    committee: &Committee,
+    epoch: Epoch,
+) -> Vec<u8> {
+    let mut body = [0; BODY_BYTES];
+    rng.fill_bytes(&mut body);
+    sign_packet(rng, &committee.get_seal_context(epoch), &body)
+}
+
+/// Returns a well-formed block with the same parent, whose first packet is `packet`.
+pub(super) fn replace_first_packet(block: &Block, packet: &[u8]) -> Block {
+    let packets = [packet, &block.packets.bytes()[packet.len()..]].concat();
+    let root = build_packet_tree(&packets).root();
+    Block { header: BlockHeader { root, ..block.header }, packets: Chunk::new(packets.into()) }
+}
+
+/// Returns a valid block with the same parent and one other packet. Equal blocks give equal forks.
+pub(crate) fn fork_block(block: &Block, committee: &Committee) -> Block {
+    let rng = &mut StdRng::from_seed(block.header.root.0);
+    replace_first_packet(block, &sign_random_packet(rng, committee, block.header.epoch))
 }
 
 /// Signs the member's own `report` again after `alter` has changed it.

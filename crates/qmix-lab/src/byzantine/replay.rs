@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use qmix_crypto::hash_packet;
+use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use qmix_protocol::api::Request;
 use qmix_protocol::driver::{RequestId, StateMachine};
 use qmix_protocol::{Action, Input, Message, Peer, Time, entry};
@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::adversary::{Adversary, Attack};
-use super::forgery::alter_bytes;
+use super::forgery::{alter_bytes, replace_first_packet};
 
 /// The relay's own request identifiers count up from 0.
 const INJECTED_REQUEST: RequestId = RequestId(u64::MAX);
@@ -45,7 +45,7 @@ fn insert_sample<T>(rng: &mut StdRng, samples: &mut Vec<T>, sample: T) {
 impl Replay {
     fn record_message(&mut self, adversary: &mut Adversary, peer: Peer, message: &Message) {
         if let Message::Entry(entry::Message::Block(block)) = message {
-            let packets = block.packets.bytes().chunks(adversary.get_entry_packet_length());
+            let packets = block.packets.bytes().chunks(POSTED_PACKET_BYTES);
             for packet in packets.step_by(16) {
                 insert_sample(
                     &mut adversary.rng,
@@ -74,6 +74,19 @@ impl Attack for Replay {
         to: Peer,
         message: Message,
     ) -> Option<Message> {
+        // A variant makes a block invalid. Such a block precedes each
+        // valid one, so that the lane goes on.
+        if let Message::Entry(entry::Message::Block(block)) = &message
+            && let Some(packet) = self.packets.choose(&mut adversary.rng)
+        {
+            let variant = alter_bytes(packet, adversary.rng.random::<u16>().into());
+            let mut next_block = replace_first_packet(block, &variant);
+            next_block.header.height += 1;
+            next_block.header.parent = block.header.compute_digest();
+            next_block.header.total_packet_count +=
+                (block.packets.bytes().len() / POSTED_PACKET_BYTES) as u64;
+            adversary.send_message(to, entry::Message::Block(next_block));
+        }
         self.record_message(adversary, to, &message);
         Some(message)
     }
@@ -86,20 +99,15 @@ impl Attack for Replay {
         for (peer, message) in self.messages.choose_multiple(&mut adversary.rng, 3).cloned() {
             adversary.send_message(peer, message);
         }
-        // Old and recent packets go into the current epoch, whichever epoch they belong to.
         let Some(epoch) = member.get_status(adversary.now).submission_epoch else { return };
-        let old_packet = self.packets.choose(&mut adversary.rng).cloned();
-        let offset = adversary.rng.random::<u16>().into();
-        let variant = self.packets.last().map(|packet| alter_bytes(packet, offset));
-        for packet in [old_packet, self.packets.last().cloned(), variant].into_iter().flatten() {
-            let request = Request::Submit {
-                epoch,
-                packet_hash: hash_packet(&packet),
-                packet,
-                stamp_level: 0,
-            };
-            member.handle_input(adversary.now, Input::Request { id: INJECTED_REQUEST, request });
-            adversary.count_action();
+        let old_packet = self.packets.choose(&mut adversary.rng);
+        for packet in old_packet.into_iter().chain(self.packets.last()) {
+            let committee = &adversary.signer().committee;
+            if let Ok(request) = Request::verify_submission(committee, epoch, packet.clone(), 0) {
+                let input = Input::Request { id: INJECTED_REQUEST, request };
+                member.handle_input(adversary.now, input);
+                adversary.count_action();
+            }
         }
     }
 }

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qmix_protocol::agreement::{self, ViewMessage};
+use qmix_protocol::driver::StateMachine;
 use qmix_protocol::entry::{self, BlockCertificate};
 use qmix_protocol::report::{Report, ReportBody};
 use qmix_protocol::transfer::{self, ObjectId};
-use qmix_protocol::{BatchNumber, Input, Message, Peer, handoff};
+use qmix_protocol::{BatchNumber, Epoch, Input, Message, Peer, handoff};
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::alter_report;
@@ -29,14 +30,17 @@ const MAX_CERTIFICATE_COUNT: usize = 256;
 pub(super) struct Stall {
     /// The recent certificates of the other members' lanes, newest first.
     certificates: VecDeque<BlockCertificate>,
+    /// The member's open batch and its epoch, before the latest poll.
+    open: (BatchNumber, Epoch),
 }
 
 impl Stall {
     fn enlarge_report(&self, report: &mut Report) {
         let ReportBody::Entry(body) = &mut report.body else { return };
-        let epoch = body.cover.statement.slot.epoch;
+        let open_epoch = (self.open.0 == report.batch).then_some(self.open.1);
+        let epoch = body.certificates.first().map(|item| item.header.epoch).or(open_epoch);
         let is_valid = |item: &&BlockCertificate| {
-            item.header.epoch == epoch && item.header.after_batch < report.batch
+            Some(item.header.epoch) == epoch && item.header.after_batch < report.batch
         };
         body.certificates.extend(self.certificates.iter().filter(is_valid).cloned());
         body.certificates.sort_by_key(|item| (item.header.lane, Reverse(item.header.height)));
@@ -70,6 +74,11 @@ fn get_advanced_batch(message: &Message) -> Option<BatchNumber> {
 }
 
 impl Attack for Stall {
+    fn poll(&mut self, adversary: &mut Adversary, member: &mut dyn StateMachine) {
+        let status = member.get_status(adversary.now);
+        self.open = (status.open_batch, status.epoch);
+    }
+
     fn intercept_input(&mut self, _: &mut Adversary, input: Input) -> Option<Input> {
         if let Input::Message { message: Message::Entry(message), .. } = &input
             && let entry::Message::RequestReceipts { certificate, .. } = message

@@ -21,10 +21,9 @@ pub(super) struct Withhold {
 
 /// Returns whether `message` shows a victim a block, which the colluders can certify without it.
 pub(super) fn is_hidden_block(adversary: &Adversary, to: Peer, message: &Message) -> bool {
-    use entry::Message::{Block, Cover, RequestReceipts};
+    use entry::Message::{Block, RequestReceipts};
 
-    matches!(message, Message::Entry(Block(_) | Cover { .. } | RequestReceipts { .. }))
-        && adversary.is_victim(to)
+    matches!(message, Message::Entry(Block(_) | RequestReceipts { .. })) && adversary.is_victim(to)
 }
 
 impl Attack for Withhold {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::Result;
 use qmix::devnet::get_mailbox_name;
 use qmix_client::source::{Packet, Source, Tip, VerifiedEpoch};
-use qmix_crypto::{TipId, seal_tip, wrap_packets};
+use qmix_crypto::packet::wrap_packets;
+use qmix_crypto::{TipId, seal_tip};
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::Mailbox;
 use rand::Rng;
@@ -135,7 +136,7 @@ impl Load {
     }
 }
 
-/// Returns packets that fail at one random layer, or that pass all layers with a damaged entry.
+/// Returns signed packets that have the wrong key for one random layer, or a damaged entry.
 /// They are addressed to `mailbox`, so one that arrived would count as forged.
 fn build_invalid_packets(
     epoch: &VerifiedEpoch,
@@ -149,10 +150,10 @@ fn build_invalid_packets(
         let layer = rng.random_range(0..envelope.layers.len());
         envelope.layers[layer] = envelope.layers[(layer + 1) % envelope.layers.len()];
     }
-    let mut entries = Vec::new();
+    let mut bodies = Vec::new();
     for _ in 0..count {
         let (tip_id, bucket) = (TipId(rng.random()), mailbox.bucket.0);
-        let mut entry = seal_tip(
+        let entry = seal_tip(
             &mut rng,
             &epoch.seal_context,
             bucket,
@@ -160,14 +161,15 @@ fn build_invalid_packets(
             tip_id,
             b"invalid",
         )?;
+        let mut body = epoch.encode_body(&entry)?;
         if defect_group == envelopes.len() {
-            // Offset 0 makes the bucket number invalid, and the last one breaks the seal.
-            let offset = if rng.random() { 0 } else { entry.len() - 1 };
-            entry[offset] ^= 0xff;
+            // Offset 0 changes the bucket, and the last one breaks the seal.
+            let offset = if rng.random() { 0 } else { body.len() - 1 };
+            body[offset] ^= 0xff;
         }
-        entries.push(entry);
+        bodies.push(body);
     }
     let build_packet =
         |bytes: Vec<u8>| Packet { cascade: epoch.cascade, epoch: epoch.epoch, bytes: bytes.into() };
-    Ok(wrap_packets(&mut rng, &envelopes, &entries).into_iter().map(build_packet).collect())
+    Ok(wrap_packets(&mut rng, &envelopes, &bodies).into_iter().map(build_packet).collect())
 }

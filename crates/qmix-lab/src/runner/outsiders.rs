@@ -9,7 +9,7 @@ use bytes::Bytes;
 use qmix_client::connection::{Connection, decode_body};
 use qmix_client::source::{Source, VerifiedEpoch};
 use qmix_client::stamp::Challenge;
-use qmix_crypto::{seal_cover, wrap_packets};
+use qmix_crypto::packet::build_cover_body;
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::SubmitResponse;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
@@ -46,12 +46,10 @@ impl PacketPool {
             let epoch = self.epoch.clone();
             let build_packets = move || {
                 let rng = &mut rand::rng();
-                let entries: Vec<_> = (0..BUILD_BATCH_SIZE)
-                    .map(|_| seal_cover(rng, &epoch.seal_context, 0))
-                    .collect();
-                wrap_packets(rng, &epoch.envelopes, &entries)
+                let build_body = |_| build_cover_body(rng, &epoch.seal_context);
+                epoch.wrap_bodies(&Vec::from_iter((0..BUILD_BATCH_SIZE).map(build_body)))
             };
-            packets.extend(spawn_blocking(build_packets).await?.into_iter().map(Bytes::from));
+            packets.extend(spawn_blocking(build_packets).await?.into_iter().map(|item| item.bytes));
         }
         Ok(packets.pop().expect("the pool was filled"))
     }

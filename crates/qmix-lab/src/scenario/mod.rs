@@ -225,8 +225,7 @@ impl Scenario {
             return Ok(UNLIMITED_ADMISSION_RATE);
         };
         let layout = LayerLayout::new(self.topology.fault_count())?;
-        let group_count = self.topology.groups_per_cascade.into();
-        Ok(self.parameters.derive_admission_rate(layout, group_count, bandwidth_mbit.get()).max(1))
+        Ok(self.parameters.derive_admission_rate(layout, bandwidth_mbit.get()).max(1))
     }
 
     /// Identifies the file, which every machine must share.

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use qmix_crypto::{EnvelopeKeys, LayerContext, TipId, hash_packet, seal_tip, wrap_packets};
+use qmix_crypto::packet::{SelectorRanges, encode_body, wrap_packets};
+use qmix_crypto::{TipId, hash_packet, seal_tip};
 use qmix_protocol::api::{
-    EpochKeys, ExcludedStatement, InclusionQuery, InclusionResponse, Receipt, ReceiptStatement,
-    Request, Response, SubmitResponse,
+    ExcludedStatement, InclusionQuery, InclusionResponse, Receipt, ReceiptStatement, Request,
+    Response, SubmitResponse,
 };
 use qmix_protocol::driver::RequestId;
+use qmix_protocol::packet_format::PacketFormat;
 use qmix_protocol::{Epoch, GroupIndex, Input, MemberSet, Time};
 use rand::Rng;
 
@@ -45,7 +47,7 @@ struct Source {
 pub struct Sources {
     sources: Vec<Source>,
     /// The index of the source and the packet of each unanswered request.
-    requests: BTreeMap<RequestId, (usize, InclusionQuery)>,
+    requests: BTreeMap<RequestId, (usize, InclusionQuery, Bytes)>,
     request_count: u64,
     outage_end: Time,
 }
@@ -116,13 +118,16 @@ impl Sources {
             let rng = &mut world.rng;
             source.next_attempt = world.now.max(self.outage_end) + draw_duration(rng, 300..1500);
             source.remaining_replay_count -= usize::from(source.is_saved);
-            // An eavesdropper posts a modified copy ahead of the packet, or a copy in the next epoch.
+            // A cheating gateway puts a modified copy into its lane ahead of the packet, or a copy
+            // into its lane of the next epoch. An honest gateway's driver refuses both.
             let copy = match rng.random_range(0..8) {
                 0 => Some(build_post(query.epoch, flip_bit(rng, bytes))),
                 1 => Some(build_post(query.epoch.next(), bytes.clone())),
                 _ => None,
             };
-            if let Some(request) = copy {
+            // Such a block stops the lane for the epoch, so only one source's packets are used.
+            let is_target = source_index == 0 && !world.nodes[gateway].is_following_protocol();
+            if let Some(request) = copy.filter(|_| is_target) {
                 self.send_request(world, gateway, request);
             }
             self.post_packet(world, source_index, gateway);
@@ -140,7 +145,7 @@ impl Sources {
         source.prepare_packet(world, gateway);
         let Some(packet) = &mut source.packet else { return };
         packet.post_count += 1;
-        let query = packet.query;
+        let (query, packet_bytes) = (packet.query, packet.bytes.clone());
         let mut requests = vec![(gateway, build_post(query.epoch, packet.bytes.clone()))];
         if source.is_saved || packet.is_epoch_closed || packet.post_count > POSTS_BEFORE_QUERY {
             let gateways = list_gateways(&world.nodes).into_iter();
@@ -149,7 +154,7 @@ impl Sources {
         for (node, request) in requests {
             let id = self.send_request(world, node, request);
             if world.now >= self.outage_end {
-                self.requests.insert(id, (source_index, query));
+                self.requests.insert(id, (source_index, query, packet_bytes.clone()));
             }
         }
     }
@@ -169,7 +174,7 @@ impl Sources {
         id: RequestId,
         response: Response,
     ) -> Result<Option<usize>> {
-        let Some((source_index, query)) = self.requests.remove(&id) else { return Ok(None) };
+        let Some((source_index, query, bytes)) = self.requests.remove(&id) else { return Ok(None) };
         let (now, node) = (world.now, &world.nodes[node]);
         let World { deployment, checker, .. } = world;
         let (committee, member) = (&deployment.committees[0], node.peer.member);
@@ -180,7 +185,7 @@ impl Sources {
             Response::Submit(SubmitResponse::Saved(receipt)) => {
                 let ReceiptStatement { epoch, lane, height, .. } = receipt.certificate.statement;
                 let signers = receipt.certificate.signature.signers.iter();
-                if Receipt::Lane(receipt).verify(committee, query).is_some() {
+                if Receipt::Lane(receipt).verify(committee, query.epoch, &bytes).is_some() {
                     source.is_saved = true;
                     let next_batch = checker.find_next_batch((epoch, lane, height), signers);
                     checker.deliveries.observe_saved(now, tip, Some(next_batch))?;
@@ -230,7 +235,7 @@ impl Source {
     }
 }
 
-/// Flips the bit of the element that X25519 ignores, one of the outer tag, or any other.
+/// Flips the sign of the key, which keeps the element, or a bit of the last or any other byte.
 fn flip_bit(rng: &mut Random, packet: &[u8]) -> Bytes {
     let mut modified = packet.to_vec();
     let indexes = [31, packet.len() - 1, rng.random_range(0..packet.len())];
@@ -248,27 +253,21 @@ fn build_packet(
 ) -> Option<Packet> {
     let status = gateway.get_status(now)?;
     let epoch = status.submission_epoch?;
-    let envelopes = build_envelopes(epoch, status.epoch_keys.get(&epoch)?);
+    let keys = status.epoch_keys.get(&epoch)?;
+    let PacketFormat::V2 { bucket_count } = keys.get_packet_format() else { return None };
+    let envelopes = keys.list_envelope_keys(&deployment.committees[0]);
     let (context, recipient) = (build_seal_context(epoch), deployment.mailbox.get_public());
     let entry = seal_tip(rng, &context, 0, &recipient, tip_id, &build_tip_body(tip_id));
     let entry = entry.expect("the tip is short and the key is valid");
-    let bytes = Bytes::from(wrap_packets(rng, &envelopes, &[entry]).remove(0));
+    let body = encode_body(rng, SelectorRanges::new(bucket_count), &entry);
+    let body = body.expect("the entry is sealed, and bucket 0 exists");
+    let bytes = Bytes::from(wrap_packets(rng, &envelopes, &[body]).remove(0));
     Some(Packet {
-        query: InclusionQuery { epoch, packet_hash: hash_packet(&bytes) },
+        query: InclusionQuery::new(epoch, &bytes),
         bytes,
         post_count: 0,
         is_epoch_closed: false,
         including_members: MemberSet::EMPTY,
         excluding_members: MemberSet::EMPTY,
     })
-}
-
-fn build_envelopes(epoch: Epoch, keys: &EpochKeys) -> Vec<EnvelopeKeys> {
-    let seal_context = build_seal_context(epoch);
-    let (network, cascade) = (seal_context.network, seal_context.cascade);
-    let envelopes = (0..).zip(&keys.certificates).map(|(group, certificate)| EnvelopeKeys {
-        context: LayerContext { network, cascade, group, epoch: epoch.0 },
-        layers: certificate.statement.layer_keys.clone(),
-    });
-    envelopes.collect()
 }

@@ -266,7 +266,7 @@ impl World {
         let (actions, deadline) = process.machine.poll_actions(local_time);
         let deadline = process.start_time + deadline.0;
         self.schedule_poll(node, deadline.max(now));
-        self.checker.observe_queued_actions(&self.nodes[node], &actions)?;
+        self.checker.observe_queued_actions(self.now, &self.nodes[node], &actions)?;
         actions.iter().for_each(|action| self.trigger_faults(node, action));
         for action in enqueue_actions(&mut self.get_process(node).steps, actions) {
             self.execute_action(node, action)?;

@@ -7,7 +7,7 @@ use serde::Serialize;
 const HEAD_WORD_COUNT: usize = 12;
 const TAIL_WORD_COUNT: usize = 4;
 
-/// A packet's first and last 8-byte words. A layer removes a multiple of 8 bytes from either end,
+/// A packet's first and last 8-byte words. The last layer removes a multiple of 8 bytes,
 /// so bytes that it leaves unchanged appear in both samples.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Sample([u64; HEAD_WORD_COUNT + TAIL_WORD_COUNT]);

@@ -7,17 +7,17 @@ use std::path::Path;
 
 use aho_corasick::AhoCorasick;
 use anyhow::Result;
-use bytes::Bytes;
 use qmix::devnet::NetworkSpec;
-use qmix_crypto::{LayerSecret, peel_layers};
+use qmix_crypto::packet::{convert_packets, peel_packet};
+use qmix_crypto::{LayerSecret, hash_packet};
 use qmix_protocol::MemberSet;
-use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
 use qmix_protocol::context::encode;
 use rayon::prelude::*;
 use serde::Serialize;
 
 use super::disks::{Disks, iter_layer_seeds};
-use super::experiment::{Run, SOURCE_ADDRESS, TIP_MARKER};
+use super::evidence::open_tip;
+use super::experiment::{Run, SOURCE_ADDRESS, SentTip, TIP_MARKER};
 use super::link_keys::LinkExposure;
 use super::memory::MemoryExposure;
 use super::recorder::Record;
@@ -122,8 +122,10 @@ pub(super) fn audit_run(spec: &NetworkSpec, run: &Run) -> Result<Audit> {
     }
     for tip in &run.tips {
         patterns.add_pattern("a tip's identifier", &tip.id.0);
-        let packet_hash = hex::encode(tip.saved.packet.build_query().packet_hash.0);
-        patterns.add_pattern("a packet's hash as text", packet_hash.as_bytes());
+        let packet = &tip.saved.packet;
+        for hash in [packet.build_query().packet_hash, hash_packet(&packet.bytes)] {
+            patterns.add_pattern("a packet's hash as text", hex::encode(hash.0).as_bytes());
+        }
     }
     let (received_secret_count, misdirected_secret_count) = count_received_secrets(run)?;
     Ok(Audit {
@@ -144,19 +146,18 @@ fn measure_exposure(
     disks: &Disks,
     memory: Option<MemoryExposure>,
 ) -> Exposure {
-    let mut packets: Vec<Bytes> =
-        run.tips.iter().map(|tip| tip.saved.packet.bytes.clone()).collect();
-    let mut length = disks.layout.get_packet_length(spec.group_count.into());
     let keys: Vec<LayerSecret> = disks.iter_keys().map_while(Option::<&_>::cloned).collect();
-    for group_keys in keys.chunks(disks.layout.layer_count()) {
-        let peeled = peel_layers(group_keys, &packets, length, CHUNK_PACKET_COUNT);
-        (packets, length) = (Blob { chunks: peeled.chunks }.to_slices(), peeled.packet_length);
-    }
-    let is_opened = length == qmix_crypto::BUCKET_ENTRY_BYTES;
-    let packet_count = packets.iter().map(Bytes::len).sum::<usize>() / length;
+    let layer_count = usize::from(spec.group_count) * disks.layout.layer_count();
+    let is_opened = |tip: &&SentTip| {
+        let mixed = convert_packets(&[&tip.saved.packet.bytes]);
+        let peeled = keys.iter().enumerate().fold(mixed, |packet, (layer, key)| {
+            peel_packet(key, &packet, (layer + 1 == layer_count).then_some(run.ranges))
+        });
+        open_tip(spec, run, &peeled).is_some_and(|(id, _)| id == tip.id)
+    };
     Exposure {
         layer_key_count: disks.iter_keys().flatten().count(),
-        opened_packet_count: if is_opened { packet_count } else { 0 },
+        opened_packet_count: run.tips.par_iter().filter(is_opened).count(),
         memory,
     }
 }

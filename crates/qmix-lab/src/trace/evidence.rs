@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use qmix::devnet::NetworkSpec;
-use qmix_crypto::{LayerSecret, SealContext, TipId, get_entry_bucket, open_entries, peel_packet};
+use qmix::devnet::network::MAILBOXES_PER_BUCKET;
+use qmix_crypto::packet::{SelectorRanges, convert_packets, peel_packet};
+use qmix_crypto::{LayerSecret, SealContext, TipId, get_entry_bucket, open_entries};
 use qmix_protocol::api::Receipt;
 use rayon::prelude::*;
 
@@ -84,11 +86,12 @@ pub(super) fn build_batches(spec: &NetworkSpec, run: &Run) -> Result<Vec<Batch>>
             delivered.iter().map(|(_, id, _)| sent_tips[id]).enumerate().collect();
         // The order of delivery must not show through ties.
         sources.sort_by_key(|(_, tip)| (get_lane_position(tip), tip.time, tip.id));
-        let posts = sources.iter().map(|(_, tip)| (tip.saved.packet.bytes.clone(), tip.time));
+        let posts = (sources.iter())
+            .map(|(_, tip)| (convert_packets(&[&tip.saved.packet.bytes]).into(), tip.time));
         steps.insert(0, posts.collect());
         let tips =
             delivered.iter().enumerate().map(|(index, &(key, _, length))| (key, (index, length)));
-        let peeled = peel_steps(&steps, &keys);
+        let peeled = peel_steps(&steps, &keys, run.ranges);
         batches.push(Batch {
             slices: find_slices(&sliced_steps, &peeled, run.open_disks.layout.layer_count()),
             peeled,
@@ -126,18 +129,21 @@ fn start_tracks(packets: &[Sighting]) -> Vec<Track> {
     packets.iter().enumerate().map(start_track).collect()
 }
 
+/// Returns the identifier and length of the tip of epoch 0 that is in `entry`, if there is one.
+pub(super) fn open_tip(spec: &NetworkSpec, run: &Run, entry: &[u8]) -> Option<(TipId, usize)> {
+    let context = SealContext { network: run.envelopes[0].context.network, cascade: 0, epoch: 0 };
+    let first_mailbox = get_entry_bucket(entry).checked_mul(MAILBOXES_PER_BUCKET)?;
+    let mailboxes = (first_mailbox..spec.mailbox_count).take(MAILBOXES_PER_BUCKET as usize);
+    let mut keys = mailboxes.map(|index| spec.derive_newsroom_key(index));
+    let (id, body) =
+        keys.find_map(|key| open_entries(key.sealing_secret(), &context, entry).pop())?;
+    Some((id, body.len()))
+}
+
 /// Returns the sample key, identifier and length of each tip of epoch 0 in `output`.
 fn open_tips(spec: &NetworkSpec, run: &Run, output: &[Sighting]) -> Vec<(u64, TipId, usize)> {
-    let context = SealContext { network: run.envelopes[0].context.network, cascade: 0, epoch: 0 };
-    let keys: Vec<_> =
-        (0..spec.mailbox_count).map(|index| spec.derive_newsroom_key(index)).collect();
-    let buckets: Vec<_> =
-        keys.chunks(qmix::devnet::network::MAILBOXES_PER_BUCKET as usize).collect();
     let open_entry = |(entry, _): &Sighting| {
-        let mut keys = buckets.get(get_entry_bucket(entry) as usize)?.iter();
-        let (id, body) =
-            keys.find_map(|key| open_entries(key.sealing_secret(), &context, entry).pop())?;
-        Some((Sample::new(entry).get_key(), id, body.len()))
+        open_tip(spec, run, entry).map(|(id, length)| (Sample::new(entry).get_key(), id, length))
     };
     output.par_iter().filter_map(open_entry).collect()
 }
@@ -172,6 +178,7 @@ fn find_slices(
 fn peel_steps(
     steps: &BTreeMap<usize, Vec<Sighting>>,
     keys: &[&LayerSecret],
+    ranges: SelectorRanges,
 ) -> Vec<HashMap<u64, Sample>> {
     let mut packets: Vec<Bytes> = Vec::new();
     let peel_layer = |(layer, key): (usize, &&LayerSecret)| {
@@ -179,11 +186,12 @@ fn peel_steps(
             packets = recorded.iter().map(|(packet, _)| packet.clone()).collect();
         }
         let peel = |packet: &Bytes| {
-            let output = Bytes::from(peel_packet(key, packet)?);
-            Some(((Sample::new(packet).get_key(), Sample::new(&output)), output))
+            let exit_ranges = (layer + 1 == keys.len()).then_some(ranges);
+            let output = Bytes::from(peel_packet(key, packet, exit_ranges));
+            ((Sample::new(packet).get_key(), Sample::new(&output)), output)
         };
         let results;
-        (results, packets) = packets.par_iter().filter_map(peel).unzip();
+        (results, packets) = packets.par_iter().map(peel).unzip();
         results
     };
     keys.iter().enumerate().map(peel_layer).collect()

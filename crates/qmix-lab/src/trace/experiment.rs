@@ -12,6 +12,7 @@ use qmix::devnet::{Devnet, NetworkSpec, RelayProcess, get_mailbox_name, process}
 use qmix_client::connection::Connection;
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::{Outbox, Saved, Source, Tip};
+use qmix_crypto::packet::SelectorRanges;
 use qmix_crypto::{EnvelopeKeys, MAX_TIP_BYTES, TipId};
 use qmix_protocol::{CascadeId, Epoch};
 use tokio::time::{Instant, sleep, timeout};
@@ -49,6 +50,7 @@ pub(super) struct Run {
     pub tips: Vec<SentTip>,
     /// The certified keys of epoch 0.
     pub envelopes: Vec<EnvelopeKeys>,
+    pub ranges: SelectorRanges,
     /// While epoch 0 was open.
     pub open_disks: Disks,
     pub open_memory: Option<MemoryExposure>,
@@ -115,6 +117,7 @@ pub(super) async fn run_experiment(spec: &NetworkSpec, root: &Path, tip_count: u
         recording,
         tips,
         envelopes,
+        ranges: SelectorRanges::new(epoch.bucket_count),
         open_disks,
         open_memory,
         closed_disks,

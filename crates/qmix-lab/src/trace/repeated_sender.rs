@@ -2,7 +2,7 @@
 //!
 //! The adversary watches the source's connection and has f members in each group. It knows the
 //! batches that hold the source's packets, their entries per bucket, and every mailbox's popularity.
-//! It subtracts its own members' cover, which leaves f+1 blocks, and applies Bayes' rule.
+//! It applies Bayes' rule. The cover is spread evenly over the selector ranges, with or without a bucket.
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -14,6 +14,7 @@ use qmix::authority::{DEFAULT_BUCKET_SIZE, Newsroom, add_mailboxes};
 use qmix_client::newsroom::NewsroomKey;
 use qmix_client::source::Pacing;
 use qmix_crypto::Digest;
+use qmix_crypto::packet::SelectorRanges;
 use qmix_protocol::directory::{Directory, Parameters};
 use qmix_protocol::window::MAX_SLICE_COUNT;
 use rand::seq::SliceRandom;
@@ -25,8 +26,6 @@ use serde::Serialize;
 
 use crate::report::write_json;
 
-const MAILBOX_COUNT: usize = 4000;
-const FAULT_COUNT: usize = 2;
 const ZIPF_EXPONENT: f64 = 1.1;
 /// Tips per second in one cascade of a busy network.
 const BUSY_RATE: f64 = 3000.0;
@@ -44,6 +43,9 @@ const ZIPF_GOAL: f64 = 1.0 / 4.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
+    /// The goals apply to the default.
+    #[arg(long, default_value = "4000")]
+    mailboxes: NonZeroUsize,
     #[arg(long, default_value_t = DEFAULT_BUCKET_SIZE)]
     bucket_size: NonZeroUsize,
     /// The factor by which the authority typically misjudges a newsroom's popularity.
@@ -160,7 +162,7 @@ fn print_table(rows: &[Row]) {
 fn build_buckets(arguments: &Arguments, exponent: f64) -> Result<Vec<Bucket>> {
     let mut rng = ChaCha8Rng::seed_from_u64(arguments.seed);
     let mut weights: Vec<f64> =
-        (1..=MAILBOX_COUNT).map(|rank| (rank as f64).powf(-exponent)).collect();
+        (1..=arguments.mailboxes.get()).map(|rank| (rank as f64).powf(-exponent)).collect();
     weights.shuffle(&mut rng);
     let key = NewsroomKey::from_seed([1; 32]).get_public();
     let build_newsroom = |(index, weight): (usize, &f64)| {
@@ -205,10 +207,9 @@ impl<'a> Model<'a> {
             f64::from(parameters.min_batch_interval_ms) / 1000.0,
             f64::from(parameters.max_batch_wait_ms) / 1000.0,
         );
-        let relay_cover = ((FAULT_COUNT + 1) * parameters.get_cover_packet_count(FAULT_COUNT))
-            as f64
-            / slice_count;
-        let cover = (packets_per_tip * relay_cover + packets_per_tip - 1.0) / buckets.len() as f64;
+        let relay_cover = f64::from(parameters.min_batch_size) / slice_count;
+        let range_count = f64::from(SelectorRanges::new(buckets.len() as u32).count());
+        let cover = (packets_per_tip * relay_cover + packets_per_tip - 1.0) / range_count;
         let other_tips = packets_per_tip * tip_rate * batch_seconds / slice_count;
         let noise = buckets.iter().map(|bucket| cover + other_tips * bucket.share).collect();
         Self { buckets, noise, has_only_tips: packets_per_tip == 1.0 }

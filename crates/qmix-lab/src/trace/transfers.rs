@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use bytes::Bytes;
 use qmix::devnet::NetworkSpec;
-use qmix_crypto::LayerLayout;
+use qmix_crypto::packet::MIXED_PACKET_BYTES;
+use qmix_crypto::{BUCKET_ENTRY_BYTES, LayerLayout};
 use qmix_protocol::MemberIndex;
 use qmix_protocol::transfer::{Header, Message, ObjectId, Part, decode_chunk};
 use rayon::prelude::*;
@@ -71,8 +72,8 @@ pub(super) fn read_transfers(spec: &NetworkSpec, run: &Run) -> Result<impl Itera
         }
     }
     let decode_step = move |(step, slices): (usize, Vec<Transfer>)| {
-        let envelope_count = usize::from(spec.group_count) - step / layer_count;
-        let packet_length = layout.get_peeled_length(envelope_count, step % layer_count);
+        let is_exit_output = step == usize::from(spec.group_count) * layer_count;
+        let packet_length = if is_exit_output { BUCKET_ENTRY_BYTES } else { MIXED_PACKET_BYTES };
         let slices = slices.iter().map(|slice| slice.decode_packets(layout, packet_length));
         Some((step, slices.collect::<Option<_>>()?))
     };

@@ -75,7 +75,7 @@ fn verify_overload(settings: &str, kind: &str, capacity: f64) {
 
 #[test]
 fn overload_of_links_with_their_true_bandwidth_keeps_90_percent_in_time() {
-    let rate = Parameters::default().derive_admission_rate(LayerLayout::new(2).unwrap(), 3, 400);
+    let rate = Parameters::default().derive_admission_rate(LayerLayout::new(2).unwrap(), 400);
     verify_overload("network.bandwidth_mbit = 400", "stall", rate.into());
 }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qmix::devnet::RelayId;
-use qmix_crypto::{Digest, hash_packet};
+use qmix_crypto::Digest;
+use qmix_crypto::packet::{BODY_BYTES, sign_packet};
 use qmix_protocol::api::Request;
 use qmix_protocol::committee::Signer;
 use qmix_protocol::context::{MemberConfig, encode};
@@ -97,21 +98,16 @@ impl Cascade {
         }
     }
 
-    /// Submits random bytes, usually of the right length, which fill lanes like real packets.
+    /// Submits a signed packet that carries no tip.
     fn submit_packet(&mut self, now: Time) {
         let member = MemberIndex(self.mutator.rng.random_range(0..4));
         let gateway = Peer { group: GroupIndex(0), member };
         let status = self.nodes[&gateway].member.get_status(now);
         let Some(epoch) = status.submission_epoch else { return };
-        let mut packet = vec![0; qmix_crypto::LayerLayout::new(1).unwrap().get_packet_length(2)];
-        self.mutator.rng.fill(&mut packet[..]);
-        let packet = self.mutator.mutate_bytes(&packet);
-        let request = Request::Submit {
-            epoch,
-            packet_hash: hash_packet(&packet),
-            packet: packet.into(),
-            stamp_level: 0,
-        };
+        let committee = &self.nodes[&gateway].config.signer.committee;
+        let body = [0; BODY_BYTES];
+        let packet = sign_packet(&mut self.mutator.rng, &committee.get_seal_context(epoch), &body);
+        let request = Request::verify_submission(committee, epoch, packet.into(), 0).unwrap();
         let id = RequestId(self.mutator.rng.random());
         self.push_input(gateway, Input::Request { id, request });
     }

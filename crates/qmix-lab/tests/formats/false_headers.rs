@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qmix::devnet::NetworkSpec;
-use qmix_crypto::{Chunk, Digest, LayerLayout, hash_packet};
+use qmix_crypto::packet::{BODY_BYTES, sign_packet};
+use qmix_crypto::{Chunk, Digest, hash_packet};
 use qmix_protocol::api::Request;
 use qmix_protocol::committee::Signer;
 use qmix_protocol::context::MemberConfig;
@@ -13,6 +14,8 @@ use qmix_protocol::driver::{DiskState, RequestId, StateMachine};
 use qmix_protocol::member::Member;
 use qmix_protocol::transfer::ChunkSummary;
 use qmix_protocol::{Action, GroupIndex, Input, MemberIndex, Message, Peer, Time, transfer};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rayon::prelude::*;
 
 use crate::node::Node;
@@ -90,8 +93,8 @@ fn run_attack(cheaters: [usize; 2]) {
         if step % 16 == 0
             && let Some(epoch) = nodes[gateway].member.get_status(now).submission_epoch
         {
-            let mut packet = vec![1; LayerLayout::new(2).unwrap().get_packet_length(3)];
-            packet[..8].copy_from_slice(&step.to_le_bytes());
+            let context = nodes[gateway].config.signer.committee.get_seal_context(epoch);
+            let packet = sign_packet(&mut StdRng::seed_from_u64(step), &context, &[1; BODY_BYTES]);
             let request = Request::Submit {
                 epoch,
                 packet_hash: hash_packet(&packet),

@@ -49,8 +49,7 @@ fn generated_requests_and_replies_never_verify() {
     let identities = (0..4).map(|seed| IdentitySecret::from_seed([seed; 32]).get_public());
     let (network, cascade) = (Digest::default(), CascadeId(0));
     let committee = Committee::new(network, cascade, GroupIndex(0), identities.collect()).unwrap();
-    let query = InclusionQuery { epoch: Epoch(0), packet_hash: Digest::default() };
-    fuzz_type(|receipt: Receipt| assert!(receipt.verify(&committee, query).is_none()));
+    fuzz_type(|receipt: Receipt| assert!(receipt.verify(&committee, Epoch(0), &[]).is_none()));
     fuzz_type(|item: Acknowledgement| assert!(!item.verify(network, cascade)));
     fuzz_type(|page: Page| {
         let (batch, page_index) = (page.get_batch(), page.header.page_index);

@@ -7,7 +7,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use qmix::devnet::get_mailbox_name;
 use qmix_client::connection::{Connection, ConnectionError, decode_body};
 use qmix_client::source::{Source, Tip};
-use qmix_crypto::{Signature, hash_packet};
+use qmix_crypto::Signature;
 use qmix_protocol::api::{Health, InclusionQuery, InclusionResponse, Receipt};
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::context::encode;
@@ -62,7 +62,7 @@ async fn relays_survive_mutated_requests_and_clients_accept_no_mutated_proof() {
     let saved = send_tip().await.unwrap();
 
     let (epoch, packet) = (saved.packet.epoch, &saved.packet.bytes);
-    let query = InclusionQuery { epoch, packet_hash: hash_packet(packet) };
+    let query = InclusionQuery::new(epoch, packet);
     let (bucket, batch) = (BucketIndex(0), BatchNumber(1));
     let read_query = ReadQuery { bucket, batch, page_index: 0, batch_count: 1, wait_ms: 0 };
     let certificate_query = CertificateQuery { after: batch, wait_ms: 0 };
@@ -101,7 +101,7 @@ async fn relays_survive_mutated_requests_and_clients_accept_no_mutated_proof() {
         let is_accepted = [
             mutator
                 .mutate_value::<Receipt>(&saved.receipt)
-                .map(|m| m.verify(&committees[0], query).is_some()),
+                .map(|m| m.verify(&committees[0], epoch, packet).is_some()),
             mutator
                 .mutate_value(&keys.certificates[0])
                 .map(|m| committees[0].verify_certificate(&m).is_some()),

@@ -1,14 +1,14 @@
-//! A cascade of three groups that was killed under load, as the release without slices left it.
+//! Cascades of three groups that were killed under load, as earlier releases left them.
 //!
-//! `in-flight-v1.tar.zst` has the scenario that `qmix-lab run --data` of commit 6d2362f ran for 12 s, the
-//! indexes of the tips with a receipt, and the data of 2f+1 members of each group. Every group has
-//! open batches, which this build cuts into slices.
+//! Each archive has the scenario that `qmix-lab run --data` ran, the indexes of the tips with a receipt,
+//! and the data of 2f+1 members of each group. Every group has open batches of packet format 1.
 
 use std::collections::BTreeSet;
 use std::fs;
 
-use qmix::devnet::RelayFile;
+use qmix::devnet::{RelayFile, get_mailbox_name, wait_until_accepting};
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
+use qmix_client::source::{Source, Tip};
 use qmix_lab::runner::machines::Placement;
 use qmix_lab::scenario::Scenario;
 use qmix_lab::workload::Workload;
@@ -18,14 +18,25 @@ use tokio::time::timeout;
 
 use crate::samples::TIMEOUT;
 
-const ARCHIVE: &[u8] = include_bytes!("in-flight-v1.tar.zst");
-
+/// Release 0.1 had no slices.
 #[tokio::test(flavor = "multi_thread")]
-async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade() {
+async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade_from_0_1() {
+    verify_upgrade(include_bytes!("in-flight-v1.tar.zst")).await;
+}
+
+/// Groups of seven, at the end of an epoch.
+#[tokio::test(flavor = "multi_thread")]
+async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade_from_0_2() {
+    verify_upgrade(include_bytes!("in-flight-v2.tar.zst")).await;
+}
+
+async fn verify_upgrade(archive: &[u8]) {
     let directory = TempDir::new().unwrap();
     let root = directory.path();
-    tar::Archive::new(zstd::Decoder::new(ARCHIVE).unwrap()).unpack(root).unwrap();
-    let scenario = Scenario::load(&root.join("scenario.toml")).unwrap();
+    tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(root).unwrap();
+    let mut scenario = Scenario::load(&root.join("scenario.toml")).unwrap();
+    // The directory of an earlier release implies this value.
+    scenario.parameters.layer_order = 1;
     let saved_tips: BTreeSet<u64> =
         serde_json::from_slice(&fs::read(root.join("saved-tips.json")).unwrap()).unwrap();
     assert!(saved_tips.len() > 30);
@@ -54,6 +65,19 @@ async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade() {
         for tip in tips.unwrap().1 {
             let index = workload.find_index(tip.tip_id).unwrap();
             assert_eq!(workload.get_tip(index).generate_body(), tip.body);
+            assert!(delivered_tips.insert(index), "tip {index} arrived twice");
+        }
+    }
+
+    // The cascade goes on in packet format 2.
+    let source = Source::open(&client_config).await.unwrap();
+    wait_until_accepting(&source.get_directory()).await.unwrap();
+    source.send(Tip::new(get_mailbox_name(0), "new").unwrap(), TIMEOUT).await.unwrap();
+    loop {
+        for tip in timeout(TIMEOUT, follower.next_tips()).await.unwrap().unwrap().1 {
+            let Some(index) = workload.find_index(tip.tip_id) else {
+                return assert_eq!(tip.body, b"new");
+            };
             assert!(delivered_tips.insert(index), "tip {index} arrived twice");
         }
     }

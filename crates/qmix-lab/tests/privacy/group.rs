@@ -3,14 +3,18 @@
 //! With one group, no later replay filter or shuffle can make up for a failed defence.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use qmix::devnet::NetworkSpec;
+use qmix::devnet::network::MAILBOXES_PER_BUCKET;
+use qmix_crypto::packet::{
+    POSTED_PACKET_BYTES, SelectorRanges, convert_packets, encode_body, peel_layers, wrap_packets,
+};
 use qmix_crypto::{
-    BUCKET_ENTRY_BYTES, Digest, EnvelopeKeys, LayerContext, LayerSecret, LayerSeed, SealContext,
-    TipId, hash_packet, peel_layers, seal_tip, wrap_packets,
+    BUCKET_ENTRY_BYTES, Digest, LayerContext, LayerSecret, LayerSeed, TipId, hash_packet, seal_tip,
 };
 use qmix_lab::simulator::disk::{BulkWrite, Disk, enqueue_actions};
 use qmix_protocol::api::{Request, Response, SubmitResponse};
@@ -22,15 +26,18 @@ use qmix_protocol::driver::{RequestId, StateMachine};
 use qmix_protocol::keys::SecretsFile;
 use qmix_protocol::member::Member;
 use qmix_protocol::{
-    Action, BatchNumber, Epoch, GroupIndex, Input, MemberIndex, Message, Peer, Time, entry,
+    Action, BatchNumber, Epoch, GroupIndex, Input, MemberIndex, MemberSet, Message, Peer, Time,
+    entry,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const MIN_BATCH_SIZE: usize = 30;
-pub const BUCKET_COUNT: u32 = 2;
+/// Every selector range has a bucket, so the output holds all cover.
+pub const BUCKET_COUNT: u32 = 64;
 /// The delay of every message, write and job.
 const TICK: Duration = Duration::from_millis(20);
+const INJECTED_REQUEST: RequestId = RequestId(u64::MAX);
 const VIRTUAL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns the messages that replace one that the member sends.
@@ -60,15 +67,21 @@ pub struct Group {
     pub messages: Vec<(MemberIndex, Message)>,
     /// The seed of each layer in epoch 0.
     pub seeds: Vec<LayerSeed>,
+    acknowledged_lanes: MemberSet,
     responses: BTreeMap<RequestId, Option<Response>>,
 }
 
 impl Group {
     /// Runs the key ceremony.
     pub fn start() -> Self {
+        Self::start_with_buckets(BUCKET_COUNT)
+    }
+
+    pub fn start_with_buckets(bucket_count: u32) -> Self {
         let spec = NetworkSpec {
             seed: Digest([1; 32]),
             group_count: 1,
+            mailbox_count: bucket_count * MAILBOXES_PER_BUCKET,
             parameters: Parameters {
                 min_batch_size: MIN_BATCH_SIZE as u32,
                 ..Parameters::default()
@@ -76,7 +89,7 @@ impl Group {
             ..NetworkSpec::generate_default()
         };
         let directory = Arc::new(spec.build_directory(&spec.assign_loopback_addresses(1)));
-        assert_eq!(directory.bucket_count, BUCKET_COUNT);
+        assert_eq!(directory.bucket_count, bucket_count);
         let committees = directory.cascades[0].build_committees(directory.network).unwrap();
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let nodes = spec.list_relays().into_iter().map(|relay| {
@@ -100,6 +113,7 @@ impl Group {
             interceptor: Box::new(|_, message| vec![message]),
             messages: Vec::new(),
             seeds: Vec::new(),
+            acknowledged_lanes: MemberSet::EMPTY,
             responses: BTreeMap::new(),
         }
         .finish_ceremony()
@@ -162,11 +176,15 @@ impl Group {
         match action {
             Action::Send { to, message } => {
                 for message in (self.interceptor)(member, message) {
+                    if let Message::Entry(entry::Message::AcknowledgeBlock { .. }) = message {
+                        self.acknowledged_lanes.insert(to.member);
+                    }
                     self.messages.push((member, message.clone()));
                     let from = Peer { group: GroupIndex(0), member };
                     self.nodes[to.member.index()].inputs.push(Input::Message { from, message });
                 }
             }
+            Action::Respond { id: INJECTED_REQUEST, .. } => {}
             Action::Respond { id, response } => drop(self.responses.insert(id, Some(response))),
             Action::RunJob(job) => inputs.push(Input::JobFinished((job.function)(disk))),
             Action::StoreBlob { id, blob } => {
@@ -199,15 +217,35 @@ impl Group {
 
     /// Returns a new tip of epoch 0 for the first mailbox.
     pub fn build_tip(&mut self) -> Tip {
-        let context = SealContext { network: self.committee.network, cascade: 0, epoch: 0 };
+        let context = self.committee.get_seal_context(Epoch(0));
         let (key, id) = (self.spec.derive_newsroom_key(0).get_public(), TipId(self.rng.random()));
         let entry = seal_tip(&mut self.rng, &context, 0, &key.sealing_key, id, b"tip").unwrap();
         let keys = &self.nodes[0].member.get_status(self.now).epoch_keys[&Epoch(0)];
-        let layers = keys.certificates[0].statement.layer_keys.clone();
-        let envelope = EnvelopeKeys { context: self.build_layer_context(Epoch(0)), layers };
-        let packet =
-            wrap_packets(&mut self.rng, &[envelope], std::slice::from_ref(&entry)).remove(0);
+        let body = encode_body(&mut self.rng, SelectorRanges::new(BUCKET_COUNT), &entry).unwrap();
+        let envelopes = keys.list_envelope_keys(&self.committee);
+        let packet = wrap_packets(&mut self.rng, &envelopes, &[body]).remove(0);
         Tip { entry, packet: packet.into() }
+    }
+
+    /// Puts `packets` into the lane of a cheating `gateway` without checking their signatures.
+    pub fn inject_packets(&mut self, gateway: MemberIndex, epoch: Epoch, packets: Vec<Bytes>) {
+        for packet in packets {
+            let request = Request::Submit {
+                epoch,
+                packet_hash: hash_packet(&packet),
+                packet,
+                stamp_level: 0,
+            };
+            self.nodes[gateway.index()]
+                .inputs
+                .push(Input::Request { id: INJECTED_REQUEST, request });
+        }
+        self.run_for(Duration::from_secs(1));
+    }
+
+    /// Returns whether any member has acknowledged a block of `lane`.
+    pub fn is_lane_acknowledged(&self, lane: MemberIndex) -> bool {
+        self.acknowledged_lanes.contains(lane)
     }
 
     /// Posts each packet to its gateway, and waits for all receipts.
@@ -219,12 +257,7 @@ impl Group {
         for (gateway, packet) in posts {
             let id = RequestId(self.responses.len() as u64);
             self.responses.insert(id, None);
-            let request = Request::Submit {
-                epoch,
-                packet_hash: hash_packet(&packet),
-                packet,
-                stamp_level: 0,
-            };
+            let request = Request::verify_submission(&self.committee, epoch, packet, 0).unwrap();
             self.nodes[gateway.index()].inputs.push(Input::Request { id, request });
         }
         self.run_until(|group| group.responses.values().all(Option::is_some));
@@ -260,16 +293,22 @@ impl Group {
         blocks.collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
-    pub fn get_packet_length(&self) -> usize {
-        self.committee.layout.get_packet_length(1)
+    /// Returns mixed `packets` after `layers`, with the keys of epoch 0.
+    pub fn peel_packets(&self, layers: Range<usize>, packets: &[Bytes]) -> Blob {
+        let (keys, ranges) = (&self.derive_keys()[layers], SelectorRanges::new(BUCKET_COUNT));
+        Blob { chunks: peel_layers(keys, packets, Some(ranges), CHUNK_PACKET_COUNT) }
     }
 
-    /// The control: the group's layers alone, without a replay filter, cover or a change of keys.
-    pub fn mix_without_defences(&self, packets: &[Bytes]) -> Vec<Vec<u8>> {
-        let peeled =
-            peel_layers(&self.derive_keys(), packets, self.get_packet_length(), CHUNK_PACKET_COUNT);
-        split_entries(&Blob { chunks: peeled.chunks })
+    /// The control: the group's layers alone, without signatures, a replay filter or cover.
+    pub fn mix_without_defences(&self, posted: &[Bytes]) -> Vec<Vec<u8>> {
+        split_entries(&self.peel_packets(0..self.seeds.len(), &[convert_posted(posted)]))
     }
+}
+
+/// Returns the mixed forms of the packets in `buffers`.
+pub fn convert_posted(buffers: &[Bytes]) -> Bytes {
+    let packets = buffers.iter().flat_map(|buffer| buffer.chunks(POSTED_PACKET_BYTES));
+    convert_packets(&Vec::from_iter(packets)).into()
 }
 
 fn split_entries(output: &Blob) -> Vec<Vec<u8>> {

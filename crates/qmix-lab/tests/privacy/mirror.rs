@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use qmix_client::connection::{Connection, ConnectionError};
 use qmix_client::directory::RELAY_FILE_PATH;
-use qmix_crypto::hash_packet;
+use qmix_crypto::packet::{BODY_BYTES, sign_packet};
 use qmix_protocol::api::{RefusalReason, Request, Response, SubmitResponse};
 use qmix_protocol::directory::CascadeState::{Active, Standby};
 use qmix_protocol::directory::{Directory, SignedDirectory};
@@ -26,9 +26,10 @@ async fn version_that_only_the_victim_has_does_not_move_it_to_an_empty_cascade()
 
     // A packet of a source that skips the health check is refused.
     let member = network.relays.iter().find_map(|relay| relay.get_member(CascadeId(1))).unwrap();
-    let packet = vec![1; member.config.signer.committee.layout.get_packet_length(1)];
-    let (epoch, packet_hash) = (Epoch(0), hash_packet(&packet));
-    let request = Request::Submit { epoch, packet: packet.into(), packet_hash, stamp_level: 0 };
+    let committee = &member.config.signer.committee;
+    let packet =
+        sign_packet(&mut rand::rng(), &committee.get_seal_context(Epoch(0)), &[1; BODY_BYTES]);
+    let request = Request::verify_submission(committee, Epoch(0), packet.into(), 0).unwrap();
     let Response::Submit(SubmitResponse::Refused(refusal)) = member.send_request(request).await
     else {
         panic!("the standby cascade did not refuse the packet");

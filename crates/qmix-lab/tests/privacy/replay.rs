@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use qmix_protocol::api::Request;
 use qmix_protocol::{Epoch, MemberIndex, Message, transfer};
 
 use crate::group::{Group, Tip, find_repeated_entries};
@@ -17,9 +18,9 @@ fn save_victim(group: &mut Group) -> Tip {
     victim
 }
 
-/// Posts the copy in `epoch` and checks both the product and the control.
-fn assert_replay_fails(mut group: Group, victim: Tip, epoch: Epoch) {
-    group.save_packets(epoch, [(ATTACKER_GATEWAY, victim.packet)]);
+/// Posts the copy and checks both the product and the control.
+fn assert_replay_fails(mut group: Group, victim: Tip) {
+    group.save_packets(Epoch(0), [(ATTACKER_GATEWAY, victim.packet)]);
     group.finish_batch();
     let entries: Vec<_> = group.list_outputs().into_values().flatten().collect();
     assert!(entries.contains(&victim.entry));
@@ -46,7 +47,7 @@ fn assert_replay_fails(mut group: Group, victim: Tip, epoch: Epoch) {
 fn copy_in_the_same_batch_is_dropped() {
     let mut group = Group::start();
     let victim = save_victim(&mut group);
-    assert_replay_fails(group, victim, Epoch(0));
+    assert_replay_fails(group, victim);
 }
 
 #[test]
@@ -54,7 +55,7 @@ fn copy_in_a_later_batch_is_dropped() {
     let mut group = Group::start();
     let victim = save_victim(&mut group);
     group.finish_batch();
-    assert_replay_fails(group, victim, Epoch(0));
+    assert_replay_fails(group, victim);
 }
 
 #[test]
@@ -64,7 +65,7 @@ fn copy_after_a_restart_of_every_member_is_dropped() {
     group.finish_batch();
     group.committee.members().iter().for_each(|member| group.restart_member(member));
     group.run_until(|group| group.is_accepting(Epoch(0)));
-    assert_replay_fails(group, victim, Epoch(0));
+    assert_replay_fails(group, victim);
 }
 
 #[test]
@@ -79,11 +80,11 @@ fn copy_after_a_rollback_of_two_holders_of_the_first_layer_is_dropped() {
         group.nodes[member.index()].disk = disk;
         group.restart_member(member);
     }
-    assert_replay_fails(group, victim, Epoch(0));
+    assert_replay_fails(group, victim);
 }
 
 #[test]
-fn copy_in_the_next_epoch_is_dropped() {
+fn copy_in_the_next_epoch_is_refused() {
     let mut group = Group::start();
     let victim = save_victim(&mut group);
     group.finish_batch();
@@ -93,5 +94,12 @@ fn copy_in_the_next_epoch_is_dropped() {
     group.run_until(|group| group.is_accepting(Epoch(1)));
     // The last batch of epoch 0.
     group.finish_batch();
-    assert_replay_fails(group, victim, Epoch(1));
+    // The filter of epoch 1 is empty, and only the signature binds the packet to epoch 0.
+    let verify =
+        |epoch| Request::verify_submission(&group.committee, epoch, victim.packet.clone(), 0);
+    assert!(verify(Epoch(0)).is_ok() && verify(Epoch(1)).is_err());
+    group.inject_packets(ATTACKER_GATEWAY, Epoch(1), vec![victim.packet]);
+    assert!(!group.is_lane_acknowledged(ATTACKER_GATEWAY));
+    let control = group.mix_without_defences(&group.list_lane_blocks());
+    assert_eq!(find_repeated_entries(control), [victim.entry]);
 }

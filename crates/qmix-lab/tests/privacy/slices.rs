@@ -1,5 +1,6 @@
 //! A flood forces the most slices on a batch whose only unknown packets are one tip and honest cover.
 
+use qmix_crypto::hash_packet;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::filter::ReplayFilter;
@@ -7,7 +8,6 @@ use qmix_protocol::mixing::cut_slices;
 use rayon::prelude::*;
 
 const GROUP_COUNT: usize = 3;
-const FAULT_COUNT: usize = 2;
 const FLOODED_BATCH_SIZE: u32 = 9000;
 const TRIAL_COUNT: u32 = 100;
 
@@ -15,15 +15,20 @@ const TRIAL_COUNT: u32 = 100;
 /// The adversary sees every packet's slice, and a hidden layer permutes each slice uniformly.
 fn compute_odds(trial: u32) -> [f64; GROUP_COUNT] {
     let parameters = Parameters::default();
-    let unknown_count = 1 + (FAULT_COUNT + 1) * parameters.get_cover_packet_count(FAULT_COUNT);
+    let unknown_count = 1 + parameters.min_batch_size as usize;
     let mut probabilities = vec![0.0; unknown_count];
     probabilities[0] = 1.0;
     std::array::from_fn(|group| {
         let words = (0..FLOODED_BATCH_SIZE).flat_map(|index| [index, trial, group as u32]);
         let input = [words.flat_map(u32::to_le_bytes).collect()];
-        let batch =
-            ReplayFilter::default().filter_batch(BatchNumber(1), &input, size_of::<[u32; 3]>());
-        for slice in cut_slices(&batch, parameters.min_batch_size, GROUP_COUNT) {
+        let batch = ReplayFilter::default().filter_batch(
+            BatchNumber(1),
+            &input,
+            size_of::<[u32; 3]>(),
+            hash_packet,
+        );
+        // Only the entry knows the cover, so any group may give a slice an unequal share of it.
+        for slice in cut_slices(&batch, 0, parameters.min_batch_size, GROUP_COUNT) {
             let indexes = slice
                 .iter()
                 .map(|packet| u32::from_le_bytes(*packet.first_chunk().unwrap()) as usize);
@@ -41,7 +46,7 @@ fn independent_cuts_of_three_groups_hide_a_tip_among_nearly_all_honest_cover() {
     let trials: Vec<_> = (0..TRIAL_COUNT).into_par_iter().map(compute_odds).collect();
     // One group alone is the control: it hides the tip only within a slice.
     for (group, expected_odds) in
-        [90.0..175.0, 450.0..1051.0, 950.0..1051.0].into_iter().enumerate()
+        [85.0..167.0, 428.0..1001.0, 904.0..1001.0].into_iter().enumerate()
     {
         let mut odds: Vec<_> = trials.iter().map(|trial| trial[group]).collect();
         odds.sort_by(f64::total_cmp);

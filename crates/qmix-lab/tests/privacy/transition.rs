@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use qmix_client::buckets::{BucketReader, ExitGroup};
-use qmix_client::source::{Packet, SendError, VerifiedEpoch};
-use qmix_crypto::{SealContext, TipId, open_entries, seal_tip, wrap_packets};
+use qmix_client::source::{SendError, VerifiedEpoch};
+use qmix_crypto::{SealContext, TipId, open_entries, seal_tip};
 use qmix_protocol::directory::CascadeState::{self, Active, Draining, Standby};
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::{BatchNumber, CascadeId};
@@ -50,8 +50,7 @@ async fn post_victim_packet(network: &Network, epoch: &VerifiedEpoch) -> bool {
     let (mailbox, id) = (&network.directory.mailboxes[0], TipId(rand::random()));
     let (bucket, key) = (mailbox.bucket.0, &mailbox.sealing_key);
     let entry = seal_tip(&mut rand::rng(), &epoch.seal_context, bucket, key, id, VICTIM_BODY);
-    let bytes = wrap_packets(&mut rand::rng(), &epoch.envelopes, &[entry.unwrap()]).remove(0);
-    let packet = Packet { cascade: epoch.cascade, epoch: epoch.epoch, bytes: bytes.into() };
+    let packet = epoch.wrap_bodies(&[epoch.encode_body(&entry.unwrap()).unwrap()]).remove(0);
     match network.open_source(VICTIM).await.post_packet(packet, TIMEOUT).await {
         Ok(_) => true,
         Err(SendError::Excluded) => false,

@@ -1,15 +1,15 @@
-//! Holders give an honest joiner a step from which most packets around the victim's are removed,
+//! Holders give an honest joiner a step from which most packets around the victim's are replaced,
 //! and wait for it to reveal the output.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use qmix_crypto::{Chunk, peel_layers};
-use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
+use qmix_crypto::Chunk;
+use qmix_protocol::blob::Blob;
 use qmix_protocol::transfer::{self, Fragment, ObjectId, Part, decode_chunk};
 use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Message};
 
-use crate::group::{Group, Tip};
+use crate::group::{Group, MIN_BATCH_SIZE, Tip, convert_posted};
 
 /// The first step that members 0, 1 and 2 all send. Their shards are the thirds of a chunk.
 const STEP: usize = 7;
@@ -47,9 +47,8 @@ fn forge_step() -> Blob {
     }
     let mut bytes = decode_chunk(layout, summary.unwrap(), &shards).unwrap().0.bytes().to_vec();
     bytes[..2 * shards[0].1.len()].fill(0);
-    let keys = &group.derive_keys()[..STEP];
-    let peeled = peel_layers(keys, &[victim.packet], group.get_packet_length(), 1);
-    bytes[..peeled.packet_length].copy_from_slice(peeled.chunks[0].bytes());
+    let peeled = group.peel_packets(0..STEP, &[convert_posted(&[victim.packet])]);
+    bytes[..peeled.byte_count()].copy_from_slice(peeled.chunks[0].bytes());
     let forged = Blob { chunks: vec![Chunk::new(bytes.into())] };
     let shard = Fragment::encode(&forged, layout, MemberIndex(2)).shards.remove(0);
     assert!(shards.contains(&(MemberIndex(2), shard)));
@@ -59,12 +58,9 @@ fn forge_step() -> Blob {
 /// The first `colluder_count` members send the forged step. Runs are deterministic, so it fits this one.
 fn run_attack(colluder_count: usize) -> Outcome {
     let (mut group, forged) = (Group::start(), forge_step());
-    let (keys, layout) = (group.derive_keys(), group.committee.layout);
-    let peel_forged = |step| {
-        let (packets, length) = (forged.to_slices(), layout.get_peeled_length(1, STEP));
-        Blob { chunks: peel_layers(&keys[STEP..step], &packets, length, CHUNK_PACKET_COUNT).chunks }
-    };
-    let results: Vec<_> = (STEP + 1..=keys.len()).map(peel_forged).collect();
+    let layout = group.committee.layout;
+    let peel_forged = |step| group.peel_packets(STEP..step, &forged.to_slices());
+    let results: Vec<_> = (STEP + 1..=layout.layer_count()).map(peel_forged).collect();
 
     let mut delayed_senders = BTreeSet::new();
     group.interceptor = Box::new(move |sender, mut message| {
@@ -102,8 +98,7 @@ fn run_attack(colluder_count: usize) -> Outcome {
     };
     let mut honest_messages =
         group.messages.iter().filter(|(sender, _)| sender.index() >= colluder_count);
-    let batch_size =
-        1 + group.committee.quorum_size() * group.spec.parameters.get_cover_packet_count(2);
+    let batch_size = 1 + MIN_BATCH_SIZE;
     Outcome {
         was_released: honest_messages.any(|(sender, message)| {
             results.iter().any(|result| is_release(*sender, message, result))

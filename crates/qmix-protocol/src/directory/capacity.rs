@@ -2,6 +2,7 @@
 //! member the same bytes whichever members fail, so no relay measures anything at run time.
 
 use qmix_crypto::LayerLayout;
+use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
 use super::Parameters;
 
@@ -25,14 +26,14 @@ pub struct PacketWork {
 }
 
 impl PacketWork {
-    pub fn new(layout: LayerLayout, group_count: usize) -> Self {
+    pub fn new(layout: LayerLayout) -> Self {
         let (fault_count, member_count) =
             (layout.fault_count() as f64, layout.member_count() as f64);
         let held_fraction = (2.0 * fault_count + 1.0) / member_count;
         let fragment_count = (layout.layer_count() - 1) as f64 * held_fraction + member_count;
         let lane_copy_count = 1.0 - 1.0 / member_count;
         Self {
-            packet_length: layout.get_packet_length(group_count),
+            packet_length: MIXED_PACKET_BYTES,
             layer_count: layout.layer_count() as f64 * held_fraction,
             copy_count: fragment_count / (fault_count + 1.0) + lane_copy_count,
         }
@@ -51,7 +52,7 @@ impl Parameters {
         let quorum_size = 2 * layout.fault_count() + 1;
         let lane_rate =
             f64::from(self.admission_rate) * layout.member_count() as f64 / quorum_size as f64;
-        let cover_count = (quorum_size * self.get_cover_packet_count(layout.fault_count())) as f64;
+        let cover_count = f64::from(self.min_batch_size);
         let batch_seconds = (FULL_BATCH_COVER_MULTIPLE * cover_count / lane_rate)
             .min(f64::from(self.max_batch_wait_ms) / 1e3)
             .max(f64::from(self.min_batch_interval_ms.max(1)) / 1e3);
@@ -60,13 +61,8 @@ impl Parameters {
 
     /// Returns the highest `admission_rate` that links of `bandwidth_mbit` carry in time while f
     /// lanes flood. It is 0 if the cover alone is too much for them.
-    pub fn derive_admission_rate(
-        &self,
-        layout: LayerLayout,
-        group_count: usize,
-        bandwidth_mbit: u32,
-    ) -> u32 {
-        let capacity = PacketWork::new(layout, group_count).compute_link_capacity(bandwidth_mbit);
+    pub fn derive_admission_rate(&self, layout: LayerLayout, bandwidth_mbit: u32) -> u32 {
+        let capacity = PacketWork::new(layout).compute_link_capacity(bandwidth_mbit);
         let is_carried = |admission_rate| {
             let parameters = Self { admission_rate, ..self.clone() };
             parameters.compute_peak_packet_rate(layout) <= MAX_UTILIZATION * capacity

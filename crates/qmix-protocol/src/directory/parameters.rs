@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Parameters {
-    /// No smaller output is certified. It also sets the size of a cover block.
+    /// No smaller output is certified. Each batch has this many packets of cover.
     pub min_batch_size: u32,
     /// Bound on a link's delay plus processing. Agreement timeouts are multiples of it.
     pub delta_ms: u32,
@@ -81,10 +81,5 @@ impl Parameters {
             ("layer_order", &mut self.layer_order),
         ]
         .into_iter()
-    }
-
-    /// Returns the number of packets in a cover block: f+1 blocks exceed `min_batch_size` by 5%.
-    pub fn get_cover_packet_count(&self, fault_count: usize) -> usize {
-        (self.min_batch_size as usize * 21).div_ceil(20 * (fault_count + 1))
     }
 }

@@ -15,7 +15,7 @@ const MAX_GROUP_COUNT: usize = 8;
 /// Bounds the signature checks that an unsigned file can cause.
 const MAX_SUCCESSION_COUNT: usize = 100;
 const MAX_BUCKET_COUNT: u32 = 1 << 16;
-/// A cover block must fit in one chunk, even with `MAX_GROUP_COUNT` groups of 7.
+/// Bounds the cover that every batch carries.
 const MAX_MIN_BATCH_SIZE: u32 = 2300;
 /// A lane must admit one full block.
 const MIN_LANE_BACKLOG: u32 = 320;

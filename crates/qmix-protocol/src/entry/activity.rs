@@ -59,7 +59,7 @@ impl Activity {
         } else if let Some(active_version) = self.active_version
             && !self.stage.is_active()
             && let Some(keys) = view.epoch_keys.get(&self.epoch)
-            // A member with an older version than this one builds no cover, and so cannot vote.
+            // A member with an older version than this one signs no report, and so cannot vote.
             && keys.get_min_directory_version() > active_version
         {
             self.active_version = None;

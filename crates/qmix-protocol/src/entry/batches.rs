@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::cover::Covers;
+use super::format1::CoverBlocks;
 use super::lanes::Lanes;
-use crate::blob::BlobId;
 use crate::certificate::BatchPosition;
 use crate::ids::BatchNumber;
 use crate::ledger::entry::EntryBatch;
+use crate::packet_format::PacketFormat;
 
 #[derive(Debug)]
 pub(super) struct DecidedBatch {
@@ -32,28 +32,22 @@ impl DecidedBatches {
         self.0.pop_front_if(|batch| batch.position.number < next_batch)
     }
 
-    pub fn contains_cover(&self, id: BlobId) -> bool {
-        let mut covers = self.0.iter().flat_map(|batch| &batch.content.covers);
-        covers.any(|cover| cover.statement.to_blob_id() == id)
-    }
-
     /// Returns the packets of the next batch once all of them are fsynced. Each buffer holds whole
-    /// packets. A cover block that does not decrypt counts as empty.
+    /// packets.
     pub fn pop_input(
         &mut self,
         lanes: &Lanes,
-        covers: &Covers,
+        cover_blocks: &CoverBlocks,
     ) -> Option<(BatchNumber, Vec<Bytes>)> {
         let DecidedBatch { position, content, is_popped } =
             self.0.iter_mut().find(|batch| !batch.is_popped)?;
-        let epoch = lanes.get_epoch(position.epoch)?;
-        *is_popped = epoch.is_stored(&content.lanes)
-            && content.covers.iter().all(|cover| covers.is_stored(cover.statement.to_blob_id()));
-        is_popped.then(|| {
-            let cover_packets = content.covers.iter().filter_map(|cover| {
-                cover.key.decrypt(covers.get_ciphertext(cover.statement.to_blob_id())?)
-            });
-            (position.number, epoch.iter_packets(&content.lanes).chain(cover_packets).collect())
-        })
+        let epoch =
+            lanes.get_epoch(position.epoch).filter(|epoch| epoch.is_stored(&content.lanes))?;
+        let cover = match epoch.get_format()? {
+            PacketFormat::V1 => cover_blocks.decrypt_packets(&content.covers)?,
+            PacketFormat::V2 { .. } => Vec::new(),
+        };
+        *is_popped = true;
+        Some((position.number, epoch.iter_packets(&content.lanes).chain(cover).collect()))
     }
 }

@@ -1,16 +1,16 @@
 //! The part of an entry member that comes before agreement and mixing.
 //!
 //! A packet passes `admission`, gets its receipt in `lanes`, and waits there until `batch_timer`
-//! makes a report due. The report also reveals a block of `cover`. `ledger` turns the decided
-//! reports into a batch, whose packets `batches` assembles. [`Entry`] only connects these parts.
+//! makes a report due. `ledger` turns the decided reports into a batch, whose packets `batches`
+//! assembles. [`Entry`] only connects these parts.
 
 mod activity;
 mod admission;
 mod archive;
 mod batch_timer;
 mod batches;
-mod cover;
 mod epoch_timer;
+mod format1;
 mod inclusion;
 mod lanes;
 pub mod opening;
@@ -26,7 +26,6 @@ use bytes::Bytes;
 pub use crate::job::EntryOutput as JobOutput;
 pub use crate::ledger::entry::{EntryBatch, EntryLedger, EntryReport, EpochStage, EpochVote};
 pub use crate::message::entry::{ArchiveRequest, ArchiveResponse, Message};
-pub use cover::{CoverKey, CoverSlot, CoverStatement, RevealedCover, build_cover_packets};
 pub use lanes::{
     Block, BlockCertificate, BlockHeader, LaneRange, LaneTip, MAX_BLOCK_PACKET_COUNT,
     MAX_UNBATCHED_BLOCK_COUNT,
@@ -38,8 +37,8 @@ use self::admission::Admission;
 use self::archive::{ArchiveDownloader, ArchiveUploader};
 use self::batch_timer::{BatchTimer, Demand};
 use self::batches::{DecidedBatch, DecidedBatches};
-use self::cover::Covers;
 use self::epoch_timer::EpochTimer;
+use self::format1::{CoverBlocks, LaneCover};
 use self::inclusion::InclusionQueries;
 use self::lanes::{Lanes, Phase, respond_to_submit};
 use self::submission_policy::SubmissionPolicy;
@@ -62,7 +61,8 @@ pub struct Entry {
     activity: Activity,
     admission: Admission,
     lanes: Lanes,
-    covers: Covers,
+    cover_blocks: CoverBlocks,
+    lane_cover: LaneCover,
     batch_timer: BatchTimer,
     epoch_timer: EpochTimer,
     batches: DecidedBatches,
@@ -84,15 +84,14 @@ impl Entry {
         ledger: &EntryLedger,
         first_voting_batch: BatchNumber,
     ) -> Result<Self, RecordError> {
-        let packet_length =
-            context.committee().layout.get_packet_length(context.config.committees.len());
         let mut entry = Self {
             open: ledger.get_position(next_batch.max(BatchNumber::CEREMONY.next())),
             reporters: MemberSet::EMPTY,
             activity: Activity::new(context, ledger),
             admission: Admission::new(context),
-            lanes: Lanes::new(packet_length, first_voting_batch),
-            covers: Covers::new(context, packet_length, first_voting_batch),
+            lanes: Lanes::new(first_voting_batch),
+            cover_blocks: CoverBlocks::default(),
+            lane_cover: LaneCover::default(),
             batch_timer: BatchTimer::new(context.now),
             epoch_timer: EpochTimer::new(context.now),
             batches: DecidedBatches::default(),
@@ -101,18 +100,17 @@ impl Entry {
             archive_uploader: ArchiveUploader::default(),
             dropped_senders: MemberSet::EMPTY,
         };
-        let Self { lanes, covers, activity, .. } = &mut entry;
-        restore::restore_state(context, disk, lanes, covers, activity)?;
+        let Self { lanes, cover_blocks, activity, .. } = &mut entry;
+        restore::restore_state(context, disk, lanes, cover_blocks, activity)?;
         entry.lanes.handle_batch_opened(context, entry.open, ledger.first_batch);
         entry.install_checkpoint(context, next_batch, ledger);
         Ok(entry)
     }
 
-    /// Returns whether the member, having lost its disk, still needs batches or a new epoch before
-    /// it signs everything again.
+    /// Returns whether the member, having lost its disk, still needs a new epoch before it
+    /// signs everything again.
     pub fn is_abstaining(&self) -> bool {
         self.lanes.get_open_epoch().is_abstaining
-            || self.open.number < self.covers.first_signing_batch
     }
 
     pub fn poll(&mut self, context: &mut Context, view: &View) {
@@ -121,8 +119,11 @@ impl Entry {
         self.admission.poll(context, view, |lane| self.lanes.count_unbatched_packets(lane));
         let peers = view.reachable_members.intersection(context.other_members());
         for lanes in self.lanes.epochs.values_mut() {
-            lanes.adopt_fetched_blocks(context);
-            if self.activity.is_epoch_active(lanes.epoch) {
+            if let Some(keys) = view.epoch_keys.get(&lanes.epoch) {
+                lanes.set_format(context, keys.get_packet_format());
+            }
+            lanes.poll_received_blocks(context);
+            if self.activity.is_epoch_active(lanes.epoch) || lanes.is_format_1() {
                 lanes.poll_blocks(context, peers, &self.lanes.freezes, |lane, count| {
                     self.admission.try_admit_block(lane, count)
                 });
@@ -138,7 +139,6 @@ impl Entry {
             self.lanes.get_or_create_epoch(context, self.open.epoch).forward_certificates(context);
         }
         self.batch_timer.update_waiting(context.now, self.lanes.has_waiting_packets());
-        self.covers.poll(context, view, self.open, self.activity.stage);
         self.archive_downloader.poll(context, view.filter, peers);
         self.archive_uploader.poll(context);
     }
@@ -160,7 +160,6 @@ impl Entry {
         if context.other_members().contains(member) {
             self.lanes.iter_epochs_mut().for_each(|lanes| lanes.resend(context, member));
             self.lanes.freezes.resend(context, member);
-            self.covers.resend(context, member);
         }
     }
 
@@ -208,14 +207,6 @@ impl Entry {
                     lanes.gateway.handle_receipt_share(context, from, height, signature);
                 }
             }
-            Message::Cover { epoch, batch, ciphertext } => {
-                let slot = CoverSlot { batch, epoch, owner: from };
-                self.covers.handle_offer(context, self.open, slot, ciphertext, None)?;
-            }
-            Message::AcknowledgeCover { epoch, batch, signature } => {
-                let slot = CoverSlot { batch, epoch, owner: context.own_index() };
-                self.covers.handle_acknowledgement(context, from, slot, signature);
-            }
             Message::Frozen(batch) => self.lanes.freezes.handle_announcement(from, batch),
             Message::FetchArchive { epoch, request } => {
                 self.archive_uploader.handle_request(from, epoch, request);
@@ -235,14 +226,21 @@ impl Entry {
                     lane.handle_block_stored(height, digest);
                 }
             }
-            _ => self.covers.handle_block_stored(id),
+            _ => self.cover_blocks.handle_block_stored(id),
         }
     }
 
     pub fn handle_job(&mut self, context: &mut Context, output: JobOutput) {
         match output {
-            JobOutput::Cover { slot, key, ciphertext } => {
-                self.covers.handle_built_cover(context, self.open, slot, key, ciphertext);
+            JobOutput::Verified { epoch, lane, blocks } => {
+                if let Some(lane) = self.lanes.get_lane_mut(epoch, lane) {
+                    lane.handle_verified(context, blocks);
+                }
+            }
+            JobOutput::LaneCover { batch, packets } => {
+                if batch == self.open.number {
+                    self.lane_cover.enqueue_packets(context, &mut self.lanes, self.open, packets);
+                }
             }
             JobOutput::ArchiveRead { member, epoch, response } => {
                 self.archive_uploader.send_response(context, member, epoch, response);
@@ -255,7 +253,7 @@ impl Entry {
 
     /// Lists the lane and cover blocks that a valid report names and the member lacks.
     pub fn list_missing(&self) -> Vec<ObjectId> {
-        self.lanes.iter_missing().chain(self.covers.iter_missing()).collect()
+        self.lanes.iter_missing().chain(self.cover_blocks.iter_missing()).collect()
     }
 
     pub fn get_object(&self, id: ObjectId) -> Option<Blob> {
@@ -264,9 +262,7 @@ impl Entry {
                 self.lanes.get_lane(epoch, lane)?.get_block(height).map(Block::to_blob)
             }
             ObjectId::Cover { batch, owner, digest } => {
-                let ciphertext =
-                    self.covers.get_ciphertext(BlobId::Cover { batch, owner, digest })?;
-                Some(Blob { chunks: vec![ciphertext.clone()] })
+                self.cover_blocks.get_blob(BlobId::Cover { batch, owner, digest })
             }
             ObjectId::Batch(..) => None,
         }
@@ -282,8 +278,9 @@ impl Entry {
                     lane.handle_fetched_block(context, block);
                 }
             }
-            ObjectId::Cover { batch, owner, .. } => {
-                self.covers.handle_fetched_block(context, batch, owner, &blob);
+            ObjectId::Cover { batch, owner, digest } => {
+                let id = BlobId::Cover { batch, owner, digest };
+                self.cover_blocks.handle_fetched_block(context, id, blob);
             }
             ObjectId::Batch(..) => {}
         }
@@ -303,8 +300,7 @@ impl Entry {
         match request {
             Request::Submit { epoch, packet, packet_hash, stamp_level } => {
                 let policy = self.submission_policy();
-                if let Some(response) =
-                    policy.find_rejection(context.now, view, epoch, &packet, stamp_level)
+                if let Some(response) = policy.find_rejection(context.now, view, epoch, stamp_level)
                 {
                     return respond_to_submit(context, id, response);
                 }
@@ -349,10 +345,11 @@ impl Entry {
     ) -> Option<EntryReport> {
         let Self { open, activity, admission, lanes, batch_timer, .. } = self;
         let packet_count = lanes.get_open_epoch().count_certified_packets();
+        let is_format_1 = lanes.get_open_epoch().is_format_1();
         // Without the next epoch's keys, sources could build no packets after the last batch.
         let is_flagged = !activity.stage.is_ending()
             && view.epoch_keys.contains_key(&open.epoch.next())
-            && self.epoch_timer.is_end_due(context, view, activity, packet_count);
+            && (is_format_1 || self.epoch_timer.is_end_due(context, view, activity, packet_count));
         let interval = admission.interval;
         let demand = Demand {
             stage: activity.stage,
@@ -366,13 +363,21 @@ impl Entry {
                 || (activity.is_active() && admission.needs_probe_batch()),
         };
         let is_due = other_report_count > context.committee().fault_count()
+            || (is_format_1 && (is_flagged || activity.stage.is_ending()))
             || (!admission.is_pipeline_full()
                 && (lanes.get_frozen_certificates(*open).is_some()
                     || batch_timer.is_report_due(context, &demand)));
-        let cover = is_due.then(|| self.covers.reveal_cover(context, *open))??;
+        // A member with an older directory than the epoch's could reverse a deactivation.
+        let keys = view.epoch_keys.get(&open.epoch).filter(|keys| {
+            is_due && context.config.directory.version >= keys.get_min_directory_version()
+        })?;
+        let certificates = match is_format_1 {
+            true => self.lane_cover.poll_certificates(context, lanes, keys, *open)?,
+            false => lanes.report_certificates(*open),
+        };
         let is_full = interval.is_batch_full(demand.packet_count);
         let vote = EpochVote::new(activity.is_active(), is_flagged, is_full);
-        let report = EntryReport { certificates: lanes.report_certificates(*open), cover, vote };
+        let report = EntryReport { certificates, cover: None, vote };
         batch_timer.start_wait(context.now, open.number.next());
         self.reporters.insert(context.own_index());
         if open.is_last_of_epoch {
@@ -420,7 +425,7 @@ impl Entry {
     pub fn handle_report(&mut self, context: &mut Context, report: &Report) {
         let ReportBody::Entry(body) = &report.body else { return };
         self.reporters.insert(report.member);
-        self.covers.require_block(&body.cover.statement);
+        body.cover.iter().for_each(|cover| self.cover_blocks.require_block(cover));
         for certificate in &body.certificates {
             if let Ok(Some(lanes)) = self.lanes.prepare_adoption(context, certificate) {
                 lanes.handle_reported_certificate(context, certificate);
@@ -442,14 +447,13 @@ impl Entry {
         }
         let lanes = self.lanes.get_or_create_epoch(context, epoch);
         lanes.handle_decision(context, &content.lanes, is_last_of_epoch);
-        content.covers.iter().for_each(|cover| self.covers.require_block(&cover.statement));
+        content.covers.iter().for_each(|cover| self.cover_blocks.require_block(cover));
         let lane_heights = content.lanes.iter().map(|range| range.tip.height).collect();
         context.emit(Event::LanesDecided { batch: number, epoch, lane_heights });
         let packet_counts = content.lanes.iter().map(LaneRange::count_packets).collect();
         self.admission.handle_decision(number, packet_counts);
         self.batches.push(position, content);
         self.open_batch(context, number.next(), ledger);
-        self.prune_covers(context);
     }
 
     fn open_batch(&mut self, context: &mut Context, batch: BatchNumber, ledger: &EntryLedger) {
@@ -467,7 +471,7 @@ impl Entry {
 
     /// Returns the packets of the next decided batch once all of them are fsynced.
     pub fn pop_input(&mut self) -> Option<(BatchNumber, Vec<Bytes>)> {
-        self.batches.pop_input(&self.lanes, &self.covers)
+        self.batches.pop_input(&self.lanes, &self.cover_blocks)
     }
 
     /// Deletes the data of every batch up to `batch`.
@@ -482,7 +486,7 @@ impl Entry {
                 self.lanes.retire_through(context, position.epoch, tips);
             }
         }
-        self.prune_covers(context);
+        self.cover_blocks.delete_below(context, batch.next());
     }
 
     /// Skips the batches below `next_batch`, which are retired. `ledger` is the state after them.
@@ -497,10 +501,6 @@ impl Entry {
         }
         self.lanes.retire_through(context, ledger.epoch, ledger.tips.iter().copied());
         while self.batches.pop_below(next_batch).is_some() {}
-        self.prune_covers(context);
-    }
-
-    fn prune_covers(&mut self, context: &mut Context) {
-        self.covers.prune(context, self.open.number, |id| self.batches.contains_cover(id));
+        self.cover_blocks.delete_below(context, next_batch);
     }
 }

@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::Digest;
 
-use super::cover::{CoverKey, CoverSlot};
 use super::lanes::{BlockCertificate, LaneTip};
 use crate::context::Context;
 use crate::driver::Table;
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
+use crate::ledger::cover::CoverSlot;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum Key {
@@ -24,8 +24,8 @@ pub(super) enum Record {
     Lane { acknowledged: LaneTip, certificate: Option<BlockCertificate> },
     /// The member signed its report for the epoch's last batch.
     Sealed,
-    /// The member acknowledged this cover block. Only its owner has `key`.
-    Cover { digest: Digest, key: Option<CoverKey> },
+    /// Written before release 0.3, and deleted at the start.
+    Cover { digest: Digest, key: Option<[u8; 32]> },
     /// The member is in service, and this directory version listed its cascade as active.
     ActiveVersion(u64),
     /// The member's reports up to this batch name these certificates.

@@ -1,7 +1,7 @@
 //! Loads the entry's records and blobs after a start.
 
 use super::activity::Activity;
-use super::cover::Covers;
+use super::format1::CoverBlocks;
 use super::lanes::{Block, Lanes, Phase};
 use super::record::{Key, Record};
 use crate::blob::BlobId;
@@ -12,7 +12,7 @@ pub(super) fn restore_state(
     context: &mut Context,
     disk: &DiskState,
     lanes: &mut Lanes,
-    covers: &mut Covers,
+    cover_blocks: &mut CoverBlocks,
     activity: &mut Activity,
 ) -> Result<(), RecordError> {
     for item in disk.decode_table::<Key, Record>(Table::Entry)? {
@@ -26,9 +26,7 @@ pub(super) fn restore_state(
             (Key::Sealed(epoch), Record::Sealed) => {
                 lanes.get_or_create_epoch(context, epoch).advance_phase(Phase::Sealed);
             }
-            (Key::Cover(slot), Record::Cover { digest, key }) => {
-                covers.restore_offer(slot, digest, key)
-            }
+            (key @ Key::Cover(_), Record::Cover { .. }) => key.delete(context),
             (Key::ActiveVersion, Record::ActiveVersion(version)) => {
                 activity.active_version = Some(version)
             }
@@ -47,7 +45,7 @@ pub(super) fn restore_state(
                 lanes.get_or_create_epoch(context, block.header.epoch).restore_block(block)
             }),
             (BlobId::Cover { .. }, [ciphertext]) => {
-                covers.restore_block(id, ciphertext.clone());
+                cover_blocks.restore_block(id, ciphertext.clone());
                 true
             }
             _ => true,

@@ -7,6 +7,7 @@ use super::lanes::{Lanes, Phase, build_refusal};
 use super::view::View;
 use crate::api::{MemberStatus, RefusalReason, SubmitResponse};
 use crate::ids::{Epoch, Time};
+use crate::packet_format::PacketFormat;
 
 #[derive(Debug)]
 pub(super) struct SubmissionPolicy<'a> {
@@ -22,17 +23,12 @@ impl SubmissionPolicy<'_> {
         now: Time,
         view: &View,
         epoch: Epoch,
-        packet: &[u8],
         stamp_level: u8,
     ) -> Option<SubmitResponse> {
-        let (length, expected_length) = (packet.len() as u32, self.lanes.packet_length as u32);
-        let reason = if length != expected_length {
-            RefusalReason::WrongLength { length, expected_length }
-        } else if epoch < self.get_first_unsealed_epoch() {
+        if epoch < self.get_first_unsealed_epoch() {
             return Some(SubmitResponse::EpochClosed);
-        } else {
-            self.find_refusal(now, view, epoch, Check::for_stamp(stamp_level))?
-        };
+        }
+        let reason = self.find_refusal(now, view, epoch, Check::for_stamp(stamp_level))?;
         Some(SubmitResponse::Refused(build_refusal(reason)))
     }
 
@@ -53,11 +49,13 @@ impl SubmissionPolicy<'_> {
             Phase::Upcoming => self.lanes.get_open_epoch().is_acknowledging(),
             _ => lanes.is_acknowledging(),
         };
+        let has_keys_of_format_2 = (view.epoch_keys.get(&epoch))
+            .is_some_and(|keys| keys.get_packet_format() != PacketFormat::V1);
         if !is_active && self.activity.is_draining() {
             Some(RefusalReason::Inactive)
         } else if view.unavailable.is_some() {
             view.unavailable.clone()
-        } else if !is_ready || !view.epoch_keys.contains_key(&epoch) {
+        } else if !is_ready || !has_keys_of_format_2 {
             Some(RefusalReason::NotReady)
         } else if !is_active {
             // The reasons above tell the authority that a standby cascade cannot be activated yet.

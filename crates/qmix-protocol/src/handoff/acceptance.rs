@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use qmix_crypto::packet::MIXED_PACKET_BYTES;
 use qmix_crypto::{BlsSignature, Digest};
 
 use super::{Message, Record, RecordKey};
@@ -245,13 +246,13 @@ impl Acceptor {
     }
 
     /// Appends the upstream outputs that a certificate names and the member lacks.
-    pub fn list_missing(&self, context: &Context, missing: &mut Vec<Missing>) {
+    pub fn list_missing(&self, missing: &mut Vec<Missing>) {
         for (&batch, incoming) in &self.batches {
             if is_in_window(self.retired_batch, batch)
                 && incoming.get_expected().is_some()
                 && incoming.get_data().is_none()
             {
-                let byte_count = incoming.packet_count as usize * context.get_packet_length(0);
+                let byte_count = incoming.packet_count as usize * MIXED_PACKET_BYTES;
                 missing.push(Missing::pushed(ObjectId::Batch(batch, Part::Handoff), byte_count));
                 // The upstream group retires an accepted batch, and may never send the rest of it.
                 if incoming.certificate.is_some() {

@@ -44,6 +44,7 @@ use crate::forgers::Forgers;
 use crate::ids::{Epoch, MemberIndex, MemberSet, Peer, Time};
 use crate::ledger::dealing::iter_held_layers;
 use crate::ledger::keys::{Seeding, find_seeding, prune_seedings};
+use crate::packet_format::{DirectorySummary, PacketFormat};
 use certificates::CertificateStore;
 use dealer::Dealer;
 use voting::KeyVoting;
@@ -64,8 +65,8 @@ pub struct Keys {
     first_epoch: Epoch,
     /// The seedings of `first_epoch` and of all later epochs.
     seedings: Vec<Seeding>,
-    /// The directory version of each epoch from `first_epoch` on whose keys are fixed.
-    directory_versions: BTreeMap<Epoch, u64>,
+    /// The summary of each epoch from `first_epoch` on whose keys are fixed.
+    directories: BTreeMap<Epoch, DirectorySummary>,
     secrets: SecretsFile,
     /// The next poll erases the epochs before this one.
     scheduled_erasure: Option<Epoch>,
@@ -99,7 +100,7 @@ impl Keys {
             ledger: KeyLedger::default(),
             first_epoch: Epoch(0),
             seedings: Vec::new(),
-            directory_versions: BTreeMap::new(),
+            directories: BTreeMap::new(),
             secrets,
             scheduled_erasure: None,
             erased_before: Epoch(0),
@@ -188,7 +189,7 @@ impl Keys {
             ledger.seedings.iter().filter(|seeding| seeding.generation >= known_count);
         self.seedings.extend(new_seedings.cloned());
         let epochs = [ledger.epoch, ledger.epoch.next()];
-        self.directory_versions.extend(epochs.into_iter().zip(ledger.directory_versions));
+        self.directories.extend(epochs.into_iter().zip(ledger.directories));
         if self.dealer.generation != ledger.get_generation_count() {
             self.dealer = Dealer::new(ledger.get_generation_count());
         }
@@ -213,7 +214,7 @@ impl Keys {
         let first_epoch = epoch.next();
         self.first_epoch = first_epoch;
         prune_seedings(&mut self.seedings, first_epoch);
-        self.directory_versions.retain(|&epoch, _| epoch >= first_epoch);
+        self.directories.retain(|&epoch, _| epoch >= first_epoch);
         self.layer_secrets.retain(|&epoch, _| epoch >= first_epoch);
         self.epoch_votings.retain(|&epoch, _| epoch >= first_epoch);
         self.is_dirty = true;
@@ -261,14 +262,21 @@ impl Keys {
     /// Returns `None` only during the ceremony, until this member's dealing is certified.
     pub fn build_report(&self, context: &Context) -> Option<KeysReport> {
         let dealing = self.dealer.certificate.clone().map(Box::new);
-        let directory_version = context.config.directory.version;
+        let directory = DirectorySummary::new(&context.config.directory);
         (dealing.is_some() || !self.seedings.is_empty())
-            .then_some(KeysReport { directory_version, dealing })
+            .then_some(KeysReport { directory, dealing })
     }
 
     /// Returns `None` until the member has the key of every layer that it holds in `epoch`.
     pub fn get_layer_secrets(&self, epoch: Epoch) -> Option<LayerSecrets> {
         self.layer_secrets.get(&epoch).cloned()
+    }
+
+    /// Returns `None` until the member has the exit group's key certificate for `epoch`.
+    pub fn get_packet_format(&self, context: &Context, epoch: Epoch) -> Option<PacketFormat> {
+        let certificate =
+            self.certificates.get_epoch(context.config.committees.last()?.group, epoch)?;
+        Some(certificate.statement.directory.get_packet_format())
     }
 
     /// The signer is `None` while the member recovers its coin seeds.
@@ -360,7 +368,7 @@ impl Keys {
 
     fn poll_epochs(&mut self, context: &mut Context, is_retry: bool) {
         let group = context.own_group();
-        for (&epoch, &directory_version) in &self.directory_versions {
+        for (&epoch, &directory) in &self.directories {
             if !self.layer_secrets.contains_key(&epoch)
                 && let Some(secrets) = self.derive_layer_secrets(context, epoch)
             {
@@ -376,7 +384,7 @@ impl Keys {
             // Erasing epoch 0 erases the contributions, after which only the coin's certificate
             // can verify a recovered coin seed. So that certificate comes first.
             let build_statement = |layer_keys| {
-                let statement = EpochKeysStatement { epoch, directory_version, layer_keys };
+                let statement = EpochKeysStatement { epoch, directory, layer_keys };
                 self.certificates.get_coin().map(|_| statement)
             };
             let voting = self.epoch_votings.entry(epoch).or_default();

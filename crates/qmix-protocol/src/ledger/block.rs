@@ -6,18 +6,21 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use qmix_crypto::packet::verify_packets;
 use qmix_crypto::{Chunk, Digest, MerkleTree, hash_packet, hash_value};
 
 use crate::api::ReceiptStatement;
 use crate::blob::{Blob, BlobId};
 use crate::committee::{Committee, SignatureSet, Statement};
+use crate::config::MemberConfig;
 use crate::encoding::encode;
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
+use crate::packet_format::PacketFormat;
 
-/// Upper bound on the packets of one block: about 1 MB in a cascade of 3 groups.
+/// Upper bound on the packets of one block: about 0.7 MB.
 pub const MAX_BLOCK_PACKET_COUNT: usize = 320;
 
-/// A signature on a header states that the signer has fsynced the block, and that it has
+/// A signature on a header states that the signer has verified and fsynced the block, and that it has
 /// acknowledged the parent or knows that the parent is certified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockHeader {
@@ -134,7 +137,22 @@ impl Block {
         (self.packets.bytes().len() / packet_length) as u64
     }
 
-    /// Requires 1 to [`MAX_BLOCK_PACKET_COUNT`] whole packets that match the header's root.
+    /// Like [`Self::verify`], and also requires every packet of format 2 to have a valid signature.
+    /// Without its signature, a packet could share the element of another source's packet.
+    pub(crate) fn verify_packets(
+        self,
+        config: &MemberConfig,
+        format: PacketFormat,
+    ) -> Option<VerifiedBlock> {
+        let packet_length = format.get_posted_length(config);
+        let block = self.verify(packet_length)?;
+        let context = config.signer.committee.get_seal_context(block.0.header.epoch);
+        let packets: Vec<_> = block.0.packets.bytes().chunks(packet_length).collect();
+        (format == PacketFormat::V1 || verify_packets(&context, &packets)).then_some(block)
+    }
+
+    /// Requires 1 to [`MAX_BLOCK_PACKET_COUNT`] whole packets that match the header's root. That
+    /// suffices for a block on the certified chain, whose packets f+1 honest members have verified.
     pub(crate) fn verify(self, packet_length: usize) -> Option<VerifiedBlock> {
         let bytes = self.packets.bytes();
         let is_valid = bytes.len().is_multiple_of(packet_length)
@@ -159,7 +177,7 @@ impl Block {
 pub struct VerifiedBlock(Block);
 
 impl VerifiedBlock {
-    /// Builds the member's own block from `packets` of the right length, keyed by their hashes.
+    /// Builds the member's own block from verified `packets`, keyed by their hashes.
     pub(crate) fn build(
         epoch: Epoch,
         lane: MemberIndex,

@@ -1,6 +1,6 @@
-//! Encrypted cover blocks and their certificates.
+//! The cover blocks that reports named before release 0.3. They occur only in stored data.
 
-use std::fmt;
+use std::io::{self, Read};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,9 +11,9 @@ use crate::blob::BlobId;
 use crate::committee::{SignatureSet, Statement};
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
 
-/// A member acknowledges at most one cover block per slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct CoverSlot {
+    /// Never the key ceremony.
     pub batch: BatchNumber,
     pub epoch: Epoch,
     pub owner: MemberIndex,
@@ -30,55 +30,46 @@ impl Statement for CoverStatement {
     const DOMAIN: &'static str = "qmix/cover";
 }
 
-impl CoverStatement {
-    pub fn to_blob_id(&self) -> BlobId {
-        BlobId::Cover { batch: self.slot.batch, owner: self.slot.owner, digest: self.digest }
-    }
-}
-
-/// A certified cover block and its key, as a report carries them.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A certified cover block and its AES-256-GCM key.
+#[derive(Clone, derive_more::Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RevealedCover {
     pub statement: CoverStatement,
     pub signatures: SignatureSet,
-    pub key: CoverKey,
+    #[debug(skip)]
+    key: [u8; 32],
 }
 
-/// The one-time AES-256-GCM key of a cover block. It is independent of the randomness inside the
-/// packets, so a stored key reveals no more than a stored lane block does.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CoverKey(pub [u8; 32]);
-
-impl fmt::Debug for CoverKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("CoverKey(<redacted>)")
-    }
-}
-
-impl CoverKey {
-    /// Returns the length of the ciphertext of `plaintext_length` bytes.
-    pub fn get_ciphertext_length(plaintext_length: usize) -> usize {
-        plaintext_length + AES_256_GCM.tag_len()
-    }
-
-    pub fn encrypt(&self, mut packets: Vec<u8>) -> Chunk {
-        let (cipher, nonce) = self.build_cipher();
-        packets.reserve_exact(cipher.algorithm().tag_len());
-        (cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut packets))
-            .expect("a cover block is below the length limit of AES-GCM");
-        Chunk::new(packets.into())
+impl RevealedCover {
+    pub fn to_blob_id(&self) -> BlobId {
+        let CoverStatement { slot: CoverSlot { batch, owner, .. }, digest } = self.statement;
+        BlobId::Cover { batch, owner, digest }
     }
 
     /// Returns `None` if `ciphertext` does not authenticate.
-    pub fn decrypt(&self, ciphertext: &Chunk) -> Option<Bytes> {
-        let (cipher, nonce) = self.build_cipher();
+    pub fn decrypt_packets(&self, ciphertext: &Chunk) -> Option<Bytes> {
+        let key = UnboundKey::new(&AES_256_GCM, &self.key).expect("the key has 32 bytes");
+        let nonce = Nonce::assume_unique_for_key([0; NONCE_LEN]);
         let mut buffer = ciphertext.bytes().to_vec();
-        let length = cipher.open_in_place(nonce, Aad::empty(), &mut buffer).ok()?.len();
+        let length =
+            LessSafeKey::new(key).open_in_place(nonce, Aad::empty(), &mut buffer).ok()?.len();
         Some(Bytes::from(buffer).slice(..length))
     }
+}
 
-    fn build_cipher(&self) -> (LessSafeKey, Nonce) {
-        let key = UnboundKey::new(&AES_256_GCM, &self.0).expect("the key has 32 bytes");
-        (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; NONCE_LEN]))
+/// Encodes `None` as the batch number of the key ceremony, so stored reports keep their signatures.
+pub(super) fn serialize_optional(
+    cover: &Option<RevealedCover>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    match cover {
+        Some(cover) => cover.serialize(writer),
+        None => BatchNumber::CEREMONY.serialize(writer),
+    }
+}
+
+pub(super) fn deserialize_optional(reader: &mut impl Read) -> io::Result<Option<RevealedCover>> {
+    match <[u8; size_of::<BatchNumber>()]>::deserialize_reader(reader)? {
+        [0, 0, 0, 0, 0, 0, 0, 0] => Ok(None),
+        batch => RevealedCover::deserialize_reader(&mut batch.chain(reader)).map(Some),
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::block::{BlockCertificate, LaneRange, LaneTip};
-use super::cover::RevealedCover;
+use super::cover::{self, RevealedCover};
 use crate::certificate::BatchPosition;
 use crate::committee::Committee;
 use crate::directory::Parameters;
@@ -15,7 +15,12 @@ pub struct EntryReport {
     /// The highest certified block of each lane that has one outside the decided batches, in
     /// ascending order of lane.
     pub certificates: Vec<BlockCertificate>,
-    pub cover: RevealedCover,
+    /// `None` in every report that this release signs.
+    #[borsh(
+        serialize_with = "cover::serialize_optional",
+        deserialize_with = "cover::deserialize_optional"
+    )]
+    pub cover: Option<RevealedCover>,
     pub vote: EpochVote,
 }
 
@@ -119,6 +124,7 @@ impl EpochStage {
 pub struct EntryBatch {
     /// Indexed by lane.
     pub lanes: Vec<LaneRange>,
+    /// Empty unless a report was signed before release 0.3.
     pub covers: Vec<RevealedCover>,
 }
 
@@ -158,10 +164,13 @@ impl EntryLedger {
         let ReportBody::Entry(EntryReport { certificates, cover, .. }) = &report.body else {
             return false;
         };
-        let slot = cover.statement.slot;
-        (slot.epoch, slot.batch, slot.owner) == (self.epoch, report.batch, report.member)
+        let is_cover_valid = |RevealedCover { statement, signatures, .. }: &RevealedCover| {
+            let slot = statement.slot;
+            (slot.epoch, slot.batch, slot.owner) == (self.epoch, report.batch, report.member)
+                && committee.verify_quorum(statement, signatures).is_some()
+        };
+        cover.as_ref().is_none_or(is_cover_valid)
             && certificates.is_sorted_by(|left, right| left.header.lane < right.header.lane)
-            && committee.verify_quorum(&cover.statement, &cover.signatures).is_some()
             && certificates.iter().all(|item| {
                 item.header.epoch == self.epoch
                     && (item.header.after_batch < report.batch || self.stage.is_last_batch())
@@ -175,7 +184,8 @@ impl EntryLedger {
             ReportBody::Entry(body) => Some(body),
             _ => None,
         });
-        let Some(batch) = reports.clone().map(|body| body.cover.statement.slot.batch).next() else {
+        let first_report = value.iter_reports().find(|report| report.body != ReportBody::Ceremony);
+        let Some(&Report { batch, .. }) = first_report else {
             return EntryBatch::default();
         };
         let advance_lane = |(lane, tip): (usize, &mut LaneTip)| {
@@ -201,6 +211,6 @@ impl EntryLedger {
             self.tips.fill(LaneTip::default());
         }
         self.stage = self.stage.apply_vote(vote);
-        EntryBatch { lanes, covers: reports.map(|body| body.cover.clone()).collect() }
+        EntryBatch { lanes, covers: reports.filter_map(|body| body.cover.clone()).collect() }
     }
 }

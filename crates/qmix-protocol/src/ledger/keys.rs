@@ -10,13 +10,14 @@ use crate::certificate::BatchPosition;
 use crate::committee::{Certificate, Committee};
 use crate::directory::Parameters;
 use crate::ids::{Epoch, MemberIndex};
+use crate::packet_format::DirectorySummary;
 use crate::report::{Report, Value};
 
 /// The part of every report that concerns keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct KeysReport {
-    /// The newest directory version that the member holds.
-    pub directory_version: u64,
+    /// The newest directory that the member holds.
+    pub directory: DirectorySummary,
     /// The member's own dealing: required in the ceremony, and allowed while a reseed is due.
     pub dealing: Option<Box<Certificate<DealingStatement>>>,
 }
@@ -48,8 +49,8 @@ impl Seeding {
 pub struct KeyLedger {
     /// The epoch of the first undecided batch.
     pub(crate) epoch: Epoch,
-    /// The directory versions in the certificates of `epoch` and of its successor.
-    pub(crate) directory_versions: [u64; 2],
+    /// The summaries in the certificates of `epoch` and of its successor.
+    pub(crate) directories: [DirectorySummary; 2],
     /// The seeding of `epoch` and all later ones. Empty until the ceremony is decided.
     pub(crate) seedings: Vec<Seeding>,
 }
@@ -63,7 +64,7 @@ impl KeyLedger {
     /// Returns the newest agreed directory version. It never decreases, and no certificate of a
     /// fixed epoch names a higher one.
     pub fn directory_version(&self) -> u64 {
-        self.directory_versions[1]
+        self.directories[1].version
     }
 
     /// Returns whether reports for the open batch may carry a dealing.
@@ -107,16 +108,13 @@ impl KeyLedger {
             let generation = self.get_generation_count();
             self.seedings.push(Seeding { generation, first_epoch, dealers });
         }
-        // The median of 2f+1 versions lies between two that honest members reported.
-        let mut versions: Vec<_> =
-            value.iter_reports().map(|report| report.keys.directory_version).collect();
-        versions.sort_unstable();
-        let version = versions.get(versions.len() / 2).copied().unwrap_or_default();
+        let summaries = value.iter_reports().map(|report| report.keys.directory);
+        let median = DirectorySummary::compute_median(summaries);
         match position {
-            None => self.directory_versions = [version; 2],
+            None => self.directories = [median; 2],
             Some(position) if position.is_last_of_epoch => {
-                let [_, next_version] = self.directory_versions;
-                self.directory_versions = [next_version, version.max(next_version)];
+                let [_, next] = self.directories;
+                self.directories = [next, median.compute_maximum(next)];
                 self.epoch = position.epoch.next();
                 prune_seedings(&mut self.seedings, self.epoch);
             }

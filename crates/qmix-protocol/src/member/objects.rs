@@ -80,7 +80,7 @@ impl RunningMember {
         let hash_lists = certified.into_iter().map(|batch| ObjectId::Batch(batch, Part::Hashes));
         let blocks = self.entry.iter().flat_map(Entry::list_missing);
         let mut missing: Vec<_> = blocks.chain(hash_lists).map(Missing::certified).collect();
-        self.acceptor.list_missing(context, &mut missing);
+        self.acceptor.list_missing(&mut missing);
         self.mixer.list_missing(context, &mut missing);
         self.transfers.poll(context, &missing);
     }

@@ -31,18 +31,6 @@ pub enum Message {
         height: u64,
         signature: BlsSignature,
     },
-    /// The sender's encrypted cover block for `batch`.
-    Cover {
-        epoch: Epoch,
-        batch: BatchNumber,
-        ciphertext: Chunk,
-    },
-    /// A signature on the statement for the receiver's cover block.
-    AcknowledgeCover {
-        epoch: Epoch,
-        batch: BatchNumber,
-        signature: Signature,
-    },
     /// Requests a part of the packet hashes of a closed epoch.
     FetchArchive {
         epoch: Epoch,
@@ -58,7 +46,7 @@ pub enum Message {
 
 impl Message {
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Block(_) | Self::Cover { .. } | Self::FetchedArchive { .. })
+        matches!(self, Self::Block(_) | Self::FetchedArchive { .. })
     }
 }
 

@@ -18,7 +18,7 @@ pub enum ObjectId {
         lane: MemberIndex,
         height: u64,
     },
-    /// An encrypted cover block.
+    /// An encrypted cover block from before release 0.3.
     Cover {
         batch: BatchNumber,
         owner: MemberIndex,

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use qmix_crypto::LayerSecret;
+use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
-use super::layers::{compute_run, merge_slices};
-use super::slices::cut_slices;
+use super::input::prepare_input;
+use super::layers::{LayerMode, compute_run, merge_slices};
 use super::{History, JobOutput};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
 use crate::driver::{Job, Work};
 use crate::ids::BatchNumber;
+use crate::packet_format::PacketFormat;
 use crate::transfer::{Fragment, Missing, ObjectId, Part};
 
 /// The step and the slice at which a run of consecutive layers starts.
@@ -74,20 +76,17 @@ impl Batch {
         }
     }
 
-    pub fn start_filter(&mut self, context: &mut Context, history: &History) {
+    pub fn start_filter(&mut self, context: &mut Context, history: &History, format: PacketFormat) {
         if let Some(position) = self.position
             && self.unfiltered_input.is_some()
             && let Some(filter) = history.get_complete_filter(position)
             && let Some(input) = self.unfiltered_input.take()
         {
-            let (batch, packet_length) = (position.number, context.get_packet_length(0));
-            let min_batch_size = context.config.parameters.min_batch_size;
-            let group_count = context.config.committees.len();
+            let config = context.config.clone();
             let work = Work { byte_count: count_bytes(&input), ..Work::default() };
             context.run_job(Job::URGENT, work, move |_| {
-                let filtered = filter.filter_batch(batch, &input, packet_length);
-                let slices = cut_slices(&filtered, min_batch_size, group_count);
-                JobOutput::Filtered { batch, hashes: filtered.hashes, slices }.into()
+                let (hashes, slices) = prepare_input(&config, position, format, &filter, input);
+                JobOutput::Filtered { batch: position.number, hashes, slices }.into()
             });
         }
     }
@@ -101,41 +100,47 @@ impl Batch {
         &mut self,
         context: &mut Context,
         batch: BatchNumber,
+        format: PacketFormat,
         secrets: &[Option<LayerSecret>],
     ) {
         let (committee, own_index) = (context.committee().clone(), context.own_index());
-        let layout = committee.layout;
+        let (layout, mode) = (committee.layout, LayerMode::new(&context.config, format));
         self.waiting_runs.retain(|&(step, slice), packets| {
             let layers = (step.into()..layout.layer_count())
                 .take_while(|&layer| committee.get_holders(layer).contains(own_index));
             let secrets: Option<Vec<_>> = layers.map(|layer| secrets[layer].clone()).collect();
             let Some(secrets) = secrets else { return true };
-            let (packets, packet_length) =
-                (std::mem::take(packets), context.get_packet_length(step.into()));
-            let byte_count = secrets.len() * count_bytes(&packets);
-            let peeled_packet_count = byte_count / packet_length;
-            let work = Work { peeled_packet_count, byte_count, ..Work::default() };
+            let packets = std::mem::take(packets);
+            let packet_count = count_bytes(&packets) / MIXED_PACKET_BYTES;
+            let is_decoding = context.downstream().is_none()
+                && usize::from(step) + secrets.len() == layout.layer_count();
+            let work = Work {
+                peeled_packet_count: secrets.len() * packet_count,
+                decoded_packet_count: if is_decoding { packet_count } else { 0 },
+                byte_count: secrets.len() * count_bytes(&packets),
+                ..Work::default()
+            };
             context.run_job(batch.0, work, move |_| {
-                let result = compute_run(layout, own_index, &secrets, &packets, packet_length);
+                let result = compute_run(layout, own_index, mode, &secrets, &packets);
                 JobOutput::Peeled { batch, slice, result }.into()
             });
             false
         });
     }
 
-    pub fn start_merge(&mut self, context: &mut Context, batch: BatchNumber) {
+    pub fn start_merge(&mut self, context: &mut Context, batch: BatchNumber, format: PacketFormat) {
         let is_complete = self.slice_outputs.len() == self.slice_byte_counts.len();
         if !is_complete || !std::mem::take(&mut self.has_unmerged_output) {
             return;
         }
         let outputs: Vec<_> = self.slice_outputs.values().cloned().collect();
         let (layout, own_index) = (context.committee().layout, context.own_index());
-        let packet_length = context.get_packet_length(layout.layer_count());
+        let mode = LayerMode::new(&context.config, format);
         let work = Work { byte_count: 2 * count_bytes(&outputs), ..Work::default() };
         context.run_job(batch.0, work, move |_| {
-            let output = merge_slices(&outputs, packet_length);
+            let (output, packet_count) = merge_slices(layout, mode, &outputs);
             let fragment = Fragment::encode(&output, layout, own_index);
-            JobOutput::Merged { batch, output, fragment }.into()
+            JobOutput::Merged { batch, output, packet_count, fragment }.into()
         });
     }
 }

@@ -1,45 +1,99 @@
-//! The computations of mixing, which run as jobs.
+//! The computations of the layers, which run as jobs.
 
 use bytes::Bytes;
-use qmix_crypto::{LayerLayout, LayerSecret, Peeler, gather_chunks, sort_packets};
+use qmix_crypto::packet::{MIXED_PACKET_BYTES, Peeler, SelectorRanges};
+use qmix_crypto::{
+    BUCKET_ENTRY_BYTES, LayerLayout, LayerSecret, gather_chunks, get_entry_bucket, sort_packets,
+};
 use rayon::prelude::*;
 
 use crate::blob::{Blob, CHUNK_PACKET_COUNT};
+use crate::config::MemberConfig;
 use crate::fragment::Fragment;
 use crate::ids::MemberIndex;
 use crate::job::RunResult;
+use crate::packet_format::PacketFormat;
+use crate::replies::REPLY_BUCKET;
+
+/// What the layers of one group do in one epoch.
+#[derive(Clone, Copy, Debug)]
+pub enum LayerMode {
+    /// Format 1. `envelope_count` is the number of groups from this one to the exit.
+    Tagged { envelope_count: usize },
+    /// Format 2. With `exit_bucket_count`, the last layer decodes the bodies into bucket entries.
+    WideBlock { exit_bucket_count: Option<u32> },
+}
+
+impl LayerMode {
+    pub fn new(config: &MemberConfig, format: PacketFormat) -> Self {
+        let envelope_count = config.committees.len() - config.signer.committee.group.index();
+        match format {
+            PacketFormat::V1 => Self::Tagged { envelope_count },
+            PacketFormat::V2 { bucket_count } => {
+                Self::WideBlock { exit_bucket_count: (envelope_count == 1).then_some(bucket_count) }
+            }
+        }
+    }
+}
 
 /// Takes `packets` through the layers of `secrets`, and encodes each step while it is in cache.
 pub fn compute_run(
     layout: LayerLayout,
     own_index: MemberIndex,
+    mode: LayerMode,
     secrets: &[LayerSecret],
     packets: &[Bytes],
-    packet_length: usize,
 ) -> RunResult {
-    let mut peeler = Peeler::new(secrets, packets, packet_length);
     let mut result = RunResult::default();
-    for step in secrets.iter().map(|secret| secret.layer() + 1) {
-        peeler.peel_next_layer();
-        peeler.visit_sorted(|packets| {
-            if step == layout.layer_count() {
-                result.output = Some(packets.concat().into());
-            } else {
-                // Each shard then has the size of an output chunk, and needs no padding.
-                let chunks =
-                    gather_chunks(packets, (layout.fault_count() + 1) * CHUNK_PACKET_COUNT);
-                let fragment = Fragment::encode_chunks(chunks, layout, own_index);
-                result.fragments.push((step as u8, fragment));
+    let mut record_step = |step: usize, packets: &[&[u8]]| {
+        if step == layout.layer_count() {
+            result.output = Some(packets.concat().into());
+        } else {
+            // Each shard then has the size of an output chunk, and needs no padding.
+            let chunks = gather_chunks(packets, (layout.fault_count() + 1) * CHUNK_PACKET_COUNT);
+            result.fragments.push((step as u8, Fragment::encode_chunks(chunks, layout, own_index)));
+        }
+    };
+    let steps = secrets.iter().map(|secret| secret.layer() + 1);
+    match mode {
+        LayerMode::Tagged { envelope_count } => {
+            let length = layout.get_peeled_length(envelope_count, secrets[0].layer());
+            let mut peeler = qmix_crypto::Peeler::new(secrets, packets, length);
+            for step in steps {
+                peeler.peel_next_layer();
+                peeler.visit_sorted(|packets| record_step(step, packets));
             }
-        });
+        }
+        LayerMode::WideBlock { exit_bucket_count } => {
+            let mut peeler =
+                Peeler::new(secrets, packets, exit_bucket_count.map(SelectorRanges::new));
+            for step in steps {
+                peeler.peel_next_layer();
+                peeler.visit_sorted(|packets| record_step(step, packets));
+            }
+        }
     }
     result
 }
 
-/// Returns the group's output: the packets of all slices, sorted as byte strings.
-pub fn merge_slices(slice_outputs: &[Bytes], packet_length: usize) -> Blob {
+/// Returns the group's output, which is the packets of all slices sorted as byte strings, and their
+/// number. The exit's output omits the entries of the selector ranges that have no bucket.
+pub fn merge_slices(layout: LayerLayout, mode: LayerMode, slice_outputs: &[Bytes]) -> (Blob, u32) {
+    let (packet_length, bucket_count) = match mode {
+        LayerMode::Tagged { envelope_count } => {
+            (layout.get_packet_length(envelope_count - 1), None)
+        }
+        LayerMode::WideBlock { exit_bucket_count: None } => (MIXED_PACKET_BYTES, None),
+        LayerMode::WideBlock { exit_bucket_count } => (BUCKET_ENTRY_BYTES, exit_bucket_count),
+    };
     let packets = slice_outputs.iter().flat_map(|slice| slice.chunks_exact(packet_length));
-    sort_packets(packets, |sorted| Blob {
-        chunks: gather_chunks(sorted, CHUNK_PACKET_COUNT).collect(),
-    })
+    let packet_count = packets.clone().count() as u32;
+    let has_recipient = |entry: &&[u8]| {
+        let bucket = get_entry_bucket(entry);
+        bucket_count.is_none_or(|count| bucket < count || bucket == REPLY_BUCKET.0)
+    };
+    let chunks = sort_packets(packets.filter(has_recipient), |sorted| {
+        gather_chunks(sorted, CHUNK_PACKET_COUNT).collect()
+    });
+    (Blob { chunks }, packet_count)
 }

@@ -5,6 +5,7 @@
 
 mod batch;
 mod history;
+mod input;
 mod layers;
 mod output;
 mod slices;
@@ -15,7 +16,7 @@ use bytes::Bytes;
 use qmix_crypto::Digest;
 
 pub use history::History;
-pub use layers::compute_run;
+pub use layers::{LayerMode, compute_run};
 pub use slices::cut_slices;
 
 pub use crate::job::{MixingOutput as JobOutput, RunResult};
@@ -134,8 +135,8 @@ impl Mixer {
                     batch.handle_slice_output(slice, output);
                 }
             }
-            JobOutput::Merged { batch, output, fragment } => {
-                self.handle_merged(context, transfers, batch, output, fragment);
+            JobOutput::Merged { batch, output, packet_count, fragment } => {
+                self.handle_merged(context, transfers, batch, output, packet_count, fragment);
             }
             JobOutput::Indexed { batch, digest, bucket_root } => {
                 if let Some(output) = self.outputs.get_mut(&batch) {
@@ -155,11 +156,10 @@ impl Mixer {
         transfers: &mut Transfers,
         batch: BatchNumber,
         blob: Blob,
+        packet_count: u32,
         fragment: Fragment,
     ) {
         let Some(output) = self.outputs.get_mut(&batch) else { return };
-        let packet_length = context.get_packet_length(context.committee().layout.layer_count());
-        let packet_count = (blob.byte_count() / packet_length) as u32;
         let summary = OutputSummary { digest: blob.compute_digest(), packet_count };
         context.broadcast(Attestation { batch, summary });
         output.handle_attestation(context, context.own_index(), Attestation { batch, summary });
@@ -243,14 +243,15 @@ impl Mixer {
     pub fn poll(&mut self, context: &mut Context, keys: &Keys) {
         self.history.poll(context, self.retired_batch);
         for (&number, batch) in &mut self.batches {
-            batch.start_filter(context, &self.history);
+            let Some(BatchPosition { epoch, .. }) = batch.position else { continue };
+            let Some(format) = keys.get_packet_format(context, epoch) else { continue };
+            batch.start_filter(context, &self.history, format);
             if batch.has_waiting_runs()
-                && let Some(position) = batch.position
-                && let Some(secrets) = keys.get_layer_secrets(position.epoch)
+                && let Some(secrets) = keys.get_layer_secrets(epoch)
             {
-                batch.start_runs(context, number, &secrets);
+                batch.start_runs(context, number, format, &secrets);
             }
-            batch.start_merge(context, number);
+            batch.start_merge(context, number, format);
         }
     }
 }

@@ -14,8 +14,10 @@ const MIN_SLICED_GROUP_COUNT: usize = 3;
 /// least `min_batch_size` unless it is the only one.
 ///
 /// The order comes from a hash that is keyed by the whole input, so nobody chooses a packet's slice.
+/// The last `cover_count` packets of the input are cover, of which each slice gets an equal share.
 pub fn cut_slices(
     batch: &FilteredBatch,
+    cover_count: usize,
     min_batch_size: u32,
     group_count: usize,
 ) -> Vec<Vec<Bytes>> {
@@ -23,8 +25,11 @@ pub fn cut_slices(
     let max_count = if group_count < MIN_SLICED_GROUP_COUNT { 1 } else { MAX_SLICE_COUNT.into() };
     let slice_count = (packet_count / min_batch_size as usize).clamp(1, max_count);
     let key = batch.hashes.compute_digest();
-    let mut packets: Vec<_> = batch.iter_hashes().zip(&batch.packets).collect();
-    packets.sort_by_cached_key(|(packet_hash, _)| hash_value("qmix/slice", &(key, packet_hash)));
+    let cover_flags = batch.reverse_indexes.iter().map(|&index| index < cover_count);
+    let mut packets: Vec<_> = cover_flags.zip(batch.iter_hashes()).zip(&batch.packets).collect();
+    packets.sort_by_cached_key(|&((is_cover, packet_hash), _)| {
+        (is_cover, hash_value("qmix/slice", &(key, packet_hash)))
+    });
     let get_slice = |slice| {
         let members = packets.iter().skip(slice).step_by(slice_count);
         members.map(|(_, packet)| Bytes::clone(packet)).collect()

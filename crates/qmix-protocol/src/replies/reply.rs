@@ -9,7 +9,7 @@ use crate::ids::BucketIndex;
 use crate::mailbox::AcknowledgementSecret;
 
 /// The bucket to which newsrooms post replies. No mailbox can have it.
-pub const REPLY_BUCKET: BucketIndex = BucketIndex(u32::MAX);
+pub const REPLY_BUCKET: BucketIndex = BucketIndex(qmix_crypto::packet::REPLY_BUCKET);
 /// Length of an encoded [`Reply`].
 pub const REPLY_BYTES: usize = 1024;
 

@@ -2,13 +2,12 @@
 
 mod format_3;
 
-use qmix_crypto::{Digest, IdentitySecret, LayerLayout, MAX_CHUNK_BYTES, MailboxPublicKey};
+use qmix_crypto::{Digest, IdentitySecret, MailboxPublicKey};
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{
     Authorities, AuthorityKey, Cascade, CascadeState, Directory, DirectoryError, Mailbox,
     MailboxState, Parameters, RelayDescriptor, SignedDirectory,
 };
-use qmix_protocol::entry::CoverKey;
 use qmix_protocol::ids::BucketIndex;
 
 /// A change to a directory, and text that the resulting error must contain.
@@ -143,18 +142,6 @@ fn authority_refuses_to_sign_an_invalid_directory() {
         let error =
             SignedDirectory::new(directory).sign(&IdentitySecret::from_seed([9; 32])).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
-    }
-}
-
-#[test]
-fn cover_block_of_the_largest_valid_batch_size_fits_in_a_chunk() {
-    let candidates =
-        (1..10_000).map(|min_batch_size| Parameters { min_batch_size, ..Parameters::default() });
-    let parameters = candidates.take_while(|item| item.validate().is_ok()).last().unwrap();
-    for fault_count in [1, 2] {
-        let packet_length = LayerLayout::new(fault_count).unwrap().get_packet_length(8);
-        let byte_count = parameters.get_cover_packet_count(fault_count) * packet_length;
-        assert!(CoverKey::get_ciphertext_length(byte_count) <= MAX_CHUNK_BYTES, "{byte_count}");
     }
 }
 

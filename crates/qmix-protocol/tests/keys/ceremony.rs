@@ -3,6 +3,7 @@ use std::sync::Arc;
 use qmix_crypto::{LayerPublicKey, LayerSeed};
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::keys::Message;
+use qmix_protocol::packet_format::DirectorySummary;
 use qmix_protocol::{Epoch, MemberIndex};
 
 use crate::harness::{Harness, LAYER_COUNT};
@@ -110,20 +111,24 @@ fn ceremony_report_needs_the_reporters_own_certified_dealing() {
 }
 
 #[test]
-fn f_members_cannot_move_the_certified_directory_version() {
-    for false_version in [0, u64::MAX] {
+fn f_members_cannot_move_the_certified_directory_version_bucket_count_or_packet_format() {
+    for (version, bucket_count) in [(0, None), (0, Some(0)), (u64::MAX >> 1, Some(u32::MAX))] {
         let mut harness = Harness::new(1, 144);
         for node in &mut harness.nodes {
-            Arc::make_mut(&mut node.context.config.directory).version = 5;
+            let directory = Arc::make_mut(&mut node.context.config.directory);
+            (directory.version, directory.bucket_count) = (5, 70);
         }
         harness.run();
         harness.decide_batch(false, |report| {
             if report.member.0 < 2 {
-                report.keys.directory_version = false_version;
+                report.keys.directory = DirectorySummary { version, bucket_count };
             }
         });
         let certificate = &harness.nodes[0].keys.epoch_keys()[&Epoch(1)].certificates[0];
-        assert_eq!(certificate.statement.directory_version, 5);
+        assert_eq!(
+            certificate.statement.directory,
+            DirectorySummary { version: 5, bucket_count: Some(70) }
+        );
     }
 }
 

@@ -10,7 +10,6 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 use qmix_client::connection::HealthList;
 use qmix_client::stamp::CHALLENGE_PATH;
-use qmix_crypto::hash_packet;
 use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response, SubmitResponse};
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
@@ -173,9 +172,11 @@ async fn submit_packet(
     })?;
     // Only admitted packets wait, so admission control bounds the number of guards.
     let _guard = eviction_lock.acquire_guard();
-    let packet_hash = hash_packet(&packet);
-    let request = Request::Submit { epoch, packet, packet_hash, stamp_level };
-    let response = member.send_request(request).await;
+    let committee = &member.config.signer.committee;
+    let response = match Request::verify_submission(committee, epoch, packet, stamp_level) {
+        Ok(request) => member.send_request(request).await,
+        Err(refusal) => Response::Submit(SubmitResponse::Refused(refusal)),
+    };
     if let Response::Submit(SubmitResponse::Refused(refusal)) = &response
         && refusal.reason == RefusalReason::Overloaded
     {

@@ -1,4 +1,4 @@
-//! Directory versions that an entry member needs for its cover.
+//! Directory versions that an entry member needs for its reports.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use qmix_protocol::api::{EpochKeys, MemberStatus};
 use qmix_protocol::certificate::EpochKeysStatement;
 use qmix_protocol::committee::{Certificate, MultiSignature};
+use qmix_protocol::packet_format::DirectorySummary;
 use qmix_protocol::{CascadeId, Epoch, MemberSet};
 
 use super::fixture::{Network, wait_until};
@@ -24,8 +25,11 @@ async fn relay_asks_its_group_for_a_missing_version_until_it_arrives() {
 
     let handle = relay.get_handle();
     let signer = &handle.get_member(CascadeId(0)).unwrap().config.signer;
-    let statement =
-        EpochKeysStatement { epoch: Epoch(1), directory_version: 2, layer_keys: Vec::new() };
+    let statement = EpochKeysStatement {
+        epoch: Epoch(1),
+        directory: DirectorySummary { version: 2, bucket_count: Some(1) },
+        layer_keys: Vec::new(),
+    };
     let (signers, signature) = (MemberSet::of(signer.index), signer.sign_bls(&statement));
     let certificate = Certificate { statement, signature: MultiSignature { signers, signature } };
     let epoch_keys = [(Epoch(1), Arc::new(EpochKeys { certificates: vec![certificate] }))].into();

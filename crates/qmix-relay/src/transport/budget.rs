@@ -53,7 +53,7 @@ pub fn build_control_limit(config: &MemberConfig, peer: Peer) -> ByteRateLimit {
 fn compute_link_fractions(config: &MemberConfig, peer: Peer) -> (f64, f64) {
     let committee = &config.signer.committee;
     let required_count = (committee.fault_count() + 1) as f64;
-    let copy_count = PacketWork::new(committee.layout, config.committees.len()).copy_count;
+    let copy_count = PacketWork::new(committee.layout).copy_count;
     let fragment_fraction = (copy_count * required_count).recip();
     if peer.group == committee.group {
         let joins = committee.iter_joins(config.signer.index);

@@ -23,7 +23,7 @@ fn derive_rate(cascade: &Cascade) -> Result<(u32, String)> {
     let RelayDescriptor { name, bandwidth_mbit, .. } = slowest.expect("a cascade has members");
     let mbit = bandwidth_mbit.map_or(MIN_BANDWIDTH_MBIT, u32::from);
     let layout = LayerLayout::new(cascade.groups[0].len() / 3)?;
-    let rate = cascade.parameters.derive_admission_rate(layout, cascade.groups.len(), mbit);
+    let rate = cascade.parameters.derive_admission_rate(layout, mbit);
     let reason = match bandwidth_mbit {
         Some(_) => format!("its slowest member, {name:?}, has {mbit} Mbit/s"),
         None => format!(

@@ -117,8 +117,7 @@ impl NetworkSpec {
     pub fn generate_default() -> Self {
         let (parameters, layout) =
             (Parameters::default(), LayerLayout::new(2).expect("f may be 2"));
-        let admission_rate =
-            parameters.derive_admission_rate(layout, 3, DEFAULT_BANDWIDTH_MBIT.get());
+        let admission_rate = parameters.derive_admission_rate(layout, DEFAULT_BANDWIDTH_MBIT.get());
         Self {
             seed: Digest(rand::random()),
             cascade_count: 1,

@@ -201,7 +201,7 @@ async fn submit_packet(
 ) -> Vec<u8> {
     let (behavior, open_epoch) = member.register_request(&uri, &bytes).await;
     let packet = Packet { cascade: CascadeId(0), epoch, bytes };
-    let packet_hash = packet.build_query().packet_hash;
+    let packet_hash = qmix_crypto::hash_packet(&packet.bytes);
     member.network.lock_state().posts.push(packet.clone());
     let stamp_level = uri.query().map_or(0, |query| {
         let duration = member.challenge_time.lock().unwrap().unwrap().elapsed();

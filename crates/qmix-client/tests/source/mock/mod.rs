@@ -9,9 +9,12 @@ use std::time::Duration;
 
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::source::{Outbox, Packet, Source, Timing, Tip};
+use qmix_crypto::packet::{
+    BODY_BYTES, SelectorRanges, convert_packets, decode_body, peel_packet, verify_packets,
+};
 use qmix_crypto::{
     Digest, IdentitySecret, LayerContext, LayerSecret, LayerSeed, MailboxSecret, OpenedTip,
-    SealContext, TipId, aggregate_bls, open_entries, open_parts, peel_packet,
+    SealContext, TipId, aggregate_bls, open_entries, open_parts,
 };
 use qmix_protocol::api::EpochKeys;
 use qmix_protocol::certificate::EpochKeysStatement;
@@ -21,6 +24,7 @@ use qmix_protocol::directory::{
     RelayDescriptor, SignedDirectory,
 };
 use qmix_protocol::ids::{BucketIndex, CascadeId, Epoch, MemberIndex, MemberSet};
+use qmix_protocol::packet_format::DirectorySummary;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
@@ -124,7 +128,7 @@ pub struct MockNetwork {
     /// Indexed by group and member.
     signers: Vec<Vec<Signer>>,
     authority: IdentitySecret,
-    mailbox_secret: MailboxSecret,
+    pub mailbox_secret: MailboxSecret,
     state: Mutex<State>,
 }
 
@@ -308,9 +312,12 @@ impl MockNetwork {
     pub fn peel_all_layers(&self, packet: &Packet) -> Vec<u8> {
         let secrets = (0..GROUP_COUNT)
             .flat_map(|group| self.derive_secrets(GENUINE_SEED, group, packet.epoch));
-        secrets.fold(packet.bytes.to_vec(), |bytes, secret| {
-            peel_packet(&secret, &bytes).expect("every layer authenticates")
-        })
+        assert!(verify_packets(
+            &self.entry_committee().get_seal_context(packet.epoch),
+            &[&packet.bytes]
+        ));
+        let body = peel_body(&Vec::from_iter(secrets), &packet.bytes);
+        decode_body(SelectorRanges::new(self.directory.bucket_count), &body)
     }
 
     /// Like [`Self::deliver_parts`], without the headers.
@@ -366,11 +373,20 @@ impl MockNetwork {
                 .iter()
                 .map(LayerSecret::get_public)
                 .collect();
-            let directory_version = if group == 0 { entry_version } else { directory_version };
-            self.certify(group, 5, EpochKeysStatement { epoch, directory_version, layer_keys })
+            let version = if group == 0 { entry_version } else { directory_version };
+            let directory =
+                DirectorySummary { version, bucket_count: Some(self.directory.bucket_count) };
+            self.certify(group, 5, EpochKeysStatement { epoch, directory, layer_keys })
         };
         EpochKeys { certificates: (0..GROUP_COUNT).map(certify_group).collect() }
     }
+}
+
+/// Returns the body of the posted `packet` after the layers of `secrets`.
+pub fn peel_body(secrets: &[LayerSecret], packet: &[u8]) -> Vec<u8> {
+    let peel = |packet: Vec<u8>, secret| peel_packet(secret, &packet, None);
+    let mut packet = secrets.iter().fold(convert_packets(&[packet]), peel);
+    packet.split_off(packet.len() - BODY_BYTES)
 }
 
 pub fn create_tip() -> Tip {

@@ -49,9 +49,7 @@ impl ByzantineMember {
     pub(super) fn fork_lane(&mut self, to: Peer, message: entry::Message) -> Vec<entry::Message> {
         match message {
             entry::Message::Block(block) => {
-                let layout = self.config.signer.committee.layout;
-                let fork =
-                    fork_block(&block, layout.get_packet_length(self.config.committees.len()));
+                let fork = fork_block(&block, &self.config.signer.committee);
                 self.late_forks.insert(to, fork.clone());
                 Vec::from_iter(self.rng.random::<bool>().then_some(entry::Message::Block(fork)))
             }

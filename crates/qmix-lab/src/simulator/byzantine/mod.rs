@@ -12,13 +12,13 @@ use qmix_protocol::context::MemberConfig;
 use qmix_protocol::driver::{DiskState, RecordError, RequestId, StateMachine};
 use qmix_protocol::member::Member;
 use qmix_protocol::{Action, Input, MemberSet, Message, Peer, Time, entry, recovery};
-use rand::{Rng, RngCore, SeedableRng};
+use rand::{Rng, SeedableRng};
 use strum::VariantArray;
 
 use super::Random;
 use super::class::Class;
 use super::plan::{draw_duration, draw_item};
-use crate::byzantine::forgery::{alter_digest, forge_fragment};
+use crate::byzantine::forgery::{alter_digest, forge_fragment, sign_random_packet};
 use crate::fuzz::{generate_value, mutate_value};
 use agreement::AgreementAttack;
 
@@ -144,9 +144,7 @@ impl ByzantineMember {
         }
         self.next_flood_time = now + FLOOD_INTERVAL;
         let Some(epoch) = self.member.get_status(now).submission_epoch else { return };
-        let layout = self.config.signer.committee.layout;
-        let mut packet = vec![0; layout.get_packet_length(self.config.committees.len())];
-        self.rng.fill_bytes(&mut packet);
+        let packet = sign_random_packet(&mut self.rng, &self.config.signer.committee, epoch);
         let request = Request::Submit {
             epoch,
             packet_hash: hash_packet(&packet),

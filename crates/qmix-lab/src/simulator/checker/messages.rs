@@ -9,7 +9,7 @@ use qmix_protocol::agreement::{self, Phase, ViewMessage};
 use qmix_protocol::blob::{Blob, BlobId};
 use qmix_protocol::message::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES};
 use qmix_protocol::transfer::ObjectId;
-use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Message, Peer, entry, handoff};
+use qmix_protocol::{BatchNumber, MemberIndex, Message, Peer, entry, handoff};
 
 use super::{BlockPosition, Checker};
 use crate::simulator::node::Node;
@@ -29,7 +29,6 @@ pub enum Slot {
     ViewChange(BatchNumber, u64),
     Block(BlockPosition),
     BlockAcknowledgement(BlockPosition),
-    CoverAcknowledgement(Epoch, BatchNumber, MemberIndex),
     Decision(BatchNumber),
     Header(ObjectId),
     /// The digest of the packets after the last layer.
@@ -175,14 +174,6 @@ impl Checker {
                         "{backlog} blocks exceed max_lane_backlog {cap}"
                     );
                 }
-            }
-            entry::Message::AcknowledgeCover { epoch, batch, signature } => {
-                let slot = Slot::CoverAcknowledgement(epoch, batch, to);
-                let is_stored = stored_ids.any(|id| {
-                    matches!(id, BlobId::Cover { batch: number, owner, .. } if (number, owner) == (batch, to))
-                });
-                let is_new = self.fill_member_slot(node, slot, &signature)?;
-                ensure!(is_stored || !is_new, "{slot:?} has no block on disk");
             }
             _ => {}
         }

@@ -14,7 +14,6 @@ use qmix_crypto::{Digest, hash_value};
 use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::driver::Event;
-use qmix_protocol::report::ReportBody;
 use qmix_protocol::transfer::ObjectId;
 use qmix_protocol::{
     Action, BatchNumber, Epoch, GroupIndex, MemberIndex, Message, Peer, Time, agreement, entry,
@@ -55,15 +54,11 @@ pub struct Checker {
     receipt_signers: BTreeMap<(BlockPosition, MemberIndex), BatchNumber>,
 }
 
-/// Returns the batch and the epoch of the entry report that `action` sends.
-fn get_entry_report_slot(action: &Action) -> Option<entry::CoverSlot> {
-    if let Action::Send { message: Message::Agreement(message), .. } = action
-        && let agreement::Message::Report(signed) = message
-        && let ReportBody::Entry(body) = &signed.report.body
-    {
-        return Some(body.cover.statement.slot);
-    }
-    None
+/// Returns the batch of the report that `action` sends.
+fn get_report_batch(action: &Action) -> Option<BatchNumber> {
+    let Action::Send { message: Message::Agreement(message), .. } = action else { return None };
+    let agreement::Message::Report(signed) = message else { return None };
+    Some(signed.report.batch)
 }
 
 impl Checker {
@@ -86,7 +81,12 @@ impl Checker {
     }
 
     /// Sees the actions of one poll when the member queues them. A power loss may discard them.
-    pub fn observe_queued_actions(&mut self, node: &Node, actions: &[Action]) -> Result<()> {
+    pub fn observe_queued_actions(
+        &mut self,
+        now: Time,
+        node: &Node,
+        actions: &[Action],
+    ) -> Result<()> {
         let member = node.peer.member;
         for action in actions {
             self.rollbacks.observe_queued_action(node.peer, action);
@@ -97,8 +97,11 @@ impl Checker {
                     message: Message::Entry(entry::Message::ReceiptShare { epoch, height, .. }),
                 } => {
                     // A poll is atomic, so its report for an earlier epoch precedes the signature.
-                    let reports = actions.iter().filter_map(get_entry_report_slot);
-                    let batches = reports.filter(|slot| slot.epoch < epoch).map(|slot| slot.batch);
+                    let batches = actions.iter().filter_map(get_report_batch).filter(|&batch| {
+                        let status = node.get_status(now).expect("the member has just been polled");
+                        // A report for an earlier batch than the open one is a repeat.
+                        batch == status.open_batch && status.epoch < epoch
+                    });
                     let batch = batches.chain(self.reported_batches.get(&member).copied()).max();
                     let block = (epoch, to.member, height);
                     self.receipt_signers.insert((block, member), batch.unwrap_or_default());

@@ -17,7 +17,8 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(2);
 
 // The costs are those of a Zen 5 core with AVX-512 IFMA.
 const PEEL_SECONDS_PER_PACKET: f64 = 12e-6;
-const WRAP_SECONDS_PER_PACKET: f64 = 600e-6;
+const VERIFY_SECONDS_PER_PACKET: f64 = 22e-6;
+const DECODE_SECONDS_PER_PACKET: f64 = 42e-6;
 const JOB_SECONDS_PER_BYTE: f64 = 1.5e-9;
 /// The encrypted transport, at each end.
 const TRANSPORT_SECONDS_PER_BYTE: f64 = 0.8e-9;
@@ -29,7 +30,7 @@ const DISK_BYTES_PER_SECOND: f64 = 190e6;
 #[derive(Clone, Copy, Debug, clap::Parser)]
 pub struct Specification {
     /// The number of packets for which one simulated packet stands. A run's cost is inversely
-    /// proportional to it. Divisors of 50 keep the default batch and cover sizes exact.
+    /// proportional to it. Divisors of 50 keep the default batch sizes exact.
     #[arg(long, default_value = "50")]
     pub scale: NonZeroU32,
     /// The cores of a member, unless the scenario sets cores_per_group.
@@ -100,9 +101,11 @@ impl Hardware {
     }
 
     pub fn queue_job(&mut self, node: NodeIndex, job: Job) {
-        let Work { peeled_packet_count, wrapped_packet_count, byte_count } = job.work;
+        let Work { peeled_packet_count, verified_packet_count, decoded_packet_count, byte_count } =
+            job.work;
         let seconds = peeled_packet_count as f64 * PEEL_SECONDS_PER_PACKET
-            + wrapped_packet_count as f64 * WRAP_SECONDS_PER_PACKET
+            + verified_packet_count as f64 * VERIFY_SECONDS_PER_PACKET
+            + decoded_packet_count as f64 * DECODE_SECONDS_PER_PACKET
             + byte_count as f64 * JOB_SECONDS_PER_BYTE;
         self.processors[node].queue_job(job, seconds * self.scale);
     }

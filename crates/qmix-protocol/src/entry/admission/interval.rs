@@ -18,11 +18,10 @@ pub struct BatchInterval {
 
 impl BatchInterval {
     pub(super) fn new(context: &Context) -> Self {
-        let (committee, parameters) = (context.committee(), &context.config.parameters);
-        let block_packet_count = parameters.get_cover_packet_count(committee.fault_count());
+        let parameters = &context.config.parameters;
         let min = Duration::from_millis(parameters.min_batch_interval_ms.max(1).into());
         let max = Duration::from_millis(parameters.max_batch_wait_ms.into()).max(min);
-        Self { cover_count: (committee.quorum_size() * block_packet_count) as u64, min, max }
+        Self { cover_count: parameters.min_batch_size.into(), min, max }
     }
 
     pub fn is_batch_full(&self, packet_count: u64) -> bool {

@@ -9,8 +9,9 @@ use super::lane::{BUFFER_FACTOR, Lane, MAX_UNBATCHED_BLOCK_COUNT};
 use crate::context::Context;
 use crate::entry::Message;
 use crate::entry::record::{Key, Record};
-use crate::ids::{Epoch, MemberIndex, MemberSet, Time};
+use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Time};
 use crate::ledger::block::{Block, BlockCertificate, BlockHeader, LaneRange};
+use crate::packet_format::PacketFormat;
 use crate::window::TooFarAhead;
 
 /// The stages of an epoch at one member, in order.
@@ -37,29 +38,44 @@ pub struct EpochLanes {
     pub lanes: Vec<Lane>,
     pub gateway: Gateway,
     own_index: MemberIndex,
-    packet_length: usize,
+    /// The member verifies and signs no block until it knows the format.
+    format: Option<PacketFormat>,
 }
 
 impl EpochLanes {
-    pub fn new(context: &Context, epoch: Epoch, packet_length: usize) -> Self {
+    pub fn new(context: &Context, epoch: Epoch) -> Self {
         let owners = context.committee().members().iter();
         Self {
             epoch,
             phase: Phase::Upcoming,
             is_abstaining: true,
-            lanes: owners.map(|owner| Lane::new(epoch, owner, packet_length)).collect(),
+            lanes: owners.map(|owner| Lane::new(epoch, owner)).collect(),
             gateway: Gateway::default(),
             own_index: context.own_index(),
-            packet_length,
+            format: None,
         }
     }
 
-    /// Returns false for a block of the member's own lane that is not logged: no peer has seen it.
+    pub fn get_format(&self) -> Option<PacketFormat> {
+        self.format
+    }
+
+    pub fn set_format(&mut self, context: &Context, format: PacketFormat) {
+        self.format = Some(format);
+        let packet_length = format.get_posted_length(&context.config);
+        self.lanes.iter_mut().for_each(|lane| lane.packet_length = packet_length);
+    }
+
+    /// In such an epoch, blocks carry the members' cover, and the member signs no receipts.
+    pub fn is_format_1(&self) -> bool {
+        self.format == Some(PacketFormat::V1)
+    }
+
+    /// Returns false for a block that the member has not signed or seen certified. No peer has seen
+    /// such a block of its own lane, and another gateway sends its block again.
     pub fn restore_block(&mut self, block: Block) -> bool {
         self.lanes.get_mut(block.header.lane.index()).is_some_and(|lane| {
-            let is_unsent =
-                lane.owner == self.own_index && block.header.height > lane.get_head().height;
-            !is_unsent && lane.restore_block(block)
+            block.header.height <= lane.get_head().height && lane.restore_block(block)
         })
     }
 
@@ -75,7 +91,15 @@ impl EpochLanes {
 
     /// Returns whether the member acknowledges blocks and cuts its own.
     pub fn is_acknowledging(&self) -> bool {
-        !self.is_abstaining && matches!(self.phase, Phase::Overlapping | Phase::Reporting)
+        // The members that have not reported for a last batch of format 1 need their cover certified.
+        let last_phase = if self.is_format_1() { Phase::Sealed } else { Phase::Reporting };
+        !self.is_abstaining && (Phase::Overlapping..=last_phase).contains(&self.phase)
+    }
+
+    /// Returns the certificate of the member's own lane if it covers every packet of the gateway.
+    pub fn get_complete_own_certificate(&self) -> Option<&BlockCertificate> {
+        let lane = &self.lanes[self.own_index.index()];
+        lane.certificate.as_ref().filter(|_| self.gateway.is_certified(lane))
     }
 
     pub fn is_gateway_stalled(&self, now: Time) -> bool {
@@ -140,7 +164,7 @@ impl EpochLanes {
     }
 
     /// Handles a block that the owner of its lane sent.
-    pub fn handle_block(&mut self, context: &mut Context, block: Block) -> Result<(), TooFarAhead> {
+    pub fn handle_block(&mut self, context: &Context, block: Block) -> Result<(), TooFarAhead> {
         let lane = &mut self.lanes[block.header.lane.index()];
         if !lane.is_vacant(block.header.height) {
             return Ok(());
@@ -152,14 +176,17 @@ impl EpochLanes {
         if !has_room && !lane.is_certified(&block.header) {
             return Err(TooFarAhead);
         }
-        if let Some(block) = block.verify(self.packet_length) {
-            lane.insert_block(context, block);
-        }
+        lane.unverified_blocks.insert(block.header.height, block);
         Ok(())
     }
 
-    pub fn adopt_fetched_blocks(&mut self, context: &mut Context) {
-        self.lanes.iter_mut().for_each(|lane| lane.adopt_fetched_blocks(context));
+    /// Verifies the blocks that gateways have sent, and stores the fetched ones that are certified.
+    pub fn poll_received_blocks(&mut self, context: &mut Context) {
+        let Some(format) = self.format else { return };
+        for lane in &mut self.lanes {
+            lane.start_verification(context, format);
+            lane.adopt_fetched_blocks(context);
+        }
     }
 
     pub fn handle_acknowledgement(
@@ -244,20 +271,24 @@ impl EpochLanes {
         freezes: &Freezes,
         mut try_admit: impl FnMut(MemberIndex, u64) -> bool,
     ) {
-        if !self.is_acknowledging() {
+        if !self.is_acknowledging() || self.format.is_none() {
             return;
         }
+        let is_format_1 = self.is_format_1();
         let (gateway, lane) = self.borrow_gateway();
         let last_batch = freezes.last_batch;
         let after_batch = freezes.find_announced_batch(context.committee().quorum_size() - 1);
+        // Cover of format 1 belongs in the open batch, even if that is frozen.
+        let after_batch = if is_format_1 { BatchNumber::CEREMONY } else { after_batch };
         gateway.cut_blocks(context, lane, after_batch.min(last_batch));
         while lane.acknowledge_next_block(context, last_batch, |_| true).is_some() {}
         gateway.push_blocks(context, lane, peers);
 
         for owner in context.other_members().iter() {
             let lane = &mut self.lanes[owner.index()];
+            let mut try_admit = |count| is_format_1 || try_admit(owner, count);
             while let Some(header) =
-                lane.acknowledge_next_block(context, last_batch, |count| try_admit(owner, count))
+                lane.acknowledge_next_block(context, last_batch, &mut try_admit)
             {
                 send_acknowledgement(context, &header);
             }
@@ -267,7 +298,8 @@ impl EpochLanes {
     /// Signs the requested receipts for blocks that a batch of this epoch is certain to cover if
     /// this member's report for the last batch is among the decided ones.
     pub fn poll_receipts(&mut self, context: &mut Context) {
-        if self.is_abstaining || self.phase < Phase::Reporting {
+        let is_format_2 = matches!(self.format, Some(PacketFormat::V2 { .. }));
+        if self.is_abstaining || self.phase < Phase::Reporting || !is_format_2 {
             return;
         }
         for lane in &mut self.lanes {

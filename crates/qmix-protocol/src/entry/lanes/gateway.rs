@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qmix_crypto::{BlsSignature, Digest, MerkleTree, Signature};
+use qmix_crypto::{BlsSignature, Digest, MerkleTree, Signature, hash_packet};
 
 use super::lane::{Lane, MAX_UNBATCHED_BLOCK_COUNT};
 use crate::api::{LaneReceipt, ReceiptStatement, Refusal, RefusalReason, Response, SubmitResponse};
@@ -60,7 +60,7 @@ fn respond_to_all(context: &mut Context, ids: &[RequestId], response: &SubmitRes
 /// Adds the retry time that suits `reason`.
 pub fn build_refusal(reason: RefusalReason) -> Refusal {
     let retry_after_ms = match reason {
-        RefusalReason::WrongLength { .. } => 0,
+        RefusalReason::WrongLength { .. } | RefusalReason::InvalidSignature => 0,
         RefusalReason::UnknownEpoch { .. } => 500,
         RefusalReason::NotReady | RefusalReason::Overloaded => 2_000,
         RefusalReason::NoQuorum { .. } => 5_000,
@@ -75,6 +75,12 @@ impl Gateway {
         self.queued_request_count += 1;
     }
 
+    /// Queues packets that no source waits for.
+    pub fn enqueue_cover(&mut self, packets: Vec<Vec<u8>>) {
+        let build_entry = |packet: Vec<u8>| (hash_packet(&packet), (packet.into(), Vec::new()));
+        self.queue.extend(packets.into_iter().map(build_entry));
+    }
+
     fn get_head(&self, lane: &Lane) -> LaneTip {
         lane.get_head().select_higher(self.last_block)
     }
@@ -82,6 +88,11 @@ impl Gateway {
     /// Returns the number of admitted packets that are not in a batch yet.
     pub fn count_unbatched_packets(&self, lane: &Lane) -> u64 {
         lane.count_unbatched_packets(self.get_head(lane)) + self.queued_request_count
+    }
+
+    /// Returns whether every packet that the gateway has taken is in a certified block.
+    pub fn is_certified(&self, lane: &Lane) -> bool {
+        self.queue.is_empty() && self.get_head(lane) == lane.get_certified_tip()
     }
 
     /// Returns whether the other members acknowledge too slowly for more packets.

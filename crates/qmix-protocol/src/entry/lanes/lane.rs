@@ -6,14 +6,18 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use qmix_crypto::Digest;
+use qmix_crypto::packet::POSTED_PACKET_BYTES;
+use rayon::prelude::*;
 
 use crate::context::Context;
-use crate::driver::Action;
+use crate::driver::{Action, Job, Work};
 use crate::entry::record::{Key, Record};
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
+use crate::job::EntryOutput;
 use crate::ledger::block::{
     Block, BlockCertificate, BlockHeader, LaneTip, VerifiedBlock, VerifiedCertificate,
 };
+use crate::packet_format::PacketFormat;
 use crate::transfer::ObjectId;
 
 /// Cap on the blocks of one lane that are not in a batch yet.
@@ -32,7 +36,7 @@ struct HeldBlock {
 pub struct Lane {
     pub epoch: Epoch,
     pub owner: MemberIndex,
-    packet_length: usize,
+    pub packet_length: usize,
     /// The highest block that this member signed. It is durable.
     pub acknowledged: LaneTip,
     /// Every later report of the epoch covers this certificate. It is durable.
@@ -54,16 +58,20 @@ pub struct Lane {
     pub reported_height: u64,
     /// The highest certificate that this member has reported or forwarded.
     pub announced_height: u64,
+    /// Blocks from the owner that wait for the verification of their packets, by height.
+    pub unverified_blocks: BTreeMap<u64, Block>,
+    /// One job runs per lane, so a cheater's invalid blocks occupy at most one.
+    is_verifying: bool,
     /// Fetched blocks that the certified chain does not reach yet, by height and digest.
     fetched_blocks: BTreeMap<(u64, Digest), VerifiedBlock>,
 }
 
 impl Lane {
-    pub fn new(epoch: Epoch, owner: MemberIndex, packet_length: usize) -> Self {
+    pub fn new(epoch: Epoch, owner: MemberIndex) -> Self {
         Self {
             epoch,
             owner,
-            packet_length,
+            packet_length: POSTED_PACKET_BYTES,
             acknowledged: LaneTip::default(),
             certificate: None,
             certified: LaneTip::default(),
@@ -76,6 +84,8 @@ impl Lane {
             signed_receipts: BTreeSet::new(),
             reported_height: 0,
             announced_height: 0,
+            unverified_blocks: BTreeMap::new(),
+            is_verifying: false,
             fetched_blocks: BTreeMap::new(),
         }
     }
@@ -157,8 +167,39 @@ impl Lane {
     pub fn count_uncertified_packets(&self) -> u64 {
         (self.blocks.range(self.complete_height + 1..))
             .filter(|(height, _)| !self.headers.contains_key(height))
-            .map(|(_, held)| held.block.count_packets(self.packet_length))
+            .map(|(_, held)| &held.block)
+            .chain(self.unverified_blocks.values())
+            .map(|block| block.count_packets(self.packet_length))
             .sum()
+    }
+
+    pub fn start_verification(&mut self, context: &mut Context, format: PacketFormat) {
+        if self.is_verifying || self.unverified_blocks.is_empty() {
+            return;
+        }
+        self.is_verifying = true;
+        let blocks = Vec::from_iter(mem::take(&mut self.unverified_blocks).into_values());
+        let byte_count = blocks.iter().map(|block| block.packets.bytes().len()).sum();
+        let verified_packet_count = byte_count / self.packet_length;
+        let work = Work { verified_packet_count, byte_count, ..Work::default() };
+        let (config, epoch, lane) = (context.config.clone(), self.epoch, self.owner);
+        context.run_job(Job::URGENT, work, move |_| {
+            let results = blocks.into_par_iter().map(|block| block.verify_packets(&config, format));
+            EntryOutput::Verified { epoch, lane, blocks: results.collect() }.into()
+        });
+    }
+
+    pub fn handle_verified(&mut self, context: &mut Context, blocks: Vec<Option<VerifiedBlock>>) {
+        self.is_verifying = false;
+        for block in blocks {
+            match block {
+                Some(block) if self.is_vacant(block.header().height) => {
+                    self.insert_block(context, block);
+                }
+                Some(_) => {}
+                None => context.report_liar(self.owner, "it sent a block with an invalid packet"),
+            }
+        }
     }
 
     /// Stores a block at a vacant height, unless the chain contradicts it.

@@ -29,7 +29,6 @@ use crate::window::TooFarAhead;
 
 #[derive(Debug, Default)]
 pub(super) struct Lanes {
-    pub packet_length: usize,
     first_voting_batch: BatchNumber,
     pub open_epoch: Epoch,
     /// Every epoch from that of the first unretired batch to the successor of `open_epoch`.
@@ -38,13 +37,12 @@ pub(super) struct Lanes {
 }
 
 impl Lanes {
-    pub fn new(packet_length: usize, first_voting_batch: BatchNumber) -> Self {
-        Self { packet_length, first_voting_batch, ..Self::default() }
+    pub fn new(first_voting_batch: BatchNumber) -> Self {
+        Self { first_voting_batch, ..Self::default() }
     }
 
     pub fn get_or_create_epoch(&mut self, context: &Context, epoch: Epoch) -> &mut EpochLanes {
-        let build = || EpochLanes::new(context, epoch, self.packet_length);
-        self.epochs.entry(epoch).or_insert_with(build)
+        self.epochs.entry(epoch).or_insert_with(|| EpochLanes::new(context, epoch))
     }
 
     pub fn get_epoch(&self, epoch: Epoch) -> Option<&EpochLanes> {

@@ -55,10 +55,10 @@ fn count_refusals(has_duplicates: bool) -> usize {
         OpenEpoch { first_batch, last_batch: None, first_missing_batch: first_batch, filter };
     group.filter.open.insert(Epoch(0), open);
     for index in 0..3000 {
-        let packet = group.generate_packet();
+        let packet = group.generate_packet(Epoch(0));
         group.submit_packet(1, Epoch(0), packet.clone());
         let packet =
-            if has_duplicates && index % 3 != 0 { packet } else { group.generate_packet() };
+            if has_duplicates && index % 3 != 0 { packet } else { group.generate_packet(Epoch(0)) };
         group.submit_packet(2, Epoch(0), packet);
         if index % 3 != 0 {
             group.run_step();
@@ -80,7 +80,8 @@ fn stamp_one_level_above_a_flood_is_admitted_within_the_rate() {
     for flood_level in [0, 7, 19] {
         let mut group = build_group(60);
         let submit_packet = |group: &mut Group, stamp_level| {
-            let (epoch, packet) = (group.get_status(0).submission_epoch, group.generate_packet());
+            let (epoch, packet) =
+                (group.get_status(0).submission_epoch, group.generate_packet(Epoch(0)));
             group.submit_stamped_packet(0, epoch.unwrap(), packet, stamp_level)
         };
         let mut honest_indexes = Vec::new();
@@ -123,7 +124,7 @@ fn gateway_that_withholds_certificates_hoards_only_a_few_seconds_of_its_rate() {
         count_messages(&mut group, |_, item| matches!(item, Message::AcknowledgeBlock { .. }));
     let mut parent = LaneTip::default();
     for _ in 0..40 {
-        let packets: Vec<_> = (0..100).map(|_| group.generate_packet()).collect();
+        let packets: Vec<_> = (0..100).map(|_| group.generate_packet(Epoch(0))).collect();
         let tree = MerkleTree::new(packets.iter().map(|packet| hash_packet(packet)).collect());
         let block = Block::new(Epoch(0), MemberIndex(0), parent, &tree, packets.concat().into());
         parent = block.header.to_tip();

@@ -120,7 +120,7 @@ fn packets_in_flight_at_the_deactivation_are_saved_or_excluded() {
         group.is_retiring = is_retiring;
         group.set_cascade_state(0..MEMBER_COUNT, state);
         while group.get_open_position().epoch == Epoch(0) {
-            let packet = group.generate_packet();
+            let packet = group.generate_packet(Epoch(0));
             group.submit_packet(group.submissions.len() % MEMBER_COUNT, Epoch(0), packet);
             group.run_for_ms(30);
         }

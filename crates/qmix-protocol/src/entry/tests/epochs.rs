@@ -20,8 +20,8 @@ fn epoch_change_refuses_no_packet_that_is_one_second_in_flight() {
     for step in 0..3000_usize {
         advertised_epochs.push(group.get_status(0).submission_epoch.unwrap());
         if step % 5 == 0 {
-            let (epoch, packet) =
-                (advertised_epochs[step.saturating_sub(100)], group.generate_packet());
+            let epoch = advertised_epochs[step.saturating_sub(100)];
+            let packet = group.generate_packet(epoch);
             group.submit_packet(step % MEMBER_COUNT, epoch, packet);
         }
         group.run_step();
@@ -43,7 +43,7 @@ fn block_certified_after_the_last_reports_gets_no_receipt_even_after_restarts() 
     // Members 1 to 3 acknowledge the block, report, restart, and only then see its certificate.
     group.link_filter =
         Box::new(|_, _, message| !matches!(message, Message::RequestReceipts { .. }));
-    let packet = group.generate_packet();
+    let packet = group.generate_packet(Epoch(0));
     let submission = group.submit_packet(0, Epoch(0), packet);
     group.forced_reporters = Some(MemberSet(0b1110));
     group.run_until(|group| group.reports.len() == MEMBER_COUNT);

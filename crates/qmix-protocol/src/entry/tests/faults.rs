@@ -11,7 +11,7 @@ use crate::entry::{Block, LaneTip, MAX_UNBATCHED_BLOCK_COUNT, Message};
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
 
 pub fn build_block(group: &mut Group, epoch: Epoch, lane: u8, parent: LaneTip) -> Block {
-    let packet = group.generate_packet();
+    let packet = group.generate_packet(epoch);
     let tree = MerkleTree::new(vec![hash_packet(&packet)]);
     Block::new(epoch, MemberIndex(lane), parent, &tree, packet)
 }
@@ -52,7 +52,7 @@ fn equivocating_gateway_does_not_block_the_member_with_the_fork() {
 }
 
 #[test]
-fn withheld_blocks_and_cover_are_fetched_in_one_round_trip_despite_a_fork() {
+fn withheld_blocks_are_fetched_in_one_round_trip_despite_a_fork() {
     let mut group = Group::new(2, Parameters { min_batch_size: 100, ..build_parameters() });
     group.link_filter = Box::new(|from, to, _| (from, to) != (0, 3));
     let mut parent = LaneTip::default();
@@ -75,24 +75,31 @@ fn withheld_blocks_and_cover_are_fetched_in_one_round_trip_despite_a_fork() {
 }
 
 #[test]
-fn malformed_blocks_and_cover_are_not_acknowledged() {
+fn malformed_blocks_and_invalid_packets_are_not_acknowledged() {
     let mut group = Group::new(3, build_parameters());
     group.crash_member(0);
     group.run_for_ms(2_000);
     let count = count_messages(&mut group, |_, message| {
-        matches!(message, Message::AcknowledgeBlock { .. } | Message::AcknowledgeCover { .. })
+        matches!(message, Message::AcknowledgeBlock { .. })
     });
     let valid = build_block(&mut group, Epoch(0), 0, LaneTip::default());
     let mut blocks = [valid.clone(), valid.clone(), valid.clone(), valid.clone(), valid.clone()];
-    blocks[0].packets = Chunk::new(group.generate_packet());
+    blocks[0].packets = Chunk::new(group.generate_packet(Epoch(0)));
     blocks[1].packets = Chunk::new(valid.packets.bytes().slice(1..));
     blocks[2].header.lane = MemberIndex(2);
     blocks[3].header.height = u64::MAX;
     blocks[4].header.total_packet_count = 0;
-    blocks.into_iter().for_each(|block| group.send_message(0, 1, Message::Block(block)));
-    let (epoch, batch, ciphertext) = (Epoch(0), BatchNumber(3), valid.packets.clone());
-    group.send_message(0, 1, Message::Cover { epoch, batch, ciphertext });
-    group.run_for_ms(1_000);
+    let mut altered = valid.packets.bytes().to_vec();
+    *altered.last_mut().unwrap() ^= 1;
+    let unsigned_blocks = [altered.into(), group.generate_packet(Epoch(1))].map(|packet| {
+        let packets = [group.generate_packet(Epoch(0)), packet];
+        let tree = MerkleTree::new(packets.iter().map(|packet| hash_packet(packet)).collect());
+        Block::new(Epoch(0), MemberIndex(0), LaneTip::default(), &tree, packets.concat().into())
+    });
+    for block in unsigned_blocks.into_iter().chain(blocks) {
+        group.send_message(0, 1, Message::Block(block));
+        group.run_for_ms(1_000);
+    }
     assert_eq!(count.get(), 0);
     group.send_message(0, 2, Message::Block(valid));
     group.run_for_ms(1_000);

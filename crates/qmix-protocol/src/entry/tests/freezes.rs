@@ -167,7 +167,7 @@ fn first_batch_of_an_epoch_is_not_frozen_before_the_last_report() {
     group.run_until(|group| group.get_open_position().is_last_of_epoch);
     // Member 0 fills batch 3 before the honest gateways advertise its epoch.
     let flood = [(); 50].map(|()| {
-        let packet = group.generate_packet();
+        let packet = group.generate_packet(Epoch(1));
         group.submit_packet(0, Epoch(1), packet)
     });
     run_senders_at_gateways(&mut group, &[1, 2, 3], |group| group.decisions.len() == 3);

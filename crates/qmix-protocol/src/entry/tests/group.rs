@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use qmix_crypto::packet::{BODY_BYTES, POSTED_PACKET_BYTES, sign_packet};
 use qmix_crypto::{Digest, IdentitySecret, LayerContext, LayerSeed, Signature, hash_packet};
-use rand::{Rng, RngCore, SeedableRng};
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::api::{
@@ -24,6 +25,7 @@ use crate::entry::{Entry, EntryBatch, EntryLedger, Message, View};
 use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, CascadeId, Epoch, GroupIndex, MemberIndex, MemberSet, Time};
 use crate::keys::KeysReport;
+use crate::packet_format::DirectorySummary;
 use crate::report::{Report, ReportBody, SignedReport, Value};
 use crate::transfer::ObjectId;
 
@@ -56,6 +58,8 @@ pub struct Decision {
 }
 
 pub struct Submission {
+    packet: Bytes,
+    /// The group does not convert packets, so this has the hash of the whole packet.
     pub query: InclusionQuery,
     pub submitted_at: Time,
     pub response: Option<(Time, SubmitResponse)>,
@@ -121,7 +125,8 @@ fn build_epoch_keys(rng: &mut ChaCha20Rng, signer: &Signer, epoch: Epoch) -> Arc
     let layer_keys = (0..layout.layer_count())
         .map(|layer| LayerSeed::generate(rng).derive_secret(&context, layout, layer).get_public())
         .collect();
-    let statement = EpochKeysStatement { epoch, directory_version: 1, layer_keys };
+    let directory = DirectorySummary { version: 1, bucket_count: Some(2) };
+    let statement = EpochKeysStatement { epoch, directory, layer_keys };
     let signers = MemberSet::of(signer.index);
     let signature = MultiSignature { signers, signature: signer.sign_bls(&statement) };
     Arc::new(EpochKeys { certificates: vec![Certificate { statement, signature }] })
@@ -260,10 +265,8 @@ impl Group {
         }
     }
 
-    pub fn generate_packet(&mut self) -> Bytes {
-        let mut packet = vec![0; self.committee.layout.get_packet_length(1)];
-        self.rng.fill_bytes(&mut packet[..32]);
-        packet.into()
+    pub fn generate_packet(&mut self, epoch: Epoch) -> Bytes {
+        sign_packet(&mut self.rng, &self.committee.get_seal_context(epoch), &[0; BODY_BYTES]).into()
     }
 
     /// Returns the index of the submission.
@@ -279,8 +282,13 @@ impl Group {
         stamp_level: u8,
     ) -> usize {
         let (index, packet_hash) = (self.submissions.len(), hash_packet(&packet));
-        let query = InclusionQuery { epoch, packet_hash };
-        self.submissions.push(Submission { query, submitted_at: self.now, response: None });
+        let (query, submitted_at) = (InclusionQuery { epoch, packet_hash }, self.now);
+        self.submissions.push(Submission {
+            packet: packet.clone(),
+            query,
+            submitted_at,
+            response: None,
+        });
         let view = build_view!(self);
         let Node { context, entry, .. } = &mut self.nodes[gateway];
         let request = Request::Submit { epoch, packet, packet_hash, stamp_level };
@@ -290,8 +298,9 @@ impl Group {
 
     /// Submits a new packet for the epoch that `gateway` advertises.
     pub fn submit_new_packet(&mut self, gateway: usize) -> usize {
-        let (epoch, packet) = (self.get_status(gateway).submission_epoch, self.generate_packet());
-        self.submit_packet(gateway, epoch.unwrap(), packet)
+        let epoch = self.get_status(gateway).submission_epoch.unwrap();
+        let packet = self.generate_packet(epoch);
+        self.submit_packet(gateway, epoch, packet)
     }
 
     pub fn get_response(&self, submission: usize) -> Option<&SubmitResponse> {
@@ -427,11 +436,11 @@ impl Group {
     /// Makes the keys of `epoch` name the median directory version of `value`.
     fn set_keys_version(&mut self, epoch: Epoch, value: &Value) {
         let mut versions: Vec<_> =
-            value.iter_reports().map(|report| report.keys.directory_version).collect();
+            value.iter_reports().map(|report| report.keys.directory.version).collect();
         versions.sort_unstable();
         if let Some(keys) = self.epoch_keys.get_mut(&epoch) {
             let statement = &mut Arc::make_mut(keys).certificates[0].statement;
-            statement.directory_version = versions[versions.len() / 2];
+            statement.directory.version = versions[versions.len() / 2];
         }
     }
 
@@ -473,11 +482,10 @@ impl Group {
         }
         entry.poll(context, &view);
         while let Some((batch, buffers)) = entry.pop_input() {
-            let packet_length = self.committee.layout.get_packet_length(1);
-            let packets = buffers.iter().flat_map(|buffer| buffer.chunks(packet_length));
+            let packets = buffers.iter().flat_map(|buffer| buffer.chunks(POSTED_PACKET_BYTES));
             inputs.insert(batch, packets.map(hash_packet).collect());
             for open in self.filter.open.values_mut() {
-                open.filter.filter_batch(batch, &buffers, packet_length);
+                open.filter.filter_batch(batch, &buffers, POSTED_PACKET_BYTES, hash_packet);
                 open.first_missing_batch = batch.next();
             }
         }
@@ -487,7 +495,7 @@ impl Group {
     /// Makes the member report as if all others had.
     pub fn force_report(&mut self, index: usize) {
         self.poll_report(index, MEMBER_COUNT - 1);
-        assert!(self.reports.contains_key(&MemberIndex(index as u8)), "its cover is not certified");
+        assert!(self.reports.contains_key(&MemberIndex(index as u8)), "its directory is too old");
     }
 
     fn poll_report(&mut self, index: usize, other_report_count: usize) {
@@ -498,9 +506,8 @@ impl Group {
             && !self.reports.contains_key(&member)
             && let Some(body) = entry.poll_report(context, &view, other_report_count)
         {
-            let directory_version = context.config.directory.version;
-            let (suspects, keys) =
-                (MemberSet::EMPTY, KeysReport { directory_version, dealing: None });
+            let directory = DirectorySummary::new(&context.config.directory);
+            let (suspects, keys) = (MemberSet::EMPTY, KeysReport { directory, dealing: None });
             let report = Report { batch, member, suspects, keys, body: ReportBody::Entry(body) };
             assert!(self.ledger.is_report_valid(&self.committee, &build_parameters(), &report));
             self.reports.insert(member, report);
@@ -571,12 +578,17 @@ impl Group {
                     node.inputs.get(batch).is_none_or(|own| own == hashes),
                     "batch {batch} differs"
                 );
-                assert!(hashes.len() > node.context.config.parameters.min_batch_size as usize);
             }
         }
-        for (index, Submission { query, response, .. }) in self.submissions.iter().enumerate() {
+        for (index, Submission { packet, query, response, .. }) in
+            self.submissions.iter().enumerate()
+        {
             if let Some((_, SubmitResponse::Saved(receipt))) = response {
-                assert!(Receipt::Lane(receipt.clone()).verify(&self.committee, *query).is_some());
+                assert!(
+                    Receipt::Lane(receipt.clone())
+                        .verify(&self.committee, query.epoch, packet)
+                        .is_some()
+                );
                 let batch =
                     *self.find_batches(index).first().expect("a saved packet is in a batch");
                 assert_eq!(self.decisions[batch.index() - 1].position.epoch, query.epoch);

@@ -19,12 +19,17 @@ fn measure_wait(group: &mut Group, submission: usize) -> Duration {
 
 #[test]
 fn last_batch_of_an_epoch_adds_only_the_time_for_packets_in_flight() {
-    let mut group = Group::new(1, build_short_epoch_parameters());
-    group.run_for_ms(7700);
-    let submission = group.submit_new_packet(0);
-    let wait = measure_wait(&mut group, submission);
-    assert!(group.decisions.last().unwrap().position.is_last_of_epoch);
-    assert!(wait <= MAX_WAIT + Duration::from_millis(2250), "{wait:?}");
+    // The packets are certified around the reports at 8 s, after which the last batch opens.
+    let is_in_last_batch = |start_ms| {
+        let mut group = Group::new(1, build_short_epoch_parameters());
+        group.run_for_ms(start_ms);
+        let submission = group.submit_new_packet(0);
+        let wait = measure_wait(&mut group, submission);
+        assert!(wait <= MAX_WAIT + Duration::from_millis(2250), "{start_ms} ms: {wait:?}");
+        group.decisions.last().unwrap().position.is_last_of_epoch
+    };
+    let results = Vec::from_iter((7500..8000).step_by(50).map(is_in_last_batch));
+    assert!(results.contains(&false) && results.contains(&true), "{results:?}");
 }
 
 #[test]

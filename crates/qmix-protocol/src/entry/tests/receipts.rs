@@ -1,11 +1,13 @@
 use std::time::Duration;
 
 use super::group::{Group, MEMBER_COUNT, build_parameters};
-use crate::api::{Refusal, RefusalReason, SubmitResponse};
-use crate::blob::BlobId;
+use crate::api::{Refusal, RefusalReason, Request, SubmitResponse};
+use crate::committee::SignatureSet;
 use crate::directory::Parameters;
+use crate::encoding::encode;
 use crate::entry::{EntryLedger, EntryReport, Message};
 use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet};
+use crate::ledger::cover::{CoverSlot, CoverStatement};
 use crate::report::ReportBody;
 
 fn get_refusal_reason(group: &Group, submission: usize) -> Option<&RefusalReason> {
@@ -29,9 +31,7 @@ fn pipelined_packets_get_receipts_and_are_deleted_after_retirement() {
         let latency = submission.response.as_ref().unwrap().0.since(submission.submitted_at);
         assert!(latency < Duration::from_secs(1), "the receipt took {latency:?}");
     }
-    let mut blob_ids = group.nodes.iter().flat_map(|node| node.disk.blobs.keys());
-    let open_batch = group.get_open_position().number;
-    assert!(blob_ids.all(|id| matches!(*id, BlobId::Cover { batch, .. } if batch >= open_batch)));
+    assert!(group.nodes.iter().all(|node| node.disk.blobs.is_empty()));
 }
 
 #[test]
@@ -59,7 +59,7 @@ fn idle_group_decides_no_batch() {
 #[test]
 fn repeated_packet_gets_a_receipt_each_time() {
     let mut group = Group::new(3, build_parameters());
-    let packet = group.generate_packet();
+    let packet = group.generate_packet(Epoch(0));
     for (gateway, delay_ms) in [(0, 0), (0, 300), (0, 0), (1, 8_000), (0, 0)] {
         group.submit_packet(gateway, Epoch(0), packet.clone());
         group.run_for_ms(delay_ms);
@@ -69,15 +69,19 @@ fn repeated_packet_gets_a_receipt_each_time() {
 }
 
 #[test]
-fn wrong_length_and_unopened_epoch_are_refused() {
+fn wrong_length_invalid_signature_and_unopened_epoch_are_refused() {
     let mut group = Group::new(4, build_parameters());
-    let packet = group.generate_packet();
+    let packet = group.generate_packet(Epoch(1));
+    let verify = |epoch, packet| {
+        Request::verify_submission(&group.committee, epoch, packet, 0).err().map(|item| item.reason)
+    };
     let expected_length = packet.len() as u32;
-    let short = group.submit_packet(0, Epoch(0), packet.slice(1..));
+    let expected = RefusalReason::WrongLength { length: expected_length - 1, expected_length };
+    assert_eq!(verify(Epoch(1), packet.slice(1..)), Some(expected));
+    assert_eq!(verify(Epoch(0), packet.clone()), Some(RefusalReason::InvalidSignature));
+    assert_eq!(verify(Epoch(1), packet.clone()), None);
     let early = group.submit_packet(0, Epoch(1), packet);
     group.run_step();
-    let expected = RefusalReason::WrongLength { length: expected_length - 1, expected_length };
-    assert_eq!(get_refusal_reason(&group, short), Some(&expected));
     let expected = RefusalReason::UnknownEpoch { epoch: Epoch(1) };
     assert_eq!(get_refusal_reason(&group, early), Some(&expected));
 }
@@ -124,10 +128,18 @@ fn report_is_invalid_with_foreign_cover_or_forged_certificate() {
             &report,
         )
     };
-    let ReportBody::Entry(other) = &group.reports[&MemberIndex(1)].body else { unreachable!() };
+    let build_cover = |owner, signer_count| {
+        let slot = CoverSlot { batch: BatchNumber(1), epoch: Epoch(0), owner: MemberIndex(owner) };
+        let statement = CoverStatement { slot, digest: Default::default() };
+        let signers = group.nodes[..signer_count].iter().map(|node| node.context.signer());
+        let signatures =
+            SignatureSet(signers.map(|item| (item.index, item.sign(&statement))).collect());
+        borsh::from_slice(&encode(&(statement, signatures, [0_u8; 32]))).ok()
+    };
+    assert!(is_valid_after(&|body| body.cover = build_cover(0, 3)));
     assert!(is_valid_after(&|_| {}));
-    assert!(!is_valid_after(&|body| body.cover = other.cover.clone()));
-    assert!(!is_valid_after(&|body| _ = body.cover.signatures.0.pop_first()));
+    assert!(!is_valid_after(&|body| body.cover = build_cover(1, 3)));
+    assert!(!is_valid_after(&|body| body.cover = build_cover(0, 2)));
     assert!(!is_valid_after(&|body| body.certificates[0].header.height += 1));
     assert!(!is_valid_after(&|body| _ = body.certificates[0].signatures.0.pop_first()));
     assert!(!is_valid_after(&|body| body.certificates.reverse()));

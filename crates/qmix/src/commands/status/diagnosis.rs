@@ -164,12 +164,11 @@ impl Group<'_> {
 
     /// Such members work until the load nears the `admission_rate`.
     fn find_undersized_members(&self, members: &[MemberReport]) -> Vec<Problem> {
-        let Cascade { parameters, groups, .. } = self.cascade;
+        let Cascade { parameters, .. } = self.cascade;
         let (rate, layout) = (parameters.admission_rate, LayerLayout::new(self.fault_count()));
         let core_count = Sizing::new(rate).core_count;
         let is_slow = |mbit: NonZeroU32| {
-            let derive_rate =
-                |&layout| parameters.derive_admission_rate(layout, groups.len(), mbit.get());
+            let derive_rate = |&layout| parameters.derive_admission_rate(layout, mbit.get());
             layout.as_ref().is_ok_and(|layout| derive_rate(layout) < rate)
         };
         let build_notice = |kind, resource: String, is_short: &dyn Fn(&MemberReport) -> bool| {

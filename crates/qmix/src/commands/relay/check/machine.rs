@@ -60,14 +60,14 @@ impl Role {
     }
 
     fn derive_admission_rate(&self, bandwidth_mbit: NonZeroU32) -> u32 {
-        self.parameters.derive_admission_rate(self.layout, self.group_count, bandwidth_mbit.get())
+        self.parameters.derive_admission_rate(self.layout, bandwidth_mbit.get())
     }
 
     /// The authority sees only the bandwidth, so the processor must carry whatever that allows.
     fn check_processor(&self, config: &RelayConfig) -> Finding {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let core_count = core_count.min(config.get_thread_count());
-        let work = PacketWork::new(self.layout, self.group_count);
+        let work = PacketWork::new(self.layout);
         let capacity = measure_capacity(self.layout, work, core_count);
         let admission_rate =
             self.derive_admission_rate(config.bandwidth_mbit).max(self.parameters.admission_rate);
@@ -116,7 +116,7 @@ impl Role {
             Duration::from_millis(self.parameters.delta_ms.into()) / SYNCS_PER_DELTA;
         let speed = (BLOB_BYTES as f64 / measure(BLOB_BYTES)?.as_secs_f64()) as u64;
         // A member stores each packet as it enters its group and as it leaves.
-        let packet_length = self.layout.get_packet_length(self.group_count - self.group_index);
+        let packet_length = qmix_crypto::packet::POSTED_PACKET_BYTES;
         let min_speed = 2 * packet_length as u64 * u64::from(self.parameters.admission_rate);
         let measurement = format!(
             "{}/s, and {sync_time:.1?} for a sync; expected at least {}/s, and at most {max_sync_time:?}",

@@ -122,7 +122,7 @@ impl Arguments {
             outln!("No cascade lists this relay. As an entry member of a default cascade:");
             let (layout, mut parameters) = (LayerLayout::new(2)?, Parameters::default());
             parameters.admission_rate =
-                parameters.derive_admission_rate(layout, 3, config.bandwidth_mbit.get());
+                parameters.derive_admission_rate(layout, config.bandwidth_mbit.get());
             let role = Role {
                 layout,
                 group_index: 0,

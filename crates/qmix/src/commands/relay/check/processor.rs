@@ -4,10 +4,8 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qmix_crypto::{
-    Digest, EnvelopeKeys, LayerContext, LayerLayout, LayerSeed, hash_bytes, peel_layers,
-    wrap_packets,
-};
+use qmix_crypto::packet::{derive_cover, peel_layers};
+use qmix_crypto::{Digest, LayerContext, LayerLayout, LayerSeed, SealContext, hash_bytes};
 use qmix_protocol::directory::capacity::PacketWork;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -35,16 +33,14 @@ fn measure_seconds_per_packet<Output>(operation: impl Fn() -> Output) -> f64 {
     durations.min().unwrap_or_default().as_secs_f64() / SAMPLE_PACKET_COUNT as f64
 }
 
-fn measure_costs(layout: LayerLayout, body_length: usize) -> PacketCosts {
+fn measure_costs(layout: LayerLayout) -> PacketCosts {
     let context = LayerContext { network: Digest::default(), cascade: 0, group: 0, epoch: 0 };
     let secrets = [LayerSeed::from_bytes([0; 32]).derive_secret(&context, layout, 0)];
-    let envelope = EnvelopeKeys { context, layers: vec![secrets[0].get_public()] };
-    let bodies = vec![vec![0; body_length]; SAMPLE_PACKET_COUNT];
-    let packets = wrap_packets(&mut rand::rng(), &[envelope], &bodies);
-    let (input, packet_length) = ([Bytes::from(packets.concat())], packets[0].len());
+    let context = SealContext { network: context.network, cascade: 0, epoch: 0 };
+    let input = [Bytes::from(derive_cover(&context, 1, SAMPLE_PACKET_COUNT))];
     PacketCosts {
         peel_seconds: measure_seconds_per_packet(|| {
-            peel_layers(&secrets, &input, packet_length, SAMPLE_PACKET_COUNT)
+            peel_layers(&secrets, &input, None, SAMPLE_PACKET_COUNT)
         }),
         hash_seconds: measure_seconds_per_packet(|| hash_bytes("qmix v1 capacity", &input[0])),
     }
@@ -52,7 +48,7 @@ fn measure_costs(layout: LayerLayout, body_length: usize) -> PacketCosts {
 
 /// Returns the packets per second, cover included, of `core_count` cores. Takes a few milliseconds.
 pub fn measure_capacity(layout: LayerLayout, work: PacketWork, core_count: usize) -> f64 {
-    let costs = measure_costs(layout, work.packet_length);
+    let costs = measure_costs(layout);
     let seconds = work.layer_count * costs.peel_seconds
         + work.copy_count * HASHES_PER_TRANSFER * costs.hash_seconds;
     core_count as f64 / seconds
