@@ -113,6 +113,16 @@ impl RateController {
         }
     }
 
+    /// Returns the lost fraction of the round so far, and the loss credit that this leaves. A
+    /// negative credit means congestion.
+    fn compute_round_loss(&self) -> (f64, f64) {
+        let Round { acknowledged_bytes, lost_bytes, repaired_bytes, .. } = self.round;
+        let sent_bytes = (acknowledged_bytes + lost_bytes) as f64;
+        let excused_bytes = MAX_RANDOM_LOSS_COUNT * self.datagram_bytes;
+        let loss = lost_bytes.max(repaired_bytes).saturating_sub(excused_bytes) as f64 / sent_bytes;
+        (loss, self.loss_credit_bytes + (MAX_RANDOM_LOSS - loss) * sent_bytes)
+    }
+
     fn update_rate(&mut self, now: Instant) {
         // Before a round starts, repairs concern datagrams that were sent at the previous rate.
         let repaired_bytes = self.monitor.take_repaired_bytes();
@@ -123,12 +133,9 @@ impl RateController {
         if duration < min_duration {
             return;
         }
+        let (loss, credit_bytes) = self.compute_round_loss();
         let round = std::mem::take(&mut self.round);
         let sent_bytes = (round.acknowledged_bytes + round.lost_bytes) as f64;
-        let excused_bytes = MAX_RANDOM_LOSS_COUNT * self.datagram_bytes;
-        let lost_bytes = round.lost_bytes.max(round.repaired_bytes);
-        let loss = lost_bytes.saturating_sub(excused_bytes) as f64 / sent_bytes;
-        let credit_bytes = self.loss_credit_bytes + (MAX_RANDOM_LOSS - loss) * sent_bytes;
         self.loss_credit_bytes = credit_bytes.clamp(0.0, MAX_LOSS_CREDIT_BYTES);
         let mean_rtt = round.byte_seconds / round.acknowledged_bytes as f64;
         let queue_delay = mean_rtt - self.get_base_rtt().as_secs_f64();
@@ -186,6 +193,10 @@ impl Controller for RateController {
         if send_time >= self.decrease_time {
             // Zero bytes mean that a router has marked a datagram instead of dropping it.
             self.round.lost_bytes += if lost_bytes == 0 { self.datagram_bytes } else { lost_bytes };
+            // The rate changes when the round ends, but parity must not add to the loss until then.
+            if self.compute_round_loss().1 < 0.0 {
+                self.monitor.record_congestion(now);
+            }
         }
     }
 
@@ -335,6 +346,16 @@ mod tests {
             controller.monitor.record_report(now, report);
         });
         assert!(factor < 0.2, "{factor}");
+    }
+
+    #[test]
+    fn light_loss_starts_parity_and_heavy_loss_stops_it_within_the_round() {
+        let Path { mut controller, now, .. } = Path::new(MAX_RATE);
+        controller.record_delivery(now + RTT, now, 1_000_000);
+        for (lost_bytes, is_expected) in [(10_000, true), (200_000, false), (1400, false)] {
+            controller.on_congestion_event(now + RTT, now, false, lost_bytes);
+            assert_eq!(controller.monitor.needs_parity(), is_expected, "{lost_bytes}");
+        }
     }
 
     #[test]

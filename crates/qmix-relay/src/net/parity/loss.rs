@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
-use super::MAX_PARITY_COUNT;
+use super::{MAX_DATA_COUNT, MAX_PARITY_COUNT};
 
 /// The weight of a datagram in the estimate falls by a factor of e in this time.
 const HISTORY_DURATION: Duration = Duration::from_secs(60);
@@ -145,6 +145,11 @@ impl LossMonitor {
             burst_count: weight * burst_count,
         };
         history.is_reported = is_numbered;
+    }
+
+    /// Returns whether a full block gets any parity.
+    pub fn needs_parity(&self) -> bool {
+        self.get_estimate().count_parity(MAX_DATA_COUNT) > 0
     }
 
     pub(super) fn get_estimate(&self) -> LossEstimate {

@@ -181,7 +181,7 @@ impl SocketLayer for ParitySender {
         });
         let is_numbered = state.open_block.is_some()
             || state.key.is_some()
-                && self.monitor.get_estimate().count_parity(MAX_DATA_COUNT) > 0
+                && self.monitor.needs_parity()
                 && self.budget.try_charge_bytes(0);
         if is_numbered {
             let first_sequence = state.next_sequence;

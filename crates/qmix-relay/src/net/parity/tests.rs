@@ -241,7 +241,7 @@ async fn false_reports_cannot_raise_parity_beyond_the_budget() {
 async fn forged_frames_cost_at_most_the_repair_of_one_block() {
     let mut link = Link::new_lossy(1e9);
     for is_body_forged in [true, false] {
-        let datagrams = [link.send_batch(3 * MTU, Some(MTU))].concat();
+        let datagrams = link.send_batch(3 * MTU, Some(MTU));
         let mut sent = link.take_sent().await.split_off(1);
         // An observer can reuse an authentic header. Without the key, any other one is invalid.
         let mut forgery = sent[0].clone();
