@@ -95,6 +95,13 @@ def send_from_page(page: Page, mailbox: str, text: str) -> None:
     assert not page.get_by_role("alert").is_visible()
 
 
+def write_proxy_config(devnet: Devnet, directory: Path, proxy: socket.socket) -> Path:
+    config = directory / "client.toml"
+    config.write_text(f'proxy = "127.0.0.1:{proxy.getsockname()[1]}"\n{devnet.config.read_text()}')
+    shutil.copy(devnet.path / "directory.bin", directory)
+    return config
+
+
 @contextmanager
 def run_source_until_killed(page: Page, *arguments: str | Path) -> Iterator[subprocess.Popen[str]]:
     command = [BINARY, "source", "serve", "--cover-interval", LONG_INTERVAL, *arguments]
@@ -143,6 +150,48 @@ def test_waiting_tips_are_sealed_and_survive_a_crash_with_the_tab_open(
     for secret in (field for tip in tips for field in tip):
         assert secret not in disk and secret.hex().encode() not in disk
     assert b"newsroom-" not in disk
+
+
+def test_restart_keeps_each_tips_name_and_refuses_a_second_copy(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    mailbox, titles = "newsroom-3220", page.locator("#tips strong")
+    arguments: list[str | Path] = ["--config", devnet.config, "--outbox", tmp_path]
+    with run_source_until_killed(page, *arguments):
+        page.get_by_label("Let the newsroom answer me").uncheck()
+        for number in range(1, 6):
+            send_from_page(page, mailbox, f"text {number}")
+        expect(titles).to_have_text([f"Tip {number}, to {mailbox}" for number in range(5, 0, -1)])
+    with run_source_until_killed(page, *arguments):
+        expect(titles).to_have_text([f"Tip {n}, from an earlier run" for n in range(5, 0, -1)])
+        fill_form(page, mailbox, "text 4")
+        page.get_by_role("button", name="Send tip").click()
+        expect(page.get_by_role("alert")).to_contain_text("already waiting, as tip 4")
+        page.locator("#tips li", has_text="Tip 2,").get_by_role("button", name="Discard").click()
+        expect(titles).to_have_count(4)
+    start_source(start_server, devnet.config, tmp_path, "--no-cover")
+    bodies = sorted(body.decode() for _, body in devnet.wait_for_tips(mailbox, 4))
+    assert bodies == ["text 1", "text 3", "text 4", "text 5"]
+
+
+def test_tip_can_be_discarded_while_the_network_hangs(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent_proxy:
+        config, outbox = write_proxy_config(devnet, tmp_path, silent_proxy), tmp_path / "outbox"
+        page.goto(start_source(start_server, config, outbox, "--no-cover"))
+        fill_form(page, "newsroom-6", "A regretted tip.")
+        page.get_by_role("button", name="Send tip").click()
+        passphrase = record_passphrase(page)
+        fill_form(page, "newsroom-6", f"My words are {passphrase}.")
+        page.get_by_role("button", name="Send tip").click()
+        expect(page.get_by_role("alert")).to_contain_text("contains a passphrase")
+        # The first tip is in a health check, which fails after 40 s.
+        assert page.locator("#tips .badge").text_content() in {"Waiting", "Refused"}
+        page.get_by_role("button", name="Discard").click()
+        expect(page.locator("#tips li")).to_have_count(0)
+        expect(page.locator("#tips-error")).to_be_hidden()
+        assert list(outbox.glob("*.json")) == []
 
 
 def test_long_tip_arrives_as_one_tip(
@@ -199,10 +248,7 @@ def test_refusal_is_explained(
     # A socket that is bound and does not listen refuses connections.
     closed_socket = socket.socket()
     closed_socket.bind(("127.0.0.1", 0))
-    proxy = f"127.0.0.1:{closed_socket.getsockname()[1]}"
-    config = tmp_path / "client.toml"
-    config.write_text(f'proxy = "{proxy}"\n{devnet.config.read_text()}')
-    shutil.copy(devnet.path / "directory.bin", tmp_path)
+    config = write_proxy_config(devnet, tmp_path, closed_socket)
     page.goto(start_source(start_server, config, tmp_path / "outbox", "--no-cover"))
     expect(page.get_by_text("Cover traffic off")).to_be_visible()
     fill_form(page, "newsroom-6", "A refused tip.")

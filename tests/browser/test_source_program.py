@@ -1,5 +1,6 @@
 """The program that sources download."""
 
+import json
 import os
 import subprocess
 from collections.abc import Iterator
@@ -14,7 +15,8 @@ from playwright.sync_api import Page, expect
 from qmix_source import load_directory
 
 from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet
-from .source_page import fill_form
+from .socks_proxy import run_proxy
+from .source_page import LONG_INTERVAL, fill_form
 
 EMPTY_PROGRAM = Path(BINARY).with_name("qmix-source")
 
@@ -24,13 +26,14 @@ def embed_config(config: Path, program: Path, output: Path) -> subprocess.Comple
     return subprocess.run([*command, program], capture_output=True, text=True)
 
 
-def create_program(devnet: Devnet, home: Path) -> Path:
+def create_program(devnet: Devnet, home: Path, proxy_port: int | None = None) -> Path:
     address = load_directory(devnet.config).cascades[0].groups[0].members[0].public_address
-    config = home / "client.toml"
-    config.write_text(devnet.config.read_text().replace("directory.bin", f"relay://{address}"))
-    embed_config(config, EMPTY_PROGRAM, home / "tips").check_returncode()
+    config, program = home / "client.toml", home / ("tips-tor" if proxy_port else "tips")
+    text = devnet.config.read_text().replace("directory.bin", f"relay://{address}")
+    config.write_text(f'proxy = "127.0.0.1:{proxy_port}"\n{text}' if proxy_port else text)
+    embed_config(config, EMPTY_PROGRAM, program).check_returncode()
     config.unlink()
-    return home / "tips"
+    return program
 
 
 @contextmanager
@@ -83,6 +86,48 @@ def test_program_opens_its_page_and_sends_a_tip_after_a_crash(
     with run_program(program, tmp_path, "--no-cover") as (_, file_url):
         assert open_page(page.context.new_page(), file_url) != url
         assert [body for _, body in devnet.wait_for_tips("newsroom-3300", 1)] == [b"from one file"]
+
+
+def test_tip_of_the_tor_edition_never_leaves_with_the_plain_one(
+    page: Page, devnet: Devnet, tmp_path: Path
+) -> None:
+    idle_option, mailbox = f"--cover-interval={LONG_INTERVAL}", "newsroom-3301"
+    plain_page, plain_program = page.context.new_page(), create_program(devnet, tmp_path)
+    with run_proxy() as proxy:
+        tor_program = create_program(devnet, tmp_path, proxy.server_address[1])
+        with run_program(plain_program, tmp_path, idle_option) as (_, file_url):
+            plain_url = open_page(plain_page, file_url)
+            expect(plain_page.locator("#route-badge")).to_have_text("Direct connection")
+            with run_program(tor_program, tmp_path, idle_option) as (_, file_url):
+                page.bring_to_front()
+                assert open_page(page, file_url) != plain_url
+                expect(page.locator("#route-badge")).to_have_text("Through Tor or a proxy")
+                fill_form(page, mailbox, "only through Tor")
+                page.get_by_label("Let the newsroom answer me").uncheck()
+                page.get_by_role("button", name="Send tip").click()
+                expect(page.locator("#tips .badge")).to_have_text("Waiting")
+
+        (entry_path,) = tmp_path.glob(".local/share/qmix/*/outbox/*.json")
+        for is_format_2 in [False, True]:
+            if is_format_2:
+                # Release 0.2 recorded the route only in the configuration of the last run.
+                entry = json.loads(entry_path.read_text()) | {"format_version": 2}
+                del entry["requires_proxy"], entry["number"]
+                entry_path.write_text(json.dumps(entry))
+                data_directory = entry_path.parent.parent
+                (data_directory / "proxy-client.toml").replace(data_directory / "client.toml")
+            with run_program(plain_program, tmp_path, "--no-cover") as (_, file_url):
+                plain_page = page.context.new_page()
+                open_page(plain_page, file_url)
+                expect(plain_page.locator("#network-notice")).to_contain_text("1 unsent tip")
+                expect(plain_page.locator("#tips li")).to_have_count(0)
+                expect(page.locator("#network-notice")).to_contain_text("has stopped")
+                assert json.loads(entry_path.read_text())["packet"] is None
+
+        connection_count = proxy.connection_count
+        with run_program(tor_program, tmp_path, "--no-cover"):
+            assert [body for _, body in devnet.wait_for_tips(mailbox, 1)] == [b"only through Tor"]
+        assert proxy.connection_count > connection_count
 
 
 def test_first_start_without_a_mirror_shows_a_page_that_continues(

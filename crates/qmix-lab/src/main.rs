@@ -61,6 +61,8 @@ enum Command {
     /// Runs one relay that records its traffic.
     #[command(hide = true)]
     RecordedRelay(trace::recorder::Arguments),
+    /// Models how many open pages could have sent a long tip.
+    OpenPages(trace::open_pages::Arguments),
     /// Models the chance of naming the recipient of a source that writes repeatedly.
     RepeatedSender(trace::repeated_sender::Arguments),
     /// Checks a recorded history against the promises.
@@ -116,6 +118,7 @@ fn run_command(command: Command) -> Result<bool> {
         Command::Simulate(arguments) => simulator::run_command(arguments),
         Command::Trace(arguments) => trace::run_command(arguments),
         Command::RecordedRelay(arguments) => trace::recorder::run_relay(arguments).map(|()| true),
+        Command::OpenPages(arguments) => trace::open_pages::run_command(arguments),
         Command::RepeatedSender(arguments) => trace::repeated_sender::run_command(arguments),
         Command::Check { scenario, history, report } => {
             let scenario = Scenario::load(&scenario)?;

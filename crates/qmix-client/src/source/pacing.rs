@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use qmix_protocol::directory::{CascadeState, Directory, Parameters};
 use rand::Rng;
+use rand_distr::Exp1;
 
 const MAX_SLOT_INTERVAL: Duration = Duration::from_millis(Parameters::MAX_PAGE_INTERVAL_MS as u64);
 /// A constant interval would let gateways link a page's Tor circuits by their phase.
 const SLOT_JITTER: f64 = 0.1;
 /// The interval doubles after a slot with an overload, and shrinks by this factor after any other.
 const RECOVERY_FACTOR: f64 = 0.75;
+/// The random part of the gap between two packets of tips is the sum of this many exponential delays.
+const GAP_TERM_COUNT: u32 = 3;
 const RESUME_SLOT_COUNT: u32 = 10;
 const MAX_RESUME_DELAY: Duration = Duration::from_secs(30);
 
@@ -80,14 +83,16 @@ impl Pacing {
     }
 
     /// Returns the time after the receipt of a tip's packet during which slots carry only cover. It
-    /// outlasts that packet's batch, and is random so that the batches do not show the page's phase.
+    /// nearly always outlasts that packet's batch.
     pub fn draw_tip_gap(&self, rng: &mut impl Rng) -> Duration {
-        self.get_min_tip_gap().mul_f64(rng.random_range(1.0..3.0))
+        // The density is smooth and unbounded. A sharp limit would rule out pages by their phase.
+        let delays = (0..GAP_TERM_COUNT).map(|_| rng.sample::<f64, _>(Exp1));
+        self.get_min_tip_gap().mul_f64(1.0 + delays.sum::<f64>())
     }
 
     /// Estimates the time between two packets of tips.
     pub(super) fn estimate_tip_interval(&self) -> Duration {
-        2 * self.get_min_tip_gap() + self.get_slot_interval()
+        (1 + GAP_TERM_COUNT) * self.get_min_tip_gap() + self.get_slot_interval()
     }
 
     /// Returns the time after a start in which the user can still discard an earlier run's tip.
@@ -112,7 +117,7 @@ mod tests {
             pacing = base.follow(&pacing, true);
             seconds.push(pacing.get_slot_interval().as_secs());
         }
-        assert_eq!(seconds, [6, 12, 24, 48, 96, 120, 120]);
-        assert_eq!((0..13).fold(pacing, |pacing, _| base.follow(&pacing, false)), base);
+        assert_eq!(seconds, [4, 8, 16, 32, 64, 120, 120]);
+        assert_eq!((0..15).fold(pacing, |pacing, _| base.follow(&pacing, false)), base);
     }
 }

@@ -8,6 +8,7 @@ mod evidence;
 mod experiment;
 mod link_keys;
 mod memory;
+pub mod open_pages;
 pub mod recorder;
 pub mod repeated_sender;
 mod report;

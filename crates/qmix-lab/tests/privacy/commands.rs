@@ -40,3 +40,11 @@ fn default_buckets_meet_the_repeated_sender_goals_and_weaker_ones_do_not() {
     let report = run_lab("repeated-sender --trials 50 --unranked");
     assert_eq!(report["passed"], false);
 }
+
+#[test]
+fn default_page_interval_leaves_150_of_200_candidates_and_the_controls_do_not() {
+    let report = run_lab("open-pages --trials 100");
+    assert_eq!(report["passed"], true, "{report}");
+    assert!(report["rows"][4]["mean_candidate_count"].as_f64() < Some(1.1), "{report}");
+    assert_eq!(run_lab("open-pages --trials 20 --page-interval-ms 10000")["passed"], false);
+}

@@ -60,7 +60,7 @@ impl Default for Parameters {
             max_lane_backlog: 30_000,
             max_undelivered_packet_count: 500_000,
             admission_rate: 2500,
-            page_interval_ms: 3000,
+            page_interval_ms: 2000,
             proxy_page_interval_ms: 15_000,
             layer_order: 2,
         }

@@ -58,7 +58,7 @@ function describeSlotTime(slotIndex) {
   const seconds = next_tip_seconds + slotIndex * tip_interval_seconds;
   // The list is a live region, so its text changes rarely.
   if (seconds <= 10) return "in a few seconds";
-  return seconds <= 40 ? "in about half a minute" : `in ${formatDuration(seconds)}`;
+  return seconds <= 45 ? "in about half a minute" : `in ${formatDuration(seconds)}`;
 }
 
 function describeWait(tip) {

@@ -129,3 +129,24 @@ fn stored_tips_survive_a_version_1_key_a_closed_mailbox_and_an_expired_packet() 
     (0..4).for_each(|index| network.stop_relay(index, Signal::KILL));
     assert_exit_code(&resume("expired --timeout 10"), 1, "can no longer say");
 }
+
+#[test]
+fn page_follows_the_authoritys_interval_and_a_neighbors_closure_stops_no_long_tip() {
+    let network = &start_network();
+    let line = format!("source serve {CONFIG} --outbox long");
+    let (_process, ready_line) =
+        Process::start_until_ready(&mut network.operators.create_command(&line));
+    let has_status = |text| request_page(&ready_line, "GET /api/tips", "").contains(text);
+    assert!(has_status("\"slot_interval_seconds\":2.0"));
+    let text = "0123456789".repeat(1600);
+    let tip = json!({ "mailbox": "newsroom-1", "text": text });
+    request_page(&ready_line, "POST /api/tips", &tip.to_string());
+    wait_until(|| !has_status("\"progress\":[0,8]"));
+
+    network.publish(&["mailbox close newsroom-2", "cascade set-page-interval 500"]);
+    wait_until(|| has_status("\"slot_interval_seconds\":0.5"));
+    assert!(!has_status("\"saved\""), "the tip left before the directory changed");
+    wait_until(|| has_status("\"saved\""));
+    wait_until(|| !network.fetch_inbox(1).is_empty());
+    assert_eq!(network.fetch_inbox(1), [(1, text)]);
+}
