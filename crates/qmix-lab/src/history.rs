@@ -42,6 +42,12 @@ pub enum Event {
         mailbox: u32,
         sha256: String,
     },
+    /// The machine of the tip's source or newsroom failed before it recorded the tip's outcome.
+    Unchecked {
+        time: f64,
+        tip: u64,
+        failed: Observer,
+    },
     Batch(Batch),
     /// An honest member finished a stage of batch `number` after `seconds`. No check reads it.
     Stage {
@@ -52,6 +58,13 @@ pub enum Event {
         stage: String,
         seconds: f64,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Observer {
+    Source,
+    Newsroom,
 }
 
 /// A batch certificate that an honest member accepted.

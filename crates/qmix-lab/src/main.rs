@@ -11,6 +11,7 @@ use qmix_lab::bench::{BenchArguments, run_bench};
 use qmix_lab::checker::Checker;
 use qmix_lab::history::read_history;
 use qmix_lab::report::{Measurements, Report, write_json};
+use qmix_lab::runner::failures::DeclaredFailure;
 use qmix_lab::runner::local::{ClientsArguments, run_client_process, run_scenario};
 use qmix_lab::runner::merge::merge_histories;
 use qmix_lab::runner::relay::run_relay;
@@ -43,6 +44,9 @@ enum Command {
         /// Machine histories, or directories that hold them at any depth.
         #[arg(required = true)]
         inputs: Vec<PathBuf>,
+        /// A site, or a machine by its index, that was destroyed or cut off at this time of the load.
+        #[arg(long = "failure", value_name = "TARGET=SECONDS")]
+        failures: Vec<DeclaredFailure>,
         #[command(flatten)]
         outputs: OutputArguments,
     },
@@ -107,9 +111,13 @@ fn run_command(command: Command) -> Result<bool> {
         Command::RunMachine { scenario, arguments } => {
             run_machine(&Scenario::load(&scenario)?, &arguments).map(|()| true)
         }
-        Command::Merge { scenario, inputs, outputs } => {
-            let report =
-                merge_histories(&Scenario::load(&scenario)?, &inputs, outputs.history.as_deref())?;
+        Command::Merge { scenario, inputs, failures, outputs } => {
+            let report = merge_histories(
+                &Scenario::load(&scenario)?,
+                &inputs,
+                &failures,
+                outputs.history.as_deref(),
+            )?;
             publish_report(&report, outputs.report)
         }
         Command::Clients(arguments) => run_client_process(&arguments).map(|()| true),

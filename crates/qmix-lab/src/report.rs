@@ -18,6 +18,8 @@ pub struct Report {
     pub passed: bool,
     pub violations: Vec<Violation>,
     pub tips: TipCounts,
+    /// `tips.unchecked` as a share of the scenario's tips.
+    pub unchecked_percent: f64,
     /// Tips without a receipt, by reason.
     pub refusal_reasons: BTreeMap<String, u64>,
     /// Delivered tips divided by the scenario's duration.
@@ -64,6 +66,8 @@ pub struct Measurements {
     pub delay_model: DelayModel,
     /// Machines whose history is missing or ends abruptly.
     pub incomplete_machines: Vec<usize>,
+    /// Those machines, and the ones that `merge --failure` names.
+    pub failed_machines: Vec<FailedMachine>,
     /// Whether the newsrooms of a bucket shared one download, which understates the exit's egress.
     pub share_bucket_downloads: bool,
     pub downloads: Downloads,
@@ -116,6 +120,16 @@ pub struct JunkCounts {
     pub saved: u64,
     /// Below the budget if the machine was too slow.
     pub hash_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FailedMachine {
+    pub machine: usize,
+    /// `None` unless the failure was declared.
+    pub at_seconds: Option<f64>,
+    pub is_history_complete: bool,
+    pub has_clients: bool,
+    pub relays: Vec<RelayId>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -197,6 +211,7 @@ pub enum ViolationKind {
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct TipCounts {
+    /// Without the tips whose source's machine failed before their outcome.
     pub offered: u64,
     pub saved: u64,
     /// Offered tips without a receipt.
@@ -207,6 +222,8 @@ pub struct TipCounts {
     /// Tips that arrived with other content or in another mailbox.
     pub altered: u64,
     pub forged: u64,
+    /// Tips that cannot count as refused, lost or late, because a client machine failed.
+    pub unchecked: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -256,8 +273,17 @@ impl fmt::Display for Percentiles {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let TipCounts { offered, saved, refused, delivered, lost, duplicated, altered, forged } =
-            self.tips;
+        let TipCounts {
+            offered,
+            saved,
+            refused,
+            delivered,
+            lost,
+            duplicated,
+            altered,
+            forged,
+            unchecked,
+        } = self.tips;
         writeln!(
             formatter,
             "tips: {offered} offered, {saved} saved, {refused} refused, {delivered} delivered, \
@@ -265,6 +291,15 @@ impl fmt::Display for Report {
         )?;
         for (reason, count) in &self.refusal_reasons {
             writeln!(formatter, "  {count} refused: {reason}")?;
+        }
+        if let machines @ [_, ..] = &self.measurements.failed_machines[..] {
+            writeln!(
+                formatter,
+                "fault: {} machines with {} relays failed, which leaves {unchecked} tips ({:.1}%) unchecked",
+                machines.len(),
+                machines.iter().map(|machine| machine.relays.len()).sum::<usize>(),
+                self.unchecked_percent
+            )?;
         }
         if let JunkCounts { planned: planned @ 1.., answered, saved, hash_count } =
             self.measurements.junk

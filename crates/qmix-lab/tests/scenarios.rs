@@ -202,7 +202,14 @@ fn machine_histories_merge() {
     assert_eq!(report["incomplete_machines"], json!([]));
     assert_eq!(report["fault_action_count"], json!([1]));
     fs::remove_file(machines.get_history_path(5)).unwrap();
-    assert_eq!(machines.merge_histories(1)["incomplete_machines"], json!([5]));
+    let partial_report = machines.merge_histories(1);
+    assert_eq!(partial_report["incomplete_machines"], json!([5]));
+    assert_eq!(
+        (&partial_report["tips"]["lost"], &partial_report["tips"]["refused"]),
+        (&json!(0), &json!(0))
+    );
+    let violations = partial_report["violations"].to_string();
+    assert!(violations.contains("max_unchecked_percent is 0"), "{violations}");
 }
 
 /// One relay runs, and the ports of the others never answer. So each tip holds sockets until it is

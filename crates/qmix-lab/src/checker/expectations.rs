@@ -50,6 +50,7 @@ pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mu
         ),
     ];
     let maximums = [
+        ("max_unchecked_percent", Some(expected.max_unchecked_percent), report.unchecked_percent),
         (
             "max_p99_delivery_seconds",
             expected.max_p99_delivery_seconds,

@@ -8,7 +8,7 @@ mod summary;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use crate::history::Event;
+use crate::history::{Event, Observer};
 use crate::report::{Measurements, Report, Violation, ViolationKind};
 use crate::scenario::Scenario;
 use batches::Batches;
@@ -40,6 +40,7 @@ struct TipState {
     is_altered: bool,
     is_from_busiest_source: bool,
     is_for_offline_mailbox: bool,
+    failed_observer: Option<Observer>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -146,6 +147,9 @@ impl<'a> Checker<'a> {
             Event::Batch(ref batch) => {
                 let min_batch_size = self.scenario.parameters.min_batch_size;
                 self.batches.insert(batch, min_batch_size, &mut self.violations);
+            }
+            Event::Unchecked { tip, failed, .. } => {
+                self.get_tip(tip).failed_observer = Some(failed)
             }
             Event::Stage { .. } => {}
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::batches::{Batches, EntryBatches};
 use super::{TipState, Violations};
+use crate::history::Observer;
 use crate::report::{Percentiles, Report, TimelineRow, TipCounts, ViolationKind};
 use crate::scenario::Scenario;
 
@@ -15,6 +16,7 @@ pub(super) struct Summary<'a> {
     /// Saved and delivered tips, by cascade.
     delivered_counts: BTreeMap<u32, u64>,
     tips: TipCounts,
+    planned_tip_count: u64,
     outage_tip_count: u64,
     seconds: BTreeMap<u32, Second>,
     delivery_latencies: Vec<f32>,
@@ -40,6 +42,7 @@ impl<'a> Summary<'a> {
             outages: (0..scenario.topology.cascades).map(list_outages).collect(),
             delivered_counts: BTreeMap::new(),
             tips: TipCounts::default(),
+            planned_tip_count: 0,
             outage_tip_count: 0,
             seconds: BTreeMap::new(),
             delivery_latencies: Vec::new(),
@@ -64,8 +67,8 @@ impl<'a> Summary<'a> {
             }
             return;
         }
-        self.tips.offered += 1;
-        self.get_second(state.submit_time).offered += 1;
+        self.planned_tip_count += 1;
+        self.tips.unchecked += u64::from(state.failed_observer.is_some());
         if is_delivered {
             self.tips.delivered += 1;
             self.get_second(state.delivery_time).delivered += 1;
@@ -80,6 +83,11 @@ impl<'a> Summary<'a> {
                 format!("tip {tip} arrived with another sha256 or in another mailbox")
             });
         }
+        if state.failed_observer == Some(Observer::Source) {
+            return;
+        }
+        self.tips.offered += 1;
+        self.get_second(state.submit_time).offered += 1;
         if state.is_saved {
             self.check_saved_tip(tip, state, violations);
         }
@@ -95,6 +103,9 @@ impl<'a> Summary<'a> {
             violations.add(ViolationKind::LateInclusion, || {
                 format!("{} is not in batch {number}", name())
             });
+        }
+        if state.failed_observer.is_some() {
+            return;
         }
         if state.delivery_count == 0 {
             violations.add(ViolationKind::Lost, || format!("{} never arrived", name()));
@@ -151,6 +162,8 @@ impl<'a> Summary<'a> {
             ..self.tips
         };
         report.late_inclusions = violations.get_count(ViolationKind::LateInclusion);
+        report.unchecked_percent =
+            100.0 * self.tips.unchecked as f64 / self.planned_tip_count.max(1) as f64;
         report.outage_tip_count = self.outage_tip_count;
         report.delivered_per_second = self.tips.delivered as f64 / self.scenario.duration_seconds;
 

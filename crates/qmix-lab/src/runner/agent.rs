@@ -75,13 +75,7 @@ impl Agent {
         let relays = placement.list_relays(machine);
         let client_config =
             placement.spec.write_files(data_directory, &placement.relay_addresses, &relays)?;
-        let header = Header {
-            scenario_digest: scenario.compute_digest(),
-            machine,
-            machine_count: placement.machine_count,
-            client_machines: placement.client_machines.clone(),
-            delay_model: placement.delay_model,
-        };
+        let header = Header::new(scenario, &placement, machine);
         let (recorder, writer) = Recorder::start(output_directory, &header)?;
         let agent = Arc::new(Self {
             scenario: scenario.clone(),

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::agent::Agent;
 use super::load::Load;
 use super::outcomes::Outcomes;
-use super::record::Record;
+use super::record::{Record, TABLE_INTERVAL};
 use super::usage::measure_process;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -91,8 +91,15 @@ pub async fn run_clients(
         sleep(LINGER_DURATION).await;
         Ok(())
     };
+    let flush_periodically = async {
+        loop {
+            sleep(TABLE_INTERVAL).await;
+            outcomes.flush_tables();
+        }
+    };
     tokio::select! {
         result = drain => result,
+        result = flush_periodically => result,
         () = agent.clock.sleep_until(agent.get_timeout_seconds()) => Ok(()),
     }
 }
@@ -101,7 +108,8 @@ pub async fn run_clients(
 fn list_expected_tips(outcomes: &Outcomes) -> Vec<u64> {
     let Outcomes { agent, workload, .. } = outcomes;
     let is_expected = |&index: &u64| {
-        agent.placement.get_newsroom_machine(workload.get_tip(index).mailbox) == agent.machine
+        agent.placement.clients.get_newsroom_machine(workload.get_tip(index).mailbox)
+            == agent.machine
     };
     (0..workload.tip_count()).into_par_iter().filter(is_expected).collect()
 }
@@ -110,7 +118,7 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Ne
     let _runtime_guard = outcomes.agent.newsroom_runtime.enter();
     let Agent { scenario, placement, machine, .. } = &*outcomes.agent;
     let local_mailboxes: Vec<u32> = (0..scenario.traffic.mailboxes)
-        .filter(|&mailbox| placement.get_newsroom_machine(mailbox) == *machine)
+        .filter(|&mailbox| placement.clients.get_newsroom_machine(mailbox) == *machine)
         .collect();
     let open_inbox = |&mailbox: &u32| Ok((mailbox, Inbox::open_in_memory()?));
     let inboxes: Vec<_> = local_mailboxes.par_iter().map(open_inbox).collect::<Result<_>>()?;
@@ -118,7 +126,7 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Ne
         .min(MAX_SEPARATE_SUBSCRIPTION_COUNT / scenario.topology.cascades as usize);
     let (mut tasks, mut networks) = (JoinSet::new(), vec![(network.clone(), 0)]);
     for (index, shared_inboxes) in
-        inboxes.chunks(placement.mailboxes_per_follower as usize).enumerate()
+        inboxes.chunks(placement.clients.mailboxes_per_follower as usize).enumerate()
     {
         let (offline, online): (Vec<_>, Vec<_>) = (shared_inboxes.iter().cloned())
             .partition(|(mailbox, _)| scenario.traffic.is_mailbox_offline(*mailbox));

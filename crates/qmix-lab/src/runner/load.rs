@@ -79,7 +79,7 @@ impl Load {
         let (mut due_invalid_count, mut next_invalid_ms) = (0, 0);
         for index in 0..workload.tip_count() {
             let tip = workload.get_tip(index);
-            if agent.placement.get_source_machine(&tip) != agent.machine {
+            if agent.placement.clients.get_source_machine(&tip) != agent.machine {
                 continue;
             }
             agent.clock.sleep_until(f64::from(tip.time_ms) / 1e3).await;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use qmix::devnet::network::MAILBOXES_PER_BUCKET;
 use qmix::devnet::{LinkSpec, NetworkSpec, RelayId};
 use qmix_crypto::hash_value;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::report::DelayModel;
 use crate::scenario::Scenario;
@@ -57,10 +57,19 @@ pub struct Placement {
     pub relay_addresses: BTreeMap<RelayId, SocketAddr>,
     pub relay_machines: BTreeMap<RelayId, usize>,
     pub client_machines: Vec<usize>,
-    source_machines: Vec<usize>,
-    newsroom_machines: Vec<usize>,
+    pub clients: ClientAssignment,
+    /// The site of each machine.
+    pub sites: Vec<String>,
     /// The address from which source 0 connects.
     pub busiest_source_address: IpAddr,
+}
+
+/// The machine of each source and newsroom.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClientAssignment {
+    /// `None` starts a tip in its newsroom's process, which then knows whether to wait for it.
+    source_machines: Option<Vec<usize>>,
+    newsroom_machines: Vec<usize>,
     /// The number of consecutive mailboxes whose newsrooms share one download.
     pub mailboxes_per_follower: u32,
 }
@@ -99,14 +108,14 @@ impl Placement {
         let client_machines = list_machines(&[Role::Clients, Role::Sources, Role::Newsrooms]);
         let mut placement =
             Self::new(scenario, file.delay_model, file.machines.len(), client_machines);
-        placement.source_machines = list_machines(&[Role::Clients, Role::Sources]);
-        placement.newsroom_machines = list_machines(&[Role::Clients, Role::Newsrooms]);
-        let first_client = *placement
-            .source_machines
-            .first()
-            .context("0 machines have role \"clients\" or \"sources\"")?;
+        placement.sites = file.machines.iter().map(|machine| machine.site.clone()).collect();
+        let source_machines = list_machines(&[Role::Clients, Role::Sources]);
+        placement.clients.newsroom_machines = list_machines(&[Role::Clients, Role::Newsrooms]);
+        let first_client =
+            *source_machines.first().context("0 machines have role \"clients\" or \"sources\"")?;
+        placement.clients.source_machines = Some(source_machines);
         ensure!(
-            !placement.newsroom_machines.is_empty(),
+            !placement.clients.newsroom_machines.is_empty(),
             "0 machines have role \"clients\" or \"newsrooms\""
         );
         let addresses: Vec<_> = file.machines.iter().map(resolve_address).collect::<Result<_>>()?;
@@ -179,15 +188,18 @@ impl Placement {
             machine_count,
             relay_addresses: BTreeMap::new(),
             relay_machines: BTreeMap::new(),
-            source_machines: client_machines.clone(),
-            newsroom_machines: client_machines.clone(),
+            clients: ClientAssignment {
+                source_machines: None,
+                newsroom_machines: client_machines.clone(),
+                mailboxes_per_follower: if traffic.share_bucket_downloads {
+                    MAILBOXES_PER_BUCKET
+                } else {
+                    1
+                },
+            },
+            sites: vec!["local".into(); machine_count],
             client_machines,
             busiest_source_address: BUSIEST_SOURCE_ADDRESS.into(),
-            mailboxes_per_follower: if traffic.share_bucket_downloads {
-                MAILBOXES_PER_BUCKET
-            } else {
-                1
-            },
         }
     }
 
@@ -195,15 +207,16 @@ impl Placement {
         let relays = self.relay_machines.iter().filter(|&(_, &owner)| owner == machine);
         relays.map(|(&relay, _)| relay).collect()
     }
+}
 
-    /// Source 0 is on the first source machine, and other tips are spread evenly. Locally, a tip
-    /// starts in its newsroom's process, which then knows whether to wait for it.
+impl ClientAssignment {
+    /// Source 0 is on the first source machine, and other tips are spread evenly.
     pub fn get_source_machine(&self, tip: &PlannedTip) -> usize {
-        if self.is_local {
+        let Some(machines) = &self.source_machines else {
             return self.get_newsroom_machine(tip.mailbox);
-        }
+        };
         let number = if tip.source == 0 { 0 } else { tip.index as usize };
-        self.source_machines[number % self.source_machines.len()]
+        machines[number % machines.len()]
     }
 
     pub fn get_newsroom_machine(&self, mailbox: u32) -> usize {

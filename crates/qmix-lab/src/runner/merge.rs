@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
 use super::downloads::summarize_downloads;
+use super::failures::{DeclaredFailure, UncheckedTips, build_faults, list_failed_machines};
 use super::record::{FILE_EXTENSION, MachineHistory, Record};
 use super::table::{Row, TICK_MS, Table};
 use crate::checker::{Checker, resources};
@@ -24,12 +25,18 @@ const CHUNK_TIP_COUNT: usize = 1 << 16;
 pub fn merge_histories(
     scenario: &Scenario,
     inputs: &[PathBuf],
+    declared_failures: &[DeclaredFailure],
     history_path: Option<&Path>,
 ) -> Result<Report> {
     let histories = load_histories(scenario, inputs)?;
     let records = || histories.iter().flat_map(|history| &history.records);
     let workload = Workload::new(scenario);
-    let mut checker = Checker::new(scenario);
+    let header = &histories[0].header;
+    let failed_machines = list_failed_machines(&histories, declared_failures)?;
+    let mut actual_scenario = scenario.clone();
+    actual_scenario.faults.extend(build_faults(&failed_machines));
+    let mut checker = Checker::new(&actual_scenario);
+    let mut unchecked_tips = UncheckedTips::new(&workload);
     let mut writer = history_path.map(HistoryWriter::create).transpose()?;
     let mut emit_events = |events: Vec<Event>| {
         events.iter().try_for_each(|event| {
@@ -44,18 +51,27 @@ pub fn merge_histories(
         emit_events(indexes.map(|index| build_submit(&workload, index as u64)).collect())?;
     }
     for record in records() {
-        emit_events(expand_source_record(&workload, record)?)?;
+        let events = expand_source_record(&workload, record)?;
+        events.iter().for_each(|event| unchecked_tips.observe_event(event));
+        emit_events(events)?;
     }
     emit_events(collect_batches(records()))?;
     emit_events(records().filter_map(build_stage).collect())?;
     for record in records() {
-        emit_events(expand_newsroom_record(&workload, record)?)?;
+        let events = expand_newsroom_record(&workload, record)?;
+        events.iter().for_each(|event| unchecked_tips.observe_event(event));
+        emit_events(events)?;
     }
+    emit_events(unchecked_tips.list_events(&workload, header, &failed_machines))?;
     writer.map(HistoryWriter::finish).transpose()?;
 
     let mut measurements = collect_measurements(scenario, records());
     measurements.downloads = summarize_downloads(records(), scenario.duration_seconds);
-    check_machines(&histories, &mut measurements);
+    measurements.delay_model = header.delay_model;
+    measurements.incomplete_machines = (failed_machines.iter())
+        .filter_map(|item| (!item.is_history_complete).then_some(item.machine))
+        .collect();
+    measurements.failed_machines = failed_machines;
     histories.iter().for_each(|history| summarize_machine(history, &mut measurements));
     Ok(checker.finish(measurements))
 }
@@ -71,33 +87,19 @@ fn load_histories(scenario: &Scenario, inputs: &[PathBuf]) -> Result<Vec<Machine
             *longest = copy.max(std::mem::take(longest));
         }
     }
-    ensure!(!paths.is_empty(), "{inputs:?} hold 0 files with extension .{FILE_EXTENSION}");
     let load = |(_, (_, path)): (_, (u64, PathBuf))| {
         let history = MachineHistory::load(&path)?;
         ensure!(
-            history.header.scenario_digest == scenario.compute_digest(),
+            history.iter().all(|item| item.header.scenario_digest == scenario.compute_digest()),
             "{} was recorded with a different scenario file",
             path.display()
         );
         Ok(history)
     };
-    paths.into_par_iter().map(load).collect()
-}
-
-/// A relay machine may be lost on purpose, but the verdict needs every client's whole history.
-fn check_machines(histories: &[MachineHistory], measurements: &mut Measurements) {
-    let header = &histories[0].header;
-    let complete_machines: BTreeSet<_> = (histories.iter())
-        .filter(|history| history.is_complete())
-        .map(|history| history.header.machine)
-        .collect();
-    measurements.delay_model = header.delay_model;
-    for machine in (0..header.machine_count).filter(|index| !complete_machines.contains(index)) {
-        measurements.incomplete_machines.push(machine);
-        if header.client_machines.contains(&machine) {
-            measurements.failures.push(format!("client machine {machine} has no complete history"));
-        }
-    }
+    let histories: Vec<_> =
+        paths.into_par_iter().map(load).filter_map(Result::transpose).collect::<Result<_>>()?;
+    ensure!(!histories.is_empty(), "{inputs:?} hold 0 machine histories (*.{FILE_EXTENSION})");
+    Ok(histories)
 }
 
 fn summarize_machine(history: &MachineHistory, measurements: &mut Measurements) {

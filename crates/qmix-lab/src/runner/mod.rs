@@ -9,6 +9,7 @@ mod clients;
 mod clock;
 mod disk;
 mod downloads;
+pub mod failures;
 pub mod fault_plan;
 mod load;
 pub mod local;
@@ -97,8 +98,12 @@ pub fn run_machine(scenario: &Scenario, arguments: &MachineArguments) -> Result<
     })
 }
 
-/// Logs whether the network accepts tips before the start time, which cannot be moved.
+/// Logs whether the network accepts tips before the start time, which cannot be moved. Only the
+/// first client machine asks, because hundreds of them would slow the key ceremony down.
 async fn check_readiness(agent: &Agent) -> Result<()> {
+    if agent.placement.client_machines.first() != Some(&agent.machine) {
+        return Ok(());
+    }
     let directory = load_directory(&agent.client_config).await?.directory;
     tokio::select! {
         Ok(()) = wait_until_accepting(&directory) => {

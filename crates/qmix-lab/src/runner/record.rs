@@ -2,11 +2,13 @@
 //!
 //! It holds only what cannot be derived from the scenario, which is a few bytes per tip.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use qmix::devnet::RelayId;
@@ -15,19 +17,40 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::driver::Event;
 use serde::{Deserialize, Serialize};
 
+use super::machines::{ClientAssignment, Placement};
 use super::table::Table;
 use crate::report::{DelayModel, JunkCounts, MachineRow, ResourceRow};
+use crate::scenario::Scenario;
 
+/// A copy of a running machine's history lacks the tips of at most this time.
+pub const TABLE_INTERVAL: Duration = Duration::from_secs(30);
 pub const FILE_EXTENSION: &str = "history";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {
     pub scenario_digest: Digest,
     pub machine: usize,
-    pub machine_count: usize,
+    /// The site of each machine.
+    pub sites: Vec<String>,
+    pub relay_machines: BTreeMap<RelayId, usize>,
     pub client_machines: Vec<usize>,
+    pub clients: ClientAssignment,
     pub delay_model: DelayModel,
+}
+
+impl Header {
+    pub fn new(scenario: &Scenario, placement: &Placement, machine: usize) -> Self {
+        Self {
+            scenario_digest: scenario.compute_digest(),
+            machine,
+            sites: placement.sites.clone(),
+            relay_machines: placement.relay_machines.clone(),
+            client_machines: placement.client_machines.clone(),
+            clients: placement.clients.clone(),
+            delay_model: placement.delay_model,
+        }
+    }
 }
 
 /// Counts are increments, so the records of a restarted machine add up.
@@ -127,10 +150,14 @@ impl Recorder {
                 match record {
                     Record::End => break,
                     Record::Event { event: Event::StageFinished { .. }, .. } => {}
-                    // The checks need these from before a power loss too.
+                    // The checks need these from before a power loss or the loss of the machine too.
                     Record::Event { .. }
                     | Record::Retired { .. }
                     | Record::FaultStarted { .. }
+                    | Record::Receipts(_)
+                    | Record::Refusals { .. }
+                    | Record::Deliveries(_)
+                    | Record::UnexpectedDelivery { .. }
                     | Record::Failure(_) => encoder.flush()?,
                     _ => {}
                 }
@@ -157,8 +184,9 @@ pub struct MachineHistory {
 }
 
 impl MachineHistory {
-    /// Reads the complete records. The file of a killed agent ends without [`Record::End`].
-    pub fn load(path: &Path) -> Result<Self> {
+    /// Reads the complete records. The file of a killed agent ends without [`Record::End`], and
+    /// the result is `None` if it ends within its header.
+    pub fn load(path: &Path) -> Result<Option<Self>> {
         let context = || format!("cannot read machine history {}", path.display());
         let mut bytes = Vec::new();
         let mut decoder = File::open(path).and_then(zstd::Decoder::new).with_context(context)?;
@@ -167,6 +195,10 @@ impl MachineHistory {
                 return Err(error).with_context(context);
             }
             _ => {}
+        }
+        // The header is one zstd block, which decodes entirely or not at all.
+        if bytes.is_empty() {
+            return Ok(None);
         }
         let (version, remainder) =
             postcard::take_from_bytes::<u32>(&bytes).with_context(context)?;
@@ -187,7 +219,7 @@ impl MachineHistory {
                 Err(error) => return Err(error).with_context(context),
             }
         }
-        Ok(Self { header, records })
+        Ok(Some(Self { header, records }))
     }
 
     pub fn is_complete(&self) -> bool {

@@ -167,6 +167,8 @@ pub struct Expectations {
     pub min_saved_percent: Option<f64>,
     /// `min_saved_percent` does not count the tips that are submitted from this time on.
     pub overload_after_seconds: Option<f64>,
+    /// Bound on the share of tips whose outcome a failed client machine did not record.
+    pub max_unchecked_percent: f64,
     /// Minimum for the tips per second that arrive in the second half of the load.
     pub min_throughput: Option<f64>,
     pub max_view_changes_per_group: Option<u64>,
@@ -191,6 +193,7 @@ impl Default for Expectations {
             max_p99_delivery_seconds: None,
             min_saved_percent: None,
             overload_after_seconds: None,
+            max_unchecked_percent: 0.0,
             min_throughput: None,
             max_view_changes_per_group: None,
             max_member_rss_bytes: None,

@@ -1,0 +1,195 @@
+//! Merges generated machine histories, of which some are missing, truncated or from a failed site.
+
+use std::fs;
+use std::time::Instant;
+
+use qmix_crypto::Digest;
+use qmix_lab::report::{DelayModel, Report, ViolationKind};
+use qmix_lab::runner::machines::{Machine, MachinesFile, Placement, Role};
+use qmix_lab::runner::merge::merge_histories;
+use qmix_lab::runner::record::{Header, Record, Recorder, TABLE_INTERVAL, get_history_path};
+use qmix_lab::runner::table::{Row, Table};
+use qmix_lab::scenario::Scenario;
+use qmix_lab::workload::{PlannedTip, Workload, derive_rng};
+use qmix_protocol::driver::Event;
+use qmix_protocol::{BatchNumber, Epoch};
+use rand::Rng;
+use tempfile::TempDir;
+
+const SITE_COUNT: usize = 7;
+/// Seven relay machines precede the client machines. Machine 8 is at `site-1`.
+const CLIENT: usize = 8;
+const SCENARIO: &str = "name = 'merge'\nseed = 1\nduration_seconds = 100\n\
+    traffic = { rate = [[0, 20]], mailboxes = 21, mailbox_zipf = 0 }\n\
+    [expectations]\nmin_saved_percent = 100\nmax_unchecked_percent = 30\n";
+
+struct Run {
+    scenario: Scenario,
+    placement: Placement,
+    workload: Workload,
+    directory: TempDir,
+}
+
+impl Run {
+    fn new(scenario: &str, relay_machine_count: usize, machine_count: usize) -> Self {
+        let scenario = Scenario::parse(scenario).unwrap();
+        let build_machine = |index: usize| Machine {
+            address: format!("127.0.{}.{}", index / 250, 1 + index % 250),
+            site: format!("site-{}", index % SITE_COUNT),
+            role: if index < relay_machine_count { Role::Relays } else { Role::Clients },
+        };
+        let machines = (0..machine_count).map(build_machine).collect();
+        let file = MachinesFile { delay_model: DelayModel::Packet, first_port: None, machines };
+        let placement = Placement::place_on_machines(&scenario, &file).unwrap();
+        let (workload, directory) = (Workload::new(&scenario), TempDir::new().unwrap());
+        Self { scenario, placement, workload, directory }
+    }
+
+    fn iter_tips(&self) -> impl Iterator<Item = PlannedTip> {
+        (0..self.workload.tip_count()).map(|index| self.workload.get_tip(index))
+    }
+
+    /// Returns the machines of the tip's source and newsroom.
+    fn get_machines(&self, tip: &PlannedTip) -> [usize; 2] {
+        let clients = &self.placement.clients;
+        [clients.get_source_machine(tip), clients.get_newsroom_machine(tip.mailbox)]
+    }
+
+    /// Every tip has a receipt after 1 to 3.5 s. `draw_delay` returns its delivery's delay in seconds.
+    fn write_histories(&self, mut draw_delay: impl FnMut(&PlannedTip) -> Option<f64>) {
+        let mut rng = derive_rng(1, "rows");
+        let mut rows = vec![[Vec::new(), Vec::new()]; self.placement.machine_count];
+        for tip in self.iter_tips() {
+            let [source, newsroom] = self.get_machines(&tip);
+            let row = Row { tip: tip.index as u32, ..Row::default() };
+            rows[source][0].push(Row {
+                latency_ticks: rng.random_range(100..350),
+                signer_count: 5,
+                cascade: rng.random_range(0..self.scenario.topology.cascades),
+                lane: rng.random_range(0..7),
+                height: 1 + tip.time_ms / 400 + rng.random_range(0..3),
+                ..row
+            });
+            let build_row = |seconds: f64| Row { latency_ticks: (100.0 * seconds) as u32, ..row };
+            rows[newsroom][1].extend(draw_delay(&tip).map(build_row));
+        }
+        let get_interval = |row: &Row| {
+            self.workload.get_time_ms(row.tip.into()).unwrap() / TABLE_INTERVAL.as_millis() as u32
+        };
+        for (machine, rows) in rows.into_iter().enumerate() {
+            let header = Header::new(&self.scenario, &self.placement, machine);
+            let (recorder, writer) = Recorder::start(self.directory.path(), &header).unwrap();
+            for relay in self.placement.list_relays(machine) {
+                let (batch, epoch, digest) = (BatchNumber(1), Epoch(0), Digest::default());
+                let event = Event::Certified { batch, epoch, packet_count: 1000, digest };
+                recorder.record(Record::Event { relay, time_ms: 0, event });
+            }
+            for (rows, wrap) in rows.iter().zip([Record::Receipts, Record::Deliveries]) {
+                for rows in rows.chunk_by(|a, b| get_interval(a) == get_interval(b)) {
+                    recorder.record(wrap(Table::encode(rows.into())));
+                }
+            }
+            recorder.record(Record::End);
+            writer.join().unwrap().unwrap();
+        }
+    }
+
+    fn merge_histories(&self, failures: &[&str]) -> Report {
+        let failures = Vec::from_iter(failures.iter().map(|text| text.parse().unwrap()));
+        merge_histories(&self.scenario, &[self.directory.path().into()], &failures, None).unwrap()
+    }
+
+    fn remove_history(&self, machine: usize) {
+        fs::remove_file(get_history_path(self.directory.path(), machine, 0)).unwrap();
+    }
+}
+
+fn list_violations(report: &Report) -> Vec<(ViolationKind, u64)> {
+    report.violations.iter().map(|violation| (violation.kind, violation.count)).collect()
+}
+
+#[test]
+fn missing_history_hides_only_the_tips_of_its_machine() {
+    let run = Run::new(SCENARIO, 7, 14);
+    let is_dropped = |tip: &PlannedTip| tip.index.is_multiple_of(100);
+    run.write_histories(|tip| (!is_dropped(tip)).then_some(10.0));
+    assert_eq!(run.merge_histories(&[]).tips.lost, run.workload.tip_count().div_ceil(100));
+
+    [1, CLIENT].into_iter().for_each(|machine| run.remove_history(machine));
+    let report = run.merge_histories(&[]);
+    let (hidden, checked): (Vec<_>, Vec<_>) =
+        run.iter_tips().partition(|tip| run.get_machines(tip).contains(&CLIENT));
+    let lost_count = checked.iter().filter(|tip| is_dropped(tip)).count() as u64;
+    assert!(lost_count > 0);
+    assert_eq!(list_violations(&report), [(ViolationKind::Lost, lost_count)]);
+    assert_eq!((report.tips.unchecked, report.tips.refused), (hidden.len() as u64, 0));
+    let failed = report.measurements.failed_machines.iter();
+    let failed = Vec::from_iter(failed.map(|item| (item.machine, item.relays.len())));
+    assert_eq!(failed, [(1, 3), (CLIENT, 0)]);
+
+    run.remove_history(CLIENT + 1);
+    let violations = format!("{:?}", run.merge_histories(&[]).violations);
+    assert!(violations.contains("max_unchecked_percent is 30"), "{violations}");
+}
+
+#[test]
+fn records_of_a_truncated_history_are_checked() {
+    let run = Run::new(SCENARIO, 7, 14);
+    let is_late = |tip: &PlannedTip| run.get_machines(tip)[1] == CLIENT && tip.time_ms < 10_000;
+    run.write_histories(|tip| Some(if is_late(tip) { 40.0 } else { 10.0 }));
+    let late_count = run.iter_tips().filter(is_late).count() as u64;
+    let path = get_history_path(run.directory.path(), CLIENT, 0);
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 30]).unwrap();
+    let report = run.merge_histories(&[]);
+    assert_eq!(list_violations(&report), [(ViolationKind::Late, late_count)]);
+    assert!((1..200).contains(&report.tips.unchecked), "{}", report.tips.unchecked);
+}
+
+#[test]
+fn declared_failure_exempts_only_later_tips_of_its_site() {
+    let run = Run::new(SCENARIO, 7, 14);
+    let is_dropped = |tip: &PlannedTip| run.get_machines(tip)[1] == CLIENT && tip.time_ms >= 50_000;
+    run.write_histories(|tip| (!is_dropped(tip)).then_some(10.0));
+    let lost = [(ViolationKind::Lost, run.iter_tips().filter(is_dropped).count() as u64)];
+    assert_eq!(list_violations(&run.merge_histories(&[])), lost);
+    assert_eq!(list_violations(&run.merge_histories(&["site-2=60"])), lost);
+    let report = run.merge_histories(&["site-1=60"]);
+    assert!(report.passed && report.tips.unchecked > lost[0].1, "{report}");
+    assert!(report.tips.unchecked < run.workload.tip_count() / 6, "{report}");
+}
+
+#[test]
+fn third_dead_member_lifts_the_deadline_only_from_its_declared_time() {
+    let run = Run::new(SCENARIO, 7, 14);
+    run.write_histories(|tip| Some(if tip.time_ms >= 50_000 { 40.0 } else { 10.0 }));
+    (0..3).for_each(|machine| run.remove_history(machine));
+    for failures in [&[][..], &["0=0", "1=0"], &["0=0", "1=0", "2=99"]] {
+        assert_eq!(list_violations(&run.merge_histories(failures))[0].0, ViolationKind::Late);
+    }
+    assert!(run.merge_histories(&["0=0", "1=0", "2=50"]).passed);
+}
+
+#[test]
+#[ignore = "measures sizes and time; use --release --nocapture"]
+fn five_million_tips_of_a_thousand_machines_merge() {
+    let scenario = "name = 'size'\nseed = 1\nduration_seconds = 250\ntopology.cascades = 48\n\
+        traffic = { rate = [[0, 20000]], sources = 2000000, mailboxes = 4000, source_zipf = 0.8, \
+        mailbox_zipf = 1.1, tip_bytes = [2048, 2048] }\nexpectations.max_unchecked_percent = 50\n";
+    let (run, mut rng) = (Run::new(scenario, 504, 1000), derive_rng(1, "delays"));
+    assert!((0..504).all(|machine| run.placement.list_relays(machine).len() == 2));
+    run.write_histories(|_| Some(rng.random_range(9.0..25.0)));
+    let measure_file =
+        |machine| fs::metadata(get_history_path(run.directory.path(), machine, 0)).unwrap().len();
+    let sizes = Vec::from_iter((504..1000).map(measure_file));
+    let bytes_per_tip = sizes.iter().sum::<u64>() as f64 / run.workload.tip_count() as f64;
+    println!("{bytes_per_tip:.2} bytes per tip; a header of {} bytes", measure_file(0));
+    for index in [0, 1, 2, 4, 8, 16, 32, 64, 128, 495] {
+        println!("client machine {index}: {} bytes", sizes[index]);
+    }
+    (3..1000).step_by(SITE_COUNT).for_each(|machine| run.remove_history(machine));
+    let start_time = Instant::now();
+    let report = run.merge_histories(&["site-3=200"]);
+    println!("{report}\nmerged in {:?}", start_time.elapsed());
+    assert!(report.passed);
+}
