@@ -21,6 +21,7 @@ pub struct Metrics {
     pub sessions: Counter,
     pub queue_overflows: Counter,
     pub invalid_frames: Counter,
+    pub throttled_frames: Counter,
     pub member_busy_seconds: Counter<f64, AtomicU64>,
     pub commit_seconds: Histogram,
     pub certified_batches: Family<Labels, Counter>,
@@ -41,6 +42,7 @@ impl Default for Metrics {
             sessions: Counter::default(),
             queue_overflows: Counter::default(),
             invalid_frames: Counter::default(),
+            throttled_frames: Counter::default(),
             member_busy_seconds: Counter::default(),
             commit_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
             certified_batches: Family::default(),
@@ -66,6 +68,7 @@ impl Metrics {
             ("link_sessions", "Links established", &self.sessions),
             ("link_overflows", "Send queues that overflowed", &self.queue_overflows),
             ("invalid_frames", "Oversized or malformed frames", &self.invalid_frames),
+            ("throttled_frames", "Frames beyond a peer's budget", &self.throttled_frames),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -39,6 +39,11 @@ impl ByteRateLimit {
         Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second)
     }
 
+    /// Returns whether the counted bytes are within the limit.
+    pub fn is_ready(&self) -> bool {
+        self.try_charge_bytes(0)
+    }
+
     /// Waits until the bytes that were counted before this call are within the limit.
     pub async fn wait_until_ready(&self) {
         self.acquire_bytes(0).await;

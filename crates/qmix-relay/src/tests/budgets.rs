@@ -106,7 +106,7 @@ async fn fill_and_close_connections() {
 async fn fast_peer_gets_only_its_share_of_the_downlink() {
     const RECEIVER: usize = GROUP_SIZE + 1;
     let (network, start) = (Network::new(), Instant::now());
-    let (_receiver, probe) = start_relay(&network, RECEIVER, 20).await;
+    let (receiver, probe) = start_relay(&network, RECEIVER, 20).await;
     let bytes_per_second = [(0, 300e3), (GROUP_SIZE, 600e3), (2 * GROUP_SIZE, 64e3)];
     let mut senders = Vec::new();
     for (index, _) in bytes_per_second {
@@ -123,6 +123,40 @@ async fn fast_peer_gets_only_its_share_of_the_downlink() {
         let max_bytes = rate * (8.0 + start.elapsed().as_secs_f64()) + SHARD_BYTES as f64;
         assert!((1.0..max_bytes).contains(&byte_count), "relay {index} sent {byte_count} bytes");
     }
+    assert!(receiver.get_handle().services.metrics.throttled_frames.get() > 0);
+}
+
+/// At 200 Mbit/s, an upstream peer's share is 3 MB/s.
+#[tokio::test(flavor = "multi_thread")]
+async fn handoff_of_a_batch_of_7_seconds_at_the_link_capacity_is_not_throttled() {
+    let network = Network::new();
+    let (receiver, probe) = start_relay(&network, GROUP_SIZE, 200).await;
+    let (_sender, sender_probe) = start_relay(&network, 0, 10_000).await;
+    wait_until("the link", || sender_probe.count_connections(GROUP_SIZE) > 0).await;
+    // The first window of the connection costs 1.4 s of the share.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let shards = (0..210).map(|_| build_message(1, Some(SHARD_BYTES)));
+    sender_probe.queue_poll(shards.map(|shard| send_to(GROUP_SIZE, shard)));
+    wait_until("the handoff", || probe.list_received(0, true).len() == 210).await;
+    assert_eq!(receiver.get_handle().services.metrics.throttled_frames.get(), 0);
+}
+
+/// At 20 Mbit/s, a downstream peer's share is 300 kB/s, so its burst is 24 shards.
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_that_fetches_old_batches_beyond_its_share_yields_to_a_later_batch() {
+    let network = Network::new();
+    let (_faulty, faulty_probe) = network.start_relay(GROUP_SIZE).await;
+    let (_honest, probe) = network.start_relay(GROUP_SIZE + 1).await;
+    let (_sender, sender_probe) = start_relay(&network, 0, 20).await;
+    let indexes = [GROUP_SIZE, GROUP_SIZE + 1];
+    let is_linked = || indexes.iter().all(|&index| sender_probe.count_connections(index) > 0);
+    wait_until("the links", is_linked).await;
+    let send_shards = |index, batch, shard_count| {
+        (0..shard_count).map(move |_| send_to(index, build_message(batch, Some(SHARD_BYTES))))
+    };
+    sender_probe.queue_poll(send_shards(indexes[0], 1, 500).chain(send_shards(indexes[1], 2, 10)));
+    wait_until("the later batch", || probe.list_received(0, true).len() == 10).await;
+    assert!(faulty_probe.list_received(0, true).len() < 250);
 }
 
 #[tokio::test(flavor = "multi_thread")]

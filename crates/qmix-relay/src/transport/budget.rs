@@ -1,8 +1,9 @@
-//! The part of the downlink and of the memory that one peer may take. See `journal/budgets.md`.
+//! The part of the link and of the memory that one peer may take. See `journal/budgets.md`.
 //!
 //! A packet costs the same bytes whichever members fail, so each peer has a known share of the link.
 //! The member reads a peer's frames no faster than that, and QUIC's flow control stops the peer.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,24 +49,41 @@ pub fn build_control_limit(config: &MemberConfig, peer: Peer) -> ByteRateLimit {
     ByteRateLimit::new(rate, BURST_DURATION)
 }
 
-/// Returns the mean and the peak fraction of the member's link that bulk messages from `peer` take,
-/// when the cascade's packets fill that link.
-fn compute_link_fractions(config: &MemberConfig, peer: Peer) -> (f64, f64) {
+/// Returns the mean and the peak fraction of the member's link that bulk messages from `sender` to
+/// `receiver` take, when the cascade's packets fill that link.
+fn compute_link_fractions(config: &MemberConfig, sender: Peer, receiver: Peer) -> (f64, f64) {
     let committee = &config.signer.committee;
     let required_count = (committee.fault_count() + 1) as f64;
     let copy_count = PacketWork::new(committee.layout).copy_count;
     let fragment_fraction = (copy_count * required_count).recip();
-    if peer.group == committee.group {
-        let joins = committee.iter_joins(config.signer.index);
-        let steps = joins.filter(|step| committee.get_holders(step - 1).contains(peer.member));
-        // One further fragment covers the peer's lane or the exit's output, and fetches.
-        ((steps.count() + 1) as f64 * fragment_fraction, required_count.recip())
-    } else if peer.group < committee.group {
-        // It sends its fragment of a handoff to all members at once.
-        (fragment_fraction, (committee.member_count() as f64).recip())
-    } else {
-        (0.0, 0.0)
+    match sender.group.cmp(&receiver.group) {
+        Ordering::Equal => {
+            let joins = committee.iter_joins(receiver.member);
+            let steps =
+                joins.filter(|step| committee.get_holders(step - 1).contains(sender.member));
+            // One further fragment covers the sender's lane or the exit's output, and fetches.
+            ((steps.count() + 1) as f64 * fragment_fraction, required_count.recip())
+        }
+        // The sender passes its fragment of a handoff to all members at once.
+        Ordering::Less => (fragment_fraction, (committee.member_count() as f64).recip()),
+        Ordering::Greater => (0.0, 0.0),
     }
+}
+
+/// Returns the bytes per second of `fraction` of a link. No rate is 0, so every wait ends.
+fn compute_rate(fraction: f64, link_rate: f64) -> f64 {
+    (fraction * link_rate).max(ADJACENT_CONTROL_RATE)
+}
+
+/// Returns the limit on the bulk messages to `peer` that have the priority of a batch. A peer can
+/// fetch objects that it does not need, and gets those beyond its share as repeats.
+pub fn build_priority_limit(config: &MemberConfig, peer: Peer, link_rate: f64) -> ByteRateLimit {
+    let (mean_fraction, _) = compute_link_fractions(config, get_own_position(config), peer);
+    ByteRateLimit::new(compute_rate(mean_fraction, link_rate), BURST_DURATION)
+}
+
+pub fn get_own_position(config: &MemberConfig) -> Peer {
+    Peer { group: config.signer.committee.group, member: config.signer.index }
 }
 
 /// Returns the memory that a queued message takes.
@@ -76,11 +94,11 @@ fn count_queued_bytes(body_length: usize) -> usize {
 impl ReceiveBudget {
     /// `link_rate` is the bandwidth of the member's link in bytes per second.
     pub fn new(config: &MemberConfig, peer: Peer, link_rate: f64) -> Self {
-        let (mean_fraction, peak_fraction) = compute_link_fractions(config, peer);
-        let compute_rate = |fraction: f64| (fraction * link_rate).max(ADJACENT_CONTROL_RATE);
-        let window_bytes =
-            ((compute_rate(peak_fraction) * WINDOW_SECONDS) as u32).min(MAX_WINDOW_BYTES);
-        let bulk_limit = ByteRateLimit::new(compute_rate(mean_fraction), BURST_DURATION);
+        let (mean_fraction, peak_fraction) =
+            compute_link_fractions(config, peer, get_own_position(config));
+        let window_bytes = ((compute_rate(peak_fraction, link_rate) * WINDOW_SECONDS) as u32)
+            .min(MAX_WINDOW_BYTES);
+        let bulk_limit = ByteRateLimit::new(compute_rate(mean_fraction, link_rate), BURST_DURATION);
         let bulk_queue_bytes =
             count_queued_bytes(Class::Bulk.get_max_message_bytes()).max(window_bytes as usize);
         let classes = [
@@ -100,6 +118,11 @@ impl ReceiveBudget {
         // A connection that is replaced while it waits has got nothing, so it is not charged.
         rate_limit.wait_until_ready().await;
         rate_limit.charge_bytes(self.window_bytes as usize);
+    }
+
+    /// Returns whether the peer has sent more than its share, so that its next frame must wait.
+    pub fn is_exhausted(&self, class: Class) -> bool {
+        !self.classes[class as usize].rate_limit.is_ready()
     }
 
     /// Waits until a frame may be read. Its memory counts until the permit is dropped.

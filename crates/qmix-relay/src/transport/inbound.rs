@@ -159,6 +159,9 @@ impl Link {
             let message = format!("a frame has {length} bytes; the limit is {max_bytes}");
             return Err(build_invalid_data_error(message));
         }
+        if self.budget.is_exhausted(class) {
+            self.services.metrics.throttled_frames.inc();
+        }
         let permit = self.budget.acquire_frame(class, length).await;
         let mut body = Vec::with_capacity(length);
         let mut reader = stream.take(body_length.into());

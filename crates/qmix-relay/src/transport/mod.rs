@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
 use backlog::Backlog;
-use budget::{ReceiveBudget, build_control_limit};
+use budget::{ReceiveBudget, build_control_limit, build_priority_limit, get_own_position};
 pub use endpoint::{PeerPort, open_peer_port};
 pub use inbound::serve_peers;
 pub use outbound::Command;
@@ -71,6 +71,7 @@ struct Link {
     backlog: Arc<Backlog>,
     /// The limit on the control messages to the peer.
     control_limit: ByteRateLimit,
+    priority_limit: ByteRateLimit,
     budget: ReceiveBudget,
     reader: Mutex<Option<JoinHandle<()>>>,
     /// Messages may have been lost.
@@ -99,8 +100,7 @@ impl Transport {
         cascade: &Cascade,
         config: &MemberConfig,
     ) -> Arc<Self> {
-        let own_position =
-            Peer { group: config.signer.committee.group, member: config.signer.index };
+        let own_position = get_own_position(config);
         let scope = scope.with_runtime(&services.link_runtime);
         let peers = list_members(cascade).filter(|&(peer, _)| {
             peer != own_position && peer.group.0.abs_diff(own_position.group.0) <= 1
@@ -121,6 +121,7 @@ impl Transport {
                 released: SendQueue::new(usize::MAX),
                 backlog: Arc::new(Backlog::new(services.uplink.readiness.clone())),
                 control_limit: build_control_limit(config, peer),
+                priority_limit: build_priority_limit(config, peer, services.uplink.max_rate),
                 budget: ReceiveBudget::new(config, peer, services.uplink.max_rate),
                 reader: Mutex::default(),
                 loss: Notify::new(),

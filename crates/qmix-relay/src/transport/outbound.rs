@@ -49,6 +49,8 @@ impl Link {
             Command::Send(message) => self.enqueue_message(message),
             Command::CancelShards(object) => {
                 self.queues[Class::Bulk as usize].remove_shards(object);
+                // The link may have changed its traffic class while the scheduler looked at it.
+                self.services.uplink.readiness.notify_one();
             }
         }
     }
@@ -84,13 +86,18 @@ impl Link {
     /// Returns the priority of the next bulk message, if the connection can take it now.
     pub(super) fn get_ready_priority(&self) -> Option<Priority> {
         let is_ready = self.backlog.is_low() && self.released.get_first_priority().is_none();
-        is_ready.then(|| self.queues[Class::Bulk as usize].get_first_priority())?
+        let priority =
+            is_ready.then(|| self.queues[Class::Bulk as usize].get_first_priority())??;
+        Some(if self.priority_limit.is_ready() { priority } else { Priority::Repeat })
     }
 
     /// Lets the connection send the next bulk message, and returns its length.
     pub(super) fn release_bulk_message(&self) -> Option<usize> {
         let queued = self.queues[Class::Bulk as usize].pop_message()?;
         let byte_count = queued.encoded_length;
+        if !queued.message.is_repeat() {
+            self.priority_limit.try_charge_bytes(byte_count);
+        }
         self.released.push_message(queued);
         Some(byte_count)
     }

@@ -28,7 +28,7 @@ pub enum TrafficClass {
     Batch,
     /// Long HTTPS responses. A bucket page is the last transfer of a tip, so they must not starve.
     Download,
-    /// Data that a peer requests again, and archives. Any peer can request them without a limit.
+    /// Data that a peer requests again or beyond its share, and archives. It has no bound.
     Repeat,
 }
 
@@ -80,7 +80,9 @@ impl Scheduler {
     fn release_item(&mut self) -> Option<usize> {
         let mut classes = TrafficClass::ALL;
         classes.sort_by(|&a, &b| self.leads[a as usize].total_cmp(&self.leads[b as usize]));
-        let (class, index, byte_count) = classes.into_iter().find_map(|class| {
+        // A link returns to `Batch` as time passes, which may happen between two of these attempts.
+        let mut attempts = classes.into_iter().chain([TrafficClass::Batch]);
+        let (class, index, byte_count) = attempts.find_map(|class| {
             (self.queues.iter().zip(0..)).find_map(|(queue, index)| {
                 Some((class, index, queue.upgrade()?.release_item(class)?))
             })
