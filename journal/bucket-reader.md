@@ -115,6 +115,53 @@ The price is that two near members can delay more pages. When the two nearest be
 3.4 and 3.7 s, because every late page went to the same two others. Choosing those when the page is late gave 2.8 and 3.1 s.
 With all members at 600 ms it gave no gain for that batch (3.5 and 3.6 s before, 3.7 and 4.0 s after), and 0.6 s instead of 2.4 s for the next.
 
+## An even load
+
+Nearest-first made one member the bottleneck. On 1 Gbit/s links the exit group collapsed at 4,000 tips/s while the
+other groups held. A page that was slow because its member was busy was also requested from two more, and no request
+was cancelled.
+
+`measure_bytes_per_member` has 96 readers of 12 skewed buckets, which need 577 MB for 8 batches. Its members sleep 100 to
+600 ms before a reply, and then 2 s more before a page. One run each, at a load average of 40 to 55:
+
+| Version | MB per member | Total | With 2 s more | Total |
+|---|---|---|---|---|
+| Nearest first | 430, 102, 13, 9, 7, 9, 4 | 574 | 320, 143, 81, 135, 90, 71, 25 | 865 |
+| A random order per reader, and cancelled hedges | 88, 68, 85, 109, 92, 70, 63 | 575 | 82, 81, 81, 83, 92, 90, 65 | 574 |
+
+The order explains the left half. Cancellation and the new hedge delay went in together, so their shares of the right
+half are unknown. These members hold back a whole reply, so a cancelled one costs nothing; a real uplink will have sent
+a part. The price is the latency that nearest-first had gained, about 1 s for a batch that triples; it was not measured
+again.
+
+The lab cannot show this on one machine, where clients' connections have no delay. With 4,000 newsrooms at 500 tips/s for
+20 s, members sent 39 to 49 MB before and 33 to 50 MB after, and 308 MB in both runs.
+
+The hedge delay was 1.25 s plus 1.5 times the third-lowest latency. A reader of one page per batch measures one member,
+so that stayed 0 however busy the group was, and the empty replies to prefetched pages lowered it too. It is now twice
+the third-highest latency of pages, or twice the median with unanswered requests, and at least 1.25 s. The third-highest
+with unanswered requests was rejected on paper: three stalled members would suspend the hedge until the 60 s timeout.
+
+Requests per minute of one newsroom that follows one cascade with a batch every 1.5 s (arithmetic):
+
+| | Before | After |
+|---|---|---|
+| Long polls | 120 | 120 |
+| Acknowledgements, with the query before each | 30, to all 7 members | 30, to the 3 polled ones |
+| Probes | 42, and up to 60 per dead member | 0 while batches arrive |
+| New TLS connections for the directory's version | 14 | 6 |
+| Open connections | 7 | 3 |
+
+## Counting the hedge
+
+The delivery bound omitted the hedge. Without a timeout, a reader needs redundant replies:
+
+| Option | Result |
+|---|---|
+| Pages from f+1 members | Rejected on paper: three times the bytes at the group that collapses first, and over 2 GB a quiet day. |
+| A 5-of-7 erasure code of each page | Rejected on paper. It takes 1.4 times the bytes, which is what five honest members send anyway. But it takes 7 requests per batch instead of 3, every member reads and encodes every page, and with two faults the busiest honest member sets the pace. It remains the way to remove the wait. |
+| Chosen: count it | The worst case rises from 28.3 to 29.5 s. The simulator adds 1.25 s to every tip of a scenario with a fault in the exit group. |
+
 ## Timing
 
 Committing tips takes an fsync, and discarding other mailboxes' entries does not. A request or an

@@ -73,8 +73,8 @@ def test_draft_survives_arrivals_and_an_oversized_one_is_refused(
 
     insert_thread_tip(store, 1, "The deputy director did, by telephone.")
     expect(page.locator("#counts")).to_contain_text("607 tips")
-    page.get_by_label("Answered threads only").check()
-    expect(page.locator(".thread-state")).to_have_text(["Follow-up", "Answered", "Answered"])
+    page.get_by_label("Threads with replies").check()
+    expect(page.locator(".thread-state")).to_have_text(["Follow-up", *["Reply pending"] * 2])
     page.locator("#thread").get_by_role("button", name="Tip 607").click()
     expect(page.locator("#thread > li")).to_have_count(4)
     expect(page.locator("#reader-text")).to_be_in_viewport()
@@ -145,9 +145,11 @@ def test_replies_survive_a_kill_and_are_published_within_the_quota(
             for sequence in [2, 16, 1]:
                 get_row(page, sequence).click()
                 expect(badge).to_have_text("Published")
+                expect(get_row(page, sequence).locator(".thread-state")).to_have_text("Answered")
             expect(page.locator("#reply-text")).to_have_value("A draft")
             get_row(page, 17).click()
             expect(badge).to_have_text("Waiting for the daily quota")
+            expect(get_row(page, 17).locator(".thread-state")).to_have_text("Reply pending")
             page.screenshot(path=SCREENSHOTS / "inbox-reply-quota.png")
             paths = ["export/json", "export/csv", "export/text", "threads/1", "tips?limit=50"]
             outputs = [page.request.get(f"{url}api/{path}").text() for path in paths]

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use qmix_client::newsroom::Inbox;
 use qmix_crypto::TipId;
+use qmix_protocol::context::encode;
 use qmix_protocol::{BatchNumber, CascadeId};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -84,4 +85,27 @@ fn interrupted_fetch_repeats_no_tip_and_killed_fetch_marks_the_one_that_it_may_r
         next["may_repeat"] == true && next["number"] == previous["number"]
     });
     assert!(objects.iter().map(|object| object["number"].as_u64().unwrap()).eq(1..=4500));
+}
+
+#[test]
+fn fetch_prints_a_long_tip_once_after_its_parts_have_stopped() {
+    let devnet = Devnet::start(&["--groups", "1"]);
+    let inbox = Inbox::open(&devnet.path().join("newsroom-0.inbox")).unwrap();
+    let tips = ["start", "whole"].map(|text| (TipId(rand::random()), text.into()));
+    inbox.store_tips(CascadeId(0), BatchNumber(0), &tips).unwrap();
+    let database = rusqlite::Connection::open(inbox.path()).unwrap();
+    let part_ranges = encode(&vec![Some((0_usize, 5_usize)), None]);
+    let sql = "UPDATE tips SET long_tip_id = x'01', part_ranges = ?1 WHERE sequence = 1";
+    database.execute(sql, [part_ranges]).unwrap();
+    let fetch_tips = || {
+        let output = devnet.create_fetch_command("newsroom-0").arg("--json").output().unwrap();
+        assert_exit_code(&output, 0, "long tips that lack parts: 1");
+        let get_fields =
+            |tip: &Value| ["number", "missing_part_count"].map(|name| tip[name].clone());
+        Vec::from_iter(parse_json_lines(&output).iter().map(get_fields))
+    };
+    assert_eq!(fetch_tips(), [[2, 0]]);
+    database.execute("UPDATE tips SET received_at = received_at - 7200", []).unwrap();
+    assert_eq!(fetch_tips(), [[1, 1]]);
+    assert!(fetch_tips().is_empty());
 }

@@ -394,3 +394,31 @@ fn deleting_many_tips_leaves_no_copy_of_a_moved_row() {
     assert_eq!(inbox.count_tips().unwrap().total, 2000);
     assert!(!workspace.does_any_file_contain("confidential"));
 }
+
+/// File modes do not bind root, but SQLite also opens a file with a later write version read-only.
+#[test]
+fn read_only_inbox_is_not_reported_as_damaged_and_stays_unchanged() {
+    const WRITE_VERSION_OFFSET: usize = 18;
+    let workspace = Workspace::new(&[b"ledger"]);
+    let mut bytes = fs::read(workspace.get_path("inbox")).unwrap();
+    bytes[WRITE_VERSION_OFFSET] = 3;
+    fs::write(workspace.get_path("inbox"), &bytes).unwrap();
+    let output = workspace.run_command("delete-reply --store inbox --reply 1");
+    assert_exit_code(&output, 1, "inbox is read-only");
+    assert!(workspace.run_successfully("list --store inbox").contains("ledger"));
+    assert_eq!(fs::read(workspace.get_path("inbox")).unwrap(), bytes);
+}
+
+#[test]
+fn utf16_tip_is_listed_and_found_as_text() {
+    let units = || "\u{feff}José\r\n\u{1b}signed".encode_utf16();
+    let [little_endian, big_endian] =
+        [u16::to_le_bytes, u16::to_be_bytes].map(|encode| Vec::from_iter(units().flat_map(encode)));
+    let workspace = Workspace::new(&[&little_endian, &big_endian, b"\xff\xfeodd"]);
+    let listing = workspace.run_successfully("list --store inbox");
+    assert_eq!(listing.matches("  | José\n  | \\x1bsigned\n").count(), 2, "{listing}");
+    assert!(listing.contains(r"\xff\xfeodd"), "{listing}");
+    workspace.run_successfully("export --store inbox --search jose --output found.csv");
+    let table = fs::read_to_string(workspace.get_path("found.csv")).unwrap();
+    assert_eq!(table.matches("José").count(), 2);
+}

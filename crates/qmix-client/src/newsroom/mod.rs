@@ -78,7 +78,7 @@ pub use key_ring::{KeyProblem, KeyRing, find_mailbox};
 pub use network::ExitNetwork;
 pub use outages::Outages;
 pub use passphrase::Passphrase;
-pub use query::SearchQuery;
+pub use query::{SearchQuery, transcode_body};
 pub use reply_sender::{ReplyChannel, compute_next_round_time, run_reply_round, send_replies};
 pub use ring_follower::{RingFollower, RingMonitor, RingProgress};
 pub use spool::drain_spool;
@@ -122,6 +122,11 @@ pub enum NewsroomError {
     NotOneBucket { buckets: Vec<BucketIndex> },
     #[error("cannot use the database {path}: {cause}")]
     Database { path: PathBuf, cause: rusqlite::Error },
+    #[error(
+        "{path} is read-only; check the permissions and the mount of the file, its directory, and \
+         any {path}-shm and {path}-wal"
+    )]
+    ReadOnly { path: PathBuf },
     #[error("{path} is a database, but not an inbox")]
     NotAnInbox { path: PathBuf },
     #[error("{path} has format version {version}; this program reads versions up to {expected}")]
@@ -165,6 +170,9 @@ impl NewsroomError {
     }
 
     fn for_database(path: &Path) -> impl Fn(rusqlite::Error) -> Self {
-        move |cause| Self::Database { path: path.into(), cause }
+        move |cause| match cause.sqlite_error_code() {
+            Some(rusqlite::ErrorCode::ReadOnly) => Self::ReadOnly { path: path.into() },
+            _ => Self::Database { path: path.into(), cause },
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Search terms, and the folding under which they match a tip.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use memchr::memmem::Finder;
@@ -65,6 +66,15 @@ impl SearchQuery {
         });
         ranges
     }
+}
+
+/// Converts a valid text with a byte order mark, such as the UTF-16 that Windows programs save, to
+/// UTF-8 without the mark. Returns any other `body` unchanged.
+pub fn transcode_body(body: &[u8]) -> Cow<'_, [u8]> {
+    let text = encoding_rs::Encoding::for_bom(body).and_then(|(encoding, mark_length)| {
+        encoding.decode_without_bom_handling_and_without_replacement(&body[mark_length..])
+    });
+    text.map_or(body.into(), |text| text.into_owned().into_bytes().into())
 }
 
 /// Returns the form of `body` in which terms are searched.

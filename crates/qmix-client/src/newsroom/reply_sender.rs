@@ -100,7 +100,7 @@ pub async fn send_replies(
     keys: &KeyRing,
     inbox: &Inbox,
 ) -> Result<(), NewsroomError> {
-    if !load_replies(inbox).await?.iter().any(is_unfinished) {
+    if !load_replies(inbox).await?.iter().any(|reply| reply.state.is_pending()) {
         return Ok(());
     }
     run_reply_round(&NetworkChannel { source: Source::open(config).await?, keys }, inbox).await
@@ -138,15 +138,16 @@ async fn check_publication(
 
 async fn post_replies(channel: &impl ReplyChannel, inbox: &Inbox) -> Result<(), NewsroomError> {
     let replies = load_replies(inbox).await?;
-    let needs_post =
-        |reply: &StoredReply| is_unfinished(reply) && !matches!(reply.state, ReplyState::Posted(_));
+    let needs_post = |reply: &StoredReply| {
+        reply.state.is_pending() && !matches!(reply.state, ReplyState::Posted(_))
+    };
     if !replies.iter().any(needs_post) {
         return Ok(());
     }
     let slot = channel.fetch_slot().await?;
     let mut remaining_quota = compute_remaining_quota(&replies, slot);
     let (mut seen_threads, mut posts) = (BTreeSet::new(), Vec::new());
-    for reply in replies.iter().filter(|reply| is_unfinished(reply)) {
+    for reply in replies.iter().filter(|reply| reply.state.is_pending()) {
         // A file does not keep the order of posts, so a reply waits for the earlier ones of its thread.
         let is_first_of_thread = seen_threads.insert(reply.thread_id);
         if !needs_post(reply) {
@@ -190,10 +191,6 @@ fn compute_remaining_quota(replies: &[StoredReply], current_slot: ReplySlot) -> 
         _ => 0,
     });
     REPLY_QUOTA.saturating_sub(used_counts.sum())
-}
-
-fn is_unfinished(reply: &StoredReply) -> bool {
-    !matches!(reply.state, ReplyState::Published(_) | ReplyState::Damaged)
 }
 
 async fn load_replies(inbox: &Inbox) -> Result<Vec<StoredReply>, NewsroomError> {

@@ -73,3 +73,16 @@ async fn deleted_part_stays_deleted_and_no_later_part_is_dropped() {
         ["conflicting", "first"].map(build_tip)
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn abandoned_tip_is_printed_again_when_its_parts_resume() {
+    let mut delivery = Delivery { workspace: Workspace::new(), batches: Vec::new() };
+    delivery.deliver_part(0, "start").await;
+    delivery.deliver_part(2, "end").await;
+    let database = rusqlite::Connection::open(delivery.workspace.inbox.path()).unwrap();
+    database.execute("UPDATE tips SET received_at = received_at - 7200", []).unwrap();
+    assert_eq!(delivery.print_new_tips(), [b"start\n[part 2 of 3 is missing]\nend"]);
+    assert!(delivery.print_new_tips().is_empty());
+    delivery.deliver_part(1, " middle ").await;
+    assert_eq!(delivery.print_new_tips(), [b"start middle end"]);
+}

@@ -301,7 +301,7 @@ fn key_replacement_loses_no_tip_and_the_page_shows_the_retirement() {
     });
     Newsroom { key: "new.key", ..leaked }.expect_report(2, "belongs to another key", &[]);
     // A download with the old key alone passes the tip for the new one.
-    Newsroom { key: "old.key", ..leaked }.expect_report(0, "was replaced", &["old key"]);
+    Newsroom { key: "old.key", ..leaked }.expect_report(2, "was replaced", &["old key"]);
     leaked.expect_tips(&["new key"]);
 
     let (_server, ready_line) = Process::start_until_ready(&mut served.create_command("serve"));
@@ -342,7 +342,7 @@ fn reply_that_was_queued_before_a_key_replacement_is_signed_by_the_new_key() {
     fs::copy(operators.get_path(KEY), operators.get_path("old.key")).unwrap();
     let added_key = operators.run(&format!("newsroom add-key --key {KEY}"));
     network.publish(&[&format!("mailbox replace newsroom-0 {added_key}")]);
-    Newsroom { key: "old.key", ..newsroom }.expect_report(1, "a reply stays unconfirmed", &[]);
+    Newsroom { key: "old.key", ..newsroom }.expect_report(2, "not published yet: 1", &[]);
     wait_until(|| {
         newsroom.run_fetch();
         newsroom.run_offline("thread --tip 1").contains("published")

@@ -64,6 +64,11 @@ impl ReplyState {
         }
     }
 
+    /// Returns whether the reply needs a further round of `send_replies` to be published.
+    pub fn is_pending(&self) -> bool {
+        !matches!(self, Self::Published(_) | Self::Damaged)
+    }
+
     fn to_json(self) -> String {
         serde_json::to_string(&self).expect("a state has only integer fields")
     }
@@ -88,10 +93,11 @@ pub enum ReplyRefusal {
 type ReplyRecord = (u64, String, SealedReply);
 
 impl Inbox {
-    /// Durably adds `text`, without surrounding white space, to the thread of tip `sequence`. If the
-    /// thread ends with an equal, unpublished reply, it returns that one, so a retry is safe.
+    /// Durably adds `text`, without surrounding white space and with line feeds as line endings, to
+    /// the thread of tip `sequence`. If the thread ends with an equal, unpublished reply, it returns
+    /// that one, so a retry is safe.
     pub fn queue_reply(&self, sequence: u64, text: &str) -> Result<StoredReply, NewsroomError> {
-        let text = text.trim().replace("\r\n", "\n");
+        let text = text.trim().replace("\r\n", "\n").replace('\r', "\n");
         match text.len() {
             0 => return Err(ReplyRefusal::Empty.into()),
             1..=MAX_REPLY_TEXT_BYTES => {}

@@ -14,7 +14,7 @@ use super::schema::BLOCK_SEQUENCE_COUNT;
 use super::tips::read_sequence;
 use super::{Inbox, StoredTip};
 use crate::newsroom::NewsroomError;
-use crate::newsroom::query::{SearchQuery, fold_text};
+use crate::newsroom::query::{SearchQuery, fold_text, transcode_body};
 
 /// Each search reads the older tips beyond this limit from the database.
 const MAX_CACHED_TEXT_BYTES: usize = 3 << 29;
@@ -62,7 +62,7 @@ impl Block {
         let build_entry = |TipRow { sequence, is_read, body }| {
             let start = text.len();
             if let Some((_, body)) = inbox.decode_columns(TipId([0; 16]), body) {
-                text.extend_from_slice(fold_text(&body).as_bytes());
+                text.extend_from_slice(fold_text(&transcode_body(&body)).as_bytes());
             }
             Entry { sequence, is_read, text_range: (start, text.len()) }
         };

@@ -5,7 +5,7 @@
 use qmix_crypto::{Digest, MailboxPublicKey, hash_value};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
-use super::{Inbox, StoredReply};
+use super::{Inbox, ReplyState, StoredReply};
 use crate::newsroom::NewsroomError;
 
 /// The reply key of a tip whose source reads no replies.
@@ -29,7 +29,10 @@ pub struct Thread {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ThreadPosition {
     pub is_follow_up: bool,
+    /// A reply that follows the tip is published.
     pub is_answered: bool,
+    /// A reply that follows the tip is not published yet.
+    pub has_pending_reply: bool,
 }
 
 impl Inbox {
@@ -79,16 +82,19 @@ impl Inbox {
     }
 
     pub fn get_thread_position(&self, sequence: u64) -> Result<ThreadPosition, NewsroomError> {
-        let sql = "SELECT
-            EXISTS (SELECT 1 FROM tips WHERE thread_id = tip.thread_id AND sequence < ?1),
-            EXISTS (SELECT 1 FROM replies WHERE thread_id = tip.thread_id AND after_sequence >= ?1)
-            FROM tips AS tip WHERE sequence = ?1";
-        let read_row =
-            |row: &Row| Ok(ThreadPosition { is_follow_up: row.get(0)?, is_answered: row.get(1)? });
+        let sql = "SELECT 1 FROM tips
+                   WHERE thread_id = (SELECT thread_id FROM tips WHERE sequence = ?1) AND sequence < ?1";
+        let condition =
+            "thread_id = (SELECT thread_id FROM tips WHERE sequence = ?1) AND after_sequence >= ?1";
         self.run(|connection| {
-            connection.prepare_cached(sql)?.query_row([sequence], read_row).optional()
+            let replies = self.read_replies(connection, condition, [sequence])?;
+            let mut states = replies.iter().map(|reply| reply.state);
+            Ok(ThreadPosition {
+                is_follow_up: connection.prepare_cached(sql)?.exists([sequence])?,
+                is_answered: states.clone().any(|state| matches!(state, ReplyState::Published(_))),
+                has_pending_reply: states.any(|state| state.is_pending()),
+            })
         })
-        .map(Option::unwrap_or_default)
     }
 
     /// Returns the ascending sequences of the tips whose thread has a reply.

@@ -18,6 +18,7 @@ use tokio::time::{Instant, interval_at, timeout};
 use super::format::{TipFormat, TipWriter, describe_tip_count};
 use super::mailbox::{MailboxArguments, OpenMailbox};
 use super::passphrase::Unlocker;
+use super::replies::report_pending_replies;
 use crate::arguments::parse_seconds;
 use crate::console::flush_stderr;
 use crate::errln;
@@ -196,12 +197,14 @@ async fn catch_up(follower: &mut RingFollower) -> Result<BTreeSet<CascadeId>> {
     }
 }
 
-/// Prints `problems`, and fails if the directory lists a wrong key.
+/// Prints `problems`, and fails if the directory lists a wrong key, or one that the key file lacks.
 fn report_key_problems(problems: Vec<KeyProblem>) -> Result<()> {
     let mut result = Ok(());
     for problem in problems {
         match problem {
-            KeyProblem::Mismatch { .. } => result = Err(problem),
+            KeyProblem::Mismatch { .. } | KeyProblem::Replaced(_) if result.is_ok() => {
+                result = Err(problem)
+            }
             _ => errln!("warning: {problem}"),
         }
     }
@@ -211,8 +214,12 @@ fn report_key_problems(problems: Vec<KeyProblem>) -> Result<()> {
 /// Prints the notices of `inbox`, and fails if it may lack tips.
 fn report_notices(inbox: &Inbox) -> Result<()> {
     if let count @ 1.. = inbox.count_tips()?.incomplete {
-        errln!("note: long tips that still lack parts: {count}; `qmix newsroom list` shows them");
+        errln!(
+            "note: long tips that lack parts: {count}; `fetch` prints each once no part has arrived \
+             for 2 hours, and `qmix newsroom list` shows them now"
+        );
     }
+    report_pending_replies(inbox)?;
     let notices = inbox.list_notices()?;
     notices.iter().for_each(|(_, notice)| errln!("warning: {notice}"));
     let advice =

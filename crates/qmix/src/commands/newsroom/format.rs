@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use qmix_client::newsroom::{Inbox, NewsroomError, StoredReply, StoredTip};
+use qmix_client::newsroom::{Inbox, NewsroomError, StoredReply, StoredTip, transcode_body};
 pub use qmix_ui::text::decode_text;
 use qmix_ui::text::split_before_byte;
 use serde_json::json;
@@ -61,11 +61,15 @@ impl<W: Write> TipWriter<W> {
                     writeln!(output, "A killed fetch may have printed the next tip already.")?;
                 }
                 let thread = tip.thread_id.map(|id| format!("  thread {id}")).unwrap_or_default();
-                writeln!(output, "Tip {sequence}  {received_at}  {tip_id}{thread}")?;
-                self.write_quoted_text(&tip.body)
+                write!(output, "Tip {sequence}  {received_at}  {tip_id}{thread}")?;
+                match missing_part_count {
+                    0 => writeln!(output)?,
+                    count => writeln!(output, "  missing parts: {count}")?,
+                }
+                self.write_quoted_text(&transcode_body(&tip.body))
             }
             TipFormat::Csv => {
-                let text = quote_cell(&decode_text(&tip.body));
+                let text = quote_cell(&decode_text(&transcode_body(&tip.body)));
                 // The prefix keeps a spreadsheet from rounding an identifier that looks numeric.
                 write!(output, "{sequence},id-{tip_id},{received_at},{is_read},{text}\r\n")
             }

@@ -1,11 +1,13 @@
 //! `qmix newsroom keygen`, `add-key` and `public-key`.
 
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::Result;
+use qmix_client::files::FileError;
 use qmix_client::newsroom::{KeyRing, NewsroomKey};
 
-use super::passphrase::Unlocker;
+use super::passphrase::{Unlocker, prompt_new_passphrase};
 use crate::console::write_output;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::{errln, outln};
@@ -20,20 +22,6 @@ pub struct KeyArguments {
 impl KeyArguments {
     pub fn load_keys(&self, unlocker: &mut Unlocker) -> Result<KeyRing> {
         unlocker.unlock_file(|passphrase| KeyRing::load(&self.key, passphrase))
-    }
-
-    pub fn generate_key(&self, unlocker: &mut Unlocker) -> Result<()> {
-        let key = NewsroomKey::generate();
-        let mut keys = KeyRing::from(&key);
-        keys.passphrase = unlocker.passphrase.clone();
-        keys.save(&self.key).with_exit_status(ExitStatus::BadInput)?;
-        errln!(
-            "Wrote the secret key to {}. Back it up: no tip can be read without it.\n\
-             Send this public key to the directory authority:",
-            self.key.display()
-        );
-        outln!("{}", key.get_public());
-        Ok(())
     }
 
     pub fn add_key(&self, unlocker: &mut Unlocker) -> Result<()> {
@@ -51,5 +39,48 @@ impl KeyArguments {
 
     pub fn print_public_key(&self, unlocker: &mut Unlocker) -> Result<()> {
         write_output(&format!("{}\n", self.load_keys(unlocker)?.get_newest_key().get_public()))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct KeygenArguments {
+    /// The secret key file to create
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Leave the key file unencrypted, instead of asking for a passphrase at a terminal
+    #[arg(long, conflicts_with = "passphrase_file")]
+    no_passphrase: bool,
+}
+
+impl KeygenArguments {
+    pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
+        if self.key.exists() {
+            return Err(FileError::Exists { path: self.key })
+                .with_exit_status(ExitStatus::BadInput);
+        }
+        let key = NewsroomKey::generate();
+        let mut keys = KeyRing::from(&key);
+        keys.passphrase = unlocker.passphrase.clone();
+        if keys.passphrase.is_none() && !self.no_passphrase && io::stdin().is_terminal() {
+            errln!(
+                "A passphrase encrypts the key and the inbox. Use several random words; nobody can \
+                 recover them.\nPress Enter for none. Whoever copies the files can then read every tip."
+            );
+            keys.passphrase = prompt_new_passphrase("--passphrase-file")
+                .with_exit_status(ExitStatus::BadInput)?;
+        }
+        keys.save(&self.key).with_exit_status(ExitStatus::BadInput)?;
+        let encryption = match keys.passphrase {
+            Some(_) => "It is encrypted",
+            None => "It is not encrypted; `qmix newsroom set-passphrase` changes that",
+        };
+        errln!(
+            "Wrote the secret key to {}. {encryption}.\n\
+             Back it up: no tip can be read without it.\n\
+             Send this public key to the directory authority:",
+            self.key.display()
+        );
+        outln!("{}", key.get_public());
+        Ok(())
     }
 }

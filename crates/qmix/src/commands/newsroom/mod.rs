@@ -7,6 +7,7 @@ mod keys;
 mod mailbox;
 mod passphrase;
 mod replies;
+mod selections;
 mod serve;
 mod thread_api;
 mod tip_api;
@@ -29,7 +30,7 @@ pub struct Arguments {
 #[derive(Debug, clap::Subcommand)]
 enum Command {
     /// Create a mailbox key and print its public key, which the directory authority needs
-    Keygen(KeyArguments),
+    Keygen(keys::KeygenArguments),
     /// Add a new key to the key file and print its public key, to replace a leaked key
     AddKey(KeyArguments),
     /// Print the public key of the newest key in the key file
@@ -63,7 +64,7 @@ impl Arguments {
         let unlocker = &mut passphrase::Unlocker::new(self.passphrase_file.as_deref())?;
         match self.command {
             Command::SetPassphrase(arguments) => arguments.run(unlocker),
-            Command::Keygen(arguments) => arguments.generate_key(unlocker),
+            Command::Keygen(arguments) => arguments.run(unlocker),
             Command::AddKey(arguments) => arguments.add_key(unlocker),
             Command::PublicKey(arguments) => arguments.print_public_key(unlocker),
             Command::Fetch(arguments) => arguments.run(unlocker).await,

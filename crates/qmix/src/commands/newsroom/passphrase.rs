@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use qmix_client::files::read_text;
 use qmix_client::newsroom::{Inbox, KeyRing, NewsroomError, Passphrase};
 
@@ -89,11 +89,20 @@ impl Arguments {
         if let Some(path) = &self.new_passphrase_file {
             return read_passphrase(path);
         }
-        let prompt = |label| prompt_passphrase(label, "--new-passphrase-file");
-        let passphrase = prompt("New passphrase")?;
-        ensure!(passphrase == prompt("New passphrase again")?, "the passphrases differ");
-        Ok(passphrase)
+        prompt_new_passphrase("--new-passphrase-file")?.context("the new passphrase is empty")
     }
+}
+
+/// Asks for a passphrase twice. Returns `None` if the first answer is empty.
+pub fn prompt_new_passphrase(option_name: &str) -> Result<Option<Passphrase>> {
+    let text = qmix_ui::passphrase::prompt_passphrase("New passphrase", option_name, |_| true)?;
+    if text.is_empty() {
+        return Ok(None);
+    }
+    let passphrase = parse_passphrase(&text)?;
+    let repetition = prompt_passphrase("New passphrase again", option_name)?;
+    ensure!(passphrase == repetition, "the passphrases differ");
+    Ok(Some(passphrase))
 }
 
 fn read_passphrase(path: &Path) -> Result<Passphrase> {

@@ -4,8 +4,8 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use qmix_client::files::read_text;
-use qmix_client::newsroom::{NewsroomError, ReplyRefusal, ReplyState};
+use qmix_client::files::{is_standard_input, read_text};
+use qmix_client::newsroom::{Inbox, NewsroomError, ReplyRefusal, ReplyState};
 
 use super::files::StoreArguments;
 use super::format::{TipFormat, TipWriter};
@@ -27,20 +27,19 @@ struct TipArguments {
 pub struct ReplyArguments {
     #[command(flatten)]
     target: TipArguments,
-    /// The text of the reply, at most 870 bytes [default: standard input]
-    file: Option<PathBuf>,
+    /// The text of the reply, at most 870 bytes; "-" is standard input
+    #[arg(default_value = "-")]
+    file: PathBuf,
 }
 
 impl ReplyArguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
         let TipArguments { store, tip } = self.target;
         let inbox = store.open_inbox(unlocker)?;
-        let path = self.file.filter(|path| path.as_os_str() != "-");
-        if path.is_none() && io::stdin().is_terminal() {
+        if is_standard_input(&self.file) && io::stdin().is_terminal() {
             errln!("Type the reply, and end it with Ctrl-D on a new line.");
         }
-        let path = path.unwrap_or("/dev/stdin".into());
-        let text = read_text(&path).with_exit_status(ExitStatus::BadInput)?;
+        let text = read_text(&self.file).with_exit_status(ExitStatus::BadInput)?;
         let reply = match inbox.queue_reply(tip.into(), &text) {
             result @ Err(NewsroomError::ReplyRefused(_)) => {
                 result.with_exit_status(ExitStatus::BadInput)?
@@ -113,4 +112,17 @@ impl ThreadArguments {
         check_output(replies.try_for_each(|reply| writer.write_reply(reply)))?;
         check_output(writer.flush()).and(tip_result)
     }
+}
+
+/// Prints the number of replies that their sources cannot read yet, for a command that ends.
+pub fn report_pending_replies(inbox: &Inbox) -> Result<()> {
+    let pending_count =
+        inbox.list_replies()?.iter().filter(|reply| reply.state.is_pending()).count();
+    if pending_count > 0 {
+        errln!(
+            "note: replies that are not published yet: {pending_count}; they wait until `serve` or \
+             `fetch` runs again"
+        );
+    }
+    Ok(())
 }

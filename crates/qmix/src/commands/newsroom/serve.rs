@@ -23,7 +23,9 @@ use tokio::task::spawn_blocking;
 
 use super::mailbox::{MailboxArguments, OpenMailbox};
 use super::passphrase::Unlocker;
-use super::{thread_api, tip_api};
+use super::replies::report_pending_replies;
+use super::selections::SelectionStore;
+use super::{selections, thread_api, tip_api};
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::web::{ApiResult, Page, PageArguments, PageServer};
@@ -40,6 +42,7 @@ const PAGE: Page = Page {
         ("/reader.js", include_str!("page/reader.js")),
         ("/reply_form.js", include_str!("page/reply_form.js")),
         ("/rows.js", include_str!("page/rows.js")),
+        ("/selection.js", include_str!("page/selection.js")),
         ("/status.js", include_str!("page/status.js")),
         ("/text.js", include_str!("page/text.js")),
         ("/thread.js", include_str!("page/thread.js")),
@@ -66,6 +69,7 @@ pub struct PageState {
     reply_error: watch::Sender<Option<String>>,
     /// Describes the damaged tips that the last export omitted.
     pub export_warning: watch::Sender<Option<String>>,
+    pub selections: SelectionStore,
 }
 
 impl Arguments {
@@ -82,6 +86,7 @@ impl Arguments {
             release_mismatches: Default::default(),
             reply_error: Default::default(),
             export_warning: Default::default(),
+            selections: Default::default(),
         });
         // Any search for a text fills the cache that makes the user's first one fast.
         let (inbox, filter) =
@@ -89,11 +94,12 @@ impl Arguments {
         std::thread::spawn(move || inbox.find_tips(&filter));
         let api = tip_api::build_router()
             .merge(thread_api::build_router())
+            .merge(selections::build_router())
             .route("/api/notices/{last_id}", delete(dismiss_notices))
             .route_layer(map_request_with_state(state.clone(), check_session))
             .route("/api/status", get(get_status))
             .with_state(state.clone());
-        tokio::select! {
+        let result = tokio::select! {
             biased;
             () = wait_for_shutdown() => Ok(()),
             result = server.serve(PAGE, api) => result,
@@ -101,7 +107,8 @@ impl Arguments {
             never = state.watch_releases() => match never {},
             never = state.keep_following(download) => match never {},
             never = state.mailbox.network.watch_outages(&state.outages) => match never {},
-        }
+        };
+        result.and(report_pending_replies(&state.mailbox.inbox))
     }
 }
 
@@ -275,6 +282,7 @@ async fn get_status(State(state): State<Arc<PageState>>) -> ApiResult<Json<Value
     Ok(Json(json!({
         "session": state.session,
         "mailbox": state.mailbox.name,
+        "has_passphrase": state.mailbox.keys.passphrase.is_some(),
         "revision": revision,
         "total_count": counts.total,
         "unread_count": counts.unread,

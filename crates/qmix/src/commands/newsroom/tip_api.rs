@@ -4,14 +4,15 @@ use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Path, Query, State};
+use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::stream;
 use qmix_client::newsroom::{
-    Inbox, NewsroomError, SearchQuery, StoredTip, ThreadPosition, TipFilter,
+    Inbox, NewsroomError, SearchQuery, StoredTip, ThreadPosition, TipFilter, transcode_body,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -25,6 +26,7 @@ pub fn build_router() -> Router<Arc<PageState>> {
     Router::new()
         .route("/api/tips", get(list_tips).delete(delete_tips))
         .route("/api/tips/{sequence}", get(get_tip).put(set_read_state).delete(delete_tip))
+        .route("/api/sequences", get(list_sequences))
         .route("/api/export/{format}", get(export_tips))
 }
 
@@ -41,6 +43,8 @@ struct Selection {
     /// Excludes this sequence and later ones.
     before: Option<u64>,
     sequences: Option<SequenceList>,
+    /// Names a list in the `SelectionStore`, which replaces `sequences`.
+    selection_id: Option<u64>,
 }
 
 /// Ascending sequences. Their text form is separated by commas.
@@ -55,6 +59,19 @@ impl TryFrom<String> for SequenceList {
         let mut sequences = text.split(',').map(str::parse).collect::<Result<Vec<_>, _>>()?;
         sequences.sort();
         Ok(Self(sequences))
+    }
+}
+
+impl FromRequestParts<Arc<PageState>> for Selection {
+    type Rejection = (StatusCode, String);
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<PageState>) -> ApiResult<Self> {
+        let Query(mut selection) = Query::<Self>::try_from_uri(&parts.uri)
+            .map_err(|error| (error.status(), error.body_text()))?;
+        if let Some(selection_id) = selection.selection_id {
+            selection.sequences = Some(SequenceList(state.selections.get_sequences(selection_id)?));
+        }
+        Ok(selection)
     }
 }
 
@@ -91,7 +108,7 @@ struct Limit {
 
 async fn list_tips(
     State(state): State<Arc<PageState>>,
-    Query(selection): Query<Selection>,
+    selection: Selection,
     Query(Limit { limit }): Query<Limit>,
 ) -> ApiResult<impl IntoResponse> {
     let search = move |inbox: Inbox| {
@@ -102,6 +119,13 @@ async fn list_tips(
         Ok((counts, Json(describe_tips(&inbox, &sequences, &selection.text)?)))
     };
     state.use_inbox(search).await
+}
+
+async fn list_sequences(
+    State(state): State<Arc<PageState>>,
+    selection: Selection,
+) -> ApiResult<Json<Vec<u64>>> {
+    state.use_inbox(move |inbox| Ok(Json(selection.find_tips(&inbox)?.0))).await
 }
 
 /// Answers null for a tip that does not exist. The query's `text` only selects the highlights.
@@ -128,13 +152,13 @@ pub fn describe_tips(
 
 /// `highlights` has the start and the end of each match in `text`, in UTF-16 code units.
 fn describe_tip(tip: &StoredTip, position: ThreadPosition, query: &SearchQuery) -> Value {
-    let (mut byte_offset, mut text_offset) = (0, 0);
+    let (body, mut byte_offset, mut text_offset) = (transcode_body(&tip.body), 0, 0);
     let mut convert_offset = |offset| {
-        text_offset += decode_text(&tip.body[byte_offset..offset]).encode_utf16().count();
+        text_offset += decode_text(&body[byte_offset..offset]).encode_utf16().count();
         byte_offset = offset;
         text_offset
     };
-    let ranges = query.find_ranges(&tip.body).into_iter();
+    let ranges = query.find_ranges(&body).into_iter();
     json!({
         "sequence": tip.sequence,
         "tip_id": tip.tip_id,
@@ -144,8 +168,9 @@ fn describe_tip(tip: &StoredTip, position: ThreadPosition, query: &SearchQuery) 
         "missing_part_count": tip.missing_part_count,
         "is_follow_up": position.is_follow_up,
         "is_answered": position.is_answered,
+        "has_pending_reply": position.has_pending_reply,
         "byte_count": tip.body.len(),
-        "text": decode_text(&tip.body),
+        "text": decode_text(&body),
         "highlights": Vec::from_iter(ranges.map(|item| [item.start, item.end].map(&mut convert_offset))),
     })
 }
@@ -176,11 +201,14 @@ async fn delete_tip(
 
 async fn delete_tips(
     State(state): State<Arc<PageState>>,
-    Query(selection): Query<Selection>,
+    selection: Selection,
 ) -> ApiResult<StatusCode> {
     // Otherwise the selection would include tips that arrived after the user confirmed it.
     if selection.before.is_none() && selection.sequences.is_none() {
-        return Err((StatusCode::BAD_REQUEST, "the query needs `before` or `sequences`".into()));
+        return Err((
+            StatusCode::BAD_REQUEST,
+            "the query needs `before`, `sequences` or `selection_id`".into(),
+        ));
     }
     state.use_inbox(move |inbox| inbox.delete_tips(&selection.find_tips(&inbox)?.0)).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -203,7 +231,7 @@ impl io::Write for BodyWriter {
 async fn export_tips(
     State(state): State<Arc<PageState>>,
     Path(format): Path<TipFormat>,
-    Query(selection): Query<Selection>,
+    selection: Selection,
 ) -> ApiResult<impl IntoResponse> {
     let (sequences, _) = state.use_inbox(move |inbox| selection.find_tips(&inbox)).await?;
     let (sender, mut receiver) = mpsc::channel(4);

@@ -1,9 +1,10 @@
-// The range of matching tips that the list shows, and the tips that bulk actions apply to.
+// The range of matching tips that the list shows, its filter, and the controls of the bulk actions.
 
 import { buildUrl, requestApi } from "./api.js";
 import { formatCount, getElement, setOptionalText, setText } from "./dom.js";
 import { openTip } from "./reader.js";
-import { findRow, isListInUse, listCheckedSequences, renderRows, rows } from "./rows.js";
+import { findRow, isListInUse, renderRows, rows } from "./rows.js";
+import { clearSelectedSequences, dropDeletedTips, fetchSequences, selectedSequences } from "./selection.js";
 
 const PAGE_SIZE = 50;
 /** A longer range drops rows at its other end. */
@@ -19,11 +20,6 @@ export let view = { filter: { text: "", is_unread_only: false, is_conversation_o
 let [matchCount, newerCount] = [0, 0];
 /** Exceeds every sequence in the last status. */
 let endSequence = 1;
-/**
- * If set, every match below its `before` is selected, listed or not, and `count` is their number.
- * @type {{ before: number, count: number } | null}
- */
-let selectedRange = null;
 /** Clicks on `selectAll` that wait for an earlier change, whose result must not undo them. */
 let queuedToggleCount = 0;
 /** Changes of the view run in order, because each starts from the result of the previous one. */
@@ -40,20 +36,17 @@ async function fetchView({ filter, before, limit }) {
   return { view: { filter, before, limit }, tips: await response.json(), matchCount, newerCount };
 }
 
-async function countRange(before) {
-  const { matchCount, newerCount } = await fetchView({ ...view, before, limit: 0 });
-  return matchCount - newerCount;
-}
-
 function showResult(result) {
   const { tips } = result;
-  const openRow = result.view.filter === view.filter && rows.get(openTip?.sequence);
+  const earlierRows = result.view.filter === view.filter ? [...rows.values()] : [];
   ({ view, matchCount, newerCount } = result);
   const olderCount = matchCount - newerCount - tips.length;
-  const isInRange = (sequence) => sequence < view.before && (!olderCount || sequence > tips.at(-1)?.sequence);
-  // Opening a tip marks it as read, which must not remove it from under the reader.
-  if (openRow && view.filter.is_unread_only && isInRange(openRow.tip.sequence)) {
-    if (!tips.some((tip) => tip.sequence === openRow.tip.sequence)) tips.push({ ...openRow.tip, is_read: true });
+  const [listed, lastSequence] = [new Set(tips.map((tip) => tip.sequence)), tips.at(-1)?.sequence];
+  // Opening a tip marks it as read, which must remove neither the open row nor a selected one.
+  for (const { tip } of view.filter.is_unread_only ? earlierRows : []) {
+    const isInRange = tip.sequence < view.before && (!olderCount || tip.sequence > lastSequence);
+    const isInUse = tip.sequence === openTip?.sequence || selectedSequences.has(tip.sequence);
+    if (isInRange && isInUse && !listed.has(tip.sequence)) tips.push({ ...tip, is_read: true });
   }
   renderRows(tips.sort((left, right) => right.sequence - left.sequence));
   setOptionalText("show-newer", newerCount ? `↑ ${formatCount(newerCount, "newer tip")}` : "");
@@ -67,52 +60,68 @@ function isFiltered() {
   return Boolean(view.filter.text.trim()) || view.filter.is_unread_only || view.filter.is_conversation_only;
 }
 
-/** Returns the query for the selected tips, and their number. */
-export function getSelectedTips() {
-  if (selectedRange) return { query: { ...view.filter, before: selectedRange.before }, count: selectedRange.count };
-  const sequences = listCheckedSequences();
-  return { query: { sequences }, count: sequences.length };
+function readFilterControls() {
+  return {
+    text: getElement("search", HTMLInputElement).value,
+    is_unread_only: getElement("unread-only", HTMLInputElement).checked,
+    is_conversation_only: getElement("conversation-only", HTMLInputElement).checked,
+  };
 }
 
-function showSelection() {
-  if (selectedRange) {
-    for (const { checkbox, tip } of rows.values()) {
-      checkbox.checked = tip.sequence < selectedRange.before && !(view.filter.is_unread_only && tip.is_read);
-    }
-  }
-  const { query, count } = getSelectedTips();
+/** Returns whether the controls show another filter than the rows, as after a failed request. */
+export function isFilterPending() {
+  return Object.entries(readFilterControls()).some(([name, value]) => view.filter[name] !== value);
+}
+
+function describeSelection(count, summary) {
+  if (!count) return summary;
+  // Selected tips that no longer match stay selected.
+  if (view.filter.is_unread_only || count > matchCount) return `${formatCount(count, "tip")} selected`;
+  return `${count.toLocaleString("en")} of ${summary} selected`;
+}
+
+/** Updates the check boxes and the bulk actions, which are disabled while a filter is pending. */
+export function showSelection() {
+  const [count, isPending] = [selectedSequences.size, isFilterPending()];
+  for (const [sequence, { checkbox }] of rows) checkbox.checked = selectedSequences.has(sequence);
   if (!queuedToggleCount) {
     selectAll.checked = count > 0;
     selectAll.indeterminate = count > 0 && count < matchCount;
   }
   const noun = view.filter.text.trim() ? "result" : "tip";
   const summary = formatCount(matchCount, view.filter.is_unread_only ? `unread ${noun}` : noun);
-  setText(getElement("result-count"), count ? `${count.toLocaleString("en")} of ${summary} selected` : summary);
-  getElement("delete-selected").hidden = !count;
-  setText(getElement("export-scope"), count ? `${count.toLocaleString("en")} selected:` : `${summary}:`);
+  setText(getElement("result-count"), isPending ? "Waiting for the results" : describeSelection(count, summary));
+  setText(getElement("export-scope"), isPending ? "" : count ? `${count.toLocaleString("en")} selected:` : `${summary}:`);
+  list.classList.toggle("is-stale", isPending);
+  selectAll.disabled = isPending;
+  getElement("delete-selected").hidden = isPending || !count;
   for (const format of ["csv", "json"]) {
-    getElement(`export-${format}`, HTMLAnchorElement).href = buildUrl(`export/${format}`, count ? query : view.filter);
+    const link = getElement(`export-${format}`, HTMLAnchorElement);
+    // A selection gets its URL at the click, so "Save link as" must not export other tips.
+    link.href = count || isPending ? "#" : buildUrl(`export/${format}`, view.filter);
+    link.ariaDisabled = String(isPending);
   }
 }
 
 export function clearSelection() {
-  selectedRange = null;
-  for (const { checkbox } of rows.values()) checkbox.checked = false;
+  clearSelectedSequences();
   showSelection();
 }
 
 /** Removes all rows, for a process whose sequences may name other tips. */
 export function clearList() {
+  endSequence = 1;
   renderRows([]);
   clearSelection();
 }
 
-/** Reloads the range, and extends it to `lastSequence` unless that would drop rows that are in use. */
-export function refreshList(lastSequence) {
+/** Reloads the range, and extends it to the last tip in `status` unless that would drop rows that are in use. */
+export function refreshList(status) {
   return queueChange(async () => {
-    endSequence = lastSequence + 1;
+    // An action and the poll can pass their statuses in either order.
+    endSequence = Math.max(endSequence, status.last_sequence + 1);
+    await dropDeletedTips(status);
     let result = await fetchView({ ...view, before: endSequence });
-    if (selectedRange) Object.assign(selectedRange, { count: await countRange(selectedRange.before) });
     if (rows.size && isListInUse() && view.before !== endSequence) {
       result = await fetchView(view);
       const limit = Math.max(PAGE_SIZE, result.tips.length + result.newerCount);
@@ -122,14 +131,21 @@ export function refreshList(lastSequence) {
   });
 }
 
-/** Shows the newest tips that match `filter`, which defaults to the current one. */
-export function showNewestTips(filter) {
-  return queueChange(async () => {
-    const result = await fetchView({ filter: filter ?? view.filter, before: endSequence, limit: PAGE_SIZE });
-    clearSelection();
-    showResult(result);
-    getElement("list-area").scrollTop = 0;
-  });
+async function loadNewestTips(filter) {
+  const result = await fetchView({ filter, before: endSequence, limit: PAGE_SIZE });
+  if (filter !== view.filter) clearSelectedSequences();
+  showResult(result);
+  getElement("list-area").scrollTop = 0;
+}
+
+export function showNewestTips() {
+  return queueChange(() => loadNewestTips(view.filter));
+}
+
+/** Shows the newest tips that match the controls, if those have changed. That ends the selection. */
+export function applyFilter() {
+  showSelection();
+  return queueChange(() => isFilterPending() && loadNewestTips(readFilterControls()));
 }
 
 export function showOlderTips() {
@@ -149,12 +165,12 @@ export function toggleSelectAll() {
   return queueChange(async () => {
     queuedToggleCount -= 1;
     if (!isChecked) return clearSelection();
-    selectedRange = { before: endSequence, count: await countRange(endSequence) };
-    showSelection();
+    try {
+      for (const sequence of await fetchSequences({ ...view.filter, before: endSequence })) selectedSequences.add(sequence);
+    } finally {
+      showSelection();
+    }
   });
 }
 
-list.addEventListener("change", () => {
-  selectedRange = null;
-  showSelection();
-});
+list.addEventListener("change", showSelection);

@@ -1,20 +1,21 @@
 // The inbox page's actions, and the poll that keeps it current.
 
-import { requestApi, switchSession } from "./api.js";
+import { buildUrl, requestApi, switchSession } from "./api.js";
 import { formatCount, getElement, setOptionalText } from "./dom.js";
 import * as list from "./list.js";
 import { openTip, refreshReader, showTip } from "./reader.js";
 import { submitReply } from "./reply_form.js";
 import { verifyServer } from "./request.js";
 import { findRow, rows, updateTabStop } from "./rows.js";
+import { selectedSequences, storeSelection } from "./selection.js";
 import { dismissNotices, refreshStatus } from "./status.js";
 import { findMessage, scrollToLastMessage } from "./thread.js";
 
 const POLL_INTERVAL_MS = 1000;
 const SEARCH_DELAY_MS = 200;
 const TIP_DELETION_TEXT =
-  "Deleted tips are erased from this inbox and do not arrive again. The last tip of a thread takes your replies with it, " +
-  "even those that have not been posted. Earlier backups and exports keep their copies.";
+  "Deleted tips are erased from this inbox and do not arrive in it again. The last tip of a thread takes your replies " +
+  "with it, even those that have not been posted.";
 const REPLY_DELETION_TEXT =
   "The reply is erased from this inbox and is not posted again. If it has been posted already, the source can still read it.";
 
@@ -25,6 +26,7 @@ const deleteDialog = getElement("delete-dialog", HTMLDialogElement);
 let listedRevision = null;
 /** The action that the open dialog confirms. */
 let pendingDeletion;
+/** Is set while the user types a search. */
 let searchTimer;
 /** @type {Promise<void> | null} The unfinished `refreshTips` call of an earlier poll. */
 let pendingRefresh = null;
@@ -37,10 +39,15 @@ async function refreshTips(status) {
     list.clearList();
     listedRevision = null;
   }
+  getElement("unencrypted-key-warning").hidden = status.has_passphrase;
+  if (list.isFilterPending() && !searchTimer) {
+    await applyFilter();
+    setOptionalText("error-notice", "");
+  }
   if (status.revision === listedRevision) return;
   const focusedElement = document.activeElement;
   const removedTip = await refreshReader(list.view.filter.text);
-  await list.refreshList(status.last_sequence);
+  await list.refreshList(status);
   if (removedTip?.missing_part_count && !openTip) {
     // Each further part of a long tip gives it a new sequence.
     const successor = [...rows.values()].find(({ tip }) => tip.tip_id === removedTip.tip_id);
@@ -73,6 +80,7 @@ function confirmDeletion(description, explanation, deletion) {
   pendingDeletion = deletion;
   getElement("delete-title").textContent = `Delete ${description}?`;
   getElement("delete-explanation").textContent = explanation;
+  getElement("remaining-copies").hidden = explanation !== TIP_DELETION_TEXT;
   deleteDialog.showModal();
 }
 
@@ -80,13 +88,15 @@ function deleteOpenTip({ sequence }) {
   confirmDeletion(`tip ${sequence}`, TIP_DELETION_TEXT, async () => {
     const item = rows.get(sequence)?.item;
     closeReader(item?.nextElementSibling ?? item?.previousElementSibling ?? null);
+    selectedSequences.delete(sequence);
     await requestApi(`tips/${sequence}`, { method: "DELETE" });
   });
 }
 
 function deleteSelectedTips() {
-  const { query, count } = list.getSelectedTips();
-  confirmDeletion(formatCount(count, "tip"), TIP_DELETION_TEXT, async () => {
+  const sequences = [...selectedSequences];
+  confirmDeletion(formatCount(sequences.length, "tip"), TIP_DELETION_TEXT, async () => {
+    const query = await storeSelection(sequences);
     list.clearSelection();
     getElement("select-all").focus();
     await requestApi("tips", { method: "DELETE", query });
@@ -111,17 +121,15 @@ async function runPendingDeletion() {
   await pendingDeletion();
 }
 
-async function downloadExport(href) {
+async function downloadExport(format) {
+  if (list.isFilterPending()) return;
+  const query = selectedSequences.size ? await storeSelection([...selectedSequences]) : list.view.filter;
   await verifyServer();
-  Object.assign(document.createElement("a"), { href, download: "" }).click();
+  Object.assign(document.createElement("a"), { href: buildUrl(`export/${format}`, query), download: "" }).click();
 }
 
 async function applyFilter() {
-  await list.showNewestTips({
-    text: search.value,
-    is_unread_only: getElement("unread-only", HTMLInputElement).checked,
-    is_conversation_only: getElement("conversation-only", HTMLInputElement).checked,
-  });
+  await list.applyFilter();
   await refreshReader(list.view.filter.text);
 }
 
@@ -185,10 +193,10 @@ const clickActions = {
 for (const [id, action] of Object.entries(clickActions)) {
   getElement(id).addEventListener("click", () => runAction(action));
 }
-for (const link of document.querySelectorAll("a")) {
-  link.addEventListener("click", (event) => {
+for (const format of ["csv", "json"]) {
+  getElement(`export-${format}`).addEventListener("click", (event) => {
     event.preventDefault();
-    runAction(() => downloadExport(link.href));
+    runAction(() => downloadExport(format));
   });
 }
 getElement("tips").addEventListener("click", ({ target }) => {
@@ -205,7 +213,11 @@ getElement("reply-form").addEventListener("submit", (event) => {
 });
 search.addEventListener("input", () => {
   clearTimeout(searchTimer);
-  searchTimer = setTimeout(() => runAction(applyFilter), SEARCH_DELAY_MS);
+  list.showSelection();
+  searchTimer = setTimeout(() => {
+    searchTimer = null;
+    runAction(applyFilter);
+  }, SEARCH_DELAY_MS);
 });
 document.addEventListener("keydown", handlePageKey);
 pollStatus();

@@ -2,6 +2,7 @@
 
 import { cloneTemplate, getElement, selectElement, setText } from "./dom.js";
 import { openTip } from "./reader.js";
+import { selectedSequences } from "./selection.js";
 import { formatHour, formatTitle, setHighlightedText } from "./text.js";
 
 /** A preview starts at most this many characters before the first match. */
@@ -22,14 +23,10 @@ export function findRow(element) {
   return rows.get(Number(element?.closest("#tips > li")?.dataset.sequence));
 }
 
-export function listCheckedSequences() {
-  return [...rows.keys()].filter((sequence) => rows.get(sequence).checkbox.checked);
-}
-
 /** Returns whether the user would notice if rows left the list. */
 export function isListInUse() {
   const hasFocus = list.contains(document.activeElement);
-  return Boolean(openTip) || hasFocus || scrollArea.scrollTop > 0 || listCheckedSequences().length > 0;
+  return Boolean(openTip) || hasFocus || scrollArea.scrollTop > 0 || selectedSequences.size > 0;
 }
 
 /** Reuses the existing items and keeps them in position, so that focus and scrolling survive. */
@@ -52,12 +49,19 @@ export function renderRows(tips) {
     row.tip = tip;
     row.button.classList.toggle("unread", !tip.is_read);
     setText(row.item.querySelector(".read-state"), tip.is_read ? "" : "Unread.");
-    setText(row.item.querySelector(".thread-state"), tip.is_answered ? "Answered" : tip.is_follow_up ? "Follow-up" : "");
+    setText(row.item.querySelector(".thread-state"), describeThreadState(tip));
+    row.item.classList.toggle("has-pending-reply", tip.has_pending_reply);
     const start = findPreviewStart(tip);
     setHighlightedText(row.item.querySelector(".preview"), tip, start, start + PREVIEW_LENGTH);
   }
   if (anchor) scrollArea.scrollTop = anchor.offsetTop - anchorOffset;
   updateTabStop();
+}
+
+function describeThreadState(tip) {
+  if (tip.has_pending_reply) return "Reply pending";
+  if (tip.is_answered) return "Answered";
+  return tip.is_follow_up ? "Follow-up" : "";
 }
 
 /** Returns the offset of a word shortly before the first match. */
@@ -94,11 +98,11 @@ list.addEventListener("focusin", updateTabStop);
 list.addEventListener("click", ({ target, shiftKey }) => {
   if (!(target instanceof HTMLInputElement)) return;
   const { sequence } = findRow(target).tip;
-  if (shiftKey && rows.has(lastCheckedSequence)) {
-    const ends = [sequence, lastCheckedSequence];
-    for (const [other, { checkbox }] of rows) {
-      if (other >= Math.min(...ends) && other <= Math.max(...ends)) checkbox.checked = target.checked;
-    }
+  const ends = shiftKey && rows.has(lastCheckedSequence) ? [sequence, lastCheckedSequence] : [sequence];
+  for (const other of rows.keys()) {
+    if (other < Math.min(...ends) || other > Math.max(...ends)) continue;
+    if (target.checked) selectedSequences.add(other);
+    else selectedSequences.delete(other);
   }
   lastCheckedSequence = sequence;
 });
