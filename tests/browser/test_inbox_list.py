@@ -147,7 +147,7 @@ def test_selection_changes_only_by_the_user_or_with_a_notice(
     add_tips(["late"] * 600)
     expect(page.locator("#counts")).to_contain_text("700 tips")
     page.locator("#show-newer").click()
-    expect(get_row(page, 700)).to_be_focused()
+    expect(get_row(page, 700)).to_be_in_viewport()
     assert export_numbers(page) == [98, 99, 100]
 
     with closing(sqlite3.connect(tmp_path / "inbox", timeout=60)) as connection, connection:
