@@ -239,7 +239,10 @@ fn setting_selects_a_supported_backend() {
     let names: Vec<_> = list_backends().iter().map(|backend| backend.get_name()).collect();
     assert_eq!(names.last(), Some(&"library"));
     #[cfg(target_arch = "x86_64")]
-    assert_eq!(names.contains(&"avx2"), is_x86_feature_detected!("avx2"));
+    assert_eq!(
+        names.contains(&"avx2"),
+        is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+    );
     for name in &names {
         assert_eq!(select_backend(Some(name.as_ref())).get_name(), *name);
     }

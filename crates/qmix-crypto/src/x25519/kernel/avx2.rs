@@ -1,9 +1,8 @@
-//! Four lanes with AVX2.
+//! Four lanes with AVX2 and FMA.
 //!
-//! AVX2 multiplies 32-bit operands, so a field limb is stored as two digits: its low 26 bits in the
-//! lower half of the lane and its high 25 bits in the upper half. A value of magnitude m (see
-//! `field`) has digits of at most 1.01 m times 2^26 and 2^25. Every product is carried at once, and
-//! the spare bits let sums and differences be factors without another carry.
+//! A factor's limbs are doubles. Two fused multiply-adds give the high and the low 51 bits of a limb
+//! product in the mantissas of their results (Emmart, Zheng and Weems, 2018), and the columns are
+//! summed as integers. Every double is an integer, so no operation meets a slow subnormal value.
 
 #![allow(unsafe_code)]
 
@@ -13,36 +12,38 @@ use std::arch::x86_64::*;
 use zeroize::Zeroize;
 
 use super::Kernel;
+use super::field::multiply_prime;
 use super::vector::*;
 use crate::x25519::Backend;
 
-const DIGIT_COUNT: usize = 2 * LIMB_COUNT;
-const LOW_DIGIT_BITS: usize = 26;
-const HIGH_DIGIT_BITS: usize = 25;
-/// The bits of both digits of a carried limb.
-const DIGIT_MASK: u64 = ((1 << HIGH_DIGIT_BITS) - 1) << 32 | ((1 << LOW_DIGIT_BITS) - 1);
+/// Adding an integer below 2^52 to the bits of this double adds it to the value.
+const INTEGER_BASE: f64 = (1_u64 << 52) as f64;
+/// The last bit of a sum of this and a limb product has the weight 2^51.
+const HIGH_BASE: f64 = (1_u128 << 103) as f64;
+/// The last bit of a sum of this and a remainder of either sign has the weight 1.
+const LOW_BASE: f64 = 1.5 * INTEGER_BASE;
 
 pub(super) fn detect_backend() -> Option<&'static dyn Backend> {
     static KERNEL: Kernel<Avx2> = Kernel::new();
-    is_x86_feature_detected!("avx2").then_some(&KERNEL)
+    (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")).then_some(&KERNEL)
 }
 
 /// Must stay private: the safety of its methods depends on [`detect_backend`] being its only user.
 #[derive(Clone, Copy, Zeroize)]
 struct Avx2(__m256i);
 
-/// Evaluates an expression whose only safety requirement is AVX2.
+/// Evaluates an expression whose only safety requirement is AVX2 and FMA.
 macro_rules! with_avx2 {
     ($expression:expr) => {{
-        // SAFETY: code for `Avx2` is reachable only through `detect_backend`, which checks for AVX2.
+        // SAFETY: code for `Avx2` is reachable only through `detect_backend`, which checks for both.
         unsafe { $expression }
     }};
 }
 
-/// Repeats `body` for each digit index. This guarantees that the index is a constant.
-macro_rules! for_each_digit {
+/// Repeats `body` for each limb index. This guarantees that the index is a constant.
+macro_rules! for_each_limb {
     ($index:ident, $body:block) => {
-        for_each_digit!($index, $body, 0 1 2 3 4 5 6 7 8 9)
+        for_each_limb!($index, $body, 0 1 2 3 4)
     };
     ($index:ident, $body:block, $($value:literal)+) => {{
         $({
@@ -73,6 +74,36 @@ impl Avx2 {
     #[inline(always)]
     fn join_halves(self, upper: Self) -> Self {
         Self(with_avx2!(_mm256_blend_epi32::<0xaa>(self.0, upper.shift_left(32).0)))
+    }
+
+    #[inline(always)]
+    fn broadcast_double(value: f64) -> Self {
+        Self::broadcast(value.to_bits())
+    }
+
+    #[inline(always)]
+    fn to_doubles(self) -> __m256d {
+        with_avx2!(_mm256_castsi256_pd(self.0))
+    }
+
+    #[inline(always)]
+    fn subtract_doubles(self, other: Self) -> Self {
+        Self(with_avx2!(_mm256_castpd_si256(_mm256_sub_pd(self.to_doubles(), other.to_doubles()))))
+    }
+
+    /// Returns `left * right + self` with one rounding.
+    #[inline(always)]
+    fn add_double_product(self, left: Self, right: Self) -> Self {
+        let sum =
+            with_avx2!(_mm256_fmadd_pd(left.to_doubles(), right.to_doubles(), self.to_doubles()));
+        Self(with_avx2!(_mm256_castpd_si256(sum)))
+    }
+
+    /// Returns `self`, with no instruction, as a value unknown to the optimizer. That would turn
+    /// shifts and additions into a 64-bit multiplication, which AVX2 has to emulate.
+    #[inline(always)]
+    fn hide(self) -> Self {
+        Self(with_avx2!(hide_value(self.0)))
     }
 
     /// Returns the low and high 52 bits of the product of the operands' low 52 bits.
@@ -107,13 +138,23 @@ fn blend_lanes(if_clear: __m256i, if_set: __m256i, mask: __m256i) -> __m256i {
     selected
 }
 
+#[inline]
+#[target_feature(enable = "avx2")]
+fn hide_value(mut vector: __m256i) -> __m256i {
+    // SAFETY: the template is only a comment.
+    unsafe {
+        asm!("/* {} */", inout(ymm_reg) vector, options(pure, nomem, nostack, preserves_flags))
+    };
+    vector
+}
+
 impl Vector for Avx2 {
     const BACKEND_NAME: &'static str = "avx2";
     const LANE_COUNT: usize = 4;
 
     #[inline(always)]
     fn run_with_features<Output>(operation: impl FnOnce() -> Output) -> Output {
-        #[target_feature(enable = "avx2")]
+        #[target_feature(enable = "avx2,fma")]
         fn run_operation<Output>(operation: impl FnOnce() -> Output) -> Output {
             operation()
         }
@@ -199,186 +240,166 @@ impl Vector for Avx2 {
 }
 
 impl FieldVector for Avx2 {
-    /// 2p.
-    const SUBTRACTION_BIAS: [u64; LIMB_COUNT] = {
-        let limb = 2 * DIGIT_MASK;
-        [limb - 2 * 18, limb, limb, limb, limb]
-    };
-
     #[inline(always)]
     fn pack_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {
-        let mut limbs = *limbs;
+        let (mut limbs, base) = (*limbs, Self::broadcast_double(INTEGER_BASE));
         for limb in &mut limbs {
-            *limb = limb.join_halves(limb.shift_right(LOW_DIGIT_BITS)).keep_bits(DIGIT_MASK);
+            *limb = limb.add(base).subtract_doubles(base);
         }
         limbs
     }
 
     #[inline(always)]
     fn unpack_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {
-        let mut limbs = Self::narrow_sum(limbs);
+        let mut limbs = *limbs;
         for limb in &mut limbs {
-            *limb = limb.keep_low_bits(32).add(limb.shift_right(32).shift_left(LOW_DIGIT_BITS));
+            *limb = limb.subtract_doubles(Self::broadcast_double(-INTEGER_BASE)).keep_low_bits(52);
         }
         limbs
     }
 
-    // Inlined products make a single layer about 15% slower. The attribute has no effect on a
+    #[inline(always)]
+    fn add_folded_carry(self, carry: Self) -> Self {
+        self.add(carry.multiply_halves(Self::broadcast(19)))
+    }
+
+    // Inlined products make a run of layers about 6% slower. The attribute has no effect on a
     // function with target features, so it is on these callers.
     #[inline(never)]
     fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self> {
-        with_avx2!(multiply_digits(left, right))
+        with_avx2!(multiply_doubles(left, right))
     }
 
     #[inline(never)]
     fn square_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {
-        with_avx2!(square_digits(limbs))
+        with_avx2!(square_doubles(limbs))
     }
 
     #[inline(always)]
-    fn multiply_add_small(limbs: &Limbs<Self>, factor: u32, addend: &Limbs<Self>) -> Limbs<Self> {
-        let (digits, mut columns) = (split_digits(limbs), split_digits(addend));
-        for index in 0..DIGIT_COUNT {
-            let product = digits[index].multiply_halves(Self::broadcast(factor.into()));
-            columns[index] = columns[index].keep_low_bits(32).add(product);
+    fn multiply_small(limbs: &Limbs<Self>, factor: u32) -> Limbs<Self> {
+        let mut columns = Columns::new();
+        for limb in 0..LIMB_COUNT {
+            columns.add_product(limb, limbs[limb], Self::broadcast_double(factor.into()));
         }
-        carry_columns(columns)
-    }
-
-    #[inline(always)]
-    fn reduce_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {
-        *limbs
-    }
-
-    #[inline(always)]
-    fn narrow_sum(limbs: &Limbs<Self>) -> Limbs<Self> {
-        let mut columns = split_digits(limbs);
-        for column in &mut columns {
-            *column = column.keep_low_bits(32);
-        }
-        carry_columns(columns)
+        columns.fold()
     }
 }
 
-/// Returns each digit in the lower half of a lane. The upper halves are unspecified.
-#[inline(always)]
-fn split_digits(limbs: &Limbs<Avx2>) -> [Avx2; DIGIT_COUNT] {
-    let mut digits = [limbs[0]; DIGIT_COUNT];
-    for limb in 0..LIMB_COUNT {
-        (digits[2 * limb], digits[2 * limb + 1]) = (limbs[limb], limbs[limb].shift_right(32));
-    }
-    digits
-}
-
-/// Returns the digits and their products with 19, which fit 32 bits up to magnitude 3. The latter
-/// are the factors of the terms from weight 2^255 upward.
-#[inline(always)]
-fn split_folded_digits(limbs: &Limbs<Avx2>) -> [[Avx2; DIGIT_COUNT]; 2] {
-    #[cfg(test)]
-    tests::assert_magnitude(limbs, 3);
-    let mut factors = [split_digits(limbs); 2];
-    for digit in &mut factors[1] {
-        *digit = digit.multiply_halves(Avx2::broadcast(19));
-    }
-    factors
-}
-
-/// A column is below 2^59 times the product of the magnitudes, and so below 2^63.
-#[target_feature(enable = "avx2")]
-fn multiply_digits(left: &Limbs<Avx2>, right: &Limbs<Avx2>) -> Limbs<Avx2> {
-    #[cfg(test)]
-    tests::assert_magnitude(left, 5);
-    let right = split_folded_digits(right);
-    let left = split_digits(left);
-    let mut columns = [Avx2::broadcast(0); DIGIT_COUNT];
-    for_each_digit!(column, {
-        let mut sums = [Avx2::broadcast(0); 2];
-        for i in 0..DIGIT_COUNT {
-            let j = (column + DIGIT_COUNT - i) % DIGIT_COUNT;
-            sums[i % 2] =
-                sums[i % 2].add(left[i].multiply_halves(right[usize::from(i > column)][j]));
-        }
-        // A product of two high digits has twice the weight of its column.
-        columns[column] = sums[0].add(sums[1].shift_left(1 - column % 2));
+#[target_feature(enable = "avx2,fma")]
+fn multiply_doubles(left: &Limbs<Avx2>, right: &Limbs<Avx2>) -> Limbs<Avx2> {
+    let mut columns = Columns::new();
+    for_each_limb!(i, {
+        for_each_limb!(j, { columns.add_product(i + j, left[i], right[j]) });
     });
-    carry_columns(columns)
+    columns.fold()
 }
 
-#[target_feature(enable = "avx2")]
-fn square_digits(limbs: &Limbs<Avx2>) -> Limbs<Avx2> {
-    let factors = split_folded_digits(limbs);
-    let mut columns = [Avx2::broadcast(0); DIGIT_COUNT];
-    for_each_digit!(column, {
-        // The terms with the coefficients 1, 2 and 4. A cross product occurs twice, and a product
-        // of two high digits has twice the weight of its column.
-        let mut sums = [Avx2::broadcast(0); 3];
-        for i in 0..DIGIT_COUNT {
-            let j = (column + DIGIT_COUNT - i) % DIGIT_COUNT;
-            if i <= j {
-                let sum = &mut sums[usize::from(i < j) + i * j % 2];
-                *sum = sum.add(factors[0][i].multiply_halves(factors[usize::from(i > column)][j]));
+#[target_feature(enable = "avx2,fma")]
+fn square_doubles(limbs: &Limbs<Avx2>) -> Limbs<Avx2> {
+    let mut columns = Columns::new();
+    for_each_limb!(i, {
+        for_each_limb!(j, {
+            if j < i {
+                columns.add_product(i + j, limbs[i], limbs[j]);
             }
-        }
-        columns[column] = sums[0].add(sums[1].add(sums[2].shift_left(1)).shift_left(1));
+        });
     });
-    carry_columns(columns)
+    columns.double();
+    for_each_limb!(i, { columns.add_product(2 * i, limbs[i], limbs[i]) });
+    columns.fold()
 }
 
-/// Converts `columns` below 2^63 to limbs of magnitude 1. Only digit 1 can exceed its width, by
-/// less than 2^17.
-#[inline(always)]
-fn carry_columns(mut columns: [Avx2; DIGIT_COUNT]) -> Limbs<Avx2> {
-    let (mut limbs, mut carry) = ([columns[0]; LIMB_COUNT], Avx2::broadcast(0));
-    for limb in 0..LIMB_COUNT {
-        let low = columns[2 * limb].add(carry);
-        let high = columns[2 * limb + 1].add(low.shift_right(LOW_DIGIT_BITS));
-        carry = high.shift_right(HIGH_DIGIT_BITS);
-        limbs[limb] = low.join_halves(high).keep_bits(DIGIT_MASK);
+/// The wrapping sums of the halves of limb products. Column i has the weight 2^(51 i).
+struct Columns {
+    sums: [Avx2; 2 * LIMB_COUNT],
+    /// By how much the bases in the terms have raised each sum. These are compile-time constants.
+    offsets: [u64; 2 * LIMB_COUNT],
+}
+
+impl Columns {
+    #[inline(always)]
+    fn new() -> Self {
+        Self { sums: [Avx2::broadcast(0); 2 * LIMB_COUNT], offsets: [0; 2 * LIMB_COUNT] }
     }
-    let folded = carry.add(carry.shift_left(1)).add(carry.shift_left(4));
-    columns[0] = limbs[0].keep_low_bits(32).add(folded);
-    columns[1] = limbs[0].shift_right(32).add(columns[0].shift_right(LOW_DIGIT_BITS));
-    limbs[0] = columns[0].keep_low_bits(LOW_DIGIT_BITS).join_halves(columns[1]);
-    limbs
+
+    /// The product must be below 2^103. Its high half is rounded, so the low half is within ±2^50.
+    #[inline(always)]
+    fn add_product(&mut self, column: usize, left: Avx2, right: Avx2) {
+        let high = Avx2::broadcast_double(HIGH_BASE).add_double_product(left, right);
+        let correction = Avx2::broadcast_double(HIGH_BASE + LOW_BASE).subtract_doubles(high);
+        self.add_term(column, correction.add_double_product(left, right), LOW_BASE);
+        self.add_term(column + 1, high, HIGH_BASE);
+    }
+
+    #[inline(always)]
+    fn add_term(&mut self, column: usize, term: Avx2, base: f64) {
+        self.sums[column] = self.sums[column].add(term);
+        self.offsets[column] = self.offsets[column].wrapping_add(base.to_bits());
+    }
+
+    #[inline(always)]
+    fn double(&mut self) {
+        for column in 0..2 * LIMB_COUNT {
+            self.sums[column] = self.sums[column].add(self.sums[column]);
+            self.offsets[column] = self.offsets[column].wrapping_mul(2);
+        }
+    }
+
+    /// Applies 2^255 = 19 to the upper five columns. A limb is then between -39 * 2^51 and
+    /// 134 * 2^51, so adding 64p makes it positive and leaves it below 2^59.
+    #[inline(always)]
+    fn fold(&self) -> Limbs<Avx2> {
+        let mut limbs = [self.sums[0]; LIMB_COUNT];
+        for_each_limb!(limb, {
+            let upper = self.sums[limb + LIMB_COUNT];
+            let doubled = upper.hide().add(upper);
+            let folded = doubled.add(upper.shift_left(4)).hide().add(upper);
+            let offset =
+                self.offsets[limb + LIMB_COUNT].wrapping_mul(19).wrapping_add(self.offsets[limb]);
+            let bias = multiply_prime(64)[limb].wrapping_sub(offset);
+            limbs[limb] = self.sums[limb].add(folded).add(Avx2::broadcast(bias));
+        });
+        limbs
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::field::Reduced;
+    use fiat_crypto::curve25519_64::*;
+
+    use super::super::field::{LIMB_BITS, Reduced};
     use super::*;
 
-    fn get_digit_limits(magnitude: u64) -> [u64; 2] {
-        [LOW_DIGIT_BITS, HIGH_DIGIT_BITS].map(|bit_count| (magnitude << bit_count) * 101 / 100)
+    fn multiply_reference(left: [u64; LIMB_COUNT], right: [u64; LIMB_COUNT]) -> [u8; 32] {
+        let (mut product, mut bytes) = (fiat_25519_tight_field_element([0; LIMB_COUNT]), [0; 32]);
+        let [left, right] = [left, right].map(fiat_25519_loose_field_element);
+        fiat_25519_carry_mul(&mut product, &left, &right);
+        fiat_25519_to_bytes(&mut bytes, &product);
+        bytes
     }
 
-    /// Runs on every factor in every unit test, which checks the formulas against the limits.
-    pub(super) fn assert_magnitude(limbs: &Limbs<Avx2>, magnitude: u64) {
-        let [low_limit, high_limit] = get_digit_limits(magnitude);
-        for lane in limbs.iter().flat_map(|limb| limb.to_lanes()) {
-            assert!(
-                lane & 0xffff_ffff <= low_limit && lane >> 32 <= high_limit,
-                "limb {lane:#x} exceeds magnitude {magnitude}"
-            );
-        }
-    }
-
+    /// Random factors never reach the largest limb, or round a high half at a tie.
     #[test]
-    fn largest_factors_do_not_overflow() {
+    fn products_of_extreme_limbs_match_the_reference() {
         if detect_backend().is_none() {
             return;
         }
-        let [left, right] = [5, 3].map(|magnitude| {
-            let [low_limit, high_limit] = get_digit_limits(magnitude);
-            Reduced([Avx2::broadcast(high_limit << 32 | low_limit); LIMB_COUNT])
-        });
-        let [carried_left, carried_right] =
-            [left, right].map(|factor| factor.widen().narrow().reduce());
-        for (product, expected) in [
-            (left.multiply(&right), carried_left.multiply(&carried_right)),
-            (right.square(), carried_right.multiply(&carried_right)),
-        ] {
-            assert_magnitude(&product.reduce().0, 1);
-            assert_eq!(product.reduce().encode(), expected.reduce().encode());
+        let values = [0, 1, 1 << 50, (1 << 50) + 1, (1 << LIMB_BITS) + (1 << 18) - 1];
+        let build_limbs =
+            |index: usize| std::array::from_fn(|limb| values[index / 5_usize.pow(limb as u32) % 5]);
+        for left in (0..5_usize.pow(5)).map(build_limbs) {
+            let factor = Reduced::<Avx2>::from_limbs(left);
+            assert_eq!(factor.square().reduce().encode()[0], multiply_reference(left, left));
+            for right in values.map(|value| [value; LIMB_COUNT]) {
+                let other = Reduced::from_limbs(right);
+                assert_eq!(
+                    factor.multiply(&other).reduce().encode()[0],
+                    multiply_reference(left, right)
+                );
+                for limb in Avx2::multiply_limbs(&factor.0, &other.0) {
+                    assert!(limb.to_lanes()[0] < 1 << 59, "{left:x?} times {right:x?}");
+                }
+            }
         }
     }
 }

@@ -22,7 +22,7 @@ const GENERATOR: [[u64; LIMB_COUNT]; 2] = [
     [0x6666666666658, 0x4cccccccccccc, 0x1999999999999, 0x3333333333333, 0x6666666666666],
 ];
 
-/// One point (x/z, y/z) per lane, with t = xy/z. Each coordinate has magnitude 1.
+/// One point (x/z, y/z) per lane, with t = xy/z. Each coordinate is at most one product.
 #[derive(Clone, Copy)]
 pub(super) struct ExtendedPoint<V> {
     pub(super) x: Unreduced<V>,
@@ -63,7 +63,6 @@ impl<V: FieldVector> ExtendedPoint<V> {
         Self::from_affine(&Reduced::from_limbs(GENERATOR[0]), &Reduced::from_limbs(GENERATOR[1]))
     }
 
-    /// `x` and `y` must have magnitude 1.
     #[inline(always)]
     pub(super) fn from_affine(x: &Reduced<V>, y: &Reduced<V>) -> Self {
         Self { x: x.widen(), y: y.widen(), z: Reduced::from_small(1).widen(), t: x.multiply(y) }
@@ -77,7 +76,7 @@ impl<V: FieldVector> ExtendedPoint<V> {
         loop {
             let (xx, yy) = (x.reduce().square(), y.reduce().square());
             let (zz, sum_square) = (z.reduce().square(), x.add(&y).reduce().square());
-            let square_sum = yy.add(&xx).narrow();
+            let square_sum = yy.add(&xx);
             let (h, g) = (square_sum.reduce(), yy.subtract(&xx).reduce());
             let f = zz.add(&zz).add(&xx).subtract(&yy).reduce();
             let e = sum_square.subtract(&square_sum).reduce();

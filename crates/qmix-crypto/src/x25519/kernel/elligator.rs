@@ -85,7 +85,7 @@ pub(super) fn decode_points<V: FieldVector>(
 fn map_to_curve<V: FieldVector>(representatives: &[[u8; 32]]) -> Vec<MontgomeryPoint<V>> {
     with_features!(V, {
         let (one, a) = (Reduced::<V>::from_small(1), Reduced::from_small(MONTGOMERY_COEFFICIENT));
-        let minus_a = Reduced::from_small(0).widen().subtract(&a.widen()).narrow().reduce();
+        let minus_a = Reduced::from_small(0).widen().subtract(&a.widen()).reduce();
         let vector_count = representatives.len().div_ceil(V::LANE_COUNT);
         let mut points = Vec::with_capacity(vector_count);
         let mut radicands = Zeroizing::new(Vec::with_capacity(vector_count));
@@ -97,7 +97,7 @@ fn map_to_curve<V: FieldVector>(representatives: &[[u8; 32]]) -> Vec<MontgomeryP
             }
             let r = Reduced::decode(&masked[..V::LANE_COUNT]);
             let doubled_square = r.widen().add(&r.widen()).reduce().multiply(&r);
-            let d = doubled_square.add(&one.widen()).narrow().reduce();
+            let d = doubled_square.add(&one.widen()).reduce();
             let u = minus_a.multiply(&doubled_square.reduce()).reduce();
             let factor = u.multiply(&a).add(&d.square()).reduce();
             radicands.push(factor.multiply(&minus_a.multiply(&d).reduce()).reduce());

@@ -1,11 +1,8 @@
 //! Arithmetic modulo p = 2^255 - 19 in five limbs of radix 2^51.
 //!
 //! Only a [`Reduced`] value can be a factor, and only [`Unreduced`] values are added and subtracted.
-//! An instruction set carries either in each product or in [`Unreduced::reduce`].
-//!
-//! To suit both, formulas must respect limits on a value's magnitude. Constants, decoded values and
-//! products have magnitude 1. An addition adds the magnitudes, a subtraction adds 2 to that of the
-//! minuend, and `reduce` and `widen` preserve it. No magnitude may exceed 5.
+//! A factor's limbs are below 2^51 + 2^18, and a product's below 2^59. So several products can be
+//! added and subtracted as they are, and carried once by [`Unreduced::reduce`].
 
 use zeroize::Zeroize;
 
@@ -14,6 +11,13 @@ use super::vector::{FieldVector, LIMB_COUNT, LaneMask, Limbs, MAX_LANE_COUNT, wi
 use crate::x25519::Point;
 
 pub(super) const LIMB_BITS: usize = 51;
+
+/// Returns the limbs of `factor` times p.
+#[inline(always)]
+pub(super) const fn multiply_prime(factor: u64) -> [u64; LIMB_COUNT] {
+    let limb = ((1 << LIMB_BITS) - 1) * factor;
+    [limb - 18 * factor, limb, limb, limb, limb]
+}
 
 /// One field element per lane, usable as a factor.
 #[derive(Clone, Copy, Zeroize)]
@@ -24,7 +28,7 @@ pub(super) struct Reduced<V: FieldVector>(pub(super) Limbs<V>);
 pub(super) struct Unreduced<V>(Limbs<V>);
 
 impl<V: FieldVector> Reduced<V> {
-    /// Broadcasts a constant with `limbs` below 2^51.
+    /// Broadcasts a constant whose `limbs` are within a factor's bound.
     #[inline(always)]
     pub(super) fn from_limbs(limbs: [u64; LIMB_COUNT]) -> Self {
         Self(V::pack_limbs(&broadcast_limbs(limbs)))
@@ -48,7 +52,7 @@ impl<V: FieldVector> Reduced<V> {
 
     #[inline(always)]
     pub(super) fn widen(&self) -> Unreduced<V> {
-        Unreduced(self.0)
+        Unreduced(V::unpack_limbs(&self.0))
     }
 
     /// Takes `if_set` in the lanes of `mask` and `self` in the others.
@@ -85,7 +89,7 @@ impl<V: FieldVector> Reduced<V> {
         for limb in &limbs {
             quotient = limb.add(quotient).shift_right(LIMB_BITS);
         }
-        let mut carry = V::broadcast(0).add_low_product(quotient, V::broadcast(19));
+        let mut carry = V::broadcast(0).add_folded_carry(quotient);
         for limb in &mut limbs {
             let sum = limb.add(carry);
             carry = sum.shift_right(LIMB_BITS);
@@ -94,22 +98,20 @@ impl<V: FieldVector> Reduced<V> {
         limbs
     }
 
-    /// `other` must have a magnitude of at most 3.
     #[inline(always)]
     pub(super) fn multiply(&self, other: &Self) -> Unreduced<V> {
         Unreduced(V::multiply_limbs(&self.0, &other.0))
     }
 
-    /// `self` must have a magnitude of at most 3.
     #[inline(always)]
     pub(super) fn square(&self) -> Unreduced<V> {
         Unreduced(V::square_limbs(&self.0))
     }
 
-    /// Returns `self * factor + addend` for a `factor` below 2^20.
+    /// `factor` must be below 2^20.
     #[inline(always)]
-    pub(super) fn multiply_add_small(&self, factor: u32, addend: &Unreduced<V>) -> Unreduced<V> {
-        Unreduced(V::multiply_add_small(&self.0, factor, &addend.0))
+    pub(super) fn multiply_small(&self, factor: u32) -> Unreduced<V> {
+        Unreduced(V::multiply_small(&self.0, factor))
     }
 }
 
@@ -123,24 +125,26 @@ impl<V: FieldVector> Unreduced<V> {
         Self(limbs)
     }
 
-    /// `other` must have magnitude 1.
+    /// `other` must be at most a sum of two products, whose limbs do not exceed those of 512p.
     #[inline(always)]
     pub(super) fn subtract(&self, other: &Self) -> Self {
-        let mut limbs = self.add(&Self(broadcast_limbs(V::SUBTRACTION_BIAS))).0;
+        let mut limbs = self.add(&Self(broadcast_limbs(multiply_prime(512)))).0;
         for limb in 0..LIMB_COUNT {
             limbs[limb] = limbs[limb].subtract(other.0[limb]);
         }
         Self(limbs)
     }
 
-    /// Converts a sum of two products to magnitude 1.
-    #[inline(always)]
-    pub(super) fn narrow(&self) -> Self {
-        Self(V::narrow_sum(&self.0))
-    }
-
+    /// Moves each limb's excess to the next limb, all five in parallel.
     #[inline(always)]
     pub(super) fn reduce(&self) -> Reduced<V> {
-        Reduced(V::reduce_limbs(&self.0))
+        let mut limbs = self.0;
+        for limb in 0..LIMB_COUNT {
+            let low_bits = self.0[limb].keep_low_bits(LIMB_BITS);
+            let carry = self.0[(limb + LIMB_COUNT - 1) % LIMB_COUNT].shift_right(LIMB_BITS);
+            limbs[limb] =
+                if limb == 0 { low_bits.add_folded_carry(carry) } else { low_bits.add(carry) };
+        }
+        Reduced(V::pack_limbs(&limbs))
     }
 }

@@ -1,8 +1,7 @@
 //! Eight lanes with AVX-512 IFMA.
 //!
-//! IFMA multiplies the low 52 bits of its operands, so a factor has limbs below 2^51 + 2^18. A
-//! product's limbs are below 125 * 2^52, under 2^59. Products are added and subtracted as they are
-//! and carried once before their next use.
+//! IFMA multiplies the low 52 bits of its operands, which hold a factor's limb. A product's limbs are
+//! below 125 * 2^52.
 
 #![allow(unsafe_code)]
 
@@ -12,7 +11,6 @@ use std::arch::x86_64::*;
 use zeroize::Zeroize;
 
 use super::Kernel;
-use super::field::LIMB_BITS;
 use super::vector::*;
 use crate::x25519::Backend;
 
@@ -135,12 +133,6 @@ impl Vector for Ifma {
 }
 
 impl FieldVector for Ifma {
-    /// 2^9 p. Each limb is at least that of a sum of two products.
-    const SUBTRACTION_BIAS: [u64; LIMB_COUNT] = {
-        let limb = ((1 << LIMB_BITS) - 1) << 9;
-        [limb - (18 << 9), limb, limb, limb, limb]
-    };
-
     #[inline(always)]
     fn pack_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {
         *limbs
@@ -194,9 +186,9 @@ impl FieldVector for Ifma {
     }
 
     #[inline(always)]
-    fn multiply_add_small(limbs: &Limbs<Self>, factor: u32, addend: &Limbs<Self>) -> Limbs<Self> {
+    fn multiply_small(limbs: &Limbs<Self>, factor: u32) -> Limbs<Self> {
         let factor = u64::from(factor);
-        let mut sum = *addend;
+        let mut sum = [ZERO_VECTOR; LIMB_COUNT];
         for limb in 0..LIMB_COUNT {
             let high_half = ZERO_VECTOR.add_high_product(limbs[limb], Self::broadcast(factor));
             let (next, weight) = if limb + 1 < LIMB_COUNT { (limb + 1, 2) } else { (0, 2 * 19) };
@@ -206,25 +198,9 @@ impl FieldVector for Ifma {
         sum
     }
 
-    /// Moves each limb's excess to the next limb, all five in parallel.
     #[inline(always)]
-    fn reduce_limbs(limbs: &Limbs<Self>) -> Limbs<Self> {
-        let mut reduced = *limbs;
-        for limb in 0..LIMB_COUNT {
-            let low_bits = limbs[limb].keep_low_bits(LIMB_BITS);
-            let carry = limbs[(limb + LIMB_COUNT - 1) % LIMB_COUNT].shift_right(LIMB_BITS);
-            reduced[limb] = match limb {
-                0 => low_bits.add_low_product(carry, NINETEEN),
-                _ => low_bits.add(carry),
-            };
-        }
-        reduced
-    }
-
-    /// `SUBTRACTION_BIAS` already covers a sum of two products.
-    #[inline(always)]
-    fn narrow_sum(limbs: &Limbs<Self>) -> Limbs<Self> {
-        *limbs
+    fn add_folded_carry(self, carry: Self) -> Self {
+        self.add_low_product(carry, NINETEEN)
     }
 }
 

@@ -50,7 +50,7 @@ fn run_ladder<V: FieldVector>(scalar: &ScalarVector<V>, x1: &Reduced<V>) -> Frac
             let e = aa.subtract(&bb).reduce();
             x2 = aa.reduce().multiply(&bb.reduce());
             z3 = difference_square.reduce().multiply(x1);
-            z2 = e.multiply(&e.multiply_add_small(LADDER_CONSTANT, &aa).reduce());
+            z2 = e.multiply(&e.multiply_small(LADDER_CONSTANT).add(&aa).reduce());
         }
         // The last bit of a clamped scalar is 0, so no final swap is pending.
         Fraction { numerator: x2.reduce(), denominator: z2.reduce() }

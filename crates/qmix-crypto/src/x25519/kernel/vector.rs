@@ -77,20 +77,16 @@ macro_rules! with_features {
 }
 pub(super) use with_features;
 
-/// Arithmetic modulo 2^255 - 19. Limb i has the weight 2^(51 i), and its layout within a lane is
-/// up to the implementation. The `field` module documents the operations and their bounds.
+/// Arithmetic modulo 2^255 - 19. Limb i has the weight 2^(51 i). A factor's limbs have a layout of
+/// the implementation's choice, and a product's are integers. The `field` module has their bounds.
 pub(super) trait FieldVector: Vector {
-    /// A multiple of p in the implementation's layout, with no limb below that of a subtrahend.
-    const SUBTRACTION_BIAS: [u64; LIMB_COUNT];
-
-    /// Converts limbs below 2^51 to the implementation's layout.
+    /// Converts integer limbs to the layout of a factor.
     fn pack_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
-    /// Converts a factor to integer limbs with a total value below 2p.
     fn unpack_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
 
     fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self>;
     fn square_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
-    fn multiply_add_small(limbs: &Limbs<Self>, factor: u32, addend: &Limbs<Self>) -> Limbs<Self>;
-    fn reduce_limbs(limbs: &Limbs<Self>) -> Limbs<Self>;
-    fn narrow_sum(limbs: &Limbs<Self>) -> Limbs<Self>;
+    fn multiply_small(limbs: &Limbs<Self>, factor: u32) -> Limbs<Self>;
+    /// Adds 19 times `carry`, which is below 2^13.
+    fn add_folded_carry(self, carry: Self) -> Self;
 }
