@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 from qmix_source import load_directory, send_tip
 from qmix_source.client import build_packet, choose_offer, settle_packet
-from qmix_source.encoding import hash_packet
 from qmix_source.gateway import verify_receipt
 
 from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet, run_until_ready
@@ -58,7 +57,7 @@ def test_closed_epoch_gives_a_receipt_or_an_exclusion(short_epoch_devnet: Devnet
     receipts = {bytes.fromhex(output["tip_id"]): output["receipt"] for output in outputs}
     receipt = bytes.fromhex(receipts[saved.tip_id]["encoding"])
     group = saved.cascade.groups[0]
-    assert verify_receipt(group, saved.epoch, hash_packet(saved.packet), receipt) >= 5
+    assert verify_receipt(group, saved.epoch, saved.packet, receipt) >= 5
     assert receipts[excluded_id]["epoch"] > offer.epoch
     expected = [(excluded_id, b"excluded"), (saved.tip_id, b"included")]
     assert devnet.wait_for_tips(MAILBOX, 2) == expected

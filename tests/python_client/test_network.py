@@ -11,7 +11,6 @@ from pathlib import Path
 
 import pytest
 from qmix_source import load_directory, send_tip
-from qmix_source.encoding import hash_packet
 from qmix_source.gateway import request_offer, verify_receipt
 
 from ..conftest import TIMEOUT_SECONDS, Devnet
@@ -20,14 +19,14 @@ from ..conftest import TIMEOUT_SECONDS, Devnet
 def test_tips_get_receipts_and_arrive(devnet: Devnet) -> None:
     body = os.urandom(2048)
     saved = send_tip(load_directory(devnet.config), "newsroom-100", body)
-    group, packet_hash = saved.cascade.groups[0], hash_packet(saved.packet)
-    assert verify_receipt(group, saved.epoch, packet_hash, saved.receipt) >= 5
+    group, packet = saved.cascade.groups[0], saved.packet
+    assert verify_receipt(group, saved.epoch, packet, saved.receipt) >= 5
     with pytest.raises(ValueError, match="does not cover"):
-        verify_receipt(group, saved.epoch, bytes(32), saved.receipt)
+        verify_receipt(group, saved.epoch, bytes(len(packet)), saved.receipt)
     with pytest.raises(ValueError, match="not of epoch"):
-        verify_receipt(group, saved.epoch + 1, packet_hash, saved.receipt)
+        verify_receipt(group, saved.epoch + 1, packet, saved.receipt)
     with pytest.raises(ValueError, match="invalid signature"):
-        verify_receipt(saved.cascade.groups[1], saved.epoch, packet_hash, saved.receipt)
+        verify_receipt(saved.cascade.groups[1], saved.epoch, packet, saved.receipt)
 
     arguments = ["-m", "qmix_source", "--config", str(devnet.config), "--to", "newsroom-100"]
     output = json.loads(subprocess.check_output([sys.executable, *arguments], input=b"x"))

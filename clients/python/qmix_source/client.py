@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import secrets
 import struct
 import time
 from collections import Counter
@@ -10,8 +11,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
+from .body import draw_selector, encode_body
 from .directory import Cascade, Directory, Mailbox
-from .encoding import hash_packet
 from .gateway import (
     MEMBER_ERRORS,
     Offer,
@@ -21,7 +22,7 @@ from .gateway import (
     send_request,
     verify_receipt,
 )
-from .packet import GENERATOR, MAX_TIP_BYTES, multiply_point, seal_tip, wrap_envelope
+from .packet import GENERATOR, MAX_TIP_BYTES, hash_element, multiply_point, seal_tip, wrap_packet
 from .signatures import aggregate_bls, verify_bls, verify_ed25519
 
 Item = TypeVar("Item")
@@ -57,9 +58,13 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
         directory, offer = choose_directory_and_offer(directory, accepts_proof)
         known_version = min(offer.directory_versions)
         mailbox = directory.find_mailbox_at(name, known_version)
-        if not mailbox or mailbox.added_version > known_version:
+        if (
+            not mailbox
+            or mailbox.added_version > known_version
+            or mailbox.bucket >= offer.bucket_count
+        ):
             # The traffic must not show which directory versions list the recipient.
-            cover = build_cover(directory, offer)
+            cover = build_cover(offer)
             with contextlib.suppress(PendingError):
                 if settle_packet(offer.cascade, offer.epoch, cover, deadline) is None:
                     accepts_proof = False
@@ -138,18 +143,22 @@ def build_packet(offer: Offer, mailbox: Mailbox, tip_id: bytes, tip: bytes) -> b
         info = b"qmix v2 tip" + cascade.network
     else:
         info = b"qmix v1 tip" + cascade.network + struct.pack("<IQ", cascade.id, offer.epoch)
-    packet = seal_tip(info, mailbox.bucket, mailbox.sealing_key, tip_id, tip)
-    for group, keys in zip(cascade.groups[::-1], offer.layer_keys[::-1], strict=True):
-        context = group.context + struct.pack("<Q", offer.epoch)
-        packet = wrap_envelope(context, keys, os.urandom(32), packet)
-    return packet
+    selector = draw_selector(mailbox.bucket, offer.bucket_count)
+    return wrap_sealed_tip(offer, selector, seal_tip(info, mailbox.sealing_key, tip_id, tip))
 
 
-def build_cover(directory: Directory, offer: Offer) -> bytes:
-    bucket_count = directory.count_buckets_at(min(offer.directory_versions))
-    bucket = random.SystemRandom().randrange(bucket_count)
-    mailbox = Mailbox("", bucket, multiply_point(os.urandom(32), GENERATOR), 0, False)
-    return build_packet(offer, mailbox, bytes(16), b"")
+def build_cover(offer: Offer) -> bytes:
+    discarded_key = multiply_point(os.urandom(32), GENERATOR)
+    return wrap_sealed_tip(
+        offer, secrets.randbits(32), seal_tip(b"", discarded_key, bytes(16), b"")
+    )
+
+
+def wrap_sealed_tip(offer: Offer, selector: int, sealed_tip: bytes) -> bytes:
+    cascade, body = offer.cascade, encode_body(selector, sealed_tip)
+    return wrap_packet(
+        cascade.network, cascade.id, offer.epoch, offer.layer_keys, os.urandom(32), body
+    )
 
 
 def settle_packet(
@@ -159,8 +168,8 @@ def settle_packet(
 
     deadline is a value of time.monotonic().
     """
-    group, packet_hash = cascade.groups[0], hash_packet(packet)
-    query = struct.pack("<Q", epoch) + packet_hash
+    group = cascade.groups[0]
+    query = struct.pack("<Q", epoch) + hash_element(packet)
     inclusions: dict[int, bytes] = {}
     exclusions: set[int] = set()
     reason = "no verdict on the closed epoch"
@@ -191,7 +200,7 @@ def settle_packet(
         for index in shuffle_items(range(len(group.members))):
             try:
                 if receipt := request_receipt(index):
-                    return receipt, verify_receipt(group, epoch, packet_hash, receipt)
+                    return receipt, verify_receipt(group, epoch, packet, receipt)
             except MEMBER_ERRORS as error:
                 reason = f"entry member {index}: {error}"
             if len(exclusions) > group.fault_count:

@@ -102,7 +102,6 @@ class Directory:
     authorities: Authorities
     version: int
     cascades: list[Cascade]
-    bucket_count: int
     mailboxes: dict[str, Mailbox]
     """The newest entry of each name."""
     mailbox_entries: list[Mailbox]
@@ -130,14 +129,6 @@ class Directory:
         if successor.authority_sets[: len(self.authority_sets)] != self.authority_sets:
             raise ValueError("the directory relies on authority keys that were replaced")
 
-    def count_buckets_at(self, version: int) -> int:
-        """Returns the bucket_count of an earlier version."""
-        mailboxes = self.mailbox_entries
-        old_buckets = [item.bucket for item in mailboxes if item.added_version <= version]
-        last_old_bucket = max(old_buckets, default=-1)
-        new_buckets = [item.bucket for item in mailboxes if item.bucket > last_old_bucket]
-        return max(1, min(new_buckets, default=self.bucket_count))
-
 
 def decode_directory(data: bytes, pinned: Authorities) -> Directory:
     """Requires signatures by the threshold of the pinned keys or of their successors."""
@@ -147,7 +138,7 @@ def decode_directory(data: bytes, pinned: Authorities) -> Directory:
         raise ValueError(f"the file is not a format 1 to 3 directory of network {network.hex()}")
     version = reader.read_integer(8)
     cascades = reader.read_list(lambda: read_cascade(reader, network))
-    bucket_count = reader.read_integer(4)
+    _bucket_count = reader.read_integer(4)
     entries = reader.read_list(lambda: read_mailbox(reader))
     sets = []
     if header == FILE_HEADERS[2]:
@@ -166,7 +157,7 @@ def decode_directory(data: bytes, pinned: Authorities) -> Directory:
     )
     reader.check_end()
     mailboxes = {entry.name: entry for entry in entries}
-    return Directory(pinned, version, cascades, bucket_count, mailboxes, entries, sets)
+    return Directory(pinned, version, cascades, mailboxes, entries, sets)
 
 
 def read_endorsements(reader: Reader, sets: list[Authorities], pinned: Authorities) -> Authorities:

@@ -15,18 +15,29 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .config import create_relay_connection, import_directory
 from .directory import MAX_DIRECTORY_BYTES, Cascade, Directory, Group, Relay, decode_directory
-from .encoding import Reader, read_merkle_root
+from .encoding import Reader, hash_packet, read_merkle_root
+from .packet import hash_element
 from .signatures import verify_ed25519
 
 MEMBER_ERRORS = (OSError, ValueError, http.client.HTTPException)
 MAX_RESPONSE_BYTES = 16 << 10
 SOCKET_TIMEOUT_SECONDS = 6
 BLOCK_STATEMENT_BYTES = 49
+FORMAT_2_FLAG = 1 << 63
 TIMESTAMP_STATEMENT = struct.Struct("<QI")
 MAX_TIMESTAMP_AGE_MINUTES = range(90, 120)
 REFUSAL_REASONS = dict(
     enumerate(
-        ["NotReady", "NoQuorum", "Overloaded", "DiskLow", "Inactive", "WrongLength", "UnknownEpoch"]
+        [
+            "NotReady",
+            "NoQuorum",
+            "Overloaded",
+            "DiskLow",
+            "Inactive",
+            "WrongLength",
+            "UnknownEpoch",
+            "InvalidSignature",
+        ]
     )
 )
 
@@ -39,6 +50,8 @@ class Offer:
     epoch: int
     directory_versions: list[int]
     layer_keys: list[list[bytes]]
+    bucket_count: int
+    """From the exit group's certificate."""
     is_proven_open: bool
     gateway_directory_version: int
 
@@ -96,8 +109,16 @@ def request_offer(cascade: Cascade, member: Relay) -> Offer:
     is_proven_open = read_timestamps(reader, cascade.groups[0], epoch) and has_proof
     gateway_version = reader.read_integer(8)
     reader.check_end()
-    versions, layer_keys = zip(*statements, strict=True)
-    return Offer(cascade, epoch, list(versions), list(layer_keys), is_proven_open, gateway_version)
+    versions, bucket_counts, layer_keys = zip(*statements, strict=True)
+    return Offer(
+        cascade,
+        epoch,
+        list(versions),
+        list(layer_keys),
+        bucket_counts[-1],
+        is_proven_open,
+        gateway_version,
+    )
 
 
 def read_timestamps(reader: Reader, group: Group, epoch: int) -> bool:
@@ -118,15 +139,18 @@ def read_timestamps(reader: Reader, group: Group, epoch: int) -> bool:
     return len(signers) > group.fault_count
 
 
-def read_keys_certificate(reader: Reader, group: Group, epoch: int) -> tuple[int, list[bytes]]:
-    """Returns the directory version and the layer keys."""
+def read_keys_certificate(reader: Reader, group: Group, epoch: int) -> tuple[int, int, list[bytes]]:
+    """Returns the directory version, the bucket count and the layer keys."""
     start = reader.offset
     certified_epoch, directory_version = reader.read_integer(8), reader.read_integer(8)
+    if not directory_version & FORMAT_2_FLAG:
+        raise ValueError(f"epoch {certified_epoch} has packet format 1; expected 2")
+    bucket_count = reader.read_integer(4)
     keys = reader.read_list(lambda: reader.read_bytes(32))
     group.read_signature(reader, "qmix/epoch-keys", reader.data[start : reader.offset])
     if (certified_epoch, len(keys)) != (epoch, group.layer_count):
         raise ValueError(f"received {len(keys)} keys of epoch {certified_epoch} for epoch {epoch}")
-    return directory_version, keys
+    return directory_version ^ FORMAT_2_FLAG, bucket_count, keys
 
 
 def read_block_certificate(reader: Reader, group: Group, epoch: int) -> tuple[bytes, int]:
@@ -137,17 +161,19 @@ def read_block_certificate(reader: Reader, group: Group, epoch: int) -> tuple[by
     return statement[-32:], group.read_signature(reader, "qmix/receipt", statement)
 
 
-def verify_receipt(group: Group, epoch: int, packet_hash: bytes, receipt: bytes) -> int:
+def verify_receipt(group: Group, epoch: int, packet: bytes, receipt: bytes) -> int:
     """Verifies an encoded Receipt of the entry group. Returns the number of signers."""
     reader = Reader(receipt)
     variant = reader.read_integer(1)
     if variant == 0:
         root, signer_count = read_block_certificate(reader, group, epoch)
-        is_covered = read_merkle_root(reader, packet_hash) == root
+        is_covered = read_merkle_root(reader, hash_packet(packet)) == root
     else:
         statement = reader.read_bytes(40)
         signer_count = group.read_signature(reader, "qmix/included", statement)
-        is_covered = variant == 1 and statement == epoch.to_bytes(8, "little") + packet_hash
+        is_covered = variant == 1 and statement == epoch.to_bytes(8, "little") + hash_element(
+            packet
+        )
     reader.check_end()
     if not is_covered:
         raise ValueError("the receipt does not cover the packet")

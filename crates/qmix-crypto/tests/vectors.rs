@@ -3,8 +3,13 @@
 use std::path::Path;
 
 use hex::encode;
+use qmix_crypto::packet::{
+    BODY_BYTES, MIXED_PACKET_BYTES, SelectorRanges, convert_packets, decode_body, derive_cover,
+    encode_body, hash_element, verify_packets,
+};
 use qmix_crypto::*;
-use rand::{CryptoRng, RngCore};
+use rand::{CryptoRng, RngCore, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use serde_json::{Value, json};
 
 fn check_file(name: &str, computed: Value) {
@@ -87,61 +92,163 @@ fn signature_vectors_match() {
     );
 }
 
-fn build_packet_vector(fault_count: usize, tip: &[u8]) -> Value {
-    let layout = LayerLayout::new(fault_count).unwrap();
-    let (network, cascade, epoch, bucket) = (Digest(build_bytes("network")), 258, 70_000, 499);
-    let mailbox = MailboxSecret::from_bytes(build_bytes("mailbox"));
-    let tip_id = TipId(build_bytes("tip id"));
-    let randomness: [u8; 4 * 32] = build_bytes(&format!("randomness {fault_count}"));
-    let (scalars, _) = randomness.as_chunks::<32>();
-    let rng = &mut ReplayedRandomness(randomness.iter());
+const CASCADE: u32 = 258;
+const EPOCH: u64 = 70_000;
+const BUCKET: u32 = 499;
+const RANGE_COUNT: u32 = 500;
 
-    let (mut seeds, mut secrets, mut envelopes) = (Vec::new(), Vec::new(), Vec::new());
-    for group in 0..3 {
-        let context = LayerContext { network, cascade, group, epoch };
-        let mut layers = Vec::new();
-        for layer in 0..layout.layer_count() {
-            let seed = LayerSeed::from_bytes(build_bytes(&format!("seed {group} {layer}")));
-            let secret = seed.derive_secret(&context, layout, layer);
-            layers.push(secret.get_public());
-            secrets.push(secret);
-            seeds.push(seed);
-        }
-        envelopes.push(EnvelopeKeys { context, layers });
+fn build_context() -> SealContext {
+    SealContext { network: Digest(build_bytes("network")), cascade: CASCADE, epoch: EPOCH }
+}
+
+/// The inputs that both packet formats share.
+struct Example {
+    layout: LayerLayout,
+    /// The seed and the key of every layer of three groups, in peeling order.
+    layers: Vec<(LayerSeed, LayerSecret)>,
+    envelopes: Vec<EnvelopeKeys>,
+    entry: Vec<u8>,
+    /// Random values for the wrapping.
+    scalars: [[u8; 32]; 3],
+    vector: Value,
+}
+
+impl Example {
+    fn build_all() -> [Self; 2] {
+        [Self::new(1, &build_bytes::<MAX_TIP_BYTES>("tip")), Self::new(2, b"An example tip.")]
     }
-    let context = SealContext { network, cascade, epoch };
-    let entry = seal_tip(rng, &context, bucket, &mailbox.get_public(), tip_id, tip).unwrap();
-    let packet = wrap_packets(rng, &envelopes, std::slice::from_ref(&entry)).remove(0);
 
-    let mut output = packet.clone();
-    let layers: Vec<_> = (seeds.iter().zip(&secrets))
-        .map(|(seed, secret)| {
-            output = peel_packet(secret, &output).unwrap();
+    fn new(fault_count: usize, tip: &[u8]) -> Self {
+        let layout = LayerLayout::new(fault_count).unwrap();
+        let seal_context @ SealContext { network, cascade, epoch } = build_context();
+        let (mut layers, mut envelopes) = (Vec::new(), Vec::new());
+        for group in 0..3 {
+            let context = LayerContext { network, cascade, group, epoch };
+            let mut keys = Vec::new();
+            for layer in 0..layout.layer_count() {
+                let seed = LayerSeed::from_bytes(build_bytes(&format!("seed {group} {layer}")));
+                let secret = seed.derive_secret(&context, layout, layer);
+                keys.push(secret.get_public());
+                layers.push((seed, secret));
+            }
+            envelopes.push(EnvelopeKeys { context, layers: keys });
+        }
+        let randomness: [u8; 4 * 32] = build_bytes(&format!("randomness {fault_count}"));
+        let [hpke_scalar, scalars @ ..]: [[u8; 32]; 4] =
+            randomness.as_chunks().0.try_into().unwrap();
+        let mailbox = MailboxSecret::from_bytes(build_bytes("mailbox"));
+        let (rng, tip_id) =
+            (&mut ReplayedRandomness(hpke_scalar.iter()), TipId(build_bytes("tip id")));
+        let entry =
+            seal_tip(rng, &seal_context, BUCKET, &mailbox.get_public(), tip_id, tip).unwrap();
+        let vector = json!({
+            "fault_count": fault_count, "network": network, "cascade": cascade, "epoch": epoch,
+            "bucket": BUCKET, "tip_id": tip_id, "tip": encode(tip),
+            "mailbox_secret_key": encode(mailbox.expose_bytes()),
+            "mailbox_public_key": mailbox.get_public(),
+            "hpke_ephemeral_scalar": encode(hpke_scalar), "bucket_entry": encode(&entry),
+        });
+        Self { layout, layers, envelopes, entry, scalars, vector }
+    }
+
+    fn replay_scalars(&self) -> ReplayedRandomness<'_> {
+        ReplayedRandomness(self.scalars.as_flattened().iter())
+    }
+
+    /// Takes `packet` through all layers with `peel`, and returns the vector of each group.
+    fn describe_groups(
+        &self,
+        packet: &[u8],
+        peel: impl Fn(&LayerSecret, &[u8]) -> Vec<u8>,
+    ) -> Vec<Value> {
+        let mut output = packet.to_vec();
+        let layers = Vec::from_iter(self.layers.iter().map(|(seed, secret)| {
+            output = peel(secret, &output);
             json!({
                 "seed": encode(seed.expose_bytes()),
                 "next_epoch_seed": encode(seed.ratchet().expose_bytes()),
                 "public_key": encode(secret.get_public().0),
                 "output_packet_hash": hash_packet(&output),
             })
-        })
-        .collect();
-    assert_eq!(output, entry);
-    let groups: Vec<_> = (layers.chunks(layout.layer_count()).zip(&scalars[1..]))
-        .map(|(layers, scalar)| json!({ "ephemeral_scalar": encode(scalar), "layers": layers }))
-        .collect();
-    json!({
-        "fault_count": fault_count, "network": network, "cascade": cascade, "epoch": epoch,
-        "bucket": bucket, "tip_id": tip_id, "tip": encode(tip),
-        "mailbox_secret_key": encode(mailbox.expose_bytes()),
-        "mailbox_public_key": mailbox.get_public(),
-        "hpke_ephemeral_scalar": encode(scalars[0]),
-        "bucket_entry": encode(entry), "groups": groups, "packet": encode(packet),
-    })
+        }));
+        assert_eq!(output, self.entry);
+        layers.chunks(self.layout.layer_count()).map(|layers| json!({ "layers": layers })).collect()
+    }
 }
 
 #[test]
 fn packet_vectors_match() {
-    let long_tip: [u8; MAX_TIP_BYTES] = build_bytes("tip");
-    let packets = [build_packet_vector(1, &long_tip), build_packet_vector(2, b"An example tip.")];
-    check_file("packets.json", json!({ "format_version": 1, "packets": packets }));
+    let ranges = SelectorRanges::new(RANGE_COUNT);
+    let packets = Example::build_all().map(|example| {
+        let body = encode_body(&mut ChaCha20Rng::seed_from_u64(1), ranges, &example.entry).unwrap();
+        let posted = &packet::wrap_packets(
+            &mut example.replay_scalars(),
+            &example.envelopes,
+            std::slice::from_ref(&body),
+        )[0];
+        assert!(verify_packets(&build_context(), &[posted]));
+        let mixed = convert_packets(&[posted]);
+        let groups = example.describe_groups(&mixed, |secret, input| {
+            packet::peel_packet(secret, input, (secret.context().group == 2).then_some(ranges))
+        });
+        let mut vector = example.vector;
+        vector["range_count"] = json!(RANGE_COUNT);
+        vector["body"] = json!(encode(body));
+        vector["private_key"] = json!(encode(example.scalars[0]));
+        vector["posted_packet"] = json!(encode(posted));
+        vector["element"] = json!(encode(&mixed[..32]));
+        vector["element_hash"] = json!(hash_element(&mixed));
+        vector["groups"] = json!(groups);
+        vector
+    });
+    check_file("packets.json", json!({ "format_version": 2, "packets": packets }));
+}
+
+/// Relays still peel the packets of format 1 that they stored before an upgrade.
+#[test]
+fn format_1_packet_vectors_match() {
+    let packets = Example::build_all().map(|example| {
+        let entries = std::slice::from_ref(&example.entry);
+        let packet = &wrap_packets(&mut example.replay_scalars(), &example.envelopes, entries)[0];
+        let mut groups =
+            example.describe_groups(packet, |secret, input| peel_packet(secret, input).unwrap());
+        for (group, scalar) in groups.iter_mut().zip(example.scalars) {
+            group["ephemeral_scalar"] = json!(encode(scalar));
+        }
+        let mut vector = example.vector;
+        vector["packet"] = json!(encode(packet));
+        vector["groups"] = json!(groups);
+        vector
+    });
+    check_file("packets-format-1.json", json!({ "format_version": 1, "packets": packets }));
+}
+
+#[test]
+fn body_vectors_match() {
+    const PREFIX_BYTES: usize = 52;
+    let mut prefixes = vec![[0; PREFIX_BYTES], [0xff; PREFIX_BYTES], [1; PREFIX_BYTES]];
+    prefixes[2][..16].copy_from_slice(b"qmix reply entry");
+    prefixes.extend((0..24).map(|index| build_bytes::<PREFIX_BYTES>(&format!("body {index}"))));
+    let bodies = prefixes.iter().zip([64, RANGE_COUNT, 4001].into_iter().cycle()).map(|(prefix, range_count)| {
+        let body = [&prefix[..], &[0; BODY_BYTES - PREFIX_BYTES]].concat();
+        let entry = decode_body(SelectorRanges::new(range_count), &body);
+        json!({ "range_count": range_count, "body_prefix": encode(prefix), "entry_prefix": encode(&entry[..36]) })
+    });
+    check_file("bodies.json", json!({ "format_version": 2, "bodies": Vec::from_iter(bodies) }));
+}
+
+#[test]
+fn cover_vectors_match() {
+    let (context, batch) = (build_context(), 1_000_003);
+    let cover = derive_cover(&context, batch, 16);
+    let packets = (cover.chunks(MIXED_PACKET_BYTES)).map(
+        |packet| json!({ "element": encode(&packet[..32]), "packet_hash": hash_packet(packet) }),
+    );
+    check_file(
+        "cover.json",
+        json!({
+            "format_version": 2, "network": context.network, "cascade": CASCADE, "epoch": EPOCH,
+            "batch": batch, "packets": Vec::from_iter(packets),
+        }),
+    );
 }
