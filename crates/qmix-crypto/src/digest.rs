@@ -49,8 +49,8 @@ pub fn hash_value(domain: &str, value: &impl BorshSerialize) -> Digest {
     hash_bytes(domain, &encoding)
 }
 
-/// Returns the hash that identifies a whole packet in receipts and in the replay filter: that of
-/// its 64-bit length, its bytes and zeros up to a multiple of 4,096 bytes.
+/// Returns the hash that identifies a whole packet in receipts: that of its 64-bit length, its bytes
+/// and zeros up to a multiple of 4,096 bytes.
 pub fn hash_packet(packet: &[u8]) -> Digest {
     let padded_length = (packet.len() + size_of::<u64>()).next_multiple_of(PACKET_PADDING_BYTES);
     let mut padded = Vec::with_capacity(padded_length);

@@ -10,7 +10,7 @@ use crate::x25519::{Exchanges, Point, Scalar, WrappingKeys, get_backend, is_zero
 use crate::{Digest, EnvelopeKeys, LayerSecret};
 
 /// The number of chains that stay prepared. One for three groups of 21 layers takes 480 KiB.
-pub(crate) const CACHED_CHAIN_COUNT: usize = 16;
+const CACHED_CHAIN_COUNT: usize = 16;
 
 /// The key material with which one layer encrypts one packet's body.
 pub(crate) type BodyKey = [[u8; 16]; 2];

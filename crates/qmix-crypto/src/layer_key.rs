@@ -30,7 +30,7 @@ impl LayerPublicKey {
     }
 }
 
-/// What a sender needs for one group's envelope. `layers` is in peeling order.
+/// The public keys of one group's layers. `layers` is in peeling order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EnvelopeKeys {
     pub context: LayerContext,
@@ -86,7 +86,7 @@ impl LayerSeed {
 pub struct LayerSecret {
     pub(crate) scalar: SecretBytes,
     pub(crate) binding: Digest,
-    /// The last layer discards the element instead of blinding it.
+    /// Whether this is its group's last layer.
     pub(crate) is_last: bool,
     public: LayerPublicKey,
     context: LayerContext,

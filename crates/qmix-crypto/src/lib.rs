@@ -1,4 +1,4 @@
-//! Envelopes, signatures and the common coin of qmix.
+//! Packets, signatures and the common coin of qmix.
 //!
 //! `docs/packet-format.md` specifies every byte that this crate produces. All randomness is a
 //! parameter, so a seeded generator makes a run reproducible.
@@ -8,6 +8,7 @@ mod chunk;
 mod coin;
 mod digest;
 mod error;
+pub mod format1;
 mod hpke;
 mod identity;
 mod key_exchange;
@@ -18,11 +19,9 @@ mod merkle;
 mod one_time;
 mod one_time_cipher;
 pub mod packet;
-mod peel;
 mod reply;
 mod secret;
 mod sort;
-mod wrap;
 mod x25519;
 
 pub use bls::{BlsSignature, BlsVerifyingKey, aggregate_bls, verify_bls};
@@ -40,8 +39,6 @@ pub use mailbox::{
 };
 pub use merkle::{MerkleProof, MerkleTree};
 pub use one_time::{OneTimePublicKey, OneTimeSecret};
-pub use peel::{Peeled, Peeler, peel_layers, peel_packet};
 pub use reply::{MAX_REPLY_TEXT_BYTES, ReplySeed, SealedReply};
 pub use sort::{gather_chunks, sort_packets};
-pub use wrap::wrap_packets;
 pub use x25519::get_x25519_backend_name;

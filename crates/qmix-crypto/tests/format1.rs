@@ -1,4 +1,4 @@
-//! Wrapping and peeling.
+//! Wrapping and peeling of format 1.
 
 mod common;
 
@@ -7,12 +7,27 @@ use bytes::Bytes;
 use common::{SEAL_CONTEXT, build_cascade};
 use curve25519_dalek::MontgomeryPoint;
 use curve25519_dalek::constants::EIGHT_TORSION;
+use qmix_crypto::format1::*;
 use qmix_crypto::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use rayon::prelude::*;
 
-fn get_inputs(peeled: &Peeled) -> Vec<Bytes> {
-    peeled.chunks.iter().map(|chunk| chunk.bytes().clone()).collect()
+fn peel_layers(
+    secrets: &[LayerSecret],
+    inputs: &[Bytes],
+    packet_length: usize,
+    chunk_packet_count: usize,
+) -> Vec<Chunk> {
+    let mut peeler = Peeler::new(secrets, inputs, packet_length);
+    for _ in secrets {
+        peeler.peel_next_layer();
+    }
+    peeler.visit_sorted(|packets| gather_chunks(packets, chunk_packet_count).collect())
+}
+
+fn get_inputs(chunks: &[Chunk]) -> Vec<Bytes> {
+    chunks.iter().map(|chunk| chunk.bytes().clone()).collect()
 }
 
 #[test]
@@ -35,9 +50,9 @@ fn tips_pass_three_groups_and_arrive_sorted_by_bucket() {
             vec![Bytes::from(wrap_packets(rng, &cascade.envelopes, &entries).concat())];
         for (group, secrets) in cascade.secrets.iter().enumerate() {
             let peeled = peel_layers(secrets, &inputs, layout.get_packet_length(3 - group), 32);
-            assert_eq!(peeled.packet_length, layout.get_packet_length(2 - group));
-            assert_eq!(peeled.chunks.len(), tips.len().div_ceil(32));
+            assert_eq!(peeled.len(), tips.len().div_ceil(32));
             inputs = get_inputs(&peeled);
+            assert_eq!(inputs.concat().len(), tips.len() * layout.get_packet_length(2 - group));
         }
         assert_eq!(open_entries(&mailbox, &SEAL_CONTEXT, &inputs.concat()), tips);
     }
@@ -50,7 +65,7 @@ fn build_batch(entries: &[Vec<u8>]) -> (Vec<LayerSecret>, Vec<Vec<u8>>) {
     (cascade.secrets.remove(0), wrap_packets(rng, &cascade.envelopes, entries))
 }
 
-fn peel_batch(secrets: &[LayerSecret], packets: &[Vec<u8>]) -> Peeled {
+fn peel_batch(secrets: &[LayerSecret], packets: &[Vec<u8>]) -> Vec<Chunk> {
     peel_layers(secrets, &[packets.concat().into()], packets[0].len(), 64)
 }
 
@@ -76,7 +91,7 @@ fn any_split_into_runs_equals_peeling_single_packets_and_sorting() {
             let expected_chunks: Vec<_> =
                 expected[end].chunks(64).map(|chunk| Chunk::new(chunk.concat().into())).collect();
             let peeled = peel_batch(&secrets[start..end], &expected[start]);
-            assert_eq!(peeled.chunks, expected_chunks, "layers {start}..{end}");
+            assert_eq!(peeled, expected_chunks, "layers {start}..{end}");
         }
     }
 }
@@ -105,7 +120,7 @@ fn every_changed_bit_is_rejected_at_every_layer() {
                 variant
             })
             .collect();
-        assert_eq!(peel_batch(&secrets[layer..=layer], &variants).chunks, []);
+        assert_eq!(peel_batch(&secrets[layer..=layer], &variants), []);
         packet = peel_packet(&secrets[layer], &packet).unwrap();
     }
     assert_eq!(packet, [5; 3]);
@@ -165,24 +180,9 @@ fn packet_built_for_another_context_is_rejected() {
 #[test]
 fn empty_and_short_inputs_give_no_output() {
     let (secrets, packets) = build_batch(&[vec![0; 10]]);
-    assert_eq!(peel_layers(&secrets, &[], 106, 64), Peeled { chunks: vec![], packet_length: 10 });
+    assert_eq!(peel_layers(&secrets, &[], 106, 64), []);
     for length in 1..packets[0].len() {
-        assert_eq!(peel_batch(&secrets, &[packets[0][..length].to_vec()]).chunks, []);
+        assert_eq!(peel_batch(&secrets, &[packets[0][..length].to_vec()]), []);
     }
     assert_eq!(peel_packet(&secrets[0], &[]), None);
-}
-
-#[test]
-fn layer_keys_depend_on_ratchet_step_and_layer_and_are_redacted() {
-    let layout = LayerLayout::new(2).unwrap();
-    let context = LayerContext { network: Digest::default(), cascade: 0, group: 0, epoch: 0 };
-    let seed = LayerSeed::from_bytes([0xab; 32]);
-    let derive_key =
-        |seed: &LayerSeed, layer| seed.derive_secret(&context, layout, layer).get_public();
-    assert_ne!(derive_key(&seed, 0), derive_key(&seed, 1));
-    assert_ne!(derive_key(&seed, 0), derive_key(&seed.ratchet(), 0));
-    assert_eq!(format!("{seed:?}"), "LayerSeed(<redacted>)");
-    assert!(
-        format!("{:?}", seed.derive_secret(&context, layout, 0)).contains("scalar: <redacted>")
-    );
 }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use common::{SEAL_CONTEXT, build_cascade};
 use qmix_crypto::packet::*;
 use qmix_crypto::{
-    BUCKET_ENTRY_BYTES, CryptoError, LayerLayout, LayerSecret, SealContext, get_entry_bucket,
-    seal_cover,
+    BUCKET_ENTRY_BYTES, CryptoError, Digest, LayerContext, LayerLayout, LayerSecret, LayerSeed,
+    SealContext, get_entry_bucket, seal_cover,
 };
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -157,4 +157,39 @@ fn cover_depends_on_context_and_batch_but_not_on_count() {
         packets.chunks(MIXED_PACKET_BYTES).map(hash_element),
     );
     assert_eq!(hashes.len(), 210);
+}
+
+#[test]
+fn layer_keys_depend_on_ratchet_step_and_layer_and_are_redacted() {
+    let layout = LayerLayout::new(2).unwrap();
+    let context = LayerContext { network: Digest::default(), cascade: 0, group: 0, epoch: 0 };
+    let seed = LayerSeed::from_bytes([0xab; 32]);
+    let derive_key =
+        |seed: &LayerSeed, layer| seed.derive_secret(&context, layout, layer).get_public();
+    assert_ne!(derive_key(&seed, 0), derive_key(&seed, 1));
+    assert_ne!(derive_key(&seed, 0), derive_key(&seed.ratchet(), 0));
+    assert_eq!(format!("{seed:?}"), "LayerSeed(<redacted>)");
+    assert!(
+        format!("{:?}", seed.derive_secret(&context, layout, 0)).contains("scalar: <redacted>")
+    );
+}
+
+/// The process caches the tables of fewer than 20 sets of keys.
+#[test]
+fn packets_peel_with_new_cached_and_evicted_keys_of_unequal_groups() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(6);
+    let cascades = Vec::from_iter((0..20).map(|_| {
+        let mut cascade = build_cascade(rng, LayerLayout::new(1).unwrap(), 2);
+        let mut larger = build_cascade(rng, LayerLayout::new(2).unwrap(), 1);
+        (cascade.secrets[0], cascade.envelopes[0]) =
+            (larger.secrets.remove(0), larger.envelopes.remove(0));
+        cascade
+    }));
+    let bodies = [vec![1; BODY_BYTES]];
+    for cascade in cascades.iter().chain(cascades.iter().rev()) {
+        let mixed = convert_packets(&[&wrap_packets(rng, &cascade.envelopes, &bodies)[0]]);
+        let output =
+            cascade.secrets.iter().fold(mixed, |batch, secrets| peel_batch(secrets, batch, None));
+        assert_eq!(output[32..], bodies[0]);
+    }
 }

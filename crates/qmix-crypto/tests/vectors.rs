@@ -209,9 +209,10 @@ fn packet_vectors_match() {
 fn format_1_packet_vectors_match() {
     let packets = Example::build_all().map(|example| {
         let entries = std::slice::from_ref(&example.entry);
-        let packet = &wrap_packets(&mut example.replay_scalars(), &example.envelopes, entries)[0];
-        let mut groups =
-            example.describe_groups(packet, |secret, input| peel_packet(secret, input).unwrap());
+        let packet =
+            &format1::wrap_packets(&mut example.replay_scalars(), &example.envelopes, entries)[0];
+        let mut groups = example
+            .describe_groups(packet, |secret, input| format1::peel_packet(secret, input).unwrap());
         for (group, scalar) in groups.iter_mut().zip(example.scalars) {
             group["ephemeral_scalar"] = json!(encode(scalar));
         }

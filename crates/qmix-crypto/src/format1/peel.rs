@@ -1,51 +1,18 @@
-//! Removal of layers from a batch, and the sort that shuffles it.
+//! Removal of layers from a batch.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use rayon::prelude::*;
 
+use super::build_layer_cipher;
 use crate::key_exchange::{BlockKeys, derive_holder_keys};
 use crate::layout::{ELEMENT_BYTES, TAG_BYTES};
-use crate::one_time_cipher::OneTimeCipher;
 use crate::secret::{erase_items, run_and_erase_stack};
 use crate::x25519::BLOCK_POINT_COUNT;
-use crate::{Chunk, LayerSecret, gather_chunks, sort_packets};
+use crate::{LayerSecret, sort_packets};
 
-impl From<&crate::key_exchange::BodyKey> for OneTimeCipher {
-    fn from([key, nonce]: &crate::key_exchange::BodyKey) -> Self {
-        Self { key: *key, nonce: std::array::from_fn(|index| nonce[index]) }
-    }
-}
-
-/// The output of consecutive layers: the authentic packets, sorted as byte strings.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Peeled {
-    pub chunks: Vec<Chunk>,
-    pub packet_length: usize,
-}
-
-/// Peels every packet of `inputs` through all of `secrets`, drops those that fail, and sorts the
-/// rest into chunks of `chunk_packet_count` packets (the last may have fewer). The result equals
-/// that of one call per layer. Equal outputs are all kept.
-///
-/// # Panics
-/// As [`Peeler::new`] does, or if `chunk_packet_count` is 0.
-pub fn peel_layers(
-    secrets: &[LayerSecret],
-    inputs: &[Bytes],
-    packet_length: usize,
-    chunk_packet_count: usize,
-) -> Peeled {
-    let mut peeler = Peeler::new(secrets, inputs, packet_length);
-    secrets.iter().for_each(|_| peeler.peel_next_layer());
-    Peeled {
-        chunks: peeler.visit_sorted(|packets| gather_chunks(packets, chunk_packet_count).collect()),
-        packet_length: packet_length.saturating_sub(count_removed_bytes(secrets)),
-    }
-}
-
-/// Peels one layer from one packet, exactly as [`peel_layers`] does.
+/// Peels one layer from one packet, exactly as [`Peeler`] does.
 ///
 /// The result is the blinded element followed by the decrypted body, or the body alone at a group's
 /// last layer. It is `None` if the packet is too short, the shared secret is all zeros or the body
@@ -124,7 +91,7 @@ impl PeeledBlock {
                     element.copy_from_slice(&elements[index]);
                 }
                 !keys.has_zero_secret[index]
-                    && OneTimeCipher::from(&keys.body_keys[index]).open(body)
+                    && build_layer_cipher(&keys.body_keys[index]).open(body)
             });
         });
         self.output_range.end -= TAG_BYTES;
@@ -145,9 +112,4 @@ impl Drop for PeeledBlock {
     fn drop(&mut self) {
         erase_items(&mut self.buffer, 0);
     }
-}
-
-/// Returns by how many bytes peeling `secrets` shortens a packet.
-fn count_removed_bytes(secrets: &[LayerSecret]) -> usize {
-    secrets.iter().map(|secret| TAG_BYTES + usize::from(secret.is_last) * ELEMENT_BYTES).sum()
 }

@@ -17,7 +17,7 @@ pub(super) struct PeelArguments {
     #[arg(long, value_name = "FILE")]
     report: PathBuf,
     /// Packets in each round; the default is a batch of cover alone
-    #[arg(long, default_value_t = 1750, value_parser = clap::value_parser!(u32).range(1..=200_000))]
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..=200_000))]
     packets: u32,
     /// Timed rounds, each with new keys and packets
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..=1000))]
@@ -83,6 +83,10 @@ fn compute_medians(rounds: &[Round]) -> Round {
             qmix_microseconds: compute_median(|round| round.qmix.qmix_microseconds),
             run_layer_microseconds: compute_median(|round| round.qmix.run_layer_microseconds),
             decode_microseconds: compute_median(|round| round.qmix.decode_microseconds),
+            exit_layer_microseconds: compute_median(|round| round.qmix.exit_layer_microseconds),
+            verify_microseconds: compute_median(|round| round.qmix.verify_microseconds),
+            cover_microseconds: compute_median(|round| round.qmix.cover_microseconds),
+            encode_microseconds: compute_median(|round| round.qmix.encode_microseconds),
             wrap_microseconds: compute_median(|round| round.qmix.wrap_microseconds),
             open_microseconds: compute_median(|round| round.qmix.open_microseconds),
         },

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use qmix_crypto::packet::*;
 use qmix_crypto::*;
 use qmix_protocol::MemberIndex;
 use qmix_protocol::blob::CHUNK_PACKET_COUNT;
@@ -23,14 +24,22 @@ const CONTEXT: SealContext = SealContext { network: Digest([0; 32]), cascade: 0,
 /// Times in microseconds per packet.
 #[derive(Serialize)]
 pub(super) struct QmixTimes {
-    /// The entry group's first layer alone: peel, sort and digest of the longest packets.
+    /// The entry group's first layer alone: peel, sort and digest.
     pub(super) qmix_microseconds: f64,
     /// One layer of the entry group's first `RUN_LAYER_COUNT`, as a member computes it: with the
     /// sort, the digests and the member's fragment of each step.
     pub(super) run_layer_microseconds: f64,
     /// One step, decoded from three fragments and checked.
     pub(super) decode_microseconds: f64,
-    /// All three envelopes around a sealed tip.
+    /// The exit group's last layer alone, with the rewrite of each body as a bucket entry.
+    pub(super) exit_layer_microseconds: f64,
+    /// The check of a posted packet in a block of `CHUNK_PACKET_COUNT`, and its conversion.
+    pub(super) verify_microseconds: f64,
+    /// One packet of derived cover.
+    pub(super) cover_microseconds: f64,
+    /// The encoding of a sealed tip as a body.
+    pub(super) encode_microseconds: f64,
+    /// All layers around a body, and the signature.
     pub(super) wrap_microseconds: f64,
     /// One bucket entry, opened by its recipient.
     pub(super) open_microseconds: f64,
@@ -50,30 +59,41 @@ pub(super) fn measure_qmix(packet_count: usize) -> Result<QmixTimes> {
         .map(|(tip_id, tip)| seal_tip(rng, &CONTEXT, 0, &mailbox.get_public(), *tip_id, tip))
         .collect::<Result<Vec<_>, _>>()?;
 
+    let ranges = SelectorRanges::new(1);
+    let (bodies, encode_microseconds) = time_per_item(packet_count, || {
+        entries.iter().map(|entry| encode_body(rng, ranges, entry)).collect::<Result<Vec<_>, _>>()
+    });
+    let bodies = bodies?;
     let (packets, wrap_microseconds) =
-        time_per_item(packet_count, || wrap_packets(rng, &envelopes, &entries));
-    let input = Peeled {
-        chunks: packets
-            .chunks(CHUNK_PACKET_COUNT)
-            .map(|chunk| Chunk::new(chunk.concat().into()))
-            .collect(),
-        packet_length: layout.get_packet_length(GROUP_COUNT.into()),
-    };
+        time_per_item(packet_count, || wrap_packets(rng, &envelopes, &bodies));
+    let (input, verify_microseconds) = time_per_item(packet_count, || admit_packets(&packets));
+    let input = input.context("a wrapped packet did not verify")?;
+    let (cover, cover_microseconds) =
+        time_per_item(packet_count, || derive_cover(&CONTEXT, 0, packet_count));
+    ensure!(
+        cover.len() == packet_count * MIXED_PACKET_BYTES,
+        "the cover has {} bytes",
+        cover.len()
+    );
+
     let (first_run, later_layers) = secrets[0].split_at(RUN_LAYER_COUNT);
     let (run_output, run_layer_microseconds, decode_microseconds) =
         measure_run(layout, first_run, &input, packet_count)?;
     let (layer_output, qmix_microseconds) =
-        time_per_item(packet_count, || peel_batch(&first_run[..1], &input));
-    let expected_output = peel_batch(&first_run[1..], &layer_output);
+        time_per_item(packet_count, || peel_batch(&first_run[..1], &input, None));
+    let expected_output = peel_batch(&first_run[1..], &layer_output, None);
     ensure!(
-        list_chunk_bytes(&expected_output).concat() == run_output,
+        expected_output.concat() == run_output,
         "the decoded step differs from the output of {RUN_LAYER_COUNT} layers"
     );
 
-    let entry_output = peel_batch(later_layers, &expected_output);
-    let exit_output =
-        secrets[1..].iter().fold(entry_output, |batch, group| peel_batch(group, &batch));
-    let bucket = list_chunk_bytes(&exit_output).concat();
+    let (exit_run, last_layer) = secrets[2].split_at(layout.layer_count() - 1);
+    let last_input = [later_layers, &secrets[1], exit_run]
+        .iter()
+        .fold(expected_output, |batch, run| peel_batch(run, &batch, None));
+    let (exit_output, exit_layer_microseconds) =
+        time_per_item(packet_count, || peel_batch(last_layer, &last_input, Some(ranges)));
+    let bucket = exit_output.concat();
     let (mut received_tips, open_microseconds) =
         time_per_item(packet_count, || open_entries(&mailbox, &CONTEXT, &bucket));
     received_tips.sort();
@@ -87,27 +107,34 @@ pub(super) fn measure_qmix(packet_count: usize) -> Result<QmixTimes> {
         qmix_microseconds,
         run_layer_microseconds,
         decode_microseconds,
+        exit_layer_microseconds,
+        verify_microseconds,
+        cover_microseconds,
+        encode_microseconds,
         wrap_microseconds,
         open_microseconds,
     })
+}
+
+/// Returns the mixed form of each block of `packets`, or `None` if one is invalid.
+fn admit_packets(packets: &[Vec<u8>]) -> Option<Vec<Bytes>> {
+    let admit_block = |block: &[Vec<u8>]| {
+        let block = Vec::from_iter(block.iter().map(Vec::as_slice));
+        verify_packets(&CONTEXT, &block).then(|| convert_packets(&block).into())
+    };
+    packets.chunks(CHUNK_PACKET_COUNT).map(admit_block).collect()
 }
 
 /// Returns the step after `secrets` as a joiner decodes it, and the times of a layer and of decoding.
 fn measure_run(
     layout: LayerLayout,
     secrets: &[LayerSecret],
-    input: &Peeled,
+    packets: &[Bytes],
     packet_count: usize,
 ) -> Result<(Vec<u8>, f64, f64)> {
-    let packets = list_chunk_bytes(input);
+    let mode = LayerMode::WideBlock { exit_bucket_count: None };
     let compute_last_fragment = |sender| {
-        let mut result = compute_run(
-            layout,
-            sender,
-            LayerMode::Tagged { envelope_count: GROUP_COUNT.into() },
-            secrets,
-            &packets,
-        );
+        let mut result = compute_run(layout, sender, mode, secrets, packets);
         (sender, result.fragments.swap_remove(secrets.len() - 1).1)
     };
     let (fragments, layer_microseconds) =
@@ -140,10 +167,11 @@ fn generate_group_keys(
     (secrets, EnvelopeKeys { context, layers })
 }
 
-fn peel_batch(secrets: &[LayerSecret], input: &Peeled) -> Peeled {
-    peel_layers(secrets, &list_chunk_bytes(input), input.packet_length, CHUNK_PACKET_COUNT)
-}
-
-fn list_chunk_bytes(batch: &Peeled) -> Vec<Bytes> {
-    batch.chunks.iter().map(|chunk| chunk.bytes().clone()).collect()
+fn peel_batch(
+    secrets: &[LayerSecret],
+    input: &[Bytes],
+    exit_ranges: Option<SelectorRanges>,
+) -> Vec<Bytes> {
+    let chunks = peel_layers(secrets, input, exit_ranges, CHUNK_PACKET_COUNT);
+    chunks.iter().map(|chunk| chunk.bytes().clone()).collect()
 }

@@ -8,7 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use qmix_crypto::{Chunk, seal_cover, wrap_packets};
+use qmix_crypto::format1::wrap_packets;
+use qmix_crypto::{Chunk, seal_cover};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 

@@ -58,7 +58,7 @@ pub fn compute_run(
     match mode {
         LayerMode::Tagged { envelope_count } => {
             let length = layout.get_peeled_length(envelope_count, secrets[0].layer());
-            let mut peeler = qmix_crypto::Peeler::new(secrets, packets, length);
+            let mut peeler = qmix_crypto::format1::Peeler::new(secrets, packets, length);
             for step in steps {
                 peeler.peel_next_layer();
                 peeler.visit_sorted(|packets| record_step(step, packets));
