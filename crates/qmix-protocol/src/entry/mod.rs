@@ -329,7 +329,7 @@ impl Entry {
         status.is_abstaining |= self.is_abstaining();
         status.is_drained =
             self.activity.is_drained(now) && !self.lanes.get_open_epoch().is_abstaining;
-        status.alarms.extend(self.admission.describe_shortage());
+        status.alarms.extend(self.admission.describe_alarm());
     }
 }
 
@@ -359,8 +359,7 @@ impl Entry {
             is_activating: activity.is_activating(),
             is_required: activity.stage.is_ending()
                 || is_flagged
-                || (view.is_batch_requested && !admission.is_congested())
-                || (activity.is_active() && admission.needs_probe_batch()),
+                || (view.is_batch_requested && !admission.is_congested()),
         };
         let is_due = other_report_count > context.committee().fault_count()
             || (is_format_1 && (is_flagged || activity.stage.is_ending()))

@@ -35,11 +35,4 @@ impl BatchInterval {
             .max(self.min)
             .min(self.max)
     }
-
-    /// Returns what the cover of a saturated cascade leaves of `total_rate` packets per second.
-    pub(super) fn subtract_cover_rate(&self, total_rate: f64) -> f64 {
-        let max_cover_rate = self.cover_count as f64 / self.min.as_secs_f64();
-        let cover_rate = total_rate / (1.0 + FULL_BATCH_COVER_MULTIPLE);
-        total_rate - cover_rate.min(max_cover_rate)
-    }
 }

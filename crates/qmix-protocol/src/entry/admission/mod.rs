@@ -4,7 +4,7 @@
 //!   Duplicates do not count.
 //! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
 //! - **No hoarding.** A lane has only a few seconds of packets that are in no batch.
-//! - **Window.** After a late batch, the backlog is limited to what the cascade delivers in time.
+//! - **Window.** After a late batch, all lanes together are limited to what the cascade delivers in time.
 //! - **Priority.** A packet with more proof of work passes slightly higher limits.
 //! - **Interval.** Batches wait until cover is a small part of them.
 //!
@@ -190,8 +190,9 @@ impl Admission {
         // Neither an outage nor a pause of this process says anything about the capacity.
         let is_measurable = view.unavailable.is_none() && elapsed < RATE_TIME_CONSTANT;
         self.window.advance_clock(elapsed * is_measurable.into(), view.delivered_batch);
-        let total_rate = self.window.get_pacing_rate();
-        let total_rate = total_rate.map(|rate| self.interval.subtract_cover_rate(rate));
+        let backlog = (0..self.lanes.len()).map(|lane| self.count_backlog(lane)).sum();
+        let recent_rate = self.lanes.iter().map(|usage| usage.recent_rate).sum();
+        let total_rate = self.window.update_rate_limit(backlog, recent_rate);
         self.limits.rate = self.compute_rate_limit(context, total_rate);
         self.update_count_limits(context);
     }
@@ -242,16 +243,9 @@ impl Admission {
         let backlogs = (0..self.lanes.len()).map(|lane| self.count_backlog(lane));
         let honest_backlog = select_vouched(fault_count, backlogs.clone());
         let cap = context.config.parameters.max_undelivered_packet_count.into();
-        let total = self.window.get_limit().map_or(cap, |limit| limit.min(cap)) as f64;
-        let share = compute_fair_share(total, fault_count, backlogs.map(|count| count as f64));
+        let share = compute_fair_share(cap, fault_count, backlogs.map(|count| count as f64));
         self.limits.backlog =
             share.min(honest_backlog as f64 * MAX_BACKLOG_RATIO + self.limits.reserve);
-        let max_burst_count = self.limits.count_packets_in(Check::HEALTH.burst_seconds);
-        let is_full = !self.limits.is_below(honest_backlog, share, Check::HEALTH)
-            || self.lanes[self.own_lane.index()].burst_count >= max_burst_count;
-        if is_full {
-            self.window.renew();
-        }
     }
 
     fn count_backlog(&self, lane: usize) -> u64 {
@@ -296,18 +290,8 @@ impl Admission {
         self.window.is_in_force() && self.window.count_batches() > 0
     }
 
-    /// Returns whether only the timely delivery of a batch of cover can open the window again.
-    pub fn needs_probe_batch(&self) -> bool {
-        self.window.get_limit() == Some(0) && self.window.count_batches() == 0
-    }
-
-    /// Tells the operator why the cascade admits less than it is configured to.
-    pub fn describe_shortage(&self) -> Option<String> {
-        self.window.is_in_force().then(|| {
-            "the cascade limits new tips because batches were late: if this lasts, admission_rate \
-             or the bandwidth_mbit of some relays is too high"
-                .into()
-        })
+    pub fn describe_alarm(&self) -> Option<String> {
+        self.window.describe_alarm()
     }
 }
 

@@ -1,8 +1,10 @@
-//! The limit on undelivered packets, for a cascade that is slower than its configured rate.
+//! The feedback loop of admission, for a cascade that is slower than its `admission_rate`.
 //!
 //! Throughput shows the capacity only while batches queue. Otherwise it shows the offered load, and
 //! a limit derived from it would refuse a ramp that the cascade can carry. So the window applies
 //! only after a batch was late, and only for as long as the load fills it.
+//!
+//! All counts are packets of lanes, without cover: refusals remove no cover.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -14,47 +16,58 @@ use crate::ids::BatchNumber;
 const MAX_LATENCY: Duration = Duration::from_secs(24);
 /// The window holds what the cascade delivers in this time, so under overload a packet takes this
 /// long from admission to delivery.
-const TARGET_LATENCY: Duration = Duration::from_secs(22);
-
-/// A batch and those ahead of it, at the time of its decision.
-#[derive(Clone, Copy, Debug)]
-struct Queue {
-    /// A value of [`Window::clock`].
-    time: Duration,
-    lane_packet_count: u64,
-    cover_count: u64,
-}
+const TARGET_LATENCY: Duration = Duration::from_secs(23);
+/// A batch gets this old only if the backlog grows even with the smallest window.
+const CLOSING_LATENCY: Duration = Duration::from_secs(60);
+/// The smallest window, in multiples of a batch's cover. With fewer tips, most bytes are cover, and
+/// refusing them would hardly speed a batch up.
+const MIN_COVER_MULTIPLE: f64 = 6.0;
+/// The time constant of the delivery rate's exponential average.
+const RATE_TIME_CONSTANT: Duration = Duration::from_secs(16);
+/// The rate falls by this many percent for each percent by which the backlog exceeds the window. A
+/// hard limit admits a burst after each delivery, and the same bursts then recur in every round.
+const BACKLOG_GAIN: f64 = 4.0;
+/// With room in the window, the rate is at least this multiple of the delivery rate.
+const MIN_GROWTH_FACTOR: f64 = 1.05;
+/// The load fills the window while it is at least this part of the window's rate.
+const MIN_FILL_FRACTION: f64 = 0.75;
 
 #[derive(Debug)]
 struct UndeliveredBatch {
     number: BatchNumber,
     lane_packet_counts: Vec<u64>,
-    queue: Queue,
+    /// A value of [`Window::clock`].
+    decided_at: Duration,
+    /// The packets of this batch and those ahead of it, at that time.
+    queued_count: u64,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Window {
-    batch_cover_count: u64,
+    min_size: f64,
     /// The time for which the cascade was able to deliver.
     clock: Duration,
     batches: VecDeque<UndeliveredBatch>,
     /// The packets of each lane in `batches`.
     lane_packet_counts: Vec<u64>,
-    /// An exponential average, in packets per second with cover. Single samples make the window
-    /// oscillate, because small batches catch up with large ones.
+    /// In packets per second.
     delivery_rate: f64,
     /// The value of `clock` at the latest sample, and that sample's latency.
     sampled_at: Duration,
     latency: Duration,
-    /// The latest sample was mostly cover, so fewer tips would not have lowered its latency.
-    is_quiet: bool,
-    /// The window applies while `clock` is below this value.
-    expires_at: Duration,
+    /// While `clock` is below these values, a batch was late recently, and the load has recently
+    /// filled the window. The window applies in either case.
+    late_until: Duration,
+    filled_until: Duration,
 }
 
 impl Window {
     pub fn new(lane_count: usize, batch_cover_count: u64) -> Self {
-        Self { batch_cover_count, lane_packet_counts: vec![0; lane_count], ..Self::default() }
+        Self {
+            min_size: MIN_COVER_MULTIPLE * batch_cover_count as f64,
+            lane_packet_counts: vec![0; lane_count],
+            ..Self::default()
+        }
     }
 
     pub fn count_batches(&self) -> u64 {
@@ -74,12 +87,13 @@ impl Window {
     pub fn handle_decision(&mut self, number: BatchNumber, lane_packet_counts: Vec<u64>) {
         (self.lane_packet_counts.iter_mut().zip(&lane_packet_counts))
             .for_each(|(total, count)| *total += count);
-        let queue = Queue {
-            time: self.clock,
-            lane_packet_count: self.lane_packet_counts.iter().sum(),
-            cover_count: (self.count_batches() + 1) * self.batch_cover_count,
-        };
-        self.batches.push_back(UndeliveredBatch { number, lane_packet_counts, queue });
+        let (decided_at, queued_count) = (self.clock, self.lane_packet_counts.iter().sum());
+        self.batches.push_back(UndeliveredBatch {
+            number,
+            lane_packet_counts,
+            decided_at,
+            queued_count,
+        });
     }
 
     pub fn advance_clock(&mut self, elapsed: Duration, delivered_batch: BatchNumber) {
@@ -87,62 +101,73 @@ impl Window {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.number <= delivered_batch) {
             (self.lane_packet_counts.iter_mut().zip(&batch.lane_packet_counts))
                 .for_each(|(total, count)| *total -= count);
-            self.add_sample(batch.queue);
+            self.add_sample(batch.queued_count, self.clock - batch.decided_at);
         }
-        if let Some(batch) = self.batches.front()
-            && self.clock - batch.queue.time > MAX_LATENCY
-        {
-            self.add_sample(batch.queue);
+        let age = self.get_oldest_age();
+        if age > MAX_LATENCY {
+            self.add_sample(self.batches[0].queued_count, age);
         }
     }
 
-    /// Records that the cascade has needed at least until now to deliver `queue`.
-    fn add_sample(&mut self, queue: Queue) {
-        let (latency, packet_count) =
-            (self.clock - queue.time, queue.lane_packet_count + queue.cover_count);
+    fn get_oldest_age(&self) -> Duration {
+        self.batches.front().map_or(Duration::ZERO, |batch| self.clock - batch.decided_at)
+    }
+
+    /// Records that the cascade has needed at least `latency` to deliver `packet_count` packets.
+    fn add_sample(&mut self, packet_count: u64, latency: Duration) {
         if latency.is_zero() {
             return;
         }
         let elapsed = self.clock - mem::replace(&mut self.sampled_at, self.clock);
         // A member that catches up sees tiny latencies, which must not outweigh the real ones.
-        let weight = 1.0 - (-elapsed.min(latency).div_duration_f64(MAX_LATENCY / 2)).exp();
+        let weight = 1.0 - (-elapsed.min(latency).div_duration_f64(RATE_TIME_CONSTANT)).exp();
         self.delivery_rate +=
             weight * (packet_count as f64 / latency.as_secs_f64() - self.delivery_rate);
         self.latency = latency;
-        self.is_quiet = queue.cover_count > 2 * queue.lane_packet_count;
         if latency > MAX_LATENCY {
-            self.expires_at = self.clock + MAX_LATENCY;
+            self.late_until = self.clock + MAX_LATENCY;
         }
     }
 
     pub fn is_in_force(&self) -> bool {
-        self.clock < self.expires_at
+        self.clock < self.late_until.max(self.filled_until)
     }
 
-    /// Records that the load fills the window, which then stays in force.
-    pub fn renew(&mut self) {
-        if self.is_in_force() {
-            self.expires_at = self.clock + MAX_LATENCY;
+    /// Returns the packets per second that all lanes may take together, if the window applies.
+    /// `backlog` counts the admitted and undelivered packets, and `recent_rate` is the lanes' load.
+    pub fn update_rate_limit(&mut self, backlog: u64, recent_rate: f64) -> Option<f64> {
+        let rate = self.is_in_force().then(|| self.compute_rate_limit(backlog))?;
+        if recent_rate >= MIN_FILL_FRACTION * rate {
+            self.filled_until = self.clock + MAX_LATENCY;
         }
+        Some(rate)
     }
 
-    /// Returns the limit on the undelivered packets of all lanes.
-    pub fn get_limit(&self) -> Option<u64> {
-        let size = (self.delivery_rate * TARGET_LATENCY.as_secs_f64()) as u64;
-        let limit = match self.is_quiet {
-            true if self.latency > TARGET_LATENCY => 0,
-            // With the next batch's cover counted, a window of one batch could never grow to two.
-            true => size.saturating_sub(self.count_batches() * self.batch_cover_count),
-            false => size.saturating_sub((self.count_batches() + 1) * self.batch_cover_count),
+    fn compute_rate_limit(&self, backlog: u64) -> f64 {
+        if self.get_oldest_age() > CLOSING_LATENCY {
+            return 0.0;
+        }
+        let target_seconds = TARGET_LATENCY.as_secs_f64();
+        let size = (self.delivery_rate * target_seconds).max(self.min_size);
+        // Latency grows with the rate, so only the square root of the spare factor is used.
+        let growth_factor = TARGET_LATENCY.div_duration_f64(self.latency).sqrt();
+        let factor = 1.0 + BACKLOG_GAIN * (1.0 - backlog as f64 / size);
+        size / target_seconds * factor.clamp(0.0, growth_factor.max(MIN_GROWTH_FACTOR))
+    }
+
+    /// Tells the operator that batches are late, and whether tips are refused for that reason.
+    pub fn describe_alarm(&self) -> Option<String> {
+        let effect = if self.get_oldest_age() > CLOSING_LATENCY {
+            "refuses all tips"
+        } else if self.clock < self.filled_until {
+            "limits new tips"
+        } else {
+            self.is_in_force().then_some("delivers late")?
         };
-        self.is_in_force().then_some(limit)
-    }
-
-    /// Returns the packets per second, cover included, that fill the window evenly. A burst after each
-    /// delivery would make a large batch, which is slow in every group. Latency grows with the rate,
-    /// so only the square root of the spare factor is used.
-    pub fn get_pacing_rate(&self) -> Option<f64> {
-        let growth_factor = MAX_LATENCY.div_duration_f64(self.latency).sqrt().max(1.0);
-        self.is_in_force().then_some(self.delivery_rate * growth_factor)
+        Some(format!(
+            "the cascade {effect}: batches took over {} s, because links are slower than their \
+             descriptors state or lose packets, or admission_rate is too high",
+            MAX_LATENCY.as_secs()
+        ))
     }
 }

@@ -145,19 +145,30 @@ fn stall_below_the_latency_limit_causes_no_refusal() {
 }
 
 #[test]
-fn late_batch_closes_the_window_until_a_batch_of_cover_is_in_time() {
+fn late_batch_of_few_tips_raises_an_alarm_and_only_a_growing_backlog_closes_the_cascade() {
     let mut group = build_group(1000);
     group.is_retiring = false;
-    group.submit_new_packet(0);
-    group.run_for_ms(25_000);
-    assert_eq!(group.get_status(0).refusal, None);
-    group.run_for_ms(15_000);
+    // One packet every 5 s is a small part of each batch.
+    let submit_for_seconds = |group: &mut Group, seconds: usize| {
+        for _ in 0..seconds / 5 {
+            let index = group.submit_new_packet(0);
+            group.run_for_ms(5000);
+            assert!(group.is_saved(index) && group.get_status(0).refusal.is_none());
+        }
+    };
+    submit_for_seconds(&mut group, 20);
+    assert!(group.get_status(0).alarms.is_empty());
+    submit_for_seconds(&mut group, 40);
+    let alarms = group.get_status(0).alarms;
+    assert!(alarms[0].contains("delivers late"), "{alarms:?}");
+
+    group.run_for_ms(10_000);
+    let status = group.get_status(0);
+    assert_eq!(status.refusal.unwrap().reason, RefusalReason::Overloaded);
+    assert!(!status.is_accepting_stamps && status.alarms[0].contains("refuses all tips"));
     group.is_retiring = true;
     group.run_for_ms(100);
-    assert_eq!(group.get_status(0).refusal.unwrap().reason, RefusalReason::Overloaded);
-    assert!(!group.get_status(0).is_accepting_stamps);
-    group.run_until(|group| group.get_status(0).refusal.is_none());
-    assert_eq!(group.decisions.len(), 2);
+    submit_for_seconds(&mut group, 5);
     group.run_until(|group| group.get_status(0).alarms.is_empty());
     assert_eq!(measure_saved_rate(&mut group, 0..4, 2), 800);
 }
