@@ -14,7 +14,8 @@ use quinn::AsyncUdpSocket;
 use serde::{Deserialize, Serialize};
 
 use loss::RandomLoss;
-use path::{Bottleneck, Path};
+pub use path::Bottleneck;
+use path::Path;
 use socket::EmulatedSocket;
 
 /// The links of one relay. The default changes nothing.
@@ -46,16 +47,20 @@ type Filter = dyn Fn(Direction) -> bool + Send + Sync;
 
 pub struct Emulator {
     settings: LinkSettings,
-    uplink: Option<Arc<Bottleneck>>,
-    downlink: Option<Arc<Bottleneck>>,
+    uplink: Arc<Bottleneck>,
+    downlink: Arc<Bottleneck>,
     filter: Arc<Filter>,
 }
 
 impl Emulator {
     pub fn new(settings: LinkSettings) -> Self {
-        let build_bottleneck = || settings.bandwidth_mbit.map(Bottleneck::new).map(Arc::new);
+        let build_bottleneck = || Arc::new(Bottleneck::new(settings.bandwidth_mbit));
         let (uplink, downlink) = (build_bottleneck(), build_bottleneck());
         Self { settings, uplink, downlink, filter: Arc::new(|_| true) }
+    }
+
+    pub fn get_downlink(&self) -> Arc<Bottleneck> {
+        self.downlink.clone()
     }
 
     /// Drops the datagrams for which `filter` returns `false`.
@@ -75,8 +80,8 @@ impl Emulator {
             Path::new(bottleneck.cloned(), Box::new(move || filter(direction)))
         };
         let [send_path, receive_path] = match peer_name {
-            None => [None, self.downlink.as_ref()].map(|cap| build_path(cap, Direction::Inbound)),
-            Some(name) => [self.uplink.as_ref(), None]
+            None => [None, Some(&self.downlink)].map(|cap| build_path(cap, Direction::Inbound)),
+            Some(name) => [Some(&self.uplink), None]
                 .map(|cap| self.apply_link_settings(build_path(cap, Direction::Outbound), name)),
         };
         Arc::new(EmulatedSocket::new(socket, send_path, receive_path))

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,18 +20,31 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 
 /// A link of limited rate behind a FIFO queue.
 pub struct Bottleneck {
-    rate_mbit: NonZeroU32,
+    /// `None` is unlimited.
+    rate_mbit: Option<NonZeroU32>,
+    /// Replaces `rate_mbit` unless it is 0.
+    override_mbit: AtomicU32,
     busy_until: Mutex<Instant>,
 }
 
 impl Bottleneck {
-    pub fn new(rate_mbit: NonZeroU32) -> Self {
-        Self { rate_mbit, busy_until: Mutex::new(Instant::now()) }
+    pub(crate) fn new(rate_mbit: Option<NonZeroU32>) -> Self {
+        Self { rate_mbit, override_mbit: 0.into(), busy_until: Mutex::new(Instant::now()) }
+    }
+
+    /// `None` restores the rate of the link's settings.
+    pub fn override_rate(&self, rate_mbit: Option<NonZeroU32>) {
+        self.override_mbit.store(rate_mbit.map_or(0, u32::from), Ordering::Relaxed);
+    }
+
+    fn get_rate_mbit(&self) -> Option<NonZeroU32> {
+        NonZeroU32::new(self.override_mbit.load(Ordering::Relaxed)).or(self.rate_mbit)
     }
 
     /// Returns the time at which the last byte leaves, or `None` if the queue is full.
     fn enqueue_bytes(&self, now: Instant, byte_count: usize) -> Option<Instant> {
-        let cost = Duration::from_micros(8 * byte_count as u64) / self.rate_mbit.get();
+        let Some(rate_mbit) = self.get_rate_mbit() else { return Some(now) };
+        let cost = Duration::from_micros(8 * byte_count as u64) / rate_mbit.get();
         let mut busy_until = self.busy_until.lock();
         (*busy_until <= now + MAX_QUEUE_DELAY).then(|| {
             *busy_until = now.max(*busy_until) + cost;
@@ -90,7 +104,9 @@ impl Path {
 
     /// Returns whether a datagram can bypass the queue, which saves its copy.
     pub fn is_immediate(&self) -> bool {
-        (self.delay + self.jitter).is_zero() && self.bottleneck.is_none() && (self.is_open)()
+        (self.delay + self.jitter).is_zero()
+            && self.bottleneck.as_ref().is_none_or(|link| link.get_rate_mbit().is_none())
+            && (self.is_open)()
     }
 }
 

@@ -189,4 +189,6 @@ pub enum Event {
     Suspected { member: MemberIndex, reason: String },
     /// A condition that needs an operator's attention.
     Alarm { reason: String },
+    /// The cascade has started to deliver late, or to refuse tips for that reason.
+    Late { reason: String },
 }

@@ -26,6 +26,11 @@ pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mu
             format!("faults[{index}] of kind {:?} performed 0 actions", fault.kind)
         });
     }
+    if let Some(text) = &expected.alarm
+        && !measurements.alarms.keys().any(|alarm| alarm.contains(text))
+    {
+        violations.add(ViolationKind::MissingAlarm, || format!("no alarm contains {text:?}"));
+    }
 
     let to_float = |limit: Option<u64>| limit.map(|limit| limit as f64);
     let overload_seconds = expected.overload_after_seconds.unwrap_or(f64::INFINITY);

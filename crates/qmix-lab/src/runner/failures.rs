@@ -70,6 +70,7 @@ pub fn build_faults(machines: &[FailedMachine]) -> impl Iterator<Item = Fault> {
     machines.iter().flat_map(|machine| {
         machine.relays.iter().filter_map(|relay| {
             Some(Fault {
+                bandwidth_mbit: None,
                 at_seconds: machine.at_seconds?,
                 duration_seconds: None,
                 cascade: Scope::Indexes(vec![relay.cascade]),

@@ -310,7 +310,7 @@ pub(crate) fn collect_measurements<'a>(
                 RelayEvent::Stuck { .. } => {
                     *result.alarms.entry("a batch is stuck".into()).or_default() += 1
                 }
-                RelayEvent::Alarm { reason } => {
+                RelayEvent::Alarm { reason } | RelayEvent::Late { reason } => {
                     *result.alarms.entry(reason.clone()).or_default() += 1
                 }
                 _ => {}

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -15,7 +16,7 @@ use axum::extract::Request;
 use axum::middleware::{self, Next};
 use qmix::devnet::process::ChildArguments;
 use qmix::devnet::{RelayFile, emulate_links};
-use qmix_netem::{Direction, Emulator};
+use qmix_netem::{Bottleneck, Direction, Emulator};
 use qmix_protocol::driver::Event;
 use qmix_protocol::{BatchNumber, MemberIndex};
 use qmix_relay::storage::Volume;
@@ -31,7 +32,7 @@ const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Control {
-    StartFault { fault: usize, kind: FaultKind, plan: Plan },
+    StartFault { fault: usize, kind: FaultKind, plan: Plan, bandwidth_mbit: Option<NonZeroU32> },
     StopFault { fault: usize },
 }
 
@@ -71,6 +72,8 @@ struct LabHooks {
     partition: Arc<Switch>,
     partition_inbound: Switch,
     partition_outbound: Switch,
+    slow_downlink: Switch,
+    downlink: Arc<Bottleneck>,
     disk_full: Switch,
     volume: Arc<dyn Volume>,
     /// The kind of each active fault, and that kind's action count in the last notice.
@@ -81,11 +84,14 @@ struct LabHooks {
 pub fn run_relay(arguments: &ChildArguments) -> Result<()> {
     let RelayFile { config, link_delay } = arguments.attach_to_parent()?;
     let production = Environment::new(&config);
+    let emulator = Emulator::new(link_delay.unwrap_or_default());
     let hooks = Arc::new(LabHooks {
         byzantine: Controller::new(),
         partition: Arc::default(),
         partition_inbound: Switch::default(),
         partition_outbound: Switch::default(),
+        slow_downlink: Switch::default(),
+        downlink: emulator.get_downlink(),
         disk_full: Switch::default(),
         volume: production.volume.clone(),
         active_faults: Mutex::default(),
@@ -98,8 +104,7 @@ pub fn run_relay(arguments: &ChildArguments) -> Result<()> {
     });
     std::thread::spawn(move || sample_hooks.send_samples());
     let environment = hooks.build_environment(production);
-    let emulator = Emulator::new(link_delay.unwrap_or_default())
-        .with_filter(move |direction| hooks.is_link_open(direction));
+    let emulator = emulator.with_filter(move |direction| hooks.is_link_open(direction));
     qmix_relay::run_relay(emulate_links(environment, emulator), config)
 }
 
@@ -115,6 +120,7 @@ impl LabHooks {
             FaultKind::Partition => Some(&self.partition),
             FaultKind::PartitionInbound => Some(&self.partition_inbound),
             FaultKind::PartitionOutbound => Some(&self.partition_outbound),
+            FaultKind::SlowDownlink => Some(&self.slow_downlink),
             FaultKind::DiskFull => Some(&self.disk_full),
             _ => None,
         }
@@ -131,7 +137,10 @@ impl LabHooks {
         self.send_action_counts();
         let mut active_faults = self.active_faults.lock().expect("the lock is never poisoned");
         match control {
-            Control::StartFault { fault, kind, plan } => {
+            Control::StartFault { fault, kind, plan, bandwidth_mbit } => {
+                if bandwidth_mbit.is_some() {
+                    self.downlink.override_rate(bandwidth_mbit);
+                }
                 active_faults.insert(fault, (kind, self.get_action_count(kind)));
                 match self.get_switch(kind) {
                     Some(switch) => _ = switch.active_fault_count.fetch_add(1, Ordering::Relaxed),
@@ -144,6 +153,9 @@ impl LabHooks {
                     switch.active_fault_count.fetch_sub(1, Ordering::Relaxed);
                 } else if active_faults.values().all(|active| active.0 != kind) {
                     self.byzantine.stop(kind);
+                }
+                if !self.slow_downlink.is_on() {
+                    self.downlink.override_rate(None);
                 }
             }
         }
@@ -231,6 +243,10 @@ impl LabHooks {
     }
 
     fn is_link_open(&self, direction: Direction) -> bool {
+        if direction == Direction::Inbound {
+            // This only counts the datagram. The emulator's bottleneck delays it.
+            self.slow_downlink.block_operation();
+        }
         let one_way = match direction {
             Direction::Inbound => &self.partition_inbound,
             Direction::Outbound => &self.partition_outbound,

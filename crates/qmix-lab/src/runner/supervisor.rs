@@ -193,7 +193,8 @@ impl Supervisor {
             colluders: agent.fault_plan.list_colluders(self.relay, agent.clock.get_seconds()),
             target_address: agent.placement.busiest_source_address,
         };
-        self.send_control(&Control::StartFault { fault: index, kind, plan })
+        let bandwidth_mbit = agent.scenario.faults[index].bandwidth_mbit;
+        self.send_control(&Control::StartFault { fault: index, kind, plan, bandwidth_mbit })
     }
 
     fn stop_fault(&mut self, index: usize) -> Result<()> {

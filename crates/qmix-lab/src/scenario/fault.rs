@@ -1,5 +1,7 @@
 //! The `[[faults]]` tables of a scenario.
 
+use std::num::NonZeroU32;
+
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,8 @@ pub struct Fault {
     pub group: Scope,
     pub members: Vec<MemberSelector>,
     pub kind: FaultKind,
+    /// The rate of a `slow_downlink`.
+    pub bandwidth_mbit: Option<NonZeroU32>,
     /// On several machines, the operator performs this `kill`, for example by a power loss, and
     /// restarts the members' machines with `--resume` before the fault ends.
     #[serde(default, rename = "external")]
@@ -56,6 +60,8 @@ pub enum FaultKind {
     PartitionOutbound,
     /// The member sends messages, but receives none.
     PartitionInbound,
+    /// The member receives no faster than `bandwidth_mbit`, whatever its descriptor states.
+    SlowDownlink,
     DiskFull,
     SlowLeader,
     FalseTimeout,
@@ -166,6 +172,10 @@ impl Fault {
         ensure!(
             !self.is_external || self.kind == FaultKind::Kill && self.duration_seconds.is_some(),
             "external needs kind \"kill\" and duration_seconds"
+        );
+        ensure!(
+            self.bandwidth_mbit.is_some() == (self.kind == FaultKind::SlowDownlink),
+            "kind \"slow_downlink\" needs bandwidth_mbit, and no other kind takes it"
         );
         self.cascade.validate("cascade", topology.cascades)?;
         self.group.validate("group", topology.groups_per_cascade.into())?;

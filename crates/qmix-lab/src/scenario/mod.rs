@@ -183,6 +183,8 @@ pub struct Expectations {
     pub min_max_tips_per_batch: Option<u64>,
     /// Requires a saved tip among those submitted at or after this time.
     pub saves_after_seconds: Option<f64>,
+    /// Requires an alarm of an honest member that contains this text.
+    pub alarm: Option<String>,
 }
 
 impl Default for Expectations {
@@ -202,6 +204,7 @@ impl Default for Expectations {
             min_epoch_count: None,
             min_max_tips_per_batch: None,
             saves_after_seconds: None,
+            alarm: None,
         }
     }
 }

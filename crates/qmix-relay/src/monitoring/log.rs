@@ -5,7 +5,9 @@ use qmix_protocol::driver::Event;
 
 pub fn log_event(cascade: CascadeId, event: &Event) {
     match event {
-        Event::Alarm { reason } => tracing::error!("cascade {cascade}: {reason}"),
+        Event::Alarm { reason } | Event::Late { reason } => {
+            tracing::error!("cascade {cascade}: {reason}")
+        }
         Event::Suspected { member, reason } => {
             tracing::warn!("cascade {cascade}: member {member} is suspected: {reason}");
         }

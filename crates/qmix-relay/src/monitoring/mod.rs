@@ -16,7 +16,7 @@ use axum::{Extension, Json, Router};
 use parking_lot::Mutex;
 use qmix_client::source::get_unix_minute;
 use qmix_protocol::api::MemberStatus;
-use qmix_protocol::{BatchNumber, CascadeId};
+use qmix_protocol::{BatchNumber, CascadeId, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::buckets::BucketStatus;
@@ -73,6 +73,9 @@ pub struct MemberDetails {
     #[serde(flatten)]
     pub status: MemberStatus,
     pub link_failures: Vec<LinkFailure>,
+    /// The peers for which data has recently waited for over 5 s.
+    #[serde(default)]
+    pub backlogged_peers: Vec<Peer>,
     /// Present in an exit group.
     pub buckets: Option<BucketStatus>,
 }
@@ -89,6 +92,7 @@ impl RelayHandle {
         let members = self.list_members().into_iter().map(|member| MemberDetails {
             status: MemberStatus::clone(&member.get_status()),
             link_failures: member.transport.list_failures(),
+            backlogged_peers: member.transport.list_backlogged_peers(),
             buckets: member.buckets.as_ref().map(|buckets| buckets.get_status()),
         });
         RelayStatus {

@@ -71,6 +71,18 @@ async fn control_message_overtakes_queued_bulk_messages() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn status_lists_the_peer_of_a_link_that_is_slower_than_stated() {
+    let network = Network::new();
+    let _receivers = [network.start_relay(1).await, network.start_relay(2).await];
+    let links = LinkSettings { bandwidth_mbit: 1.try_into().ok(), ..Default::default() };
+    let (sender, sender_probe) = start_sender(&network, 100, links).await;
+    let list_peers = || sender.get_handle().get_status().members.remove(0).backlogged_peers;
+    sender_probe.queue_poll(send_shards(1, 1, 1000));
+    assert_eq!(list_peers(), []);
+    wait_until("the backlog", || list_peers() == [get_peer(1)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn link_recovers_from_a_restart_and_a_partition() {
     let network = Network::new();
     let [(sender, sender_probe), (receiver, _)] = network.start_pair().await;

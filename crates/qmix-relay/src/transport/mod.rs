@@ -7,6 +7,7 @@ mod connection;
 mod endpoint;
 mod inbound;
 mod outbound;
+mod queue_delay;
 mod send_queue;
 mod wire;
 
@@ -154,6 +155,13 @@ impl Transport {
                 link.address.lock().clone_from(&descriptor.peer_address);
             }
         }
+    }
+
+    /// Returns the peers for which bulk messages have recently waited for several seconds.
+    pub fn list_backlogged_peers(&self) -> Vec<Peer> {
+        let is_backlogged =
+            |link: &&Arc<Link>| link.queues[wire::Class::Bulk as usize].is_backlogged();
+        self.links.values().filter(is_backlogged).map(|link| link.peer).collect()
     }
 
     pub fn list_failures(&self) -> Vec<LinkFailure> {

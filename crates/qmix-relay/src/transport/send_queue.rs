@@ -4,7 +4,9 @@ use parking_lot::Mutex;
 use qmix_protocol::message::queue::{MessageQueue, QueuedMessage};
 use qmix_protocol::transfer::ObjectId;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
+use super::queue_delay::QueueDelay;
 use crate::uplink::TrafficClass;
 
 /// Repeats must not displace other messages. The member's fragments bound their number.
@@ -40,6 +42,14 @@ pub struct SendQueue {
 struct State {
     messages: MessageQueue,
     byte_count: usize,
+    delay: QueueDelay,
+}
+
+impl State {
+    fn set_byte_count(&mut self, byte_count: usize) {
+        self.delay.update(Instant::now(), self.byte_count.saturating_sub(byte_count), byte_count);
+        self.byte_count = byte_count;
+    }
 }
 
 impl SendQueue {
@@ -55,7 +65,7 @@ impl SendQueue {
             return false;
         }
         state.messages.push_message(message);
-        state.byte_count = byte_count;
+        state.set_byte_count(byte_count);
         drop(state);
         self.available.notify_one();
         true
@@ -64,8 +74,13 @@ impl SendQueue {
     pub fn remove_shards(&self, object: ObjectId) {
         let mut state = self.state.lock();
         let removed = state.messages.remove_shards(object);
-        let removed_bytes: usize = removed.iter().map(count_bytes).sum();
-        state.byte_count -= removed_bytes;
+        let byte_count = state.byte_count - removed.iter().map(count_bytes).sum::<usize>();
+        state.set_byte_count(byte_count);
+    }
+
+    /// Returns whether messages have recently waited for several seconds.
+    pub fn is_backlogged(&self) -> bool {
+        self.state.lock().delay.is_backlogged(Instant::now())
     }
 
     pub fn get_first_priority(&self) -> Option<Priority> {
@@ -78,7 +93,8 @@ impl SendQueue {
     pub fn pop_message(&self) -> Option<QueuedMessage> {
         let mut state = self.state.lock();
         let message = state.messages.pop_first()?;
-        state.byte_count -= count_bytes(&message);
+        let byte_count = state.byte_count - count_bytes(&message);
+        state.set_byte_count(byte_count);
         Some(message)
     }
 

@@ -17,6 +17,8 @@ pub type Path = (NodeIndex, NodeIndex);
 pub struct Links {
     /// Indexed by node.
     machine_bytes_per_tick: Vec<f64>,
+    /// The nodes whose downlink has another rate.
+    pub downlink_bytes_per_tick: BTreeMap<NodeIndex, f64>,
     path_bytes_per_tick: f64,
     /// The `encoded_length` of a message counts its unsent bytes.
     queues: BTreeMap<Path, MessageQueue>,
@@ -24,7 +26,8 @@ pub struct Links {
 
 impl Links {
     pub fn new(machine_bytes_per_tick: Vec<f64>, path_bytes_per_tick: f64) -> Self {
-        Self { machine_bytes_per_tick, path_bytes_per_tick, queues: BTreeMap::new() }
+        let (downlink_bytes_per_tick, queues) = Default::default();
+        Self { machine_bytes_per_tick, downlink_bytes_per_tick, path_bytes_per_tick, queues }
     }
 
     pub fn queue_message(&mut self, path: Path, length: f64, scale: f64, message: Message) {
@@ -49,6 +52,9 @@ impl Links {
         // Each machine's egress, then its ingress.
         let mut budgets: Vec<_> =
             self.machine_bytes_per_tick.iter().flat_map(|&bytes| [bytes; 2]).collect();
+        for (node, &bytes) in &self.downlink_bytes_per_tick {
+            budgets[2 * node + 1] = bytes;
+        }
         let get_ports = |(from, to): Path| [2 * from, 2 * to + 1];
         let mut paths: Vec<_> = (self.queues.iter_mut())
             .map(|(&path, queue)| (path, queue, self.path_bytes_per_tick))

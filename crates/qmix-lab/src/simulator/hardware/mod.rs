@@ -69,13 +69,16 @@ fn get_encoded_length(message: &Message) -> f64 {
     borsh::object_length(message).expect("every message has an encoding") as f64
 }
 
+fn count_tick_bytes(mbit: NonZeroU32) -> f64 {
+    f64::from(mbit.get()) * 1e6 / 8.0 * TICK_INTERVAL.as_secs_f64()
+}
+
 impl Hardware {
     /// `bandwidths_mbit` has the link of each node.
     pub fn new(specification: Specification, bandwidths_mbit: &[NonZeroU32]) -> Self {
         let Specification { scale, cores, path_mbit, .. } = specification;
         let node_count = bandwidths_mbit.len();
         let tick_seconds = TICK_INTERVAL.as_secs_f64();
-        let count_tick_bytes = |mbit: NonZeroU32| f64::from(mbit.get()) * 1e6 / 8.0 * tick_seconds;
         Self {
             scale: scale.get().into(),
             links: Links::new(
@@ -85,6 +88,13 @@ impl Hardware {
             processors: (0..node_count).map(|_| Processor::new(cores * tick_seconds)).collect(),
             egress_bytes: vec![0.0; node_count],
         }
+    }
+
+    /// `None` restores the node's own link.
+    pub fn override_downlink(&mut self, node: NodeIndex, rate_mbit: Option<NonZeroU32>) {
+        let rates = &mut self.links.downlink_bytes_per_tick;
+        rates.remove(&node);
+        rates.extend(rate_mbit.map(|mbit| (node, count_tick_bytes(mbit))));
     }
 
     pub fn queue_bulk_message(&mut self, path: Path, message: Message) {

@@ -113,6 +113,8 @@ impl<'a> Faults<'a> {
                 world.apply_fault(Fault::Rollback { peer, downtime: Duration::ZERO })?;
             }
             FaultKind::Pause => node.pause_end = end,
+            FaultKind::SlowDownlink => (world.hardware.iter_mut())
+                .for_each(|hardware| hardware.override_downlink(node_index, fault.bandwidth_mbit)),
             FaultKind::DiskFull => {
                 node.full_disk_end = end;
                 world.push_input(node_index, Input::DiskLow(true));
@@ -163,6 +165,8 @@ impl<'a> Faults<'a> {
                 world.schedule_event(world.now, Event::Start(node_index));
             } else if kind == FaultKind::DiskFull {
                 world.push_input(node_index, Input::DiskLow(false));
+            } else if kind == FaultKind::SlowDownlink {
+                world.hardware.iter_mut().for_each(|item| item.override_downlink(node_index, None));
             }
         }
     }

@@ -16,10 +16,11 @@ mod window;
 use std::time::Duration;
 
 use self::interval::BatchInterval;
-use self::window::Window;
+use self::window::{Alarm, Window};
 use super::view::View;
 use crate::committee::select_vouched;
 use crate::context::Context;
+use crate::driver::Event;
 use crate::filter::EpochHashes;
 use crate::ids::{BatchNumber, MemberIndex, Time};
 
@@ -134,6 +135,7 @@ pub(super) struct Admission {
     pub interval: BatchInterval,
     own_lane: MemberIndex,
     window: Window,
+    alarm: Option<Alarm>,
     lanes: Vec<LaneUsage>,
     limits: Limits,
     max_lane_backlog: u64,
@@ -150,6 +152,7 @@ impl Admission {
         let reserve = f64::from(parameters.max_undelivered_packet_count) * RESERVE_FRACTION;
         Self {
             window: Window::new(lane_count, interval.cover_count),
+            alarm: None,
             interval,
             own_lane: context.own_index(),
             lanes: vec![LaneUsage::default(); lane_count],
@@ -171,7 +174,7 @@ impl Admission {
     /// `count_unbatched` returns the number of admitted packets of a lane that are in no batch.
     pub fn poll(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         view: &View,
         count_unbatched: impl Fn(MemberIndex) -> u64,
     ) {
@@ -195,6 +198,11 @@ impl Admission {
         let total_rate = self.window.update_rate_limit(backlog, recent_rate);
         self.limits.rate = self.compute_rate_limit(context, total_rate);
         self.update_count_limits(context);
+        if std::mem::replace(&mut self.alarm, self.window.get_alarm()) != self.alarm
+            && let Some(reason) = self.describe_alarm()
+        {
+            context.emit(Event::Late { reason });
+        }
     }
 
     /// A source whose gateway is silent posts its packet to f others, and only one copy is mixed. All
@@ -291,7 +299,7 @@ impl Admission {
     }
 
     pub fn describe_alarm(&self) -> Option<String> {
-        self.window.describe_alarm()
+        self.alarm.map(Alarm::describe)
     }
 }
 

@@ -16,7 +16,7 @@ use crate::ids::BatchNumber;
 const MAX_LATENCY: Duration = Duration::from_secs(24);
 /// The window holds what the cascade delivers in this time, so under overload a packet takes this
 /// long from admission to delivery.
-const TARGET_LATENCY: Duration = Duration::from_secs(23);
+const TARGET_LATENCY: Duration = Duration::from_secs(22);
 /// A batch gets this old only if the backlog grows even with the smallest window.
 const CLOSING_LATENCY: Duration = Duration::from_secs(60);
 /// The smallest window, in multiples of a batch's cover. With fewer tips, most bytes are cover, and
@@ -31,6 +31,29 @@ const BACKLOG_GAIN: f64 = 4.0;
 const MIN_GROWTH_FACTOR: f64 = 1.05;
 /// The load fills the window while it is at least this part of the window's rate.
 const MIN_FILL_FRACTION: f64 = 0.75;
+
+/// The effect that late batches have on new tips.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Alarm {
+    Late,
+    Limited,
+    Closed,
+}
+
+impl Alarm {
+    pub fn describe(self) -> String {
+        let effect = match self {
+            Self::Late => "delivers late",
+            Self::Limited => "limits new tips",
+            Self::Closed => "refuses all tips",
+        };
+        format!(
+            "the cascade {effect}: batches took over {} s, because links are slower than their \
+             descriptors state or lose packets, or admission_rate is too high",
+            MAX_LATENCY.as_secs()
+        )
+    }
+}
 
 #[derive(Debug)]
 struct UndeliveredBatch {
@@ -155,19 +178,13 @@ impl Window {
         size / target_seconds * factor.clamp(0.0, growth_factor.max(MIN_GROWTH_FACTOR))
     }
 
-    /// Tells the operator that batches are late, and whether tips are refused for that reason.
-    pub fn describe_alarm(&self) -> Option<String> {
-        let effect = if self.get_oldest_age() > CLOSING_LATENCY {
-            "refuses all tips"
+    pub fn get_alarm(&self) -> Option<Alarm> {
+        if self.get_oldest_age() > CLOSING_LATENCY {
+            Some(Alarm::Closed)
         } else if self.clock < self.filled_until {
-            "limits new tips"
+            Some(Alarm::Limited)
         } else {
-            self.is_in_force().then_some("delivers late")?
-        };
-        Some(format!(
-            "the cascade {effect}: batches took over {} s, because links are slower than their \
-             descriptors state or lose packets, or admission_rate is too high",
-            MAX_LATENCY.as_secs()
-        ))
+            self.is_in_force().then_some(Alarm::Late)
+        }
     }
 }

@@ -232,6 +232,7 @@ impl Group<'_> {
 
     fn diagnose_member(&self, member: MemberIndex, relay: &Relay) -> MemberReport {
         let mut problems = self.find_accusations(member);
+        problems.extend(self.find_send_backlog(member, relay));
         let mut is_down = has_kind(&problems, &[Unreachable, Lying]);
         match (relay.answer, relay.details) {
             (Err(error), _) => {
@@ -293,6 +294,29 @@ impl Group<'_> {
                 .then(|| Problem::new(kind, format!("{count} members {text}")))
         };
         accusations.into_iter().filter_map(evaluate).collect()
+    }
+
+    /// A slow downlink shows in the queues of the other members, and a slow uplink in its own.
+    fn find_send_backlog(&self, member: MemberIndex, relay: &Relay) -> Option<Problem> {
+        let list_members = |details: &MemberDetails| -> MemberSet {
+            let peers = details.backlogged_peers.iter().filter(|peer| peer.group == self.index);
+            peers.map(|peer| peer.member).filter(|item| item.index() < self.relays.len()).collect()
+        };
+        let sender_count =
+            self.iter_details().filter(|details| list_members(details).contains(member)).count();
+        let receiver_count = relay.details.map_or(0, |details| list_members(details).len());
+        let evidence = if sender_count > self.fault_count() {
+            format!("the data of {sender_count} members waits for it")
+        } else if receiver_count > self.fault_count() {
+            format!("its data for {receiver_count} members waits")
+        } else {
+            return None;
+        };
+        let stated = relay.descriptor.bandwidth_mbit;
+        let need = stated.map_or("its cascade needs".into(), |mbit| {
+            format!("the {mbit} Mbit/s in its descriptor")
+        });
+        Some(Problem::new(BelowStatedBandwidth, format!("it is slower than {need}: {evidence}")))
     }
 
     fn find_member_problems(&self, details: &MemberDetails) -> Vec<Problem> {

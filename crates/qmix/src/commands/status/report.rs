@@ -43,6 +43,7 @@ pub enum ProblemKind {
     Recovering,
     Behind,
     Slow,
+    BelowStatedBandwidth,
     Lying,
     MissingDealing,
     OldDirectory,
@@ -72,6 +73,9 @@ impl ProblemKind {
                 "Wait: it catches up by itself while the rest of its group is reachable."
             }
             Self::Behind | Self::Slow => "Check the relay's CPU, link and disk.",
+            Self::BelowStatedBandwidth => {
+                "Under load it counts as faulty. Measure its link with `qmix relay check --echo`."
+            }
             Self::Lying => "Treat the relay as compromised: the authority replaces it.",
             Self::MissingDealing => "Start or restart the relay.",
             Self::OldDirectory => {

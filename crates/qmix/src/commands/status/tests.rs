@@ -2,7 +2,7 @@ use qmix_crypto::{Digest, PublicIdentity};
 use qmix_protocol::api::{MemberStatus, Refusal, RefusalReason};
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor};
 use qmix_protocol::ids::BucketIndex;
-use qmix_protocol::{BatchNumber, CascadeId, MemberIndex};
+use qmix_protocol::{BatchNumber, CascadeId, GroupIndex, MemberIndex, Peer};
 use qmix_relay::buckets::{BucketStatus, LaggingMailbox};
 use qmix_relay::monitoring::{MemberDetails, RelayStatus};
 
@@ -59,6 +59,24 @@ fn build_lagging_status() -> BucketStatus {
         backlog_bytes: 5_000_000_000,
     };
     BucketStatus { lagging_mailboxes: vec![mailbox; 3], ..Default::default() }
+}
+
+#[test]
+fn member_with_a_slow_link_is_named_unless_only_two_members_say_so() {
+    let list_named_members = |is_backlogged: fn(u8, u8) -> bool| {
+        let report = diagnose_group(|sender, relay| {
+            let receivers = (0..7).filter(|&index| index != sender && is_backlogged(sender, index));
+            let build_peer = |index| Peer { group: GroupIndex(0), member: MemberIndex(index) };
+            relay.members[0].backlogged_peers = receivers.map(build_peer).collect();
+            true
+        });
+        let is_named =
+            |&member: &usize| list_member_kinds(&report, member) == [BelowStatedBandwidth];
+        Vec::from_iter((0..7).filter(is_named))
+    };
+    assert_eq!(list_named_members(|_, receiver| receiver == 4 || receiver == 5), [4, 5]);
+    assert_eq!(list_named_members(|sender, _| sender == 3), [3]);
+    assert!(list_named_members(|sender, receiver| sender < 2 && receiver > 4).is_empty());
 }
 
 #[test]
