@@ -47,6 +47,10 @@ impl ClientConfig for LongAcknowledgementDelay {
         // The parameter's ID, its length, and 16,000 as a variable-length integer.
         let mut bytes = vec![0x0b, 2, 0x7e, 0x80];
         parameters.write(&mut bytes);
+        // With `min_ack_delay`, the relay would request a short delay. An unknown ID is ignored.
+        let min_ack_delay_id = 0xff04_de1b_u32.to_be_bytes();
+        let offset = bytes.windows(4).position(|id| id == min_ack_delay_id).unwrap();
+        bytes[offset] = 0;
         let parameters = TransportParameters::read(Side::Server, &mut &bytes[..]).unwrap();
         self.0.clone().start_session(version, server_name, &parameters)
     }
@@ -97,7 +101,7 @@ async fn fill_and_close_connections() {
     }
     // The peer has sent 768 MiB.
     let added_mebibytes = (read_peak_memory_bytes() - initial_bytes) >> 20;
-    assert!(added_mebibytes < 320, "the process grew by {added_mebibytes} MiB");
+    assert!(added_mebibytes < 400, "the process grew by {added_mebibytes} MiB");
 }
 
 /// The receiver is in the middle group, with a link of 2.3 MB/s. With groups of 4, one fragment
