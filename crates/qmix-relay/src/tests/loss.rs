@@ -34,13 +34,13 @@ async fn measured_loss_costs_no_round_trip() {
     let (durations, parity_share) = measure_bursts(1.5).await;
     // Each burst loses about 12 datagrams, and a retransmission arrives after 3 delays.
     assert!(durations.iter().any(|&duration| duration < 3 * DELAY), "{durations:?}");
-    assert!((0.01..0.2).contains(&parity_share), "{parity_share}");
+    assert!((0.05..0.2).contains(&parity_share), "{parity_share}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn clean_link_has_no_parity() {
+async fn parity_costs_under_5_percent_on_a_clean_link() {
     let (_, parity_share) = measure_bursts(0.0).await;
-    assert!(parity_share < 0.001, "{parity_share}");
+    assert!(parity_share < 0.05, "{parity_share}");
 }
 
 // On one thread, the mock queues all reports before it sends them in one batch of datagrams.

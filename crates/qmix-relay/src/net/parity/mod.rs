@@ -1,9 +1,9 @@
 //! Reed-Solomon parity below QUIC, so that ordinary loss costs no round trip. See `journal/parity.md`.
 //!
-//! A link that loses nothing carries plain QUIC datagrams. After a loss, the connecting side puts
-//! each datagram in a numbered frame, and follows each block of frames with parity frames. The
-//! listening side passes every datagram to QUIC on arrival, adds those that it repairs, and reports
-//! the loss in QUIC datagrams. QUIC's own retransmissions remain the fallback.
+//! A link that loses nothing carries plain QUIC datagrams. At its start and after a loss, the
+//! connecting side puts each datagram in a numbered frame, and follows each block of frames with
+//! parity frames. The listening side passes every datagram to QUIC on arrival, adds those that it
+//! repairs, and reports the loss in QUIC datagrams. QUIC's own retransmissions remain the fallback.
 
 mod frame;
 mod loss;

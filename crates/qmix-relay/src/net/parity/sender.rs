@@ -25,6 +25,10 @@ const BLOCK_DURATION: Duration = Duration::from_millis(20);
 const MAX_BANDWIDTH_FRACTION: f64 = 1.0 / 400.0;
 /// An unused budget is kept for this time, which covers the interval between batches.
 const BUDGET_BURST: Duration = Duration::from_secs(5);
+/// The loss of a new connection is unknown, so this many of its first datagrams in batches get one
+/// parity frame per `STARTUP_DATA_COUNT`. With the framing, that is under 5% of their bytes.
+const STARTUP_DATAGRAM_COUNT: usize = 2000;
+const STARTUP_DATA_COUNT: usize = 33;
 
 /// The bytes of UDP payload in one transmission.
 #[derive(Clone, Copy, Default)]
@@ -39,6 +43,8 @@ struct Block {
     deadline: Instant,
     shards: Vec<Vec<u8>>,
     max_shard_bytes: usize,
+    /// The number of its datagrams that count toward `STARTUP_DATAGRAM_COUNT`.
+    startup_count: usize,
 }
 
 #[derive(Default)]
@@ -46,6 +52,7 @@ struct State {
     /// `None` until the connection is established.
     key: Option<TagKey>,
     next_sequence: u32,
+    startup_count: usize,
     open_block: Option<Block>,
 }
 
@@ -126,6 +133,7 @@ impl ParitySender {
         let Some(block) = state.open_block.take_if(|block| is_due(block)) else { return };
         let (data_count, frame_bytes) = (block.shards.len(), PREFIX_BYTES + block.max_shard_bytes);
         let parity_count = self.monitor.get_estimate().count_parity(data_count);
+        let parity_count = parity_count.max(block.startup_count / STARTUP_DATA_COUNT);
         if parity_count == 0 || !self.budget.try_charge_bytes(parity_count * frame_bytes) {
             return;
         }
@@ -179,9 +187,10 @@ impl SocketLayer for ParitySender {
             data_count > MAX_DATA_COUNT
                 || data_count * block.max_shard_bytes.max(shard_bytes) > MAX_BLOCK_BYTES
         });
+        let is_startup = datagram_count > 1 && state.startup_count < STARTUP_DATAGRAM_COUNT;
         let is_numbered = state.open_block.is_some()
             || state.key.is_some()
-                && self.monitor.needs_parity()
+                && (is_startup || self.monitor.needs_parity())
                 && self.budget.try_charge_bytes(0);
         if is_numbered {
             let first_sequence = state.next_sequence;
@@ -196,11 +205,21 @@ impl SocketLayer for ParitySender {
             let block = state.open_block.get_or_insert_with(|| {
                 self.block_opened.notify_one();
                 let (destination, deadline) = (transmit.destination, now + BLOCK_DURATION);
-                Block { destination, deadline, shards: Vec::new(), max_shard_bytes: 0 }
+                Block {
+                    destination,
+                    deadline,
+                    shards: Vec::new(),
+                    max_shard_bytes: 0,
+                    startup_count: 0,
+                }
             });
             let frames = frames.chunks(PREFIX_BYTES + shard_bytes);
             block.shards.extend(frames.map(|frame| frame[PREFIX_BYTES..].to_vec()));
             block.max_shard_bytes = block.max_shard_bytes.max(shard_bytes);
+            if is_startup {
+                block.startup_count += datagram_count;
+                state.startup_count += datagram_count;
+            }
         } else {
             self.socket.try_send(transmit)?;
             (self.record_bytes)(SentBytes { quic_bytes: transmit.contents.len(), parity_bytes: 0 });
