@@ -25,6 +25,9 @@ const SEPARATE_FOLLOWER_COUNT: usize = 32;
 /// Limit on those followers times the cascades, each of which takes a socket for every exit member.
 /// With more cascades a bucket's pages are smaller, so fewer followers need a window of their own.
 const MAX_SEPARATE_SUBSCRIPTION_COUNT: usize = 192;
+/// Later mailboxes have such small pages that they always share connections. Each set of connections
+/// verifies every batch certificate, which a small machine with few mailboxes cannot afford.
+const MAX_SEPARATE_MAILBOX_COUNT: u32 = 512;
 
 /// The newsrooms stop when this is dropped.
 struct Newsrooms {
@@ -134,7 +137,7 @@ fn start_newsrooms(outcomes: &Arc<Outcomes>, network: &ExitNetwork) -> Result<Ne
             [(online, f64::NEG_INFINITY), (offline, scenario.duration_seconds)]
         {
             let Some(&(first_mailbox, _)) = inboxes.first() else { continue };
-            let network = if index < separate_count {
+            let network = if index < separate_count && first_mailbox < MAX_SEPARATE_MAILBOX_COUNT {
                 networks.push((network.open_separate_connections(), 0));
                 networks.last_mut().expect("it was just added")
             } else {

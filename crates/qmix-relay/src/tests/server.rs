@@ -85,6 +85,39 @@ async fn both_ends_enforce_their_body_limits() {
     );
 }
 
+/// Each write becomes an IP packet, and so does each acknowledgement that no data carries.
+#[tokio::test]
+async fn client_sends_the_end_of_its_handshake_with_its_first_request() {
+    let relay = start_server(ServerLimits::new(1024));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let public_address = listener.local_addr().unwrap().to_string();
+    let observed_relay = RelayDescriptor { public_address, ..relay.clone() };
+    let write_lengths = std::sync::Mutex::new(Vec::new());
+    let forward = async {
+        let (mut client_reader, mut client_writer) = listener.accept().await?.0.into_split();
+        let (mut reader, mut writer) =
+            TcpStream::connect(&relay.public_address).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut reader, &mut client_writer).await });
+        let mut buffer = [0; 8192];
+        while let length @ 1.. = client_reader.read(&mut buffer).await? {
+            write_lengths.lock().unwrap().push(length);
+            writer.write_all(&buffer[..length]).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    let post_packet = async {
+        let mut connection = Connection::open(&observed_relay, None).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        connection.post("/", vec![1; 2230].into(), 2230).await.unwrap();
+    };
+    tokio::select! {
+        result = forward => panic!("the connection ended: {result:?}"),
+        () = post_packet => {}
+    }
+    let lengths = write_lengths.lock().unwrap();
+    assert!(matches!(lengths[..], [_, 2230..]), "{lengths:?}");
+}
+
 #[tokio::test]
 async fn client_refuses_a_server_with_the_wrong_identity() {
     let mut relay = start_server(ServerLimits::new(1024));
