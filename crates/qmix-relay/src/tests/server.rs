@@ -115,7 +115,7 @@ async fn client_sends_the_end_of_its_handshake_with_its_first_request() {
         () = post_packet => {}
     }
     let lengths = write_lengths.lock().unwrap();
-    assert!(matches!(lengths[..], [_, 2230..]), "{lengths:?}");
+    assert!(matches!(lengths[..], [_, length] if length > 2230), "{lengths:?}");
 }
 
 #[tokio::test]
