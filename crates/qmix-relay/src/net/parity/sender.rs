@@ -28,7 +28,7 @@ const BUDGET_BURST: Duration = Duration::from_secs(5);
 /// The loss of a new connection is unknown, so this many of its first datagrams in batches get one
 /// parity frame per `STARTUP_DATA_COUNT`. With the framing, that is under 5% of their bytes.
 const STARTUP_DATAGRAM_COUNT: usize = 2000;
-const STARTUP_DATA_COUNT: usize = 33;
+const STARTUP_DATA_COUNT: usize = 30;
 
 /// The bytes of UDP payload in one transmission.
 #[derive(Clone, Copy, Default)]
