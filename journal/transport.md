@@ -111,7 +111,7 @@ quinn had seemed to stall above an MTU of 8,000. It passes ten datagrams to one 
 ignores that error. The socket now splits such batches. A shard is no longer copied when it is encoded or decoded; the
 gain of that alone was not measured.
 
-Not tried: a TCP pool with an adaptive pacer, and quinn's own BBR on long links.
+Not tried: a TCP pool with an adaptive pacer. `parity.md` compares quinn's own BBR, and replaces the copies of control frames.
 
 ## Forward secrecy
 
