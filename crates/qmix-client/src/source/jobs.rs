@@ -1,6 +1,7 @@
 //! The tips and packets that wait in a scheduler, and their states.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use qmix_crypto::TipId;
 use serde::Serialize;
@@ -138,7 +139,7 @@ impl JobQueues {
             submission.post_gate = PostGate::default();
             let post_gate = submission.post_gate.clone();
             self.running.push(RunningTip { id: job.id, post_gate, entry: entry.clone() });
-            self.delay_next_tip();
+            self.delay_next_tip(Pacing::get_min_tip_gap);
         }
     }
 
@@ -150,8 +151,8 @@ impl JobQueues {
         Some(self.running.remove(index).entry)
     }
 
-    pub fn delay_next_tip(&mut self) {
-        let gap = self.pacing.map(|pacing| pacing.draw_tip_gap(&mut rand::rng()));
+    pub fn delay_next_tip(&mut self, get_gap: impl FnOnce(&Pacing) -> Duration) {
+        let gap = self.pacing.as_ref().map(get_gap);
         self.next_tip_time = self.next_tip_time.max(gap.map(|gap| Instant::now() + gap));
     }
 

@@ -100,7 +100,7 @@ impl Pacing {
         (self.base_interval * RESUME_SLOT_COUNT).min(MAX_RESUME_DELAY)
     }
 
-    fn get_min_tip_gap(&self) -> Duration {
+    pub(super) fn get_min_tip_gap(&self) -> Duration {
         self.batch_wait.min(2 * self.base_interval)
     }
 }

@@ -305,6 +305,7 @@ impl Scheduler {
         }
         let mut state = self.lock_state();
         state.running.retain(|tip| tip.id != job.id);
+        // The user may have discarded the tip in a slot that built no packet.
         if !submission.post_gate.try_post() {
             submission.replace_with_cover();
         }
@@ -313,7 +314,7 @@ impl Scheduler {
                 if submission.kind == ContentKind::Cover {
                     state.status.saved_cover_count += 1;
                 } else {
-                    state.delay_next_tip();
+                    state.delay_next_tip(|pacing| pacing.draw_tip_gap(&mut rand::rng()));
                 }
                 state.status.refusal = None;
                 // The packet of any earlier part has been removed.
