@@ -33,7 +33,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// Input beyond this length is not counted, so that an endless stream gets its error too.
 const MAX_COUNTED_BYTES: u64 = 1 << 30;
 const FOLLOW_UP_WARNING: &str = "warning: the newsroom links a follow-up to your earlier tips. If it \
-    works with an observer of the network, they can compare who was sending each time. Use Tor, and do \
+    works with an observer of the network, about three linked packets identify you. Use Tor, and do \
     not write right after a reply appears";
 
 #[derive(Debug, clap::Args)]

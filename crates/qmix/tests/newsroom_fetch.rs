@@ -6,29 +6,60 @@ mod support;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
+use fast_socks5::server::{Socks5ServerProtocol, run_tcp_proxy};
 use qmix_client::newsroom::Inbox;
 use qmix_crypto::TipId;
 use qmix_protocol::context::encode;
 use qmix_protocol::{BatchNumber, CascadeId};
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{Devnet, Process, assert_exit_code, parse_json_lines, send_signal, wait_until};
+use support::{
+    Devnet, Process, TIMEOUT, assert_exit_code, parse_json_lines, send_signal, wait_until,
+};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
 
 /// Exceeds the time that `fetch` takes to acknowledge its last batch.
 const ACKNOWLEDGEMENT_DURATION: Duration = Duration::from_secs(5);
 
-fn has_tcp_socket(process: &Process) -> bool {
-    let table = fs::read_to_string("/proc/net/tcp").unwrap();
-    let descriptors = fs::read_dir(format!("/proc/{}/fd", process.0.id())).unwrap();
-    let links: Vec<_> =
-        descriptors.filter_map(|item| fs::read_link(item.ok()?.path()).ok()).collect();
-    let mut inodes = table.lines().filter_map(|line| line.split_whitespace().nth(9));
-    inodes.any(|inode| links.contains(&format!("socket:[{inode}]").into()))
+/// A SOCKS5 proxy for one process, whose own file descriptors only root can list.
+struct CountingProxy {
+    address: SocketAddr,
+    /// Each open connection holds a clone, as do this value and the listener.
+    token: Arc<()>,
+    _runtime: Runtime,
+}
+
+impl CountingProxy {
+    fn start() -> Self {
+        let (runtime, token) = (Runtime::new().unwrap(), Arc::new(()));
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let (address, listener_token) = (listener.local_addr().unwrap(), token.clone());
+        runtime.spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(forward_connection(stream, listener_token.clone()));
+            }
+        });
+        Self { address, token, _runtime: runtime }
+    }
+
+    fn has_connection(&self) -> bool {
+        Arc::strong_count(&self.token) > 2
+    }
+}
+
+async fn forward_connection(stream: TcpStream, _token: Arc<()>) -> Option<()> {
+    let (protocol, _) =
+        Socks5ServerProtocol::accept_password_auth(stream, |_, _| true).await.ok()?;
+    let (protocol, _, target) = protocol.read_command().await.ok()?;
+    run_tcp_proxy(protocol, &target, TIMEOUT, true).await.ok().map(drop)
 }
 
 #[test]
@@ -43,16 +74,22 @@ fn blocked_output_of_a_tip_keeps_no_connection_open() {
         writer.set_nonblocking(true).unwrap();
         while writer.write(&[b' '; 4096]).is_ok() {}
         writer.set_nonblocking(false).unwrap();
-        let mut command = devnet.create_fetch_command(mailbox);
-        (Process(command.args(arguments).stdout(OwnedFd::from(writer)).spawn().unwrap()), reader)
+        let (proxy, config_path) =
+            (CountingProxy::start(), devnet.path().join(format!("{mailbox}.toml")));
+        let config = fs::read_to_string(devnet.path().join("client.toml")).unwrap();
+        fs::write(&config_path, format!("proxy = \"{}\"\n{config}", proxy.address)).unwrap();
+        let mut command = devnet.create_fetch_command_with_config(mailbox, &config_path);
+        let child = command.args(arguments).stdout(OwnedFd::from(writer)).spawn().unwrap();
+        (Process(child), reader, proxy)
     };
-    let (mut process, mut reader) = start_with_full_output("newsroom-0", &[]);
+    let (mut process, mut reader, proxy) = start_with_full_output("newsroom-0", &[]);
     // The control prints before it disconnects.
-    let (control, _control_reader) = start_with_full_output("newsroom-1", &["--wait", "200"]);
-    wait_until(|| has_tcp_socket(&control));
+    let (_control, _control_reader, control_proxy) =
+        start_with_full_output("newsroom-1", &["--wait", "200"]);
+    wait_until(|| control_proxy.has_connection());
     std::thread::sleep(ACKNOWLEDGEMENT_DURATION);
-    wait_until(|| !has_tcp_socket(&process));
-    assert!(has_tcp_socket(&control));
+    wait_until(|| !proxy.has_connection());
+    assert!(control_proxy.has_connection());
 
     assert_eq!(process.0.try_wait().unwrap(), None);
     let mut output = String::new();

@@ -139,7 +139,12 @@ impl Devnet {
     }
 
     pub fn create_fetch_command(&self, mailbox: &str) -> Command {
-        let mut command = self.create_client_command(["newsroom", "fetch"]);
+        self.create_fetch_command_with_config(mailbox, &self.path().join("client.toml"))
+    }
+
+    pub fn create_fetch_command_with_config(&self, mailbox: &str, config_path: &Path) -> Command {
+        let mut command = create_command();
+        command.args(["newsroom", "fetch", "--config"]).arg(config_path);
         command.arg("--key").arg(self.path().join(format!("mailboxes/{mailbox}.key")));
         command.arg("--store").arg(self.path().join(format!("{mailbox}.inbox")));
         command
