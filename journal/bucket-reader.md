@@ -137,6 +137,13 @@ again.
 The lab cannot show this on one machine, where clients' connections have no delay. With 4,000 newsrooms at 500 tips/s for
 20 s, members sent 39 to 49 MB before and 33 to 50 MB after, and 308 MB in both runs.
 
+With the relay's uplink scheduler, one group and 400 newsrooms at 900 tips/s for 20 s, the newsrooms downloaded 429 MB on
+unlimited links and 493 MB on links of 200 Mbit/s (one run each, at a load average above 200). So a saturated uplink
+still causes about 15% of duplicates: connections share it in turns, and a hedge has sent a part when it is cancelled.
+
+With packet format 2, 12 newsrooms and 2 tips/s for 60 s, a newsroom downloaded 0.82 GB a day, and at most 0.87. The lab
+has no open source pages; 200 of them would add 0.29 GB (arithmetic).
+
 The hedge delay was 1.25 s plus 1.5 times the third-lowest latency. A reader of one page per batch measures one member,
 so that stayed 0 however busy the group was, and the empty replies to prefetched pages lowered it too. It is now twice
 the third-highest latency of pages, or twice the median with unanswered requests, and at least 1.25 s. The third-highest
