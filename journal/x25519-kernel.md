@@ -110,6 +110,8 @@ kernel took 136 µs to wrap a packet in a call of 256, 1.5 ms to wrap one alone,
 
 ## The AVX2 backend
 
+Its field of ten digits was later [replaced by one on FMA](packet-format-2-cryptography.md#avx2-with-fma).
+
 On an idle Zen 3 the library backend reached only 1.8 to 1.9 times the speed of a `sphinx-packet` hop, and
 most volunteers' machines have AVX2 but no IFMA. The algorithms are now generic over two traits, which
 `ifma.rs` and `avx2.rs` implement.

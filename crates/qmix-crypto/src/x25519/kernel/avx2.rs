@@ -3,6 +3,7 @@
 //! A factor's limbs are doubles. Two fused multiply-adds give the high and the low 51 bits of a limb
 //! product in the mantissas of their results (Emmart, Zheng and Weems, 2018), and the columns are
 //! summed as integers. Every double is an integer, so no operation meets a slow subnormal value.
+//! `journal/packet-format-2-cryptography.md` has the alternatives.
 
 #![allow(unsafe_code)]
 
@@ -263,7 +264,7 @@ impl FieldVector for Avx2 {
         self.add(carry.multiply_halves(Self::broadcast(19)))
     }
 
-    // Inlined products make a run of layers about 6% slower. The attribute has no effect on a
+    // Inlined products make a run of layers about 3% slower. The attribute has no effect on a
     // function with target features, so it is on these callers.
     #[inline(never)]
     fn multiply_limbs(left: &Limbs<Self>, right: &Limbs<Self>) -> Limbs<Self> {
