@@ -19,7 +19,7 @@ fn peel_layers(
     packet_length: usize,
     chunk_packet_count: usize,
 ) -> Vec<Chunk> {
-    let mut peeler = Peeler::new(secrets, inputs, packet_length);
+    let mut peeler = start_peeler(secrets, inputs, packet_length);
     for _ in secrets {
         peeler.peel_next_layer();
     }

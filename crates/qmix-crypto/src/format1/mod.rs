@@ -6,7 +6,7 @@
 mod peel;
 mod wrap;
 
-pub use peel::{Peeler, peel_packet};
+pub use peel::{peel_packet, start_peeler};
 pub use wrap::wrap_packets;
 
 use crate::key_exchange::BodyKey;

@@ -3,16 +3,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use rayon::prelude::*;
 
 use super::build_layer_cipher;
+use crate::LayerSecret;
 use crate::key_exchange::{BlockKeys, derive_holder_keys};
 use crate::layout::{ELEMENT_BYTES, TAG_BYTES};
+use crate::packet::{PacketBlock, Peeler};
 use crate::secret::{erase_items, run_and_erase_stack};
-use crate::x25519::BLOCK_POINT_COUNT;
-use crate::{LayerSecret, sort_packets};
 
-/// Peels one layer from one packet, exactly as [`Peeler`] does.
+/// Peels one layer from one packet, exactly as [`start_peeler`] does.
 ///
 /// The result is the blinded element followed by the decrypted body, or the body alone at a group's
 /// last layer. It is `None` if the packet is too short, the shared secret is all zeros or the body
@@ -23,37 +22,14 @@ pub fn peel_packet(secret: &LayerSecret, packet: &[u8]) -> Option<Vec<u8>> {
     block.get_outputs().next().map(<[u8]>::to_vec)
 }
 
-/// Packets on their way through consecutive layers, which can be read after each layer.
-pub struct Peeler {
-    blocks: Vec<PeeledBlock>,
-}
-
-impl Peeler {
-    /// Computes the key exchanges of all layers, which is cheaper than one layer at a time.
-    ///
-    /// Each input holds whole packets of `packet_length` bytes; an incomplete last one is dropped.
-    /// More than 64 packets are processed on the current rayon pool.
-    ///
-    /// # Panics
-    /// If `secrets` are not consecutive layers of one group and epoch, or if `packet_length` is 0.
-    pub fn new(secrets: &[LayerSecret], inputs: &[Bytes], packet_length: usize) -> Self {
-        let packets: Vec<&[u8]> =
-            inputs.iter().flat_map(|input| input.chunks_exact(packet_length)).collect();
-        let blocks = packets.par_chunks(BLOCK_POINT_COUNT);
-        Self {
-            blocks: blocks.map(|block| PeeledBlock::new(secrets, block, packet_length)).collect(),
-        }
-    }
-
-    /// Removes the next layer, if there is one, and drops the packets that fail.
-    pub fn peel_next_layer(&mut self) {
-        self.blocks.par_iter_mut().for_each(PeeledBlock::peel_next_layer);
-    }
-
-    /// Calls `visitor` with the packets, sorted as byte strings.
-    pub fn visit_sorted<Output>(&self, visitor: impl FnOnce(&[&[u8]]) -> Output) -> Output {
-        sort_packets(self.blocks.iter().flat_map(PeeledBlock::get_outputs), visitor)
-    }
+/// Like [`Peeler::new`], for packets of `packet_length` bytes. Each layer drops those that fail.
+///
+/// # Panics
+/// Also if `packet_length` is 0.
+pub fn start_peeler(secrets: &[LayerSecret], inputs: &[Bytes], packet_length: usize) -> Peeler {
+    Peeler::from_blocks(inputs, packet_length, |block| {
+        PeeledBlock::new(secrets, block, packet_length)
+    })
 }
 
 /// A few packets, peeled in place.
@@ -80,7 +56,9 @@ impl PeeledBlock {
             output_range: 0..packet_length,
         }
     }
+}
 
+impl PacketBlock for PeeledBlock {
     fn peel_next_layer(&mut self) {
         let Some(keys) = self.remaining_keys.next() else { return };
         run_and_erase_stack(|| {
@@ -100,9 +78,10 @@ impl PeeledBlock {
         }
     }
 
-    fn get_outputs(&self) -> impl Iterator<Item = &[u8]> {
-        (self.authentic_indexes.iter())
-            .map(|index| &self.buffer[index * self.input_length..][self.output_range.clone()])
+    fn get_outputs(&self) -> Box<dyn Iterator<Item = &[u8]> + '_> {
+        let get_output =
+            |index: &usize| &self.buffer[index * self.input_length..][self.output_range.clone()];
+        Box::new(self.authentic_indexes.iter().map(get_output))
     }
 }
 

@@ -17,6 +17,7 @@ mod wrap;
 
 pub use body::{REPLY_BUCKET, build_cover_body, decode_body, encode_body};
 pub use cover::derive_cover;
+pub(crate) use peel::PacketBlock;
 pub use peel::{Peeler, peel_layers, peel_packet};
 pub use posted::{convert_packets, hash_element, hash_posted_element, verify_packets};
 pub use selector::SelectorRanges;

@@ -46,7 +46,15 @@ pub fn peel_packet(
 
 /// Packets on their way through consecutive layers, which can be read after each layer.
 pub struct Peeler {
-    blocks: Vec<PeeledBlock>,
+    blocks: Vec<Box<dyn PacketBlock>>,
+}
+
+/// A few packets of either format, which one thread peels.
+pub(crate) trait PacketBlock: Send + Sync {
+    fn peel_next_layer(&mut self);
+
+    /// Returns the packets in input order.
+    fn get_outputs(&self) -> Box<dyn Iterator<Item = &[u8]> + '_>;
 }
 
 impl Peeler {
@@ -63,20 +71,30 @@ impl Peeler {
         inputs: &[Bytes],
         exit_ranges: Option<SelectorRanges>,
     ) -> Self {
+        Self::from_blocks(inputs, MIXED_PACKET_BYTES, |block| {
+            PeeledBlock::new(secrets, block, exit_ranges)
+        })
+    }
+
+    pub(crate) fn from_blocks<Block: PacketBlock + 'static>(
+        inputs: &[Bytes],
+        packet_length: usize,
+        start_block: impl Fn(&[&[u8]]) -> Block + Sync,
+    ) -> Self {
         let packets =
-            Vec::from_iter(inputs.iter().flat_map(|input| input.chunks_exact(MIXED_PACKET_BYTES)));
-        let start_block = |block| PeeledBlock::new(secrets, block, exit_ranges);
-        Self { blocks: packets.par_chunks(BLOCK_POINT_COUNT).map(start_block).collect() }
+            Vec::from_iter(inputs.iter().flat_map(|input| input.chunks_exact(packet_length)));
+        let blocks = packets.par_chunks(BLOCK_POINT_COUNT);
+        Self { blocks: blocks.map(|block| Box::new(start_block(block)) as _).collect() }
     }
 
     /// Removes the next layer, if there is one.
     pub fn peel_next_layer(&mut self) {
-        self.blocks.par_iter_mut().for_each(PeeledBlock::peel_next_layer);
+        self.blocks.par_iter_mut().for_each(|block| block.peel_next_layer());
     }
 
     /// Calls `visitor` with the packets, sorted as byte strings. Equal packets are all kept.
     pub fn visit_sorted<Output>(&self, visitor: impl FnOnce(&[&[u8]]) -> Output) -> Output {
-        sort_packets(self.blocks.iter().flat_map(PeeledBlock::get_outputs), visitor)
+        sort_packets(self.blocks.iter().flat_map(|block| block.get_outputs()), visitor)
     }
 }
 
@@ -103,7 +121,9 @@ impl PeeledBlock {
             output_offset: 0,
         }
     }
+}
 
+impl PacketBlock for PeeledBlock {
     fn peel_next_layer(&mut self) {
         let Some(keys) = self.remaining_keys.next() else { return };
         let (elements, mut bodies): (Vec<_>, Vec<_>) = (self.buffer.chunks_mut(MIXED_PACKET_BYTES))
@@ -122,8 +142,8 @@ impl PeeledBlock {
         });
     }
 
-    fn get_outputs(&self) -> impl Iterator<Item = &[u8]> {
-        self.buffer.chunks(MIXED_PACKET_BYTES).map(|packet| &packet[self.output_offset..])
+    fn get_outputs(&self) -> Box<dyn Iterator<Item = &[u8]> + '_> {
+        Box::new(self.buffer.chunks(MIXED_PACKET_BYTES).map(|packet| &packet[self.output_offset..]))
     }
 }
 

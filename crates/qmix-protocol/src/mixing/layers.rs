@@ -44,34 +44,30 @@ pub fn compute_run(
     secrets: &[LayerSecret],
     packets: &[Bytes],
 ) -> RunResult {
-    let mut result = RunResult::default();
-    let mut record_step = |step: usize, packets: &[&[u8]]| {
-        if step == layout.layer_count() {
-            result.output = Some(packets.concat().into());
-        } else {
-            // Each shard then has the size of an output chunk, and needs no padding.
-            let chunks = gather_chunks(packets, (layout.fault_count() + 1) * CHUNK_PACKET_COUNT);
-            result.fragments.push((step as u8, Fragment::encode_chunks(chunks, layout, own_index)));
-        }
-    };
-    let steps = secrets.iter().map(|secret| secret.layer() + 1);
-    match mode {
+    let mut peeler = match mode {
         LayerMode::Tagged { envelope_count } => {
             let length = layout.get_peeled_length(envelope_count, secrets[0].layer());
-            let mut peeler = qmix_crypto::format1::Peeler::new(secrets, packets, length);
-            for step in steps {
-                peeler.peel_next_layer();
-                peeler.visit_sorted(|packets| record_step(step, packets));
-            }
+            qmix_crypto::format1::start_peeler(secrets, packets, length)
         }
         LayerMode::WideBlock { exit_bucket_count } => {
-            let mut peeler =
-                Peeler::new(secrets, packets, exit_bucket_count.map(SelectorRanges::new));
-            for step in steps {
-                peeler.peel_next_layer();
-                peeler.visit_sorted(|packets| record_step(step, packets));
-            }
+            Peeler::new(secrets, packets, exit_bucket_count.map(SelectorRanges::new))
         }
+    };
+    let mut result = RunResult::default();
+    for step in secrets.iter().map(|secret| secret.layer() + 1) {
+        peeler.peel_next_layer();
+        peeler.visit_sorted(|packets| {
+            if step == layout.layer_count() {
+                result.output = Some(packets.concat().into());
+            } else {
+                // Each shard then has the size of an output chunk, and needs no padding.
+                let chunks =
+                    gather_chunks(packets, (layout.fault_count() + 1) * CHUNK_PACKET_COUNT);
+                result
+                    .fragments
+                    .push((step as u8, Fragment::encode_chunks(chunks, layout, own_index)));
+            }
+        });
     }
     result
 }
