@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::routing::get;
-use qmix_client::connection::{Connection, ConnectionError};
+use bytes::Bytes;
+use qmix_client::connection::{Connection, ConnectionError, decode_body};
 use qmix_client::source::{RefusalError, Source};
 use qmix_client::stamp::{CHALLENGE_PATH, Challenge};
 use qmix_client::tls::{HTTP_PROTOCOL, build_client_config, get_server_name};
+use qmix_crypto::SealContext;
+use qmix_crypto::packet::{BODY_BYTES, sign_packet};
 use qmix_protocol::api::{
     Health, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse,
 };
@@ -22,6 +25,12 @@ use super::server::serve_router;
 use crate::https::server::ServerLimits;
 
 const PACKETS_PATH: &str = "/v1/cascades/0/epochs/0/packets";
+
+/// Returns a packet whose signature is valid for `PACKETS_PATH`.
+fn build_packet(network: &Network) -> Bytes {
+    let context = SealContext { network: network.directory.network, cascade: 0, epoch: 0 };
+    sign_packet(&mut rand::rng(), &context, &[0; BODY_BYTES]).into()
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn connection_that_awaits_a_receipt_is_not_evicted() {
@@ -42,7 +51,10 @@ async fn connection_that_awaits_a_receipt_is_not_evicted() {
             idle_connections.push(Connection::open(&gateway, None).await.unwrap());
         }
         let mut connection = Connection::open(&gateway, None).await.unwrap();
-        posts.push(tokio::spawn(async move { connection.post_borsh(PACKETS_PATH, &0, 100).await }));
+        let packet = build_packet(&network);
+        posts.push(tokio::spawn(async move {
+            decode_body(&connection.post(PACKETS_PATH, packet, 100).await?)
+        }));
         wait_until("the request", || list_request_ids().len() == post_count).await;
     }
     assert!(Connection::open(&gateway, None).await.is_err(), "the cap was exceeded");
@@ -65,7 +77,7 @@ async fn stamp_counts_once_and_only_on_the_connection_of_its_challenge() {
     let nonce = challenge.find_nonce(64, || true);
     let path = format!("{PACKETS_PATH}?stamp={nonce:020}");
     let assert_rejected = async |connection: &mut Connection, path: &str| {
-        let error = connection.post(path, "packet".into(), 100).await.unwrap_err();
+        let error = connection.post(path, build_packet(&network), 100).await.unwrap_err();
         assert!(matches!(error, ConnectionError::Status { status: 400, .. }), "{error}");
     };
     for path in [&path, &format!("{PACKETS_PATH}?stamp=x")] {
@@ -88,7 +100,7 @@ async fn stamp_counts_once_and_only_on_the_connection_of_its_challenge() {
         let response = Response::Submit(SubmitResponse::EpochClosed);
         probe.queue_poll([Action::Respond { id, response }]);
     };
-    tokio::join!(connection.post(&path, "packet".into(), 100), answer_request).0.unwrap();
+    tokio::join!(connection.post(&path, build_packet(&network), 100), answer_request).0.unwrap();
     assert_rejected(&mut connection, &path).await;
 }
 
@@ -120,7 +132,7 @@ async fn stamp_for_a_forwarded_challenge_is_useless_at_its_issuer() {
             let challenge = Challenge::request(&mut connection, gateway).await.unwrap();
             let path = format!("{PACKETS_PATH}?stamp={}", challenge.find_nonce(128, || true));
             tokio::select! {
-                result = upstream.post(&path, "junk".into(), 100) => panic!("{result:?}"),
+                result = upstream.post(&path, build_packet(&network), 100) => panic!("{result:?}"),
                 () = wait_until("the request", || list_levels().len() > index) => {}
             }
         }
