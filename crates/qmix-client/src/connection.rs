@@ -260,8 +260,11 @@ async fn connect_directly(address: &str, options: ConnectOptions) -> io::Result<
 async fn connect_through_proxy(address: &str, proxy: &str) -> Result<TcpStream, ConnectionError> {
     let proxy = proxy.strip_prefix("socks5h://").unwrap_or(proxy);
     let [username, password] = rand::random::<[u128; 2]>().map(|value| format!("{value:032x}"));
-    let stream = Socks5Stream::connect_with_password(proxy, address, &username, &password).await;
-    stream.map(Socks5Stream::into_inner).map_err(|cause| ConnectionError::Proxy {
+    let connect = async {
+        let socket = connect_directly(proxy, ConnectOptions::default()).await?;
+        Socks5Stream::connect_with_password_and_socket(socket, address, &username, &password).await
+    };
+    connect.await.map(Socks5Stream::into_inner).map_err(|cause| ConnectionError::Proxy {
         address: address.into(),
         proxy: proxy.into(),
         cause,

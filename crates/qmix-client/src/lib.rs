@@ -10,7 +10,7 @@ pub mod connection;
 pub mod directory;
 pub mod embedded;
 pub mod files;
-mod happy_eyeballs;
+pub mod happy_eyeballs;
 #[cfg(unix)]
 pub mod newsroom;
 pub mod replies;

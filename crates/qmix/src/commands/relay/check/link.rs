@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use qmix_client::happy_eyeballs::connect_to_any;
 use qmix_protocol::directory::capacity::PAYLOAD_FRACTION;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -43,8 +44,10 @@ async fn exchange_bytes(mut stream: TcpStream, echoed_bytes: Arc<AtomicU64>) -> 
 
 async fn measure_bandwidth_mbit(address: &str) -> Result<f64> {
     let (echoed_bytes, mut exchanges) = (Arc::<AtomicU64>::default(), JoinSet::new());
+    let addresses = Vec::from_iter(tokio::net::lookup_host(address).await?);
     for _ in 0..CONNECTION_COUNT {
-        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        let connect = connect_to_any(addresses.clone(), TcpStream::connect);
+        let stream = timeout(CONNECT_TIMEOUT, connect).await??;
         exchanges.spawn(exchange_bytes(stream, echoed_bytes.clone()));
     }
     sleep(PHASE_DURATION).await;
