@@ -8,10 +8,13 @@ use super::Parameters;
 
 /// The part of a link that the headers of Ethernet, IP, UDP and QUIC leave, at an MTU of 1,500.
 pub const PAYLOAD_FRACTION: f64 = 0.93;
-/// The lowest bandwidth of a member. A slower one cannot send even a batch of cover in time.
-pub const MIN_BANDWIDTH_MBIT: u32 = 100;
-/// The part of the slowest link that all lanes and the cover may take together.
-const MAX_UTILIZATION: f64 = 0.85;
+/// The lowest bandwidth of a member. On slower links, two stalling members make batches late.
+pub const MIN_BANDWIDTH_MBIT: u32 = 200;
+/// The part of the slowest link, less its reserve, that all lanes and the cover may take together.
+const MAX_UTILIZATION: f64 = 0.9;
+/// The reserve, in multiples of a quiet cascade's cover rate. On slow links each batch takes seconds
+/// to send, which leaves no time for a queue.
+const RESERVED_COVER_MULTIPLE: f64 = 2.5;
 /// A batch is full, and waits no longer, once its lanes have this multiple of its cover.
 pub(crate) const FULL_BATCH_COVER_MULTIPLE: f64 = 2.0;
 
@@ -63,11 +66,27 @@ impl Parameters {
     /// lanes flood. It is 0 if the cover alone is too much for them.
     pub fn derive_admission_rate(&self, layout: LayerLayout, bandwidth_mbit: u32) -> u32 {
         let capacity = PacketWork::new(layout).compute_link_capacity(bandwidth_mbit);
+        let max_wait_ms = self.max_batch_wait_ms.max(self.min_batch_interval_ms).max(1);
+        let quiet_cover_rate = 1e3 * f64::from(self.min_batch_size) / f64::from(max_wait_ms);
+        let max_rate = MAX_UTILIZATION * (capacity - RESERVED_COVER_MULTIPLE * quiet_cover_rate);
         let is_carried = |admission_rate| {
             let parameters = Self { admission_rate, ..self.clone() };
-            parameters.compute_peak_packet_rate(layout) <= MAX_UTILIZATION * capacity
+            parameters.compute_peak_packet_rate(layout) <= max_rate
         };
         let bits = (0..u32::BITS).rev().map(|bit| 1 << bit);
         bits.fold(0, |rate, bit| if is_carried(rate | bit) { rate | bit } else { rate })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn derived_rates_are_those_of_the_documentation() {
+        let (parameters, layout) = (Parameters::default(), LayerLayout::new(2).unwrap());
+        let rates = [50, MIN_BANDWIDTH_MBIT, 400, 1000, 2500]
+            .map(|mbit| parameters.derive_admission_rate(layout, mbit) / 10 * 10);
+        assert_eq!(rates, [0, 360, 940, 3540, 10_040]);
     }
 }

@@ -5,7 +5,7 @@ use qmix_crypto::LayerLayout;
 use qmix_protocol::directory::capacity::MIN_BANDWIDTH_MBIT;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
 
-/// Refuses a relay whose link cannot deliver even the cover in time.
+/// Refuses a relay whose link is too slow for the delivery bound at any rate.
 pub fn check_min_bandwidth(relay: &RelayDescriptor) -> Result<()> {
     let Some(bandwidth_mbit) = relay.bandwidth_mbit else { return Ok(()) };
     ensure!(

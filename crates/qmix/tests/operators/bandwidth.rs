@@ -91,7 +91,7 @@ fn files_without_a_bandwidth_open_and_count_as_the_minimum() {
     assert!(text.contains("\"relay-2\" states no bandwidth"), "{text}");
     let min_rate = list_draft_rates(&operators)[0];
     update_bandwidth(&operators, "relay-2", 400);
-    assert!(list_draft_rates(&operators)[0] > 3 * min_rate);
+    assert!(list_draft_rates(&operators)[0] > 2 * min_rate);
     let config = qmix_relay::RelayConfig::load(&operators.get_path("relay-2/relay.toml")).unwrap();
     assert_eq!(config.bandwidth_mbit.get(), 400);
 }
@@ -120,7 +120,7 @@ fn start_slow_echo_server() -> String {
 #[test]
 fn check_measures_whether_the_link_has_the_stated_bandwidth() {
     let operators = Operators::new("directory.bin");
-    operators.run(&format!("{INITIALIZE} --bandwidth-mbit 150"));
+    operators.run(&format!("{INITIALIZE} --bandwidth-mbit 200"));
     let find_link_line = |options: &str| {
         let output =
             operators.get_output(&format!("relay check --config new/relay.toml {options}"));
@@ -129,7 +129,7 @@ fn check_measures_whether_the_link_has_the_stated_bandwidth() {
     };
     assert!(find_link_line("").starts_with("warning"));
     let line = find_link_line(&format!("--echo {}", start_slow_echo_server()));
-    assert!(line.starts_with("FAILED") && line.ends_with("150 are stated"), "{line}");
+    assert!(line.starts_with("FAILED") && line.ends_with("200 are stated"), "{line}");
 
     let mut command = operators.create_command("relay echo --listen 127.0.0.1:0");
     let (server, ready_line) = Process::start_until_ready(&mut command);

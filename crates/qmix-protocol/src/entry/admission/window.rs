@@ -23,11 +23,13 @@ const CLOSING_LATENCY: Duration = Duration::from_secs(60);
 /// refusing them would hardly speed a batch up.
 const MIN_COVER_MULTIPLE: f64 = 6.0;
 /// The time constant of the delivery rate's exponential average.
-const RATE_TIME_CONSTANT: Duration = Duration::from_secs(16);
+const RATE_TIME_CONSTANT: Duration = Duration::from_secs(24);
 /// The rate falls by this many percent for each percent by which the backlog exceeds the window. A
 /// hard limit admits a burst after each delivery, and the same bursts then recur in every round.
-const BACKLOG_GAIN: f64 = 4.0;
-/// With room in the window, the rate is at least this multiple of the delivery rate.
+const BACKLOG_GAIN: f64 = 3.0;
+/// With room in the window, the rate exceeds the delivery rate by this power of the factor by which
+/// batches are early, and at least by the minimum. A higher power overshoots the capacity.
+const GROWTH_EXPONENT: f64 = 0.25;
 const MIN_GROWTH_FACTOR: f64 = 1.05;
 /// The load fills the window while it is at least this part of the window's rate.
 const MIN_FILL_FRACTION: f64 = 0.75;
@@ -172,8 +174,7 @@ impl Window {
         }
         let target_seconds = TARGET_LATENCY.as_secs_f64();
         let size = (self.delivery_rate * target_seconds).max(self.min_size);
-        // Latency grows with the rate, so only the square root of the spare factor is used.
-        let growth_factor = TARGET_LATENCY.div_duration_f64(self.latency).sqrt();
+        let growth_factor = TARGET_LATENCY.div_duration_f64(self.latency).powf(GROWTH_EXPONENT);
         let factor = 1.0 + BACKLOG_GAIN * (1.0 - backlog as f64 / size);
         size / target_seconds * factor.clamp(0.0, growth_factor.max(MIN_GROWTH_FACTOR))
     }
