@@ -1,0 +1,69 @@
+# Budgets for each peer, and one scheduler for the uplink
+
+All runs below are single runs on one 32-core machine that nine people shared, at the load averages given. The lab reported an
+overloaded load generator in each, so the times are upper bounds.
+
+## Closed connections
+
+One peer took a relay from 0.15 to 2.9 GB in 12 s. It filled the window and closed, with a `max_ack_delay` of 16 s, and quinn
+keeps a closed connection for three probe timeouts.
+
+| Option | Outcome |
+|---|---|
+| Stop every stream when its reader ends | Rejected on paper. It frees stream data only. Outgoing connections and outsiders' handshakes drain in the same way. |
+| Give no window while an old connection drains | Rejected on paper. quinn does not report the end of draining, and a restarted honest peer would wait. |
+| Cancel the connection's task when its owner drops it | Chosen. quinn then frees the connection, and later datagrams get a stateless reset. One last poll sends the close frame. |
+
+In `fill_and_close_connections`, 24 connections of 32 MiB grow the process by 503 MiB without the cancellation, and by 129 to
+142 MiB with it. The test's first version passed without the fix too (223 MiB): the relay asks for a short acknowledgement
+delay, and the test's peer obeyed. It now hides `min_ack_delay`.
+
+Archive responses were a second case of the kind. Each is read from the disk, so a peer that requested them and did not read
+filled its send queue with 512 MiB of copies. A queue now holds one.
+
+## Downlink
+
+A peer's mean share follows from the layout: one fragment of each packet is 1/23.9 of an entry member's traffic.
+
+| Option | Outcome |
+|---|---|
+| A window of the share times the round trip | Rejected on paper. A batch's transfers are bursts at several times the mean, and each would wait a round trip. The peer also chooses the round trip. |
+| Grant credit by hand with `set_receive_window` | Rejected on paper. quinn returns credit on each read unless the window has shrunk, so this depends on its accounting. |
+| Fair queuing of reads at the link's rate | Rejected on paper. Faulty peers would fill whatever is idle, and honest bursts would meet a full link. |
+| A token bucket on reads, 8 s deep, and a window for the peak rate | Chosen. |
+| Shares that follow the decided batches' sizes | Not built. At half load it would free a sixth of the link, but it is another feedback loop. |
+
+So the share alone is not the whole budget, as first designed: a peer can save 8 s of it and send that at once. The window bounds
+the queue that this causes, to 0.67 s of the link for two faulty peers in the group and two upstream. Their sustained junk takes
+about 40% of the link.
+
+In an instrumented run of `slow-links-flood`, no honest member throttled a frame of an honest peer, and 62 of the 5,851 busy
+rounds on honest members' links ended in congestion.
+
+## Uplink
+
+The first design put every batch before any download. But a page is the last transfer of an older batch than any in the queues,
+and under strict priorities a flood of downloads would in turn starve the repeats that a restarted member needs. So three
+classes share the link by weight: 80, 15 and 5%. Newsrooms are 13 to 17% of an exit member's bytes.
+
+HTTPS connections wait below HTTP, so a client that does not read gets no further grant, and a cancelled request costs only what
+was written. HTTP/2 writes one frame of 16 KiB at a time, so a busy connection's grants double, up to 128 KiB.
+
+A fetch counted as a first send. By requesting every block and input, two faulty peers could take up to a quarter of the uplink
+(arithmetic) ahead of the oldest batch. Data beyond a peer's share now counts as a repeat. Without that rule,
+`peer_that_fetches_old_batches_beyond_its_share_yields_to_a_later_batch` fails.
+
+QUIC's retransmissions and acknowledgements, and TLS handshakes, are not counted. The gain for the exit group on 1 Gbit/s links
+needs a run between machines, because the emulator does not limit TCP.
+
+## Requests for pushed steps
+
+A joiner asked all five holders for each step as soon as it expected it. It now does so only after a reconnection, a dropped
+shard, a refutation or a jump to a checkpoint, and otherwise after the retry interval. That removes five messages per step and
+slice. Its gain in time was not measured.
+
+## Scenarios
+
+The `flood` fault now sends junk at its own link's rate, so these do not compare with earlier runs of it.
+
+RESULTS
