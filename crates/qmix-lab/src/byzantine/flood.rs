@@ -24,6 +24,7 @@ use rand::seq::IteratorRandom;
 
 use super::adversary::{Adversary, Attack};
 use super::forgery::{build_packet_tree, sign_random_packet};
+use super::junk::Junk;
 
 const INTERVAL: Duration = Duration::from_millis(10);
 /// The number of blocks that wait for acknowledgements at once.
@@ -43,7 +44,7 @@ pub(super) struct Flood {
     lanes: BTreeMap<Epoch, FloodedLane>,
     /// Blocks that the peers hold and that the attack has not requested yet.
     known_blocks: Vec<ObjectId>,
-    junk: super::junk::Junk,
+    junk: Junk,
     next_time: Time,
 }
 

@@ -19,9 +19,9 @@ const RESYNCHRONIZATION_INTERVAL: Duration = Duration::from_millis(500);
 impl RunningMember {
     pub fn answer_resynchronization_requests(&mut self, context: &mut Context) {
         for peer in self.resynchronization_requests.clone() {
-            let next_time = self.next_resynchronizations.entry(peer).or_default();
-            if context.is_due(*next_time) {
-                *next_time = context.now + RESYNCHRONIZATION_INTERVAL;
+            let limit = self.resynchronization_limits.entry(peer).or_default();
+            if context.is_due(limit.get_ready_time(Duration::ZERO)) {
+                limit.consume(context.now, RESYNCHRONIZATION_INTERVAL);
                 self.resynchronization_requests.remove(&peer);
                 self.handle_connected(context, peer);
             }

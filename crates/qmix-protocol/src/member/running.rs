@@ -18,6 +18,7 @@ use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::message::Message;
 use crate::mixing::Mixer;
+use crate::rate_limit::RateLimit;
 use crate::recovery::Watermarks;
 use crate::report::{Report, ReportBody, Value};
 use crate::transfer::Transfers;
@@ -44,7 +45,7 @@ pub struct RunningMember {
     watchdog: Watchdog,
     pub next_retry: Time,
     pub resynchronization_requests: BTreeSet<Peer>,
-    pub next_resynchronizations: BTreeMap<Peer, Time>,
+    pub resynchronization_limits: BTreeMap<Peer, RateLimit>,
     /// The member signs everything once this batch is open.
     first_signing_batch: BatchNumber,
     has_coin_signer: Option<bool>,
@@ -115,7 +116,7 @@ impl RunningMember {
             watchdog: Watchdog::default(),
             next_retry: context.now + RETRY_INTERVAL,
             resynchronization_requests: BTreeSet::new(),
-            next_resynchronizations: BTreeMap::new(),
+            resynchronization_limits: BTreeMap::new(),
             first_signing_batch,
             has_coin_signer: None,
             ledger,
