@@ -1,7 +1,7 @@
 # Budgets for each peer, and one scheduler for the uplink
 
 All runs below are single runs on one 32-core machine that nine people shared, at the load averages given. The lab reported an
-overloaded load generator in each, so the times are upper bounds.
+overloaded load generator in each.
 
 ## Closed connections
 
@@ -66,4 +66,22 @@ slice. Its gain in time was not measured.
 
 The `flood` fault now sends junk at its own link's rate, so these do not compare with earlier runs of it.
 
-RESULTS
+| Scenario | Build | Load average, before and after | Saved | Slowest, from the receipt |
+|---|---|---|---|---|
+| `unequal-links` | Packet format 1 | 197, 148 | 100% | 19.8 s |
+| `fast-cheaters` | Packet format 1 | 141, 197 | **64%** | **44.3 s** |
+| `fast-cheaters` | Format 2 | 74, 97 | 100% | 26.3 s |
+| `fast-cheaters` | Format 2 | 389, 302 | **95%** | **33.2 s** |
+| `fast-cheaters` | Format 2, no downlink budget | 302, 641 | **50%** | **71.5 s** |
+| `slow-links-flood` | Format 2 | 97, 234 | **76%** | **37.6 s** |
+| `slow-links-flood` | Format 2 | 199, 298 | **61%** | **36.4 s** |
+| `slow-links-flood` | The same binary | 8, 113 | 100% | 22.3 s |
+| `slow-links-stall` | Format 2, the earlier admission window | 234, 178 | **68%** | 29.6 s |
+| `byzantine/flood` | Format 2 | 143, 437 | **9%** | **78.5 s** |
+
+I first blamed the two failures of `slow-links-flood` on congestion. The instrumented run showed almost none, and the same binary
+passed when the other users were idle. `byzantine/flood` needs most of the machine, and its clients ran out of CPU time from the
+first second.
+
+The timed simulator has no downlink budget, and shares a link equally among its paths. It predicts 26.5 s for `fast-cheaters`,
+17.2 s for `slow-links-flood` and 27.9 s for `slow-links-stall`.
