@@ -54,9 +54,12 @@ The copies of control frames are gone, since parity covers votes too.
 | **The same** | `stall` | **19.1** | **19.4** | | 0.4 / 7.2% | 65 to 108 |
 | The same, without a control | `silent` | | | 22.3 | 21% | 8 to 121 |
 | The same, without a control | `stall` | | | 20.1 | 22% | 8 to 123 |
+| The same, simultaneous | `silent` | 33.4 | 37.7 | | 0.4 / 7.4% | 484 at the start |
+| The same, simultaneous with `lossy.toml` | `silent` | 79.4, 80% saved | | 80.1, 83% saved | 0.4 / 25% | 335 at the start |
 | The same, simultaneous | `stall` | 61.6 | 72.0 | | 0.4 / 7.8% | 122 to 504 |
 
-The unchanged `lossy.toml` passed twice, with 19.9 s at a load of 61 to 104 and 23.3 s at 121. At 0.2 tips/s on clean links,
+The unchanged `lossy.toml` passed twice, with 19.9 s at a load of 61 to 104 and 23.3 s at 121. It failed in
+the run at a load of 335, as did the control without loss. At 0.2 tips/s on clean links,
 parity took 1.7% of the first minute's bytes, which is that of the new connections. At 1% loss a relay takes about 22% more
 CPU time, the emulator included, so a machine that lacks cores suffers more with loss.
 
