@@ -63,6 +63,9 @@ the run at a load of 335, as did the control without loss. At 0.2 tips/s on clea
 parity took 1.7% of the first minute's bytes, which is that of the new connections. At 1% loss a relay takes about 22% more
 CPU time, the emulator included, so a machine that lacks cores suffers more with loss.
 
+At 2% loss, the limit of a working link, the slowest tip took 22.1 s against 20.6 s in the simultaneous control, with 9.8%
+of parity, at a load of 145 to 214.
+
 The bug in the second row: quinn refuses to send datagrams if its own receive buffer for them is `None`, and the receiver
 ignored that error. `measured_loss_costs_no_round_trip` failed for it.
 
