@@ -43,7 +43,7 @@ likelier than one with two.
 ## Costs
 
 - 200 pages send 100 packets/s, and each writes and deletes an outbox entry per slot. A slot took 6.0 KB of TCP
-  payload in packet format 1, counted at a proxy on a development network, which makes 260 MB a day.
+  payload, counted at a proxy on a development network, which makes 260 MB a day.
 - A tip of 9 parts takes about 3 minutes, against 18 before. A short one waits 1 s instead of 120.
 - A tip can hardly be discarded once it is written. So an earlier run's tips wait 10 slots after a start.
 - Unsettled cover could pile up 60 times as fast, each with an open lock file. From 64 on, every slot is a retry.
