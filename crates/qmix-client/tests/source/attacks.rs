@@ -182,7 +182,7 @@ async fn old_directory_does_not_show_whether_it_lists_the_recipient() {
 async fn mailbox_stays_closed_until_the_entry_group_covers_its_bucket() {
     let network = MockNetwork::start(&[]).await;
     network.publish_directory(network.build_extended_directory());
-    network.lock_state().directory_version = 2;
+    network.certify_version(2);
     network.lock_state().max_entry_directory_version = 1;
     let source = network.open_source().await;
     let error = source.send(Tip::new("new", TEXT).unwrap(), TIMEOUT).await.unwrap_err();

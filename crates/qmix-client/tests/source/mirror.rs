@@ -18,7 +18,7 @@ async fn source_gets_a_withheld_version_from_the_entry_members() {
             let network = MockNetwork::start(&[]).await;
             let signed = network.sign_directory(network.build_extended_directory());
             network.lock_state().served_directory = Some(signed);
-            network.lock_state().directory_version = certified_version;
+            network.certify_version(certified_version);
             let source = network.open_source().await;
             let result = source.send(Tip::new(mailbox, TEXT).unwrap(), TIMEOUT).await;
             assert_eq!(result.is_ok(), mailbox == MAILBOX || certified_version == 2);
@@ -69,14 +69,13 @@ async fn source_gives_up_after_three_overloaded_cascades() {
     assert_eq!(count_health_requests(Behavior::Refuse).await, 3 + 1 + 1);
 }
 
-/// An entry in a bucket that nobody else addresses would show that the source's packet was cover.
+/// Cover that kept to the buckets of the source's own version would show that version.
 #[tokio::test]
-async fn source_sends_no_cover_to_a_bucket_that_only_its_own_version_has() {
-    // In the control the epoch's keys name the source's version.
-    for (certified_version, expected_buckets) in [(1, 0..4), (2, 0..5)] {
+async fn source_draws_cover_from_all_64_selector_ranges_in_every_version() {
+    for certified_version in [1, 2] {
         let network = MockNetwork::start(&[]).await;
         network.publish_directory(network.build_extended_directory());
-        network.lock_state().directory_version = certified_version;
+        network.certify_version(certified_version);
         let (source, slot_interval) = (network.open_source().await, Duration::from_millis(30));
         let scheduler =
             Scheduler::open(source, network.open_outbox(), CoverMode::Fixed(slot_interval))
@@ -86,6 +85,7 @@ async fn source_sends_no_cover_to_a_bucket_that_only_its_own_version_has() {
         let packets = network.lock_state().included.clone();
         let buckets =
             packets.iter().map(|packet| get_entry_bucket(&network.peel_all_layers(packet)));
-        assert_eq!(BTreeSet::from_iter(buckets), BTreeSet::from_iter(expected_buckets));
+        // 100 uniform draws hit 51 ranges on average, with a standard deviation of 2.5.
+        assert!(BTreeSet::from_iter(buckets).len() > 32);
     }
 }

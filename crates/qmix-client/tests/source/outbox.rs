@@ -165,7 +165,10 @@ async fn sample_of_format_1_is_resumed_with_or_without_being_sealed_first() {
             network.assert_outbox_lacks(&[b"sample"]);
         }
         resume_only_entry(&network).await.unwrap();
-        assert_eq!(network.lock_state().posts[0].bytes, [0xab; 16][..]);
+        // No gateway takes the stored packet's format, so only its replacement is posted.
+        let path = |(path, _): &(String, usize)| path.rsplit('/').next().unwrap().to_owned();
+        assert_eq!(network.lock_state().requests.first().map(path).as_deref(), Some("inclusion"));
+        assert_eq!(network.count_distinct_packets(), 1);
         let id = TipId(std::array::from_fn(|index| index as u8));
         assert_eq!(network.deliver_tips(), [(id, b"sample".to_vec())]);
     }

@@ -4,6 +4,7 @@ mod https;
 mod member;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -125,6 +126,8 @@ pub struct MockNetwork {
     pub directory: Directory,
     pub config: ClientConfig,
     pub root: TempDir,
+    /// The number of buckets that key certificates name.
+    bucket_count: AtomicU32,
     /// Indexed by group and member.
     signers: Vec<Vec<Signer>>,
     authority: IdentitySecret,
@@ -193,6 +196,7 @@ impl MockNetwork {
             },
             config: ClientConfig::new(location, authorities),
             root,
+            bucket_count: AtomicU32::new(4),
             authority,
             mailbox_secret,
             state: Mutex::new(State {
@@ -244,6 +248,12 @@ impl MockNetwork {
             is_closed_by_replacement: false,
         });
         directory
+    }
+
+    /// Makes key certificates name version 1, or the version of [`Self::build_extended_directory`].
+    pub fn certify_version(&self, version: u64) {
+        self.lock_state().directory_version = version;
+        self.bucket_count.store(if version == 1 { 4 } else { 5 }, Relaxed);
     }
 
     pub fn publish_directory(&self, directory: Directory) {
@@ -317,7 +327,7 @@ impl MockNetwork {
             &[&packet.bytes]
         ));
         let body = peel_body(&Vec::from_iter(secrets), &packet.bytes);
-        decode_body(SelectorRanges::new(self.directory.bucket_count), &body)
+        decode_body(SelectorRanges::new(self.bucket_count.load(Relaxed)), &body)
     }
 
     /// Like [`Self::deliver_parts`], without the headers.
@@ -375,7 +385,7 @@ impl MockNetwork {
                 .collect();
             let version = if group == 0 { entry_version } else { directory_version };
             let directory =
-                DirectorySummary { version, bucket_count: Some(self.directory.bucket_count) };
+                DirectorySummary { version, bucket_count: Some(self.bucket_count.load(Relaxed)) };
             self.certify(group, 5, EpochKeysStatement { epoch, directory, layer_keys })
         };
         EpochKeys { certificates: (0..GROUP_COUNT).map(certify_group).collect() }
