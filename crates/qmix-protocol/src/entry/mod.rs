@@ -1,13 +1,13 @@
 //! The part of an entry member that comes before agreement and mixing.
 //!
-//! A packet passes `admission`, gets its receipt in `lanes`, and waits there until `batch_clock`
-//! cuts a batch. `ledger` turns the decided reports into a batch, whose packets `batches`
+//! A packet passes `admission`, gets its receipt in `lanes`, and waits there until `batch_timer`
+//! makes a report due. `ledger` turns the decided reports into a batch, whose packets `batches`
 //! assembles. [`Entry`] only connects these parts.
 
 mod activity;
 mod admission;
 mod archive;
-mod batch_clock;
+mod batch_timer;
 mod batches;
 mod epoch_timer;
 mod format1;
@@ -20,8 +20,6 @@ mod submission_policy;
 #[cfg(test)]
 mod tests;
 mod view;
-
-use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -37,14 +35,14 @@ pub use view::View;
 use self::activity::Activity;
 use self::admission::Admission;
 use self::archive::{ArchiveDownloader, ArchiveUploader};
-use self::batch_clock::{BatchClock, Demand};
+use self::batch_timer::{BatchTimer, Demand};
 use self::batches::{DecidedBatch, DecidedBatches};
 use self::epoch_timer::EpochTimer;
 use self::format1::{CoverBlocks, LaneCover};
 use self::inclusion::InclusionQueries;
 use self::lanes::{Lanes, Phase, respond_to_submit};
 use self::submission_policy::SubmissionPolicy;
-use crate::api::{EpochKeys, MemberStatus, Request};
+use crate::api::{MemberStatus, Request};
 use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
@@ -65,7 +63,7 @@ pub struct Entry {
     lanes: Lanes,
     cover_blocks: CoverBlocks,
     lane_cover: LaneCover,
-    batch_clock: BatchClock,
+    batch_timer: BatchTimer,
     epoch_timer: EpochTimer,
     batches: DecidedBatches,
     inclusion_queries: InclusionQueries,
@@ -94,7 +92,7 @@ impl Entry {
             lanes: Lanes::new(first_voting_batch),
             cover_blocks: CoverBlocks::default(),
             lane_cover: LaneCover::default(),
-            batch_clock: BatchClock::new(context.now),
+            batch_timer: BatchTimer::new(context.now),
             epoch_timer: EpochTimer::new(context.now),
             batches: DecidedBatches::default(),
             inclusion_queries: InclusionQueries::default(),
@@ -117,7 +115,7 @@ impl Entry {
 
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         self.update_activity(context, |activity, context| activity.poll(context, view));
-        self.poll_batch_clock(context, view);
+        self.poll_collecting_batch(context, view);
         self.admission.poll(context, view, |lane| self.lanes.count_unbatched_packets(lane));
         let peers = view.reachable_members.intersection(context.other_members());
         for lanes in self.lanes.epochs.values_mut() {
@@ -140,7 +138,7 @@ impl Entry {
         {
             self.lanes.get_or_create_epoch(context, self.open.epoch).forward_certificates(context);
         }
-        self.batch_clock.update_waiting(context.now, self.lanes.has_waiting_packets());
+        self.batch_timer.update_waiting(context.now, self.lanes.has_waiting_packets());
         self.archive_downloader.poll(context, view.filter, peers);
         self.archive_uploader.poll(context);
     }
@@ -154,7 +152,7 @@ impl Entry {
         let was_active = self.activity.is_epoch_active(self.open.epoch);
         update(&mut self.activity, context);
         if !was_active && self.activity.is_epoch_active(self.open.epoch) {
-            self.batch_clock.restart_wait(context.now);
+            self.batch_timer.restart_wait(context.now);
         }
     }
 
@@ -317,8 +315,8 @@ impl Entry {
     }
 
     fn submission_policy(&self) -> SubmissionPolicy<'_> {
-        let Self { activity, admission, batch_clock, lanes, .. } = self;
-        SubmissionPolicy { activity, admission, batch_clock, lanes }
+        let Self { activity, admission, batch_timer, lanes, .. } = self;
+        SubmissionPolicy { activity, admission, batch_timer, lanes }
     }
 
     pub fn get_opening_epoch(&self) -> Option<Epoch> {
@@ -335,17 +333,6 @@ impl Entry {
     }
 }
 
-/// Returns the keys of `epoch`, unless the member's directory is older than theirs. Its report could
-/// then reverse a deactivation.
-fn find_reporting_keys<'a>(
-    context: &Context,
-    view: &View<'a>,
-    epoch: Epoch,
-) -> Option<&'a Arc<EpochKeys>> {
-    let keys = view.epoch_keys.get(&epoch)?;
-    (context.config.directory.version >= keys.get_min_directory_version()).then_some(keys)
-}
-
 /// The life of a batch: report, decision, input and retirement.
 impl Entry {
     /// Returns the member's report for the open batch once it is due. The caller must submit it
@@ -356,94 +343,80 @@ impl Entry {
         view: &View,
         other_report_count: usize,
     ) -> Option<EntryReport> {
-        self.poll_batch_clock(context, view);
-        let is_flagged = self.is_epoch_end_due(context, view);
-        let Self { open, activity, admission, lanes, batch_clock, .. } = self;
+        let Self { open, activity, admission, lanes, batch_timer, .. } = self;
+        let packet_count = lanes.get_open_epoch().count_certified_packets();
         let is_format_1 = lanes.get_open_epoch().is_format_1();
-        let is_cut = match activity.stage {
-            EpochStage::LastInactiveBatch => true,
-            _ if open.is_last_of_epoch => batch_clock.is_grace_over(context),
-            _ => lanes.get_frozen_certificates(*open).is_some(),
+        // Without the next epoch's keys, sources could build no packets after the last batch.
+        let is_flagged = !activity.stage.is_ending()
+            && view.epoch_keys.contains_key(&open.epoch.next())
+            && (is_format_1 || self.epoch_timer.is_end_due(context, view, activity, packet_count));
+        let interval = admission.interval;
+        let demand = Demand {
+            stage: activity.stage,
+            is_full: &|count| interval.is_batch_full(count),
+            min_interval: interval.get_minimum(view.undecided_batch_count),
+            packet_count: lanes.get_open_epoch().count_waiting_packets(),
+            is_activating: activity.is_activating(),
+            is_required: activity.stage.is_ending()
+                || is_flagged
+                || (view.is_batch_requested && !admission.is_congested()),
         };
         let is_due = other_report_count > context.committee().fault_count()
             || (is_format_1 && (is_flagged || activity.stage.is_ending()))
-            || (is_cut && !admission.is_pipeline_full());
-        let keys = find_reporting_keys(context, view, open.epoch).filter(|_| is_due)?;
+            || (!admission.is_pipeline_full()
+                && (lanes.get_frozen_certificates(*open).is_some()
+                    || batch_timer.is_report_due(context, &demand)));
+        // A member with an older directory than the epoch's could reverse a deactivation.
+        let keys = view.epoch_keys.get(&open.epoch).filter(|keys| {
+            is_due && context.config.directory.version >= keys.get_min_directory_version()
+        })?;
         let certificates = match is_format_1 {
             true => self.lane_cover.poll_certificates(context, lanes, keys, *open)?,
             false => lanes.report_certificates(*open),
         };
-        let is_full =
-            admission.interval.is_batch_full(lanes.get_open_epoch().count_waiting_packets());
+        let is_full = interval.is_batch_full(demand.packet_count);
         let vote = EpochVote::new(activity.is_active(), is_flagged, is_full);
         let report = EntryReport { certificates, cover: None, vote };
-        batch_clock.start_wait(context.now, open.number.next());
+        batch_timer.start_wait(context.now, open.number.next());
         self.reporters.insert(context.own_index());
         if open.is_last_of_epoch {
             lanes.seal_open_epoch(context);
-            batch_clock.handle_last_report(context.now);
+            batch_timer.handle_last_report(context.now);
         } else {
             lanes.freeze_reports(context, open.number);
         }
         Some(report)
     }
 
-    /// Returns whether the member asks to end the open epoch.
-    fn is_epoch_end_due(&mut self, context: &mut Context, view: &View) -> bool {
-        let lanes = self.lanes.get_open_epoch();
-        let packet_count = lanes.count_certified_packets();
-        // Without the next epoch's keys, sources could build no packets after the last batch.
-        !self.activity.stage.is_ending()
-            && view.epoch_keys.contains_key(&self.open.epoch.next())
-            && (lanes.is_format_1()
-                || self.epoch_timer.is_end_due(context, view, &self.activity, packet_count))
-    }
+    /// Times the batch that collects packets while the open one is in its agreement.
+    fn poll_collecting_batch(&mut self, context: &mut Context, view: &View) {
+        let Self { open, activity, admission, lanes, batch_timer, .. } = self;
+        let fault_count = context.committee().fault_count();
+        lanes.freeze_reports(context, lanes.freezes.find_announced_batch(fault_count + 1));
+        batch_timer.start_wait(context.now, lanes.freezes.last_batch.next());
 
-    /// Cuts or closes the collecting batch when its wait is over, and follows the cuts of f+1 members.
-    fn poll_batch_clock(&mut self, context: &mut Context, view: &View) {
-        let (open, fault_count) = (self.open, context.committee().fault_count());
-        self.lanes
-            .freeze_reports(context, self.lanes.freezes.find_announced_batch(fault_count + 1));
-        self.batch_clock.start_wait(context.now, self.lanes.freezes.last_batch.next());
-        if self.admission.is_pipeline_full()
-            || find_reporting_keys(context, view, open.epoch).is_none()
-        {
-            return;
-        }
-        // A batch that was cut before it became the last one collects packets again.
-        let is_unsealed =
-            open.is_last_of_epoch && self.lanes.get_open_epoch().phase < Phase::Sealed;
-        let batch = if is_unsealed { open.number } else { self.batch_clock.collecting_batch };
-        let last_batch = self.activity.stage.find_last_batch(open.number);
-        let is_next_epoch = last_batch.is_some_and(|last_batch| batch > last_batch);
-        let epoch = if is_next_epoch { open.epoch.next() } else { open.epoch };
-        if is_next_epoch && !open.is_last_of_epoch {
-            return;
-        }
-        let is_open = batch == open.number;
-        let is_requested = is_open
-            && (self.is_epoch_end_due(context, view)
-                || (view.is_batch_requested && !self.admission.is_congested()));
-        let Self { activity, admission, lanes, batch_clock, .. } = self;
-        let demand = Demand {
-            interval: admission.interval,
-            min_interval: admission.interval.get_minimum(view.undecided_batch_count),
-            packet_count: match is_open {
-                true => lanes.get_open_epoch().count_waiting_packets(),
-                false => lanes.count_unreported_packets(epoch),
-            },
-            is_activating: is_open && activity.is_activating(),
-            is_required: is_requested || (last_batch.is_some() && !is_next_epoch),
+        let batch = batch_timer.collecting_batch;
+        let stage = match batch.0 - open.number.0 {
+            // The open batch was frozen before it became the last, and still collects packets.
+            1 if open.is_last_of_epoch && lanes.get_open_epoch().phase < Phase::Sealed => return,
+            1 => activity.stage.predict_next(),
+            2 if activity.stage == EpochStage::ThirdLastBatch => EpochStage::LastBatch,
+            _ => return,
         };
-        // A decision can make the following batch the last, whose successor must not be cut before it.
-        let max_cut_batch = last_batch.map_or(open.number, BatchNumber::next).next();
-        if last_batch == Some(batch) {
-            batch_clock.poll_last_batch(context, &demand);
-        } else if (is_open || (batch <= max_cut_batch && activity.is_epoch_active(epoch)))
-            && batch_clock.is_cut_due(context, &demand)
-        {
+        let epoch = if open.is_last_of_epoch { open.epoch.next() } else { open.epoch };
+        let interval = admission.interval;
+        let demand = Demand {
+            stage,
+            is_full: &|count| interval.is_batch_full(count),
+            min_interval: interval.get_minimum(view.undecided_batch_count),
+            packet_count: lanes.count_unreported_packets(epoch),
+            is_activating: false,
+            is_required: stage.is_ending(),
+        };
+        if stage.is_last_batch() {
+            batch_timer.poll_last_batch(context, &demand);
+        } else if batch_timer.is_freeze_due(context, &demand) {
             lanes.freeze_reports(context, batch);
-            batch_clock.start_wait(context.now, batch.next());
         }
     }
 
@@ -484,7 +457,7 @@ impl Entry {
 
     fn open_batch(&mut self, context: &mut Context, batch: BatchNumber, ledger: &EntryLedger) {
         let is_new_epoch = ledger.epoch != self.open.epoch;
-        self.batch_clock.handle_batch_opened(context.now, batch, is_new_epoch);
+        self.batch_timer.handle_batch_opened(context.now, batch, is_new_epoch);
         self.epoch_timer.handle_batch_opened(context, is_new_epoch);
         self.open = ledger.get_position(batch);
         self.reporters = MemberSet::EMPTY;

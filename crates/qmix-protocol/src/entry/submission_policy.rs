@@ -2,7 +2,7 @@
 
 use super::activity::Activity;
 use super::admission::{Admission, Check};
-use super::batch_clock::BatchClock;
+use super::batch_timer::BatchTimer;
 use super::lanes::{Lanes, Phase, build_refusal};
 use super::view::View;
 use crate::api::{MemberStatus, RefusalReason, SubmitResponse};
@@ -13,7 +13,7 @@ use crate::packet_format::PacketFormat;
 pub(super) struct SubmissionPolicy<'a> {
     pub activity: &'a Activity,
     pub admission: &'a Admission,
-    pub batch_clock: &'a BatchClock,
+    pub batch_timer: &'a BatchTimer,
     pub lanes: &'a Lanes,
 }
 
@@ -40,7 +40,7 @@ impl SubmissionPolicy<'_> {
         check: Check,
     ) -> Option<RefusalReason> {
         // The next epoch's packets wait in the gateway's queue until its lanes open.
-        let is_known = |phase| phase > Phase::Upcoming || self.batch_clock.is_epoch_closing();
+        let is_known = |phase| phase > Phase::Upcoming || self.batch_timer.is_epoch_closing();
         let Some(lanes) = self.lanes.get_epoch(epoch).filter(|lanes| is_known(lanes.phase)) else {
             return Some(RefusalReason::UnknownEpoch { epoch });
         };
@@ -75,7 +75,7 @@ impl SubmissionPolicy<'_> {
     /// Returns the epoch whose opening proof the member signs. With an earlier proof, a gateway could
     /// make a source wait for its receipt during the whole last batch of the previous epoch.
     pub fn get_opening_epoch(&self) -> Option<Epoch> {
-        let is_closing = self.batch_clock.is_epoch_closing();
+        let is_closing = self.batch_timer.is_epoch_closing();
         let epoch =
             if is_closing { self.lanes.open_epoch.next() } else { self.get_first_unsealed_epoch() };
         self.activity.is_epoch_active(epoch).then_some(epoch)
@@ -84,7 +84,7 @@ impl SubmissionPolicy<'_> {
     /// Sets the fields from which the relay answers health checks.
     pub fn update_status(&self, now: Time, view: &View, status: &mut MemberStatus) {
         let next_epoch = self.lanes.open_epoch.next();
-        let is_next_advertised = self.batch_clock.is_next_epoch_advertised(now)
+        let is_next_advertised = self.batch_timer.is_next_epoch_advertised(now)
             && view.epoch_keys.contains_key(&next_epoch);
         let epoch = if is_next_advertised { next_epoch } else { self.get_first_unsealed_epoch() };
         status.submission_epoch = view.epoch_keys.contains_key(&epoch).then_some(epoch);

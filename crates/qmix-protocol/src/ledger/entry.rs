@@ -91,13 +91,10 @@ impl EpochStage {
         matches!(self, Self::ThirdLastBatch | Self::SecondLastBatch | Self::LastBatch)
     }
 
-    /// Returns the number of the epoch's last batch if it is decided, given that of the open batch.
-    pub fn find_last_batch(self, open_batch: BatchNumber) -> Option<BatchNumber> {
-        match self {
-            Self::ThirdLastBatch => Some(open_batch.next().next()),
-            Self::SecondLastBatch => Some(open_batch.next()),
-            _ => self.is_last_batch().then_some(open_batch),
-        }
+    /// Returns the stage of the next batch, if the votes of this one change nothing.
+    pub fn predict_next(self) -> Self {
+        let is_active = self == Self::Active;
+        self.apply_vote(if is_active { EpochVote::Active } else { EpochVote::Inactive })
     }
 
     /// Returns the stage after a batch whose majorities are `vote`. An epoch that takes packets does

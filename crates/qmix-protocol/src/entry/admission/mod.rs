@@ -15,7 +15,7 @@ mod window;
 
 use std::time::Duration;
 
-pub(super) use self::interval::BatchInterval;
+use self::interval::BatchInterval;
 use self::window::{Alarm, Window};
 use super::view::View;
 use crate::committee::select_vouched;

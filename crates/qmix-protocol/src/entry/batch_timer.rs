@@ -1,15 +1,10 @@
-//! The one clock that decides who shares a batch.
-//!
-//! One batch at a time collects packets. When its wait is over, the member *cuts* it: it freezes its
-//! report, and the next batch starts to collect. That does not depend on the agreement, and a report
-//! only signs the oldest cut. The last batch of an epoch has no successor for later blocks, so it is
-//! not cut: it closes, and is reported after a grace for packets in flight.
+//! When a member stops collecting packets for a batch, by signing or freezing its report.
 
 use std::time::Duration;
 
-use super::admission::BatchInterval;
 use crate::context::Context;
 use crate::ids::{BatchNumber, Time};
+use crate::ledger::entry::EpochStage;
 
 /// Time from the end of the last batch's wait to the report, for packets in flight.
 const LAST_BATCH_GRACE: Duration = Duration::from_millis(2800);
@@ -20,10 +15,12 @@ const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(550);
 /// of the grace, and the new epoch's for about this long at its end.
 const GRACE_MARGIN: Duration = Duration::from_secs(1);
 
-/// The facts that decide whether the collecting batch has waited long enough.
-pub(super) struct Demand {
-    pub interval: BatchInterval,
-    /// Minimum time between two cuts.
+/// The facts that decide whether a batch has waited long enough.
+pub(super) struct Demand<'a> {
+    pub stage: EpochStage,
+    /// Returns whether a batch with this many packets need not wait for more.
+    pub is_full: &'a dyn Fn(u64) -> bool,
+    /// Minimum time between two reports.
     pub min_interval: Duration,
     /// The certified packets that wait for the batch.
     pub packet_count: u64,
@@ -34,8 +31,8 @@ pub(super) struct Demand {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct BatchClock {
-    /// The first batch that is not cut or decided.
+pub(super) struct BatchTimer {
+    /// The first batch that is not reported, frozen or decided.
     pub collecting_batch: BatchNumber,
     collecting_since: Time,
     /// The start of the minimum interval. An epoch's first batch gets packets before its wait starts.
@@ -49,7 +46,7 @@ fn get_max_wait(context: &Context) -> Duration {
     Duration::from_millis(context.config.parameters.max_batch_wait_ms.into())
 }
 
-impl BatchClock {
+impl BatchTimer {
     pub fn new(now: Time) -> Self {
         Self { collecting_since: now, interval_start: now, ..Self::default() }
     }
@@ -92,17 +89,29 @@ impl BatchClock {
         self.closing_since.is_some_and(|since| now >= since + ADVERTISEMENT_DELAY)
     }
 
-    /// Returns whether the wait of the collecting batch, which is not the epoch's last, is over.
-    pub fn is_cut_due(&self, context: &mut Context, demand: &Demand) -> bool {
-        context.is_due(self.interval_start + demand.min_interval)
-            && (demand.is_activating
-                || demand.interval.is_batch_full(demand.packet_count)
-                || self.is_max_wait_over(context, demand, Duration::ZERO))
+    /// Returns whether the member starts the open batch by itself.
+    pub fn is_report_due(&mut self, context: &mut Context, demand: &Demand) -> bool {
+        match demand.stage {
+            EpochStage::LastInactiveBatch => true,
+            EpochStage::LastBatch | EpochStage::LastActiveBatch => {
+                self.poll_last_batch(context, demand);
+                let grace = LAST_BATCH_GRACE.min(get_max_wait(context));
+                self.closing_since.is_some_and(|since| context.is_due(since + grace))
+            }
+            _ => {
+                context.is_due(self.interval_start + demand.min_interval)
+                    && (demand.is_activating
+                        || (demand.is_full)(demand.packet_count)
+                        || self.is_max_wait_over(context, demand, Duration::ZERO))
+            }
+        }
     }
 
-    pub fn is_grace_over(&self, context: &mut Context) -> bool {
-        let grace = LAST_BATCH_GRACE.min(get_max_wait(context));
-        self.closing_since.is_some_and(|since| context.is_due(since + grace))
+    /// Returns whether the member freezes its report for the batch after the open one. An agreement
+    /// without a view change ends sooner, so a group that is behind catches up.
+    pub fn is_freeze_due(&self, context: &mut Context, demand: &Demand) -> bool {
+        (demand.is_full)(demand.packet_count)
+            && context.is_due(self.interval_start + demand.min_interval * 4 / 3)
     }
 
     /// Ends the wait of the epoch's last batch when it is due. The batch also gets the packets that
@@ -113,7 +122,7 @@ impl BatchClock {
         let expected_count =
             demand.packet_count as f64 * (elapsed + overrun).div_duration_f64(elapsed);
         if context.is_due(self.collecting_since + (demand.min_interval - overrun))
-            && (demand.interval.is_batch_full(expected_count as u64)
+            && ((demand.is_full)(expected_count as u64)
                 || self.is_max_wait_over(context, demand, ADVERTISEMENT_DELAY))
         {
             self.closing_since.get_or_insert(context.now);
