@@ -207,7 +207,9 @@ impl Entry {
                     lanes.gateway.handle_receipt_share(context, from, height, signature);
                 }
             }
-            Message::Frozen(batch) => self.lanes.freezes.handle_announcement(from, batch),
+            Message::Frozen(batch) => {
+                self.lanes.freezes.handle_announcement(from, batch, self.open.number)
+            }
             Message::FetchArchive { epoch, request } => {
                 self.archive_uploader.handle_request(from, epoch, request);
             }
@@ -392,7 +394,8 @@ impl Entry {
     fn poll_collecting_batch(&mut self, context: &mut Context, view: &View) {
         let Self { open, activity, admission, lanes, batch_timer, .. } = self;
         let fault_count = context.committee().fault_count();
-        lanes.freeze_reports(context, lanes.freezes.find_announced_batch(fault_count + 1));
+        let announced_batch = lanes.freezes.find_announced_batch(fault_count + 1);
+        lanes.freeze_reports(context, announced_batch.min(open.number.next()));
         batch_timer.start_wait(context.now, lanes.freezes.last_batch.next());
 
         let batch = batch_timer.collecting_batch;

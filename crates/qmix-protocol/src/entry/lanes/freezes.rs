@@ -20,6 +20,10 @@ use crate::entry::record::{Key, Record};
 use crate::ids::{BatchNumber, MemberIndex};
 use crate::ledger::block::BlockCertificate;
 
+/// An announcement counts for at most this many batches after the open one. False ones of members
+/// that cheat at different times would otherwise add up for ever.
+const MAX_ANNOUNCED_BATCH_COUNT: u64 = 4;
+
 #[derive(Debug, Default)]
 pub struct Freezes {
     /// The last batch that is frozen or decided. No adopted certificate has a later `after_batch`.
@@ -64,7 +68,13 @@ impl Freezes {
         }
     }
 
-    pub fn handle_announcement(&mut self, from: MemberIndex, batch: BatchNumber) {
+    pub fn handle_announcement(
+        &mut self,
+        from: MemberIndex,
+        batch: BatchNumber,
+        open_batch: BatchNumber,
+    ) {
+        let batch = batch.min(BatchNumber(open_batch.0 + MAX_ANNOUNCED_BATCH_COUNT));
         let known_batch = self.peer_batches.entry(from).or_default();
         *known_batch = batch.max(*known_batch);
     }

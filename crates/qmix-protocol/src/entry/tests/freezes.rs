@@ -198,6 +198,23 @@ fn gateway_cannot_exclude_a_block_from_a_batch_that_is_not_frozen() {
 }
 
 #[test]
+fn false_announcements_of_members_that_cheat_at_different_times_do_not_add_up() {
+    let mut group = Group::new(7, build_parameters());
+    for cheater in [0, 1] {
+        for member in 2..MEMBER_COUNT {
+            group.send_message(cheater, member, Message::Frozen(BatchNumber(u64::MAX)));
+        }
+        let last_batch = group.get_open_position().number.0 + 6;
+        run_senders_until(&mut group, |group| group.get_open_position().number.0 > last_batch);
+    }
+    group.verify_promises();
+    assert!((0..group.submissions.len()).all(|index| group.is_saved(index)));
+    let sender_counts = Vec::from_iter((2..=14).map(|batch| count_senders(&group, batch)));
+    let min_sender_count = 800 / SENDER_INTERVAL_MS;
+    assert!(sender_counts.iter().all(|&count| count >= min_sender_count), "{sender_counts:?}");
+}
+
+#[test]
 fn block_header_has_one_encoding() {
     let mut group = Group::new(5, build_parameters());
     let header = build_block(&mut group, Epoch(0), 0, LaneTip::default()).header;
