@@ -91,9 +91,14 @@ impl EpochLanes {
 
     /// Returns whether the member acknowledges blocks and cuts its own.
     pub fn is_acknowledging(&self) -> bool {
-        // The members that have not reported for a last batch of format 1 need their cover certified.
-        let last_phase = if self.is_format_1() { Phase::Sealed } else { Phase::Reporting };
-        !self.is_abstaining && (Phase::Overlapping..=last_phase).contains(&self.phase)
+        !self.is_abstaining && self.phase >= Phase::Overlapping && self.are_lanes_growing()
+    }
+
+    /// Returns whether the member still moves the heads of its lanes. In format 1 it does so while it
+    /// is sealed, since the members that have not reported need their cover certified. It signs no
+    /// receipts there, so its last report need not cover those blocks.
+    fn are_lanes_growing(&self) -> bool {
+        self.phase < if self.is_format_1() { Phase::Closed } else { Phase::Sealed }
     }
 
     /// Returns the certificate of the member's own lane if it covers every packet of the gateway.
@@ -209,8 +214,9 @@ impl EpochLanes {
         certificate: &BlockCertificate,
     ) -> Option<&mut Lane> {
         let certificate = certificate.verify(context.committee())?;
+        let is_reportable = self.are_lanes_growing();
         let lane = &mut self.lanes[certificate.header.lane.index()];
-        lane.insert_certificate(context, certificate, self.phase < Phase::Sealed);
+        lane.insert_certificate(context, certificate, is_reportable);
         Some(lane)
     }
 
@@ -275,20 +281,25 @@ impl EpochLanes {
             return;
         }
         let is_format_1 = self.is_format_1();
+        // A lane that an earlier release left at the cap must still take its owner's cover.
+        let max_block_count =
+            MAX_UNBATCHED_BLOCK_COUNT * if is_format_1 { BUFFER_FACTOR } else { 1 };
         let (gateway, lane) = self.borrow_gateway();
         let last_batch = freezes.last_batch;
         let after_batch = freezes.find_announced_batch(context.committee().quorum_size() - 1);
         // Cover of format 1 belongs in the open batch, even if that is frozen.
         let after_batch = if is_format_1 { BatchNumber::CEREMONY } else { after_batch };
         gateway.cut_blocks(context, lane, after_batch.min(last_batch));
-        while lane.acknowledge_next_block(context, last_batch, |_| true).is_some() {}
+        while lane.acknowledge_next_block(context, last_batch, max_block_count, |_| true).is_some()
+        {
+        }
         gateway.push_blocks(context, lane, peers);
 
         for owner in context.other_members().iter() {
             let lane = &mut self.lanes[owner.index()];
             let mut try_admit = |count| is_format_1 || try_admit(owner, count);
             while let Some(header) =
-                lane.acknowledge_next_block(context, last_batch, &mut try_admit)
+                lane.acknowledge_next_block(context, last_batch, max_block_count, &mut try_admit)
             {
                 send_acknowledgement(context, &header);
             }

@@ -284,11 +284,13 @@ impl Lane {
     }
 
     /// Logs and returns the fsynced child of the head, if it is well-formed, excludes no batch
-    /// after `last_frozen_batch`, and `try_admit` accepts its number of packets.
+    /// after `last_frozen_batch`, is at most `max_block_count` above the decided tip, and `try_admit`
+    /// accepts its number of packets.
     pub fn acknowledge_next_block(
         &mut self,
         context: &mut Context,
         last_frozen_batch: BatchNumber,
+        max_block_count: u64,
         try_admit: impl FnOnce(u64) -> bool,
     ) -> Option<BlockHeader> {
         let head = self.get_head();
@@ -297,7 +299,7 @@ impl Lane {
         let packet_count = held.block.count_packets(self.packet_length);
         let is_child = header.parent == head.digest
             && header.total_packet_count == head.total_packet_count + packet_count;
-        let is_within_cap = header.height <= self.decided.height + MAX_UNBATCHED_BLOCK_COUNT;
+        let is_within_cap = header.height <= self.decided.height + max_block_count;
         let is_due = header.after_batch <= last_frozen_batch;
         (is_child && is_within_cap && is_due && try_admit(packet_count)).then(|| {
             self.acknowledged = header.to_tip();

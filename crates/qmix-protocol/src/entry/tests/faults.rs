@@ -9,6 +9,7 @@ use crate::blob::BlobId;
 use crate::directory::Parameters;
 use crate::entry::{Block, LaneTip, MAX_UNBATCHED_BLOCK_COUNT, Message};
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
+use crate::transfer::ObjectId;
 
 pub fn build_block(group: &mut Group, epoch: Epoch, lane: u8, parent: LaneTip) -> Block {
     let packet = group.generate_packet(epoch);
@@ -104,6 +105,30 @@ fn malformed_blocks_and_invalid_packets_are_not_acknowledged() {
     group.send_message(0, 2, Message::Block(valid));
     group.run_for_ms(1_000);
     assert_eq!(count.get(), 1);
+}
+
+#[test]
+fn invalid_block_is_not_acknowledged_after_a_fetch_or_a_restart() {
+    let mut group = Group::new(5, build_parameters());
+    group.crash_member(0);
+    let count =
+        count_messages(&mut group, |_, item| matches!(item, Message::AcknowledgeBlock { .. }));
+    let packet = group.generate_packet(Epoch(1));
+    let tree = MerkleTree::new(vec![hash_packet(&packet)]);
+    let block = Block::new(Epoch(0), MemberIndex(0), LaneTip::default(), &tree, packet);
+    let id = ObjectId::Block { epoch: Epoch(0), lane: MemberIndex(0), height: 1 };
+    let node = &mut group.nodes[1];
+    node.entry.handle_object(&mut node.context, id, block.to_blob());
+    group.nodes[2].disk.blobs.insert(block.header.to_blob_id(), block.to_blob());
+    group.restart_members(2..3);
+    group.run_for_ms(1_000);
+    assert_eq!(count.get(), 0);
+    assert!(group.nodes.iter().all(|node| node.disk.blobs.is_empty()));
+
+    let valid = build_block(&mut group, Epoch(0), 0, LaneTip::default());
+    [1, 2].into_iter().for_each(|to| group.send_message(0, to, Message::Block(valid.clone())));
+    group.run_for_ms(1_000);
+    assert_eq!(count.get(), 2);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qmix_crypto::packet::{BODY_BYTES, POSTED_PACKET_BYTES, sign_packet};
+use qmix_crypto::packet::{BODY_BYTES, sign_packet};
 use qmix_crypto::{Digest, IdentitySecret, LayerContext, LayerSeed, Signature, hash_packet};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -73,6 +73,8 @@ pub struct Group {
     pub link_filter: LinkFilter,
     /// The leader waits for the reports of these members, and proposes exactly them.
     pub forced_reporters: Option<MemberSet>,
+    /// These members sign no report.
+    pub paused_reporters: MemberSet,
     pub is_batch_requested: bool,
     pub undecided_batch_count: u8,
     /// Batches are retired and delivered once every running member has popped them.
@@ -209,6 +211,7 @@ impl Group {
             nodes,
             link_filter: Box::new(|_, _, _| true),
             forced_reporters: None,
+            paused_reporters: MemberSet::EMPTY,
             undecided_batch_count: 0,
             is_batch_requested: false,
             is_retiring: true,
@@ -227,6 +230,13 @@ impl Group {
         };
         group.run_step();
         group
+    }
+
+    /// Gives epochs 0 and 1 the keys that a release before 0.3 certified.
+    pub fn set_format_1(&mut self) {
+        for keys in self.epoch_keys.values_mut().take(2) {
+            Arc::make_mut(keys).certificates[0].statement.directory.bucket_count = None;
+        }
     }
 
     pub fn get_open_position(&self) -> BatchPosition {
@@ -482,10 +492,12 @@ impl Group {
         }
         entry.poll(context, &view);
         while let Some((batch, buffers)) = entry.pop_input() {
-            let packets = buffers.iter().flat_map(|buffer| buffer.chunks(POSTED_PACKET_BYTES));
+            let keys = &self.epoch_keys[&self.decisions[batch.index() - 1].position.epoch];
+            let packet_length = keys.get_packet_format().get_posted_length(&context.config);
+            let packets = buffers.iter().flat_map(|buffer| buffer.chunks(packet_length));
             inputs.insert(batch, packets.map(hash_packet).collect());
             for open in self.filter.open.values_mut() {
-                open.filter.filter_batch(batch, &buffers, POSTED_PACKET_BYTES, hash_packet);
+                open.filter.filter_batch(batch, &buffers, packet_length, hash_packet);
                 open.first_missing_batch = batch.next();
             }
         }
@@ -503,6 +515,7 @@ impl Group {
         let Node { context, entry, first_voting_batch, .. } = &mut self.nodes[index];
         let member = context.own_index();
         if batch >= *first_voting_batch
+            && !self.paused_reporters.contains(member)
             && !self.reports.contains_key(&member)
             && let Some(body) = entry.poll_report(context, &view, other_report_count)
         {

@@ -3,6 +3,7 @@ mod batch_wait;
 mod drain;
 mod epochs;
 mod faults;
+mod format1;
 mod freezes;
 mod group;
 mod latency;
