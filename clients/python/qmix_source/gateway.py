@@ -110,6 +110,8 @@ def request_offer(cascade: Cascade, member: Relay) -> Offer:
     gateway_version = reader.read_integer(8)
     reader.check_end()
     versions, bucket_counts, layer_keys = zip(*statements, strict=True)
+    if bucket_counts[-1] is None:
+        raise ValueError(f"epoch {epoch} has packet format 1; expected 2")
     return Offer(
         cascade,
         epoch,
@@ -139,18 +141,21 @@ def read_timestamps(reader: Reader, group: Group, epoch: int) -> bool:
     return len(signers) > group.fault_count
 
 
-def read_keys_certificate(reader: Reader, group: Group, epoch: int) -> tuple[int, int, list[bytes]]:
-    """Returns the directory version, the bucket count and the layer keys."""
+def read_keys_certificate(
+    reader: Reader, group: Group, epoch: int
+) -> tuple[int, int | None, list[bytes]]:
+    """Returns the directory version, the bucket count and the layer keys.
+
+    Keys that were fixed before release 0.3 have no bucket count.
+    """
     start = reader.offset
     certified_epoch, directory_version = reader.read_integer(8), reader.read_integer(8)
-    if not directory_version & FORMAT_2_FLAG:
-        raise ValueError(f"epoch {certified_epoch} has packet format 1; expected 2")
-    bucket_count = reader.read_integer(4)
+    bucket_count = reader.read_integer(4) if directory_version & FORMAT_2_FLAG else None
     keys = reader.read_list(lambda: reader.read_bytes(32))
     group.read_signature(reader, "qmix/epoch-keys", reader.data[start : reader.offset])
     if (certified_epoch, len(keys)) != (epoch, group.layer_count):
         raise ValueError(f"received {len(keys)} keys of epoch {certified_epoch} for epoch {epoch}")
-    return directory_version ^ FORMAT_2_FLAG, bucket_count, keys
+    return directory_version & ~FORMAT_2_FLAG, bucket_count, keys
 
 
 def read_block_certificate(reader: Reader, group: Group, epoch: int) -> tuple[bytes, int]:
