@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qmix_client::source::{RefusalError, SendError, Timing, Tip};
-use qmix_crypto::MailboxSecret;
+use qmix_crypto::{MailboxSecret, get_entry_bucket};
 use qmix_protocol::Epoch;
 use qmix_protocol::api::Receipt;
 use qmix_protocol::directory::{Directory, Mailbox};
@@ -153,4 +153,28 @@ async fn wrong_clock_is_reported_and_shows_only_in_the_first_health_check() {
     let source = network.open_source().await;
     source.send(create_tip(), TIMEOUT).await.unwrap();
     assert_eq!(source.get_clock_error_minutes(), 0);
+}
+
+#[tokio::test]
+async fn selector_follows_the_bucket_count_of_the_exits_keys_alone() {
+    for entry_bucket_count in [None, Some(100)] {
+        let network = MockNetwork::start(&[]).await;
+        *network.bucket_counts.lock().unwrap() = [entry_bucket_count, Some(500)];
+        let saved = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap();
+        let decode_bucket = |bucket_count| {
+            network.bucket_counts.lock().unwrap().fill(Some(bucket_count));
+            get_entry_bucket(&network.peel_all_layers(&saved.packet))
+        };
+        // The controls are the counts of the entry group and of the directory.
+        assert_eq!([500, 100, 4].map(decode_bucket), [2, 0, 0]);
+    }
+}
+
+#[tokio::test]
+async fn no_packet_is_built_for_exit_keys_of_format_1() {
+    let network = MockNetwork::start(&[]).await;
+    *network.bucket_counts.lock().unwrap() = [Some(4), None];
+    let result = network.open_source().await.send(create_tip(), TIMEOUT).await;
+    assert!(matches!(result, Err(SendError::Refused(_))), "{result:?}");
+    assert_eq!(network.count_distinct_packets(), 0);
 }

@@ -3,8 +3,9 @@
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use qmix_client::source::{Outbox, Packet, Saved, SendError, Tip};
-use qmix_crypto::{Digest, TipId};
-use qmix_protocol::Epoch;
+use qmix_crypto::{Digest, TipId, hash_packet, seal_tip_v2};
+use qmix_protocol::{CascadeId, Epoch};
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, create_tip};
@@ -171,6 +172,45 @@ async fn sample_of_format_1_is_resumed_with_or_without_being_sealed_first() {
         assert_eq!(network.count_distinct_packets(), 1);
         let id = TipId(std::array::from_fn(|index| index as u8));
         assert_eq!(network.deliver_tips(), [(id, b"sample".to_vec())]);
+    }
+}
+
+#[tokio::test]
+async fn pending_packet_of_release_0_2_is_saved_once() {
+    for is_included in [false, true] {
+        let network = MockNetwork::start(&[]).await;
+        let (directory, id) = (&network.directory, TipId([1; 16]));
+        let key = directory.mailboxes[0].sealing_key;
+        let entry = seal_tip_v2(&mut rand::rng(), directory.network, 2, &key, id, TEXT.as_bytes());
+        let bytes = vec![0xab; network.entry_committee().layout.get_packet_length(2)].into();
+        let packet = Packet { cascade: CascadeId(0), epoch: Epoch(5000), bytes };
+        assert_eq!(packet.build_query().packet_hash, hash_packet(&packet.bytes));
+        let content = json!({
+            "format_version": 2, "network": directory.network, "kind": "tip", "packet": packet,
+            "is_expired": false, "fingerprint": null,
+            "sealed": {
+                "v2_entries": hex::encode(entry.unwrap()), "saved_part_count": 0,
+                "candidates": [key], "v1_ranges": [],
+            },
+        });
+        std::fs::write(network.open_outbox().path().join(SAMPLE_NAME), content.to_string())
+            .unwrap();
+        network.lock_state().included.extend(is_included.then(|| packet.clone()));
+
+        // While the epoch is open, a batch may still take the stored packet.
+        let close_epoch = async {
+            network.wait_until(|state| state.requests.len() > 14).await;
+            let mut state = network.lock_state();
+            assert!(state.requests.iter().all(|(path, _)| path.ends_with("/inclusion")));
+            state.epoch = Epoch(5001);
+        };
+        let saved = tokio::join!(resume_only_entry(&network), close_epoch).0.unwrap();
+        assert_eq!(saved.packet == packet, is_included);
+        assert_eq!(network.count_distinct_packets(), usize::from(!is_included));
+        assert_eq!(network.lock_state().included, [saved.packet]);
+        if !is_included {
+            assert_eq!(network.deliver_tips(), [(id, TEXT.into())]);
+        }
     }
 }
 

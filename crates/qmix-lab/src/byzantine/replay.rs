@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use qmix_crypto::packet::POSTED_PACKET_BYTES;
+use qmix_crypto::packet::{POSTED_PACKET_BYTES, verify_packets};
 use qmix_protocol::api::Request;
 use qmix_protocol::driver::{RequestId, StateMachine};
 use qmix_protocol::{Action, Input, Message, Peer, Time, entry};
@@ -74,12 +74,16 @@ impl Attack for Replay {
         to: Peer,
         message: Message,
     ) -> Option<Message> {
-        // A variant makes a block invalid. Such a block precedes each
+        // A variant, or a packet of another epoch, makes a block invalid. Such a block precedes each
         // valid one, so that the lane goes on.
         if let Message::Entry(entry::Message::Block(block)) = &message
             && let Some(packet) = self.packets.choose(&mut adversary.rng)
         {
-            let variant = alter_bytes(packet, adversary.rng.random::<u16>().into());
+            let context = adversary.signer().committee.get_seal_context(block.header.epoch);
+            let variant = match verify_packets(&context, &[packet]) {
+                true => alter_bytes(packet, adversary.rng.random::<u16>().into()),
+                false => packet.clone(),
+            };
             let mut next_block = replace_first_packet(block, &variant);
             next_block.header.height += 1;
             next_block.header.parent = block.header.compute_digest();

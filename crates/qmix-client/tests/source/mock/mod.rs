@@ -4,7 +4,6 @@ mod https;
 mod member;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -126,8 +125,8 @@ pub struct MockNetwork {
     pub directory: Directory,
     pub config: ClientConfig,
     pub root: TempDir,
-    /// The number of buckets that key certificates name.
-    bucket_count: AtomicU32,
+    /// The number of buckets that each group's key certificates name; `None` before release 0.3.
+    pub bucket_counts: Mutex<[Option<u32>; GROUP_COUNT]>,
     /// Indexed by group and member.
     signers: Vec<Vec<Signer>>,
     authority: IdentitySecret,
@@ -196,7 +195,7 @@ impl MockNetwork {
             },
             config: ClientConfig::new(location, authorities),
             root,
-            bucket_count: AtomicU32::new(4),
+            bucket_counts: Mutex::new([Some(4); GROUP_COUNT]),
             authority,
             mailbox_secret,
             state: Mutex::new(State {
@@ -253,7 +252,7 @@ impl MockNetwork {
     /// Makes key certificates name version 1, or the version of [`Self::build_extended_directory`].
     pub fn certify_version(&self, version: u64) {
         self.lock_state().directory_version = version;
-        self.bucket_count.store(if version == 1 { 4 } else { 5 }, Relaxed);
+        self.bucket_counts.lock().unwrap().fill(Some(if version == 1 { 4 } else { 5 }));
     }
 
     pub fn publish_directory(&self, directory: Directory) {
@@ -327,7 +326,8 @@ impl MockNetwork {
             &[&packet.bytes]
         ));
         let body = peel_body(&Vec::from_iter(secrets), &packet.bytes);
-        decode_body(SelectorRanges::new(self.bucket_count.load(Relaxed)), &body)
+        let [.., exit_bucket_count] = *self.bucket_counts.lock().unwrap();
+        decode_body(SelectorRanges::new(exit_bucket_count.unwrap()), &body)
     }
 
     /// Like [`Self::deliver_parts`], without the headers.
@@ -384,8 +384,8 @@ impl MockNetwork {
                 .map(LayerSecret::get_public)
                 .collect();
             let version = if group == 0 { entry_version } else { directory_version };
-            let directory =
-                DirectorySummary { version, bucket_count: Some(self.bucket_count.load(Relaxed)) };
+            let bucket_count = self.bucket_counts.lock().unwrap()[group];
+            let directory = DirectorySummary { version, bucket_count };
             self.certify(group, 5, EpochKeysStatement { epoch, directory, layer_keys })
         };
         EpochKeys { certificates: (0..GROUP_COUNT).map(certify_group).collect() }
