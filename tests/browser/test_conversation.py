@@ -51,7 +51,7 @@ def cheating_devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cheati
     path, lab_binary = tmp_path_factory.mktemp("cheating"), Path(BINARY).with_name("qmix-lab")
     with ExitStack() as stack:
         network = stack.enter_context(
-            start_network(Path(BINARY), path, "0-0", "--epoch-seconds", "4")
+            start_network(Path(BINARY), path, "--delay-ms", "0-0", "--epoch-seconds", "4")
         )
         cheaters = [
             Cheater(lab_binary, group[index], CHEATER_INDEXES)

@@ -1,15 +1,16 @@
 """Checks the promises from outside, while relays fail: python -m tests.promise_check BINARY
 
-Exits with 1 for a wrong result, and with 2 if only a time bound was missed. Needs Linux.
+Exits with 1 for a wrong result, and with 2 if only a time bound was missed. Needs Linux with user
+namespaces and `ip`, and `nft` for --loss-percent.
 """
 
 import argparse
-import os
+import json
 import random
 import shutil
 import sys
 import tempfile
-from collections import Counter
+from dataclasses import asdict
 from pathlib import Path
 
 from . import checks
@@ -18,11 +19,11 @@ from .cheaters import run_attacks
 from .clients import MAILBOX_WEIGHTS, Clients
 from .faults import FaultSchedule
 from .history import History
-from .network import Network, start_network, wait_until
+from .links import MTU_BYTES, count_datagrams, create_links
+from .network import ADMISSION_RATES, Network, start_network, wait_until, write_specification
 from .replies import run_conversations
+from .summary import print_summary
 
-# Replies are published when an epoch ends. The default of 600 s is longer than a run.
-EPOCH_OPTION = "--epoch-seconds=40"
 DRAIN_TIMEOUT_SECONDS = 180
 MAX_PRINTED_VIOLATION_COUNT = 20
 
@@ -45,62 +46,67 @@ def record_history(network: Network, seed: int, rate: float, lab_binary: Path | 
                     run_attacks(schedule, lab_binary)
             except TimeoutError as error:
                 history.errors.append(str(error))
-        schedule.print_step(f"resume {len(clients.outboxes)} pending tips")
+        schedule.record_step(f"resume {len(clients.outboxes)} pending tips")
         clients.resume_tips()
         wait_until(lambda: is_drained(history), DRAIN_TIMEOUT_SECONDS)
-    schedule.print_step("download the buckets")
+    schedule.record_step("download the buckets")
     clients.list_tips()
     download_buckets(network, list(MAILBOX_WEIGHTS), history)
     for relay in network.list_relays():
         if not relay.is_running() or "panicked" in relay.log.read_text():
             history.errors.append(f"{relay.name} exited or panicked; see {relay.log}")
-    schedule.print_step("done")
+    schedule.record_step("done")
     return history
 
 
-def print_summary(history: History) -> None:
-    exit_codes = Counter(submission.exit_code for submission in history.submissions)
-    saved_count = sum(item.receipt_time is not None for item in history.submissions)
-    print(f"exit codes of source send: {dict(sorted(exit_codes.items()))}")
-    print(f"saved {saved_count}, fetched {len(history.fetched)}, listed {len(history.listed)}")
-    sizes = [batch.packet_count for batch in set(history.batches)]
-    print(
-        f"{len(history.downloaded)} tips in {len(sizes)} batches of {min(sizes, default=0)} or more"
-    )
-    if times := checks.measure_delivery_times(history):
-        median = times[len(times) // 2]
-        print(f"receipt to inbox, {len(times)} tips: median {median:.1f} s, max {times[-1]:.1f} s")
-    for name, submissions in checks.list_outage_submissions(history):
-        print(f"{name}: exit codes {dict(Counter(item.exit_code for item in submissions))}")
-    conversations = history.conversations
-    print(
-        f"{sum(len(item.queued) for item in conversations)} replies queued;",
-        f"{sum(len(item.complete_reads) for item in conversations)} complete and",
-        f"{sum(len(item.incomplete_reads) for item in conversations)} incomplete reads",
-    )
-    print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
-
-
-def main() -> int:
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the qmix executable")
-    parser.add_argument("--seed", type=int, default=1, help="chooses the tips and the faults")
+    parser.add_argument("--seed", type=int, default=1, help="chooses the delays, tips and faults")
     parser.add_argument("--rate", type=float, default=10, help="tips per second")
     parser.add_argument("--delay-ms", default="50-300", help="the range of one-way link delays")
     parser.add_argument("--cheaters", type=Path, help="the qmix-lab executable; selects attacks")
+    parser.add_argument(
+        "--bandwidth-mbit",
+        type=int,
+        choices=ADMISSION_RATES,
+        default=1000,
+        help="the stated and the actual bandwidth of each relay",
+    )
+    parser.add_argument(
+        "--loss-percent",
+        type=float,
+        default=0,
+        help=f"the share of lost datagrams between relays; above 0, the MTU is {MTU_BYTES}",
+    )
     arguments = parser.parse_args()
+    if not 0 <= arguments.loss_percent < 100:
+        parser.error(f"--loss-percent {arguments.loss_percent} must be at least 0 and below 100")
+    if arguments.seed < 0:
+        parser.error(f"--seed {arguments.seed} must be at least 0")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    create_links(arguments.loss_percent)
     path = Path(tempfile.mkdtemp(prefix="qmix-promise-check-"))
     # A build may replace the executable between two restarts of a relay.
     binary = Path(shutil.copy(arguments.binary, path / "qmix"))
-    with start_network(binary, path / "network", arguments.delay_ms, EPOCH_OPTION) as network:
+    network_path = path / "network"
+    write_specification(network_path, arguments.seed, arguments.delay_ms, arguments.bandwidth_mbit)
+    with start_network(binary, network_path) as network:
         history = record_history(network, arguments.seed, arguments.rate, arguments.cheaters)
+    if arguments.loss_percent > 0:
+        history.datagrams = count_datagrams(arguments.loss_percent)
     print_summary(history)
     wrong_results = checks.find_wrong_results(history)
     missed_bounds = checks.find_missed_bounds(history)
     for label, violations in ("wrong results", wrong_results), ("missed bounds", missed_bounds):
         print(f"{label}: {len(violations)}", *violations[:MAX_PRINTED_VIOLATION_COUNT], sep="\n  ")
     if wrong_results or missed_bounds:
-        print(f"the relays' logs and data are in {path}")
+        (path / "history.json").write_text(json.dumps(asdict(history), default=bytes.hex))
+        print(f"history.json and the relays' logs and data are in {path}")
         return 1 if wrong_results else 2
     shutil.rmtree(path)
     return 0

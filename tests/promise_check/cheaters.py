@@ -70,6 +70,7 @@ def run_attack(cheaters: list[Cheater], kind: str) -> Iterator[None]:
 
 def run_attacks(schedule: FaultSchedule, lab_binary: Path) -> None:
     """Runs each attack by itself, and then two of them while honest members are down."""
+    schedule.record_step("restart 2 members of each group as cheaters")
     cheaters, honest_groups = [], []
     for group in schedule.network.groups:
         indexes = schedule.rng.sample(range(len(group)), 2)
@@ -78,7 +79,7 @@ def run_attacks(schedule: FaultSchedule, lab_binary: Path) -> None:
     schedule.wait_for_recovery()
     schedule.honest_relays = [relay for group in honest_groups for relay in group]
     for kind in schedule.rng.sample(ATTACKS, len(ATTACKS)):
-        schedule.print_step(f"2 members of each group: {kind}")
+        schedule.record_step(f"2 members of each group: {kind}")
         with run_attack(cheaters, kind):
             time.sleep(ATTACK_SECONDS)
             if "lying" in schedule.network.list_problem_kinds(schedule.honest_relays):
@@ -90,5 +91,5 @@ def run_attacks(schedule: FaultSchedule, lab_binary: Path) -> None:
         schedule.run_outage(name, schedule.honest_relays)
         time.sleep(ATTACK_SECONDS)
     counts = sum((cheater.count_actions() for cheater in cheaters), Counter[str]())
-    schedule.print_step(f"actions of the cheaters: {dict(counts)}")
+    schedule.record_step(f"actions of the cheaters: {dict(counts)}")
     schedule.history.errors += [f"{kind} never acted" for kind in ATTACKS if counts[kind] == 0]

@@ -1,5 +1,6 @@
 """Checks a history against the promises in docs/promises.md."""
 
+import math
 from collections import Counter
 
 from .history import (
@@ -7,6 +8,7 @@ from .history import (
     EXIT_REFUSED,
     EXIT_SAVED,
     Conversation,
+    DatagramCounts,
     Delivery,
     History,
     Submission,
@@ -71,9 +73,18 @@ def check_conversation(conversation: Conversation) -> str | None:
     return None
 
 
+def check_datagrams(counts: DatagramCounts) -> list[str]:
+    """Requires that the links had the requested loss, to within a tenth, and the MTU."""
+    loss_percent = 100 * counts.dropped / max(counts.total, 1)
+    has_loss = math.isclose(loss_percent, counts.expected_loss_percent, rel_tol=0.1)
+    return [] if has_loss and counts.oversized == 0 else [f"wrong link conditions: {counts}"]
+
+
 def find_wrong_results(history: History) -> list[str]:
     """Returns the violations that a slow machine does not excuse."""
     violations = history.errors + check_batches(history)
+    if history.datagrams is not None:
+        violations += check_datagrams(history.datagrams)
     for submission in history.submissions:
         if (problem := check_submission(submission)) is not None:
             violations.append(f"{describe_tip(submission)}: {problem}")
@@ -88,19 +99,24 @@ def find_wrong_results(history: History) -> list[str]:
     return violations
 
 
-def measure_delivery_times(history: History) -> list[float]:
+def overlaps_outage(history: History, start_time: float, end_time: float) -> bool:
+    return any(
+        outage.start_time < end_time and start_time < outage.recovery_time
+        for outage in history.outages
+    )
+
+
+def measure_delivery_times(history: History, submissions: list[Submission]) -> list[float]:
     """Returns the sorted seconds from receipt to inbox. Omits a tip if an outage or the recovery
-    from it overlaps the DELIVERY_BOUND_SECONDS after its receipt, unless it arrived before."""
+    from it overlaps the DELIVERY_BOUND_SECONDS after its receipt, unless it arrived before.
+    Also omits a tip that arrived before `source resume` got its receipt."""
     arrival_times = {delivery.tip_id: delivery.time for delivery in history.fetched}
     durations = []
-    for submission in history.submissions:
+    for submission in submissions:
         start, end = submission.receipt_time, arrival_times.get(submission.tip_id or "")
-        if start is None or end is None or submission.exit_code != EXIT_SAVED:
+        if start is None or end is None or end < start:
             continue
-        bound = min(end, start + DELIVERY_BOUND_SECONDS)
-        if not any(
-            item.start_time < bound and start < item.recovery_time for item in history.outages
-        ):
+        if not overlaps_outage(history, start, min(end, start + DELIVERY_BOUND_SECONDS)):
             durations.append(end - start)
     return sorted(durations)
 
@@ -122,13 +138,33 @@ def list_outage_submissions(history: History) -> list[tuple[str, list[Submission
     ]
 
 
+def list_unadmitted_submissions(history: History) -> list[Submission]:
+    """Returns the tips that got no receipt within the long timeout, although no group had more
+    than f faults. An outage's backlog may cause refusals for DELIVERY_BOUND_SECONDS after it."""
+    return [
+        tip
+        for tip in history.submissions
+        if tip.exit_code != EXIT_SAVED
+        and not tip.has_short_timeout
+        and not overlaps_outage(
+            history, tip.start_time - DELIVERY_BOUND_SECONDS, tip.start_time + tip.duration_seconds
+        )
+    ]
+
+
 def find_missed_bounds(history: History) -> list[str]:
     """Returns the violations of time bounds, which assume enough CPU and disk throughput."""
     violations = []
-    late = [value for value in measure_delivery_times(history) if value > DELIVERY_BOUND_SECONDS]
-    if late:
+    if not (times := measure_delivery_times(history, history.submissions)):
+        violations.append("no tip was delivered outside an outage")
+    if unadmitted := list_unadmitted_submissions(history):
+        example = describe_tip(unadmitted[0])
+        violations.append(f"{len(unadmitted)} tips were not saved outside outages, as {example}")
+    if late := [value for value in times if value > DELIVERY_BOUND_SECONDS]:
         violations.append(f"{len(late)} tips took over 30 s to arrive, at most {late[-1]:.1f} s")
     for name, submissions in list_outage_submissions(history):
+        if not submissions:
+            violations.append(f"{name}: no tip was sent in the refusal window")
         if posted_count := sum(item.exit_code != EXIT_REFUSED for item in submissions):
             violations.append(f"{name}: {posted_count} of {len(submissions)} tips were not refused")
     return violations

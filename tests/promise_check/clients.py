@@ -11,21 +11,39 @@ from contextlib import contextmanager
 from pathlib import Path
 from threading import Event
 
-from qmix_source.gateway import verify_receipt
+from qmix_source.directory import Group
+from qmix_source.encoding import Reader, read_merkle_root
+from qmix_source.gateway import read_block_certificate
 
 from .history import EXIT_PENDING, Delivery, History, Submission
 from .network import Network
 
 # Each shares its bucket with mailboxes that never acknowledge, so the relays delete nothing.
 MAILBOX_WEIGHTS = {"newsroom-0": 12, "newsroom-9": 4, "newsroom-18": 2, "newsroom-27": 1}
+LONG_TIMEOUT_SECONDS = "40"
 # The short timeouts interrupt `source send` between its post and its receipt.
-SEND_TIMEOUT_WEIGHTS = {"40": 8, "0.5": 1, "1.5": 1}
+SEND_TIMEOUT_WEIGHTS = {LONG_TIMEOUT_SECONDS: 8, "0.5": 1, "1.5": 1}
 MAX_THREAD_COUNT = 400
 
 
 def parse_delivery(mailbox: str, line: bytes) -> Delivery:
     tip = json.loads(line)
     return Delivery(mailbox, tip["tip_id"], base64.b64decode(tip["body_base64"]), time.monotonic())
+
+
+def verify_receipt(group: Group, epoch: int, digest: bytes, encoding: bytes) -> None:
+    """digest is the packet hash for a lane's receipt, and the element hash for `Included`."""
+    reader = Reader(encoding)
+    if (variant := reader.read_integer(1)) == 0:
+        root, _ = read_block_certificate(reader, group, epoch)
+        is_covered = read_merkle_root(reader, digest) == root
+    else:
+        statement = reader.read_bytes(40)
+        group.read_signature(reader, "qmix/included", statement)
+        is_covered = variant == 1 and statement == epoch.to_bytes(8, "little") + digest
+    reader.check_end()
+    if not is_covered:
+        raise ValueError(f"the receipt of variant {variant} does not cover {digest.hex()}")
 
 
 def choose_weighted(rng: random.Random, weights: dict[str, int]) -> str:
@@ -61,6 +79,8 @@ class Clients:
         arguments: list[str | Path] = ["--to", mailbox, "--timeout", timeout, "--outbox", outbox]
         exit_code, output, message = self.run_source("send", *arguments, body=body)
         submission = Submission(mailbox, body, start_time, exit_code, message)
+        submission.duration_seconds = time.monotonic() - start_time
+        submission.has_short_timeout = timeout != LONG_TIMEOUT_SECONDS
         self.record_output(submission, output)
         self.history.submissions.append(submission)
         if exit_code == EXIT_PENDING:

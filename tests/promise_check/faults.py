@@ -1,11 +1,12 @@
 """The fault schedule: first within f faults per group, then beyond."""
 
+import os
 import random
 import signal
 import time
 from collections.abc import Sequence
 
-from .history import History, Outage
+from .history import History, Outage, Step
 from .network import Network, Relay, wait_until
 
 OUTAGE_SECONDS = 17
@@ -18,7 +19,8 @@ class FaultSchedule:
         self.start_time = time.monotonic()
         self.honest_relays = network.list_relays()
 
-    def print_step(self, text: str) -> None:
+    def record_step(self, text: str) -> None:
+        self.history.steps.append(Step(text, time.monotonic(), os.getloadavg()[0]))
         print(f"{time.monotonic() - self.start_time:6.1f} s  {text}", flush=True)
 
     def is_recovered(self) -> bool:
@@ -29,7 +31,7 @@ class FaultSchedule:
         if not wait_until(self.is_recovered, RECOVERY_TIMEOUT_SECONDS):
             kinds = sorted(self.network.list_problem_kinds(self.honest_relays))
             raise TimeoutError(f"qmix status reports {kinds} after {RECOVERY_TIMEOUT_SECONDS} s")
-        self.print_step("every honest member is healthy")
+        self.record_step("every honest member is healthy")
 
     def run_tolerated_faults(self) -> None:
         pairs = [self.rng.sample(group, 2) for group in self.network.groups]
@@ -37,18 +39,18 @@ class FaultSchedule:
         for _, second in pairs:
             second.save_snapshot()
         time.sleep(5)
-        self.print_step("in each group: kill one member, pause another")
+        self.record_step("in each group: kill one member, pause another")
         for first, second in pairs:
             first.kill_process()
             second.send_signal(signal.SIGSTOP)
         time.sleep(12)
-        self.print_step("wipe and restart the killed members; resume the paused ones")
+        self.record_step("wipe and restart the killed members; resume the paused ones")
         for first, second in pairs:
             first.wipe_disk()
             first.start_process()
             second.send_signal(signal.SIGCONT)
         time.sleep(6)
-        self.print_step("roll back the resumed members")
+        self.record_step("roll back the resumed members")
         for _, second in pairs:
             second.kill_process()
             second.restore_snapshot()
@@ -65,7 +67,7 @@ class FaultSchedule:
     ) -> None:
         """Of each of damaged_pairs, one returns with an empty disk and one with its snapshot."""
         time.sleep(self.rng.uniform(3, 6))
-        self.print_step(name)
+        self.record_step(name)
         start_time = time.monotonic()
         for relay in relays:
             relay.send_signal(signal.SIGSTOP if is_pause else signal.SIGKILL)

@@ -17,6 +17,9 @@ class Submission:
     receipt_time: float | None = None
     """When `source send` or `source resume` printed a receipt."""
     receipt_error: str | None = None
+    duration_seconds: float = 0.0
+    """How long `source send` ran."""
+    has_short_timeout: bool = False
 
 
 @dataclass(frozen=True)
@@ -60,6 +63,25 @@ class Conversation:
     incomplete_reads: list[list[tuple[str, str]]] = field(default_factory=list)
 
 
+@dataclass(frozen=True)
+class Step:
+    """The start of one step of the fault schedule."""
+
+    name: str
+    time: float
+    load_average: float
+
+
+@dataclass(frozen=True)
+class DatagramCounts:
+    """The kernel's counters of the datagrams between relays."""
+
+    expected_loss_percent: float
+    total: int
+    dropped: int
+    oversized: int
+
+
 @dataclass
 class History:
     submissions: list[Submission] = field(default_factory=list)
@@ -72,5 +94,7 @@ class History:
     batches: list[Batch] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     conversations: list[Conversation] = field(default_factory=list)
+    steps: list[Step] = field(default_factory=list)
+    datagrams: DatagramCounts | None = None
     errors: list[str] = field(default_factory=list)
     """Relays that exited or did not recover, and commands that failed."""

@@ -17,6 +17,23 @@ from qmix_source.directory import Relay as RelayDescriptor
 
 MAILBOX_COUNT = 64
 POLL_INTERVAL_SECONDS = 0.2
+# The derived admission_rate for each bandwidth in Mbit/s, from docs/floods.md.
+ADMISSION_RATES = {200: 360, 400: 940, 1000: 3540}
+SPECIFICATION = """
+format_version = 1
+first_port = 7000
+
+[spec]
+seed = "{seed}"
+cascade_count = 1
+group_count = 3
+group_size = 7
+mailbox_count = {mailbox_count}
+bandwidth_mbit = {bandwidth_mbit}
+links = {{ delay_ms = [{delay_ms}], bandwidth_mbit = {bandwidth_mbit} }}
+# Replies are published when an epoch ends. The default of 600 s is longer than a run.
+parameters = {{ epoch_seconds = 40, admission_rate = {admission_rate} }}
+"""
 
 
 def wait_until(predicate: Callable[[], bool], timeout_seconds: float) -> bool:
@@ -119,10 +136,24 @@ class Network:
         }
 
 
+def write_specification(path: Path, seed: int, delay_ms: str, bandwidth_mbit: int) -> None:
+    """Makes the directory state bandwidth_mbit for every relay, and limits their links to it.
+    The ports are fixed, so the network needs its own network namespace."""
+    path.mkdir()
+    text = SPECIFICATION.format(
+        seed=f"{seed:064x}",
+        mailbox_count=MAILBOX_COUNT,
+        delay_ms=delay_ms.replace("-", ", "),
+        bandwidth_mbit=bandwidth_mbit,
+        admission_rate=ADMISSION_RATES[bandwidth_mbit],
+    )
+    (path / "network.toml").write_text(text)
+
+
 @contextmanager
-def start_network(binary: Path, path: Path, delay_ms: str, *options: str) -> Iterator[Network]:
+def start_network(binary: Path, path: Path, *options: str) -> Iterator[Network]:
     arguments: list[str | Path] = [binary, "devnet", "up", "--dir", path]
-    arguments += ["--mailboxes", str(MAILBOX_COUNT), "--delay-ms", delay_ms, *options]
+    arguments += ["--mailboxes", str(MAILBOX_COUNT), *options]
     with (
         (path.parent / "devnet.log").open("wb") as log,
         subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=log, text=True) as process,

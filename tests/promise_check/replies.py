@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import cycle
 from pathlib import Path
 from threading import Event
 
@@ -18,6 +19,7 @@ THREAD_COUNT = 4
 REPLY_QUOTA = 16
 MAX_REPLY_BYTES = 870
 REPLY_INTERVAL_SECONDS = 10
+READ_INTERVAL_SECONDS = 5
 TIMEOUT_SECONDS = 180
 # The errors of `fetch` during an outage.
 EXPECTED_FETCH_ERRORS = ["did not answer", "a reply stays unconfirmed"]
@@ -89,15 +91,24 @@ class ReplyingNewsroom:
         self.fetch_tips()
         return all([self.read_replies(conversation) for conversation in conversations])
 
-    def run_conversations(self, rng: random.Random, stop: Event) -> None:
-        """Replies to the threads in turn until stop is set, and then waits for the last replies."""
+    def write_replies(self, rng: random.Random, stop: Event) -> None:
+        """Replies to the threads in turn until stop is set."""
         round_index = 0
         while not stop.wait(rng.uniform(0, 2 * REPLY_INTERVAL_SECONDS)):
-            conversation = self.conversations[round_index % THREAD_COUNT]
             if round_index < REPLY_QUOTA:
-                self.queue_reply(conversation, generate_text(rng))
-            self.exchange_replies([conversation])
+                self.queue_reply(self.conversations[round_index % THREAD_COUNT], generate_text(rng))
+            self.fetch_tips()
             round_index += 1
+
+    def run_conversations(self, rng: random.Random, stop: Event) -> None:
+        """Writes and reads until stop is set, and then waits for the last replies. Writing has
+        its own thread, because `fetch` blocks during an outage."""
+        with ThreadPoolExecutor(1) as pool:
+            writer = pool.submit(self.write_replies, rng, stop)
+            conversations = cycle(self.conversations)
+            while not stop.wait(READ_INTERVAL_SECONDS):
+                self.read_replies(next(conversations))
+            writer.result()
         wait_until(lambda: self.exchange_replies(self.conversations), TIMEOUT_SECONDS)
 
 

@@ -10,6 +10,7 @@ from .history import (
     EXIT_SAVED,
     Batch,
     Conversation,
+    DatagramCounts,
     Delivery,
     History,
     Outage,
@@ -84,14 +85,51 @@ def test_small_and_competing_batches_are_detected() -> None:
 
 def test_only_an_outage_within_the_bound_excuses_a_late_tip() -> None:
     history = build_history(DELIVERY)
-    history.fetched = [replace(DELIVERY, time=60)]
-    history.outages = [Outage("kill", 41, 50, 55)]
-    assert len(find_missed_bounds(history)) == 1
-    history.outages = [Outage("kill", 39, 50, 55)]
+    history.submissions += [
+        Submission("desk", b"late", 8, EXIT_SAVED, tip_id="02", receipt_time=10),
+        Submission("desk", b"refused", 47, EXIT_REFUSED),
+    ]
+    history.fetched.append(Delivery("desk", "02", b"late", time=60))
+    history.outages = [Outage("kill", 41, 56, 58)]
+    assert find_missed_bounds(history) == ["1 tips took over 30 s to arrive, at most 50.0 s"]
+    history.outages = [Outage("kill", 39, 56, 58)]
     assert find_missed_bounds(history) == []
 
 
 def test_tip_posted_during_an_outage_is_detected() -> None:
     history = build_history(DELIVERY)
-    history.outages = [Outage("kill", 0, 17, 19)]
+    history.submissions.append(Submission("desk", b"posted", 38, EXIT_SAVED))
+    history.outages = [Outage("kill", 30, 47, 49)]
     assert find_missed_bounds(history) == ["kill: 1 of 1 tips were not refused"]
+
+
+def test_bound_without_a_sample_is_detected() -> None:
+    no_delivery, no_refusal = find_missed_bounds(History(outages=[Outage("kill", 0, 17, 19)]))
+    assert "no tip was delivered" in no_delivery and "no tip was sent" in no_refusal
+
+
+@pytest.mark.parametrize(
+    ("start_time", "has_short_timeout", "expected_count"),
+    [(27, False, 1), (27, True, 0), (29, False, 0), (78, False, 0), (80, False, 1)],
+)
+def test_refusal_outside_an_outage_is_detected(
+    start_time: float, has_short_timeout: bool, expected_count: int
+) -> None:
+    history = build_history(DELIVERY)
+    history.outages = [Outage("kill", 30, 47, 49)]
+    refused = Submission("desk", b"refused", 38, EXIT_REFUSED, duration_seconds=2)
+    other = replace(refused, start_time=start_time, has_short_timeout=has_short_timeout)
+    history.submissions += [refused, other]
+    assert len(find_missed_bounds(history)) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("total", "dropped", "oversized", "expected_count"),
+    [(10_000, 103, 0, 0), (10_000, 50, 0, 1), (10_000, 100, 1, 1), (0, 0, 0, 1)],
+)
+def test_wrong_link_conditions_are_detected(
+    total: int, dropped: int, oversized: int, expected_count: int
+) -> None:
+    history = build_history(DELIVERY)
+    history.datagrams = DatagramCounts(1, total, dropped, oversized)
+    assert len(find_wrong_results(history)) == expected_count
