@@ -172,7 +172,7 @@ def settle_packet(
     query = struct.pack("<Q", epoch) + hash_element(packet)
     inclusions: dict[int, bytes] = {}
     exclusions: set[int] = set()
-    reason = "no verdict on the closed epoch"
+    reason = "no inclusion result for the closed epoch"
 
     def request_receipt(index: int) -> bytes | None:
         member = group.members[index]

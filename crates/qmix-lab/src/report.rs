@@ -351,11 +351,11 @@ impl fmt::Display for Report {
         for overload in overloads.iter().take(MAX_PRINTED_OVERLOAD_COUNT) {
             writeln!(formatter, "overloaded load generator: {overload}")?;
         }
-        let verdict = match (self.passed, overloads.is_empty()) {
+        let result = match (self.passed, overloads.is_empty()) {
             (true, _) => "passed",
             (false, true) => "FAILED",
             (false, false) => "FAILED, with an overloaded load generator",
         };
-        write!(formatter, "{}: {verdict}", self.name)
+        write!(formatter, "{}: {result}", self.name)
     }
 }

@@ -129,7 +129,7 @@ fn check_moving_faults(kind: &str, end_seconds: u32, retirement_time: f64) -> Ve
 }
 
 #[test]
-fn liar_counts_as_faulty_from_the_decision_of_a_batch_to_its_retirement() {
+fn byzantine_member_counts_as_faulty_from_the_decision_of_a_batch_to_its_retirement() {
     assert_eq!(check_moving_faults("tamper", 7, 10.0), []);
     assert_eq!(check_moving_faults("tamper", 5, 10.0), [ViolationKind::Late]);
     assert_eq!(check_moving_faults("tamper", 7, 8.5), [ViolationKind::Late]);

@@ -201,7 +201,10 @@ impl Committee {
 }
 
 /// Returns the (f+1)-th highest value, which an honest member reached or exceeded.
-pub fn select_vouched<T: Ord + Default>(fault_count: usize, values: impl Iterator<Item = T>) -> T {
+pub fn select_honest_lower_bound<T: Ord + Default>(
+    fault_count: usize,
+    values: impl Iterator<Item = T>,
+) -> T {
     let mut values: Vec<T> = values.collect();
     values.sort_unstable();
     values.into_iter().nth_back(fault_count).unwrap_or_default()

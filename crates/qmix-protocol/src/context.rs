@@ -18,7 +18,7 @@ use crate::message::Message;
 /// Upper bound on the time between two polls of a member.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Time for which the status names a member that sent wrong data.
-const LIAR_DISPLAY_DURATION: Duration = Duration::from_secs(250);
+const MISBEHAVIOR_DISPLAY_DURATION: Duration = Duration::from_secs(250);
 
 /// The clock, the random generator and the action queue of one member.
 #[derive(Debug)]
@@ -29,8 +29,8 @@ pub struct Context {
     pub actions: Vec<Action>,
     deadline: Time,
     stage_start_times: BTreeMap<BatchNumber, Time>,
-    /// The time of each member's latest lie.
-    lie_times: BTreeMap<MemberIndex, Time>,
+    /// The time at which each member last sent wrong data.
+    misbehavior_times: BTreeMap<MemberIndex, Time>,
 }
 
 impl Context {
@@ -45,7 +45,7 @@ impl Context {
             actions: Vec::new(),
             deadline,
             stage_start_times: BTreeMap::new(),
-            lie_times: BTreeMap::new(),
+            misbehavior_times: BTreeMap::new(),
         }
     }
 
@@ -153,17 +153,19 @@ impl Context {
     }
 
     /// Records for the status that `member` sent wrong data. Nothing else follows from it.
-    pub fn report_liar(&mut self, member: MemberIndex, reason: &str) {
-        if !self.get_liars().contains(member) {
+    pub fn report_misbehavior(&mut self, member: MemberIndex, reason: &str) {
+        if !self.get_misbehaving_members().contains(member) {
             self.emit(Event::Suspected { member, reason: reason.into() });
         }
-        self.lie_times.insert(member, self.now);
+        self.misbehavior_times.insert(member, self.now);
     }
 
     /// Returns the members of this group that have recently sent wrong data.
-    pub fn get_liars(&self) -> MemberSet {
-        let recent =
-            self.lie_times.iter().filter(|item| self.now.since(*item.1) < LIAR_DISPLAY_DURATION);
+    pub fn get_misbehaving_members(&self) -> MemberSet {
+        let recent = self
+            .misbehavior_times
+            .iter()
+            .filter(|item| self.now.since(*item.1) < MISBEHAVIOR_DISPLAY_DURATION);
         recent.map(|(&member, _)| member).collect()
     }
 

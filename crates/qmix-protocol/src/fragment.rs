@@ -134,8 +134,8 @@ pub fn decode_chunk(
         if chunk.digest() == summary.digest {
             let wrong = select(suspects.difference(subset))
                 .filter(|(sender, shard)| *shard != encode_shard(layout, chunk.bytes(), *sender));
-            let liars = wrong.map(|(sender, _)| *sender).collect();
-            return Some((chunk, liars));
+            let faulty_senders = wrong.map(|(sender, _)| *sender).collect();
+            return Some((chunk, faulty_senders));
         }
         suspects = suspects.union(subset);
     }

@@ -139,5 +139,5 @@ pub struct DecodingResult {
     /// The chunks that were tried, by index; `None` if too few of the shards were right.
     pub chunks: Vec<(u32, Option<Chunk>)>,
     pub skipped: Vec<u32>,
-    pub liars: MemberSet,
+    pub faulty_senders: MemberSet,
 }

@@ -83,10 +83,12 @@ pub fn restore_encrypted_backup(
     }
     let file = create_secret_file(inbox_path)?;
     let copy = copy_database(&mut backup, &file, report_progress).map_err(&to_error)?;
-    let verdict: String =
+    let check_result: String =
         copy.pragma_query_value(None, "integrity_check", |row| row.get(0)).map_err(&to_error)?;
-    if verdict != "ok" {
-        return Err(FileError::invalid(path, format!("the backup is damaged: {verdict}")).into());
+    if check_result != "ok" {
+        return Err(
+            FileError::invalid(path, format!("the backup is damaged: {check_result}")).into()
+        );
     }
     copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE secret_key").map_err(&to_error)?;
     copy.pragma_update(None, "application_id", APPLICATION_ID).map_err(&to_error)?;

@@ -138,7 +138,7 @@ impl Source {
         let start_time = Instant::now();
         let needs_stamps = overload_policy == OverloadPolicy::UseStamps;
         let fault_count = cascade.entry_committee().fault_count();
-        let mut unasked = members.iter().copied();
+        let mut unqueried_members = members.iter().copied();
         let mut requests = FuturesUnordered::new();
         let mut votes = BTreeMap::<Epoch, usize>::new();
         let (mut failures, mut proven_minutes) = (Vec::new(), Vec::new());
@@ -149,7 +149,7 @@ impl Source {
         let first_members: MemberSet = members.iter().copied().take(new_request_count).collect();
         let mut overdue = MemberSet::EMPTY;
         loop {
-            for member in unasked.by_ref().take(new_request_count) {
+            for member in unqueried_members.by_ref().take(new_request_count) {
                 awaited.insert(member);
                 let request = self.request_offer(cascade, member, needs_stamps);
                 requests.push(async move { (member, request.await) });

@@ -14,7 +14,7 @@ use super::settlement::Settlement;
 use crate::connection::{Connection, ConnectionError};
 use crate::threads::run_blocking;
 
-enum Verdict {
+enum InclusionStatus {
     Included(BlsSignature),
     Excluded,
     /// The member lacks the hashes, and its epoch is too far ahead to fetch them.
@@ -26,15 +26,15 @@ impl Exchange<'_> {
     /// never will be, or f+1 no longer retain its epoch.
     pub async fn resolve_inclusion(&self) -> Settlement {
         let committee = self.cascade.entry_committee();
-        let mut verdicts: FuturesUnordered<_> = (committee.members().iter())
-            .map(|member| async move { (member, self.wait_for_verdict(member).await) })
+        let mut statuses: FuturesUnordered<_> = (committee.members().iter())
+            .map(|member| async move { (member, self.wait_for_final_status(member).await) })
             .collect();
         let mut collector = CertificateCollector::default();
         let (mut excluded_count, mut expired_count) = (0, 0);
-        while let Some((member, verdict)) = verdicts.next().await {
-            let Verdict::Included(signature) = verdict else {
-                let (count, settlement) = match verdict {
-                    Verdict::Expired => (&mut expired_count, Settlement::Expired),
+        while let Some((member, status)) = statuses.next().await {
+            let InclusionStatus::Included(signature) = status else {
+                let (count, settlement) = match status {
+                    InclusionStatus::Expired => (&mut expired_count, Settlement::Expired),
                     _ => (&mut excluded_count, Settlement::Excluded),
                 };
                 *count += 1;
@@ -57,13 +57,13 @@ impl Exchange<'_> {
         std::future::pending().await
     }
 
-    async fn wait_for_verdict(&self, member: MemberIndex) -> Verdict {
+    async fn wait_for_final_status(&self, member: MemberIndex) -> InclusionStatus {
         let timing = self.source.timing;
         let (mut connection, mut retry_count) = (None, 0);
         loop {
             let query = self.query_member(member, connection.take());
             match timeout(timing.request_timeout, query).await {
-                Ok(Ok((Some(verdict), _))) => return verdict,
+                Ok(Ok((Some(status), _))) => return status,
                 Ok(Ok((None, open_connection))) => connection = Some(open_connection),
                 _ => {}
             }
@@ -77,27 +77,27 @@ impl Exchange<'_> {
         &self,
         member: MemberIndex,
         connection: Option<Connection>,
-    ) -> Result<(Option<Verdict>, Connection), ConnectionError> {
+    ) -> Result<(Option<InclusionStatus>, Connection), ConnectionError> {
         let mut connection =
             self.source.ensure_connection(self.cascade, member, connection).await?;
         let path = format!("/v1/cascades/{}/inclusion", self.cascade.id);
-        let verdict = match connection.post_borsh(&path, &self.query, MAX_RESPONSE_BYTES).await? {
-            InclusionResponse::Included(signature) => Some(Verdict::Included(signature)),
+        let status = match connection.post_borsh(&path, &self.query, MAX_RESPONSE_BYTES).await? {
+            InclusionResponse::Included(signature) => Some(InclusionStatus::Included(signature)),
             InclusionResponse::Excluded(signature) => {
                 let statement = ExcludedStatement(self.query);
                 self.cascade
                     .entry_committee()
                     .verify(member, &statement, &signature)
-                    .map(|_| Verdict::Excluded)
+                    .map(|_| InclusionStatus::Excluded)
             }
             InclusionResponse::Pending => None,
             InclusionResponse::Unknown => {
                 let path = format!("/v1/cascades/{}/epoch", self.cascade.id);
                 let open_epoch: u64 = connection.get_borsh(&path, MAX_RESPONSE_BYTES).await?;
                 let age = open_epoch.saturating_sub(self.query.epoch.0);
-                (age > self.cascade.retained_epoch_count.into()).then_some(Verdict::Expired)
+                (age > self.cascade.retained_epoch_count.into()).then_some(InclusionStatus::Expired)
             }
         };
-        Ok((verdict, connection))
+        Ok((status, connection))
     }
 }

@@ -59,7 +59,7 @@ async fn two_signed_exclusions_do_not_cause_a_new_packet() {
 /// The clock of a suspended virtual machine stops, so many epochs can pass in what the client
 /// measures as a second.
 #[tokio::test]
-async fn two_liars_and_a_member_without_hashes_do_not_cause_a_second_packet() {
+async fn two_byzantine_members_and_one_without_hashes_do_not_cause_a_second_packet() {
     let faults = [Behavior::Censor, Behavior::FalselyExclude, Behavior::LackHashes];
     let network = MockNetwork::start(&faults).await;
     let timing = Timing { post_hedge_delay: Duration::from_millis(500), ..UNHEDGED };

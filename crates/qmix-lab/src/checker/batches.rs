@@ -53,7 +53,7 @@ impl Batches {
     }
 
     /// Returns the `(start, end)` intervals in which `cascade` is beyond its fault assumption. A
-    /// batch with more than f liars holds up the later ones until it is retired.
+    /// batch with more than f Byzantine members holds up the later ones until it is retired.
     pub fn list_outages(&self, scenario: &Scenario, cascade: u32) -> Vec<(f64, f64)> {
         let find_outage = |batch: &Batch| {
             let end_time = batch.retirement_time.unwrap_or(batch.time);

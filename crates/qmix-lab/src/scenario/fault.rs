@@ -87,7 +87,7 @@ impl FaultKind {
     }
 
     /// Whether the member makes false statements about a batch, which outlast the fault.
-    pub fn is_lying(self) -> bool {
+    pub fn sends_wrong_data(self) -> bool {
         matches!(self, Self::Equivocate | Self::Tamper)
     }
 }

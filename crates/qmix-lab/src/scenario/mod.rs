@@ -326,7 +326,7 @@ impl Scenario {
     /// Whether more than f members of a group are faulty at `time` or have lied since `start_time`.
     fn exceeds_fault_count(&self, cascade: u32, group: u8, start_time: f64, time: f64) -> bool {
         let is_counted = |fault: &Fault| {
-            fault.overlaps(if fault.kind.is_lying() { start_time } else { time }, time)
+            fault.overlaps(if fault.kind.sends_wrong_data() { start_time } else { time }, time)
         };
         self.count_members(cascade, group, is_counted) > self.topology.fault_count()
     }

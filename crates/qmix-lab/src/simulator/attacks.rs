@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use super::plan::draw_item;
-use super::timed::has_excess_liars;
+use super::timed::has_excess_byzantine_members;
 use super::{Random, Specification, map_in_parallel, run_isolated, run_scenario};
 use crate::report::Report;
 use crate::scenario::{FaultKind, Scenario};
@@ -128,7 +128,7 @@ pub fn run_attacks(
 fn is_tolerated(scenario: &Scenario) -> bool {
     let has_excess = |time| {
         (0..scenario.topology.groups_per_cascade)
-            .any(|group| has_excess_liars(scenario, group, time))
+            .any(|group| has_excess_byzantine_members(scenario, group, time))
     };
     scenario.list_outages(0).is_empty()
         && !scenario.faults.iter().any(|fault| has_excess(fault.at_seconds))

@@ -183,9 +183,9 @@ fn count_received_secrets(run: &Run) -> Result<(usize, usize)> {
         for record in run.recording.read_records(peer)? {
             let Record::KeyMessage(message) = record else { continue };
             for item in searcher.find_iter(&message) {
-                let is_entitled = is_holder(&message[item.range()]);
-                received_count += usize::from(is_entitled);
-                misdirected_count += usize::from(!is_entitled);
+                let is_intended_recipient = is_holder(&message[item.range()]);
+                received_count += usize::from(is_intended_recipient);
+                misdirected_count += usize::from(!is_intended_recipient);
             }
         }
     }

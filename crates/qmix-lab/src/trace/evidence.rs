@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 use super::adversary::{Sample, Track};
 use super::experiment::{Run, SentTip};
-use super::transfers::{Sighting, Steps, read_transfers};
+use super::transfers::{ObservedPacket, Steps, read_transfers};
 
 pub(super) struct Batch {
     /// The packets on a link by step, in order. Step 0 has the sources' packets in lane order.
@@ -112,8 +112,8 @@ fn get_lane_position(tip: &SentTip) -> Option<impl Ord + use<>> {
     Some((block.lane, block.height, receipt.path.index))
 }
 
-fn start_tracks(packets: &[Sighting]) -> Vec<Track> {
-    let start_track = |(position, (packet, time)): (usize, &Sighting)| {
+fn start_tracks(packets: &[ObservedPacket]) -> Vec<Track> {
+    let start_track = |(position, (packet, time)): (usize, &ObservedPacket)| {
         let sample = Sample::new(packet);
         Track {
             position,
@@ -141,8 +141,8 @@ pub(super) fn open_tip(spec: &NetworkSpec, run: &Run, entry: &[u8]) -> Option<(T
 }
 
 /// Returns the sample key, identifier and length of each tip of epoch 0 in `output`.
-fn open_tips(spec: &NetworkSpec, run: &Run, output: &[Sighting]) -> Vec<(u64, TipId, usize)> {
-    let open_entry = |(entry, _): &Sighting| {
+fn open_tips(spec: &NetworkSpec, run: &Run, output: &[ObservedPacket]) -> Vec<(u64, TipId, usize)> {
+    let open_entry = |(entry, _): &ObservedPacket| {
         open_tip(spec, run, entry).map(|(id, length)| (Sample::new(entry).get_key(), id, length))
     };
     output.par_iter().filter_map(open_entry).collect()
@@ -176,7 +176,7 @@ fn find_slices(
 
 /// Peels each recorded step as far as the next one.
 fn peel_steps(
-    steps: &BTreeMap<usize, Vec<Sighting>>,
+    steps: &BTreeMap<usize, Vec<ObservedPacket>>,
     keys: &[&LayerSecret],
     ranges: SelectorRanges,
 ) -> Vec<HashMap<u64, Sample>> {

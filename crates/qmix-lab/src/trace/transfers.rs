@@ -16,9 +16,9 @@ use super::experiment::Run;
 use super::recorder::Record;
 
 /// A packet on a link, with the Unix time in microseconds.
-pub(super) type Sighting = (Bytes, u64);
+pub(super) type ObservedPacket = (Bytes, u64);
 /// The slices of one batch, by the number of layers of the whole cascade that they have passed.
-pub(super) type Steps = BTreeMap<usize, Vec<Vec<Sighting>>>;
+pub(super) type Steps = BTreeMap<usize, Vec<Vec<ObservedPacket>>>;
 
 /// What all members sent of one object.
 #[derive(Default)]
@@ -30,7 +30,11 @@ struct Transfer {
 
 impl Transfer {
     /// Returns `None` unless the object crossed the links in full.
-    fn decode_packets(&self, layout: LayerLayout, packet_length: usize) -> Option<Vec<Sighting>> {
+    fn decode_packets(
+        &self,
+        layout: LayerLayout,
+        packet_length: usize,
+    ) -> Option<Vec<ObservedPacket>> {
         let mut packets = Vec::new();
         for (index, &summary) in (0..).zip(self.header.as_ref()?.0.iter()) {
             let (time, shards) = self.chunks.get(&index)?;

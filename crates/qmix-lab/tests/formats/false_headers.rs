@@ -66,7 +66,7 @@ fn run_attack(cheaters: [usize; 2]) {
     let mut now = Time::default();
     for step in 0..40 * STEPS_PER_SECOND {
         now = Time(Duration::from_millis(1000 * step / STEPS_PER_SECOND));
-        let is_cheating = |index| step >= 8 * STEPS_PER_SECOND && cheaters.contains(&(index % 7));
+        let is_byzantine = |index| step >= 8 * STEPS_PER_SECOND && cheaters.contains(&(index % 7));
         let outputs: Vec<_> = nodes.iter_mut().map(|node| node.run_step(now)).collect();
         for (sender, actions) in outputs.into_iter().enumerate() {
             let from =
@@ -75,7 +75,7 @@ fn run_attack(cheaters: [usize; 2]) {
                 let Action::Send { to, mut message } = action else { continue };
                 let receiver = 7 * to.group.index() + to.member.index();
                 match &mut message {
-                    _ if !is_cheating(sender) => {}
+                    _ if !is_byzantine(sender) => {}
                     Message::Transfer(transfer::Message::Header { header, .. }) => {
                         let chunk = Chunk::new(vec![1, 2].into());
                         header.0 = [ChunkSummary::from(&chunk); 2].into();
@@ -86,7 +86,7 @@ fn run_attack(cheaters: [usize; 2]) {
                 nodes[receiver].inputs.push(Input::Message { from, message });
             }
         }
-        if is_cheating(cheaters[0]) {
+        if is_byzantine(cheaters[0]) {
             let refusal = nodes[gateway].member.get_status(now).refusal;
             assert!(refusal.is_none(), "{cheaters:?} at {now:?}: {refusal:?}");
         }

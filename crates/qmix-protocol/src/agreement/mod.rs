@@ -4,12 +4,12 @@
 //! `new`, `handle_message`, `submit_report` and `poll`.
 
 mod proofs;
+mod rejection;
 mod round;
 mod rules;
 mod storage;
 mod synchronization;
 mod validation;
-mod verdict;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -23,11 +23,11 @@ pub use crate::message::agreement::{
     hash_proposal,
 };
 use proofs::VerifiedProof;
+use rejection::{Rejection, ValidationResult};
 use round::{Coin, LogEntry, Round};
 pub use storage::read_latest_proof;
 use storage::{Key, StoredDecision, StoredState};
 use synchronization::Link;
-use verdict::{Rejection, Verdict};
 
 use crate::context::Context;
 use crate::driver::{DiskState, Event, RecordError, Table};
@@ -242,7 +242,7 @@ impl Agreement {
         from: MemberIndex,
         message: Message,
         is_valid: &dyn Fn(&Report) -> bool,
-    ) -> Verdict {
+    ) -> ValidationResult {
         let (batch, view) = match &message {
             Message::Status { .. } => (self.round.batch, 0),
             Message::Report(signed) => (signed.report.batch, 0),

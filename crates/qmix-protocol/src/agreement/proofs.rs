@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use super::rejection::{Rejection, ValidationResult, require_valid};
 use super::round::{Coin, Round};
-use super::verdict::{Rejection, Verdict, require_valid};
 use crate::committee::Committee;
 use crate::context::Context;
 use crate::ids::BatchNumber;
@@ -23,7 +23,11 @@ impl<P> VerifiedProof<P> {
     }
 }
 
-fn accept_proof<P>(proof: P, is_valid: bool, part: &'static str) -> Verdict<VerifiedProof<P>> {
+fn accept_proof<P>(
+    proof: P,
+    is_valid: bool,
+    part: &'static str,
+) -> ValidationResult<VerifiedProof<P>> {
     require_valid(is_valid, part).map(|()| VerifiedProof(proof))
 }
 
@@ -35,7 +39,7 @@ impl Round {
         coin: &Coin,
         decision: Decision,
         attached_value: Option<Arc<Value>>,
-    ) -> Verdict<(VerifiedProof<Decision>, Arc<Value>)> {
+    ) -> ValidationResult<(VerifiedProof<Decision>, Arc<Value>)> {
         let VoteStatement { view, instance, digest, .. } = decision.commits.statement;
         let value = match self.values.get(&digest) {
             Some(value) => value.clone(),
@@ -62,7 +66,7 @@ impl Round {
         coin: &Coin,
         view: u64,
         end_proof: EndProof,
-    ) -> Verdict<VerifiedProof<EndProof>> {
+    ) -> ValidationResult<VerifiedProof<EndProof>> {
         let (batch, is_leader_view) = (self.batch, self.get_leader(view).is_some());
         let coin_statement = CoinStatement { batch, view };
         let is_valid = match &end_proof {
@@ -91,7 +95,7 @@ impl Round {
         committee: &Committee,
         max_view: u64,
         lock: &'a Lock,
-    ) -> Verdict<VerifiedProof<&'a Lock>> {
+    ) -> ValidationResult<VerifiedProof<&'a Lock>> {
         let is_valid = lock.view <= max_view
             && self.views[lock.view as usize].elected.is_some_and(|elected| {
                 let statement = self.build_vote(lock.view, Phase::Prepare, elected, lock.digest);
@@ -105,7 +109,7 @@ impl Round {
         committee: &Committee,
         view: u64,
         certificate: ViewCertificate,
-    ) -> Verdict<VerifiedProof<ViewCertificate>> {
+    ) -> ValidationResult<VerifiedProof<ViewCertificate>> {
         let ViewCertificate { view_changes, highest_lock } = &certificate;
         let highest_lock = highest_lock
             .as_ref()

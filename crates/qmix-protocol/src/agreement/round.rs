@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{BlsSignature, CoinSigner, CoinVerifier, Digest, Signature, hash_value};
 
+use super::rejection::{Rejection, ValidationResult};
 use super::storage::Key;
-use super::verdict::{Rejection, Verdict};
 use crate::committee::{Committee, SignatureSet};
 use crate::context::Context;
 use crate::driver::Table;
@@ -26,7 +26,7 @@ pub(super) struct Coin {
 }
 
 impl Coin {
-    pub fn get_verifier(&self) -> Verdict<&CoinVerifier> {
+    pub fn get_verifier(&self) -> ValidationResult<&CoinVerifier> {
         self.verifier.as_deref().ok_or(Rejection::Premature)
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Agreement;
-use super::verdict::{Rejection, Verdict};
+use super::rejection::{Rejection, ValidationResult};
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex};
 use crate::message::agreement::{CommitProof, Message};
@@ -53,7 +53,7 @@ impl Agreement {
         open_batch: BatchNumber,
         needs_reply: bool,
         latest_proof: Option<CommitProof>,
-    ) -> Verdict {
+    ) -> ValidationResult {
         let link = self.links.entry(from).or_default();
         link.pending_replay = Some(open_batch);
         if needs_reply || open_batch > self.round.batch {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use qmix_crypto::{Digest, Signature};
 
+use super::rejection::Rejection::{Invalid, Premature};
+use super::rejection::{ValidationResult, require_valid};
 use super::round::{Coin, Round};
-use super::verdict::Rejection::{Invalid, Premature};
-use super::verdict::{Verdict, require_valid};
 use crate::committee::Committee;
 use crate::context::Context;
 use crate::ids::{BatchNumber, MemberIndex};
@@ -26,7 +26,7 @@ impl Round {
         from: MemberIndex,
         signed: Arc<SignedReport>,
         is_valid: &dyn Fn(&Report) -> bool,
-    ) -> Verdict {
+    ) -> ValidationResult {
         if !self.reports.contains_key(&from) {
             require_valid(signed.report.member == from, "report sender")?;
             require_valid(self.is_report_valid(committee, &signed, is_valid), "report")?;
@@ -42,7 +42,7 @@ impl Round {
         digest: Digest,
         value: Arc<Value>,
         is_valid: &dyn Fn(&Report) -> bool,
-    ) -> Verdict {
+    ) -> ValidationResult {
         if !self.values.contains_key(&digest) {
             let max_count = MAX_VALUES_PER_VIEW * self.views.len() as u64;
             let peer = self.peers.entry(from).or_default();
@@ -68,7 +68,7 @@ impl Round {
         from: MemberIndex,
         view: u64,
         message: ViewMessage,
-    ) -> Verdict {
+    ) -> ValidationResult {
         let (committee, batch) = (&context.committee().clone(), self.batch);
         let is_commit = matches!(message, ViewMessage::Vote { phase: Phase::Commit, .. });
         if view < self.view_number() && !is_commit {
@@ -150,7 +150,7 @@ impl Round {
         from: MemberIndex,
         statement: VoteStatement,
         signature: Signature,
-    ) -> Verdict {
+    ) -> ValidationResult {
         let VoteStatement { view, phase, instance, digest, .. } = statement;
         let is_instance_valid = committee.members().contains(instance)
             && self.get_leader(view).is_none_or(|leader| leader == instance);
@@ -174,7 +174,7 @@ impl Round {
         context: &mut Context,
         coin: &Coin,
         proof: EndProof,
-    ) -> Verdict {
+    ) -> ValidationResult {
         if self.current_view().end_proof.is_none() {
             let proof =
                 self.verify_end_proof(context.committee(), coin, self.view_number(), proof)?;

@@ -2,7 +2,7 @@
 
 use super::{CascadeHealth, Health};
 use crate::api::RefusalReason;
-use crate::committee::{Committee, select_vouched};
+use crate::committee::{Committee, select_honest_lower_bound};
 use crate::context::Context;
 
 impl Health {
@@ -32,20 +32,25 @@ impl Health {
             is_batch_requested: own_group.any(|heartbeat| heartbeat.state.is_abstaining),
         };
         if let Some(downstream) = context.downstream() {
-            let views = self.iter_heartbeats(context, downstream.group).map(|beat| &beat.cascade);
+            let views =
+                self.iter_heartbeats(context, downstream.group).map(|heartbeat| &heartbeat.cascade);
             let mut reasons = views.clone().filter_map(|view| view.unavailable.clone());
             health.unavailable = (health.unavailable)
                 .or_else(|| self.evaluate_group(context, downstream))
                 .or_else(|| reasons.nth(downstream.fault_count()));
-            let delivered =
-                select_vouched(downstream.fault_count(), views.clone().map(|v| v.delivered_batch));
+            let delivered = select_honest_lower_bound(
+                downstream.fault_count(),
+                views.clone().map(|v| v.delivered_batch),
+            );
             health.delivered_batch = delivered.max(self.own.cascade.delivered_batch);
             let undecided_counts = views.clone().map(|view| view.undecided_batch_count);
             health.undecided_batch_count = health
                 .undecided_batch_count
-                .max(select_vouched(downstream.fault_count(), undecided_counts));
-            health.is_batch_requested |=
-                select_vouched(downstream.fault_count(), views.map(|view| view.is_batch_requested));
+                .max(select_honest_lower_bound(downstream.fault_count(), undecided_counts));
+            health.is_batch_requested |= select_honest_lower_bound(
+                downstream.fault_count(),
+                views.map(|view| view.is_batch_requested),
+            );
         }
         health
     }

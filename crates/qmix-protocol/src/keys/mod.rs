@@ -40,11 +40,11 @@ use crate::api::{EpochKeys, MemberStatus};
 use crate::certificate::EpochKeysStatement;
 use crate::context::Context;
 use crate::driver::{DiskState, RecordError, Table};
-use crate::forgers::Forgers;
 use crate::ids::{Epoch, MemberIndex, MemberSet, Peer, Time};
 use crate::ledger::dealing::iter_held_layers;
 use crate::ledger::keys::{Seeding, find_seeding, prune_seedings};
 use crate::packet_format::{DirectorySummary, PacketFormat};
+use crate::peer_blocklist::PeerBlocklist;
 use certificates::CertificateStore;
 use dealer::Dealer;
 use voting::KeyVoting;
@@ -81,7 +81,7 @@ pub struct Keys {
     missing_dealers: MemberSet,
     is_missing_secrets: bool,
     sharing_allowed_at: BTreeMap<MemberIndex, Time>,
-    forgers: Forgers,
+    peer_blocklist: PeerBlocklist,
     retry_deadline: Option<Time>,
     /// Whether the state changed since the last poll.
     is_dirty: bool,
@@ -114,7 +114,7 @@ impl Keys {
             missing_dealers: MemberSet::EMPTY,
             is_missing_secrets: false,
             sharing_allowed_at: BTreeMap::new(),
-            forgers: Forgers::default(),
+            peer_blocklist: PeerBlocklist::default(),
             retry_deadline: None,
             is_dirty: true,
         };
@@ -123,7 +123,7 @@ impl Keys {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, from: Peer, message: Message) {
-        if self.forgers.is_ignored(context.now, from) {
+        if self.peer_blocklist.is_blocked(context.now, from) {
             return;
         }
         self.is_dirty = true;
@@ -167,7 +167,7 @@ impl Keys {
             }
         }
         if !is_authentic {
-            self.forgers.record_forgery(context.now, from);
+            self.peer_blocklist.record_forgery(context.now, from);
         }
     }
 

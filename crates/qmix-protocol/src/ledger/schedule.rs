@@ -38,8 +38,8 @@ impl Schedule {
     pub fn apply(&mut self, value: &Value) -> MemberSet {
         let mut replaced = MemberSet::EMPTY;
         for slot in &mut self.active {
-            let accusers = value.iter_reports().filter(|report| report.suspects.contains(*slot));
-            if accusers.count() > self.suspended.len() {
+            let reporters = value.iter_reports().filter(|report| report.suspects.contains(*slot));
+            if reporters.count() > self.suspended.len() {
                 replaced.insert(*slot);
                 self.suspended.push_back(*slot);
                 *slot = self.suspended.pop_front().expect("a member was just appended");

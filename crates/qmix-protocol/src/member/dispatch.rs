@@ -108,10 +108,10 @@ impl RunningMember {
             }
             Message::Keys(message) => self.keys.handle_message(context, from, message),
             Message::Handoff(message) => {
-                if !self.forgers.is_ignored(context.now, from)
+                if !self.peer_blocklist.is_blocked(context.now, from)
                     && !self.handle_handoff(context, from, *message)
                 {
-                    self.forgers.record_forgery(context.now, from);
+                    self.peer_blocklist.record_forgery(context.now, from);
                 }
             }
             Message::Transfer(message) => self.handle_transfer(context, from, message),

@@ -10,7 +10,6 @@ use crate::context::Context;
 use crate::driver::{DiskState, RecordError, Table};
 use crate::entry::opening::EpochOpening;
 use crate::entry::{self, Entry};
-use crate::forgers::Forgers;
 use crate::handoff::{ACCEPTANCE_WINDOW, Acceptor, CatchUp, Certifier, VerifiedCheckpoint};
 use crate::health::{Health, OwnState};
 use crate::ids::{BatchNumber, MemberSet, Peer, Time};
@@ -18,6 +17,7 @@ use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::message::Message;
 use crate::mixing::Mixer;
+use crate::peer_blocklist::PeerBlocklist;
 use crate::rate_limit::RateLimit;
 use crate::recovery::Watermarks;
 use crate::report::{Report, ReportBody, Value};
@@ -40,7 +40,7 @@ pub struct RunningMember {
     pub transfers: Transfers,
     pub health: Health,
     /// The peers whose handoff messages are ignored.
-    pub forgers: Forgers,
+    pub peer_blocklist: PeerBlocklist,
     pub catch_up: CatchUp,
     watchdog: Watchdog,
     pub next_retry: Time,
@@ -111,7 +111,7 @@ impl RunningMember {
             certifier,
             transfers: Transfers::default(),
             health: Health::default(),
-            forgers: Forgers::default(),
+            peer_blocklist: PeerBlocklist::default(),
             catch_up: CatchUp::default(),
             watchdog: Watchdog::default(),
             next_retry: context.now + RETRY_INTERVAL,
@@ -327,7 +327,7 @@ impl RunningMember {
         let reachable = self.health.select_members(context.own_group(), |_| true);
         status.unreachable_members = context.other_members().difference(reachable);
         status.slow_members = self.transfers.get_silent_members().intersection(reachable);
-        status.lying_members = context.get_liars();
+        status.lying_members = context.get_misbehaving_members();
         self.keys.update_status(status);
         if let Some(entry) = &self.entry {
             let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);

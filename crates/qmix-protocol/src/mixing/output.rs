@@ -40,7 +40,7 @@ impl Output {
         }
         for (&member, attested) in &self.attestations {
             if self.summary.is_some_and(|trusted| trusted != *attested) {
-                context.report_liar(member, "it attested a wrong output");
+                context.report_misbehavior(member, "it attested a wrong output");
             }
         }
     }

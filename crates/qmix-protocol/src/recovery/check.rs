@@ -11,7 +11,7 @@ use crate::driver::{DiskState, RecordError};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Time};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
-/// Each start advances the log index by this much, past any watermark that a lying peer withheld
+/// Each start advances the log index by this much, past any watermark that a Byzantine peer withheld
 /// and could otherwise present at a later start.
 const LOG_INDEX_GAP: u64 = 1 << 36;
 

@@ -14,7 +14,7 @@ use crate::job::DecodingResult;
 
 /// The memory that a stored shard takes beyond its bytes.
 const SHARD_OVERHEAD_BYTES: usize = 128;
-/// A thread decodes this many chunks in sequence, so that it finds each liar only once.
+/// A thread decodes this many chunks in sequence, so that it finds each faulty sender once.
 const CHUNKS_PER_TASK: usize = 8;
 
 /// What one sender has sent.
@@ -67,7 +67,7 @@ impl DecodingTask {
             header: header.clone(),
             chunks: Vec::new(),
             skipped: Vec::new(),
-            liars: MemberSet::EMPTY,
+            faulty_senders: MemberSet::EMPTY,
         };
         let results = self.shards.par_chunks_mut(CHUNKS_PER_TASK).map(|task| {
             let mut result = create_result();
@@ -77,10 +77,11 @@ impl DecodingTask {
                     result.skipped.push(*index);
                     continue;
                 }
-                shards.retain(|(sender, _)| !result.liars.contains(*sender));
-                let (chunk, liars) =
+                shards.retain(|(sender, _)| !result.faulty_senders.contains(*sender));
+                let (chunk, faulty_senders) =
                     decode_chunk(layout, header.0[*index as usize], shards).unzip();
-                result.liars = result.liars.union(liars.unwrap_or_default());
+                result.faulty_senders =
+                    result.faulty_senders.union(faulty_senders.unwrap_or_default());
                 result.chunks.push((*index, chunk));
             }
             result
@@ -88,7 +89,7 @@ impl DecodingTask {
         results.reduce(create_result, |mut result, other| {
             result.chunks.extend(other.chunks);
             result.skipped.extend(other.skipped);
-            result.liars = result.liars.union(other.liars);
+            result.faulty_senders = result.faulty_senders.union(other.faulty_senders);
             result
         })
     }
@@ -135,7 +136,7 @@ impl Assembly {
     }
 
     /// Returns the senders of headers that fewer than f+1 attest.
-    pub fn get_dissenters(&self) -> MemberSet {
+    pub fn get_conflicting_senders(&self) -> MemberSet {
         let is_attested = |sender| self.decodings.iter().any(|item| item.senders.contains(sender));
         let senders = self.slots.iter().filter(|(_, slot)| slot.header.is_some());
         senders.map(|(&sender, _)| sender).filter(|&sender| !is_attested(sender)).collect()
@@ -250,7 +251,9 @@ impl Assembly {
     pub fn handle_result(&mut self, result: DecodingResult) -> Option<Blob> {
         let mut decodings = self.decodings.iter_mut();
         let decoding = decodings.find(|item| item.header == result.header && !item.is_delivered)?;
-        for (_, slot) in self.slots.iter_mut().filter(|item| result.liars.contains(*item.0)) {
+        for (_, slot) in
+            self.slots.iter_mut().filter(|item| result.faulty_senders.contains(*item.0))
+        {
             *slot = Slot { header: slot.header.take(), is_refuted: true, ..Slot::default() };
         }
         for (index, chunk) in result.chunks.into_iter().filter(|(_, chunk)| chunk.is_some()) {

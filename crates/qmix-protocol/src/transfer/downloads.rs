@@ -172,13 +172,13 @@ impl Downloads {
     ) -> bool {
         let download = self.downloads.get_mut(&object).filter(|item| item.senders.contains(from));
         download.is_some_and(|download| {
-            let refuted = download.delivered.take_if(|(delivered, dissenters)| {
+            let refuted = download.delivered.take_if(|(delivered, conflicting_senders)| {
                 if delivered == header {
-                    dissenters.remove(from.member);
+                    conflicting_senders.remove(from.member);
                 } else {
-                    dissenters.insert(from.member);
+                    conflicting_senders.insert(from.member);
                 }
-                dissenters.len() > context.committee().fault_count()
+                conflicting_senders.len() > context.committee().fault_count()
             });
             refuted.is_some()
         })
@@ -202,17 +202,19 @@ impl Downloads {
     ) -> Option<Blob> {
         let download = self.downloads.get_mut(&object)?;
         let assembly = download.assembly.as_mut()?;
-        let (mut liars, header) = (result.liars, result.header.clone());
+        let (mut faulty_senders, header) = (result.faulty_senders, result.header.clone());
         let blob = assembly.handle_result(result);
         if blob.is_some() && matches!(object, ObjectId::Batch(_, Part::Step { .. })) {
-            liars = liars.union(assembly.get_dissenters());
+            faulty_senders = faulty_senders.union(assembly.get_conflicting_senders());
             download.delivered = Some((header, MemberSet::EMPTY));
         }
         // An honest member's shard of a fork may arrive after its header of the certified block.
         if download.senders.group == context.own_group()
             && !matches!(object, ObjectId::Block { .. })
         {
-            liars.iter().for_each(|member| context.report_liar(member, "it sent a wrong fragment"));
+            faulty_senders
+                .iter()
+                .for_each(|member| context.report_misbehavior(member, "it sent a wrong fragment"));
         }
         blob
     }

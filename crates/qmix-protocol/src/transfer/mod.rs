@@ -58,7 +58,7 @@ pub struct Transfers {
 impl Transfers {
     /// `get_blob` returns a requested object if the member keeps all of it.
     ///
-    /// Returns a step that was delivered and is now refuted, which takes more than f liars.
+    /// Returns a step that was delivered and is now refuted, which takes more than f Byzantine members.
     pub fn handle_message(
         &mut self,
         context: &mut Context,

@@ -28,14 +28,15 @@ fn two_wrong_shards_of_five_never_change_the_result_or_frame_a_sender() {
     let layout = LayerLayout::new(2).unwrap();
     let (blob, forged) = (build_blob(1, 1000, 1000), build_blob(2, 1000, 1000));
     let senders: MemberSet = [0, 2, 3, 5, 6].map(MemberIndex).into_iter().collect();
-    for cheaters in senders.iter_subsets().filter(|subset| subset.len() == 2) {
+    for byzantine_members in senders.iter_subsets().filter(|subset| subset.len() == 2) {
         let get_shard = |member| {
-            let blob = if cheaters.contains(member) { &forged } else { &blob };
+            let blob = if byzantine_members.contains(member) { &forged } else { &blob };
             (member, Fragment::encode(blob, layout, member).shards.remove(0))
         };
         let shards: Vec<_> = senders.iter().map(get_shard).collect();
-        let (chunk, liars) = decode_chunk(layout, (&blob.chunks[0]).into(), &shards).unwrap();
+        let (chunk, faulty_senders) =
+            decode_chunk(layout, (&blob.chunks[0]).into(), &shards).unwrap();
         assert_eq!(chunk, blob.chunks[0]);
-        assert_eq!(liars.difference(cheaters), MemberSet::EMPTY);
+        assert_eq!(faulty_senders.difference(byzantine_members), MemberSet::EMPTY);
     }
 }

@@ -64,7 +64,7 @@ fn earlier_retries_for_a_push_do_not_delay_the_fetch() {
 }
 
 #[test]
-fn late_shard_of_a_replaced_fork_does_not_make_its_sender_a_liar() {
+fn late_shard_of_a_replaced_fork_is_not_reported_as_misbehavior() {
     let (mut group, block, fork) = (Group::new(), build_blob(1, 900, 900), build_blob(2, 900, 900));
     group.expect_object(0, Missing::certified(BLOCK), &block);
     // A header overtakes the shards that were sent before it.
@@ -79,5 +79,5 @@ fn late_shard_of_a_replaced_fork_does_not_make_its_sender_a_liar() {
     store_object(&mut group, &[4, 5, 6], BLOCK, &block);
     group.run_for(ONE_FETCH);
     assert_eq!(group.get_node(0).decoded, [block]);
-    assert!(group.get_node(0).context.get_liars().is_empty());
+    assert!(group.get_node(0).context.get_misbehaving_members().is_empty());
 }

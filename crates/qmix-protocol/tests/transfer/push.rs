@@ -42,7 +42,10 @@ fn two_cheaters_that_send_first_neither_change_nor_delay_the_step() {
         group.push_blob(&[3, 4, 6], STEP, &blob);
         let joiner = group.get_node(JOINER);
         assert_eq!(joiner.decoded, std::slice::from_ref(&blob));
-        assert_eq!(joiner.context.get_liars(), MemberSet::from_iter([0, 1].map(MemberIndex)));
+        assert_eq!(
+            joiner.context.get_misbehaving_members(),
+            MemberSet::from_iter([0, 1].map(MemberIndex))
+        );
     }
 }
 
@@ -64,7 +67,10 @@ fn wrong_shard_ahead_of_the_headers_is_blamed_on_its_sender() {
         group.run_until_idle();
     }
     assert_eq!(group.get_node(JOINER).decoded, [blob]);
-    assert_eq!(group.get_node(JOINER).context.get_liars(), MemberSet::of(MemberIndex(1)));
+    assert_eq!(
+        group.get_node(JOINER).context.get_misbehaving_members(),
+        MemberSet::of(MemberIndex(1))
+    );
 }
 
 #[test]

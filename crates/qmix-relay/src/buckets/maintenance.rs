@@ -127,8 +127,8 @@ impl BucketStore {
         let complete_batch = state.complete_batch;
         drop(state);
         for (batch, recent) in self.list_recent_batches(floors.unlisted) {
-            let is_young = recent.first_seen.elapsed() < self.limits.max_output_age;
-            if is_young && byte_count <= self.limits.max_output_bytes {
+            let is_within_max_age = recent.first_seen.elapsed() < self.limits.max_output_age;
+            if is_within_max_age && byte_count <= self.limits.max_output_bytes {
                 continue;
             }
             match recent.get_certified_output() {

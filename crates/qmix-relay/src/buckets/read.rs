@@ -30,9 +30,9 @@ impl Reply {
     /// Returns `None` if the reply is full.
     fn get_next_batch(&self) -> Option<BatchNumber> {
         let page_count = self.pages.len() as u32;
-        let has_room = page_count < self.query.batch_count.min(MAX_READ_BATCH_COUNT)
+        let has_capacity = page_count < self.query.batch_count.min(MAX_READ_BATCH_COUNT)
             && self.byte_count < TARGET_REPLY_BYTES;
-        self.query.batch.0.checked_add(page_count.into()).filter(|_| has_room).map(BatchNumber)
+        self.query.batch.0.checked_add(page_count.into()).filter(|_| has_capacity).map(BatchNumber)
     }
 
     fn push_page(&mut self, page: Page) {

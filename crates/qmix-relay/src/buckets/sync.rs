@@ -1,6 +1,6 @@
 //! The periodic exchange of acknowledgements and certificates with the other members.
 //!
-//! Both are signed, so a lying peer can only withhold them.
+//! Both are signed, so a Byzantine peer can only withhold them.
 
 use std::sync::Arc;
 use std::time::Duration;

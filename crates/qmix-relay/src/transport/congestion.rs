@@ -118,8 +118,9 @@ impl RateController {
     fn compute_round_loss(&self) -> (f64, f64) {
         let Round { acknowledged_bytes, lost_bytes, repaired_bytes, .. } = self.round;
         let sent_bytes = (acknowledged_bytes + lost_bytes) as f64;
-        let excused_bytes = MAX_RANDOM_LOSS_COUNT * self.datagram_bytes;
-        let loss = lost_bytes.max(repaired_bytes).saturating_sub(excused_bytes) as f64 / sent_bytes;
+        let tolerated_loss_bytes = MAX_RANDOM_LOSS_COUNT * self.datagram_bytes;
+        let loss =
+            lost_bytes.max(repaired_bytes).saturating_sub(tolerated_loss_bytes) as f64 / sent_bytes;
         (loss, self.loss_credit_bytes + (MAX_RANDOM_LOSS - loss) * sent_bytes)
     }
 

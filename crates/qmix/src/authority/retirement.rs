@@ -75,7 +75,7 @@ async fn check_cascade(
         return Ok(());
     }
     // A custodian's new members never saw the certificates around `closed_version`. With their
-    // answers, f lying members could understate `before_closing`.
+    // answers, f faulty members could understate `before_closing`.
     ensure!(
         !is_removed,
         "the newsroom has not fetched batch {} of the removed cascade",

@@ -38,7 +38,7 @@ async fn answer_falsely(relay: RelayHandle, request: Request, next: Next) -> Res
 }
 
 /// Runs `relay-0` until the result is dropped.
-fn start_lying_relay(network: &Network) -> Runtime {
+fn start_byzantine_relay(network: &Network) -> Runtime {
     let config = RelayConfig::load(&network.operators.get_path("relay-0/relay.toml")).unwrap();
     let build_router = Arc::new(|relay: &RelayHandle| {
         let handle = relay.clone();
@@ -66,7 +66,7 @@ fn absent_newsroom_and_lying_relay_neither_block_a_replacement_nor_cost_a_tip() 
     let network = Network::create(1);
     let operators = &network.operators;
     operators.sign_and_publish();
-    let lying_relay = start_lying_relay(&network);
+    let byzantine_relay = start_byzantine_relay(&network);
     (1..4).for_each(|index| network.start_relay(index));
     wait_until(|| network.send_tip(0, "for an absent newsroom".into()) == 0);
     assert_eq!(network.send_tip(1, "for a mailbox that closes".into()), 0);
@@ -76,7 +76,7 @@ fn absent_newsroom_and_lying_relay_neither_block_a_replacement_nor_cost_a_tip() 
         let published = operators.read_published();
         let relay = &published.cascades[0].groups[0][index];
         let query = qmix::commands::status::query_relays([relay].into_iter(), None);
-        let answers = lying_relay.block_on(query);
+        let answers = byzantine_relay.block_on(query);
         let removed = &published.removed_cascades[0];
         let store = answers.values().flatten().find_map(|status| status.get_buckets(removed.id));
         store.is_some_and(|store| store.complete_batch >= removed.last_batch)

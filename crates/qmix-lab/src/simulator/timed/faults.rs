@@ -27,7 +27,7 @@ pub struct Faults<'a> {
 
 /// Returns whether a batch that is open at `time` may have met more than f faulty members of `group`,
 /// although they were not faulty at once.
-pub fn has_excess_liars(scenario: &Scenario, group: u8, time: f64) -> bool {
+pub fn has_excess_byzantine_members(scenario: &Scenario, group: u8, time: f64) -> bool {
     let lifetime = time - scenario.expectations.max_delivery_seconds..time.next_up();
     scenario.find_excess_time(0, group, lifetime).is_some()
 }
@@ -46,7 +46,7 @@ impl<'a> Faults<'a> {
         keys.map(|&(_, index)| self.scenario.faults[index].kind)
     }
 
-    pub fn is_cheating(&self, node: NodeIndex) -> bool {
+    pub fn is_byzantine(&self, node: NodeIndex) -> bool {
         self.iter_kinds(node).any(FaultKind::is_byzantine)
     }
 
@@ -137,7 +137,7 @@ impl<'a> Faults<'a> {
             }
         }
         if colluders.len() > self.scenario.topology.fault_count()
-            || has_excess_liars(self.scenario, peer.group.0, fault.at_seconds)
+            || has_excess_byzantine_members(self.scenario, peer.group.0, fault.at_seconds)
         {
             // Any member may now trust a false step, so only the group's results are checked.
             let members = world.nodes.iter_mut().filter(|node| node.peer.group == peer.group);

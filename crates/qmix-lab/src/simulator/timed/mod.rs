@@ -24,7 +24,7 @@ use crate::runner::merge::{build_stage, collect_batches, collect_measurements};
 use crate::runner::record::Record;
 use crate::scenario::Scenario;
 use faults::Faults;
-pub use faults::has_excess_liars;
+pub use faults::has_excess_byzantine_members;
 use load::Load;
 
 /// Faults and sources act at multiples of this interval.
@@ -161,7 +161,7 @@ pub fn run_scenario(
                 Action::Respond { id, response } => {
                     load.handle_response(world, node, id, response)?
                 }
-                Action::Emit(event) if !faults.is_cheating(node) => {
+                Action::Emit(event) if !faults.is_byzantine(node) => {
                     record_event(world, node, event, &mut records)
                 }
                 _ => {}

@@ -18,7 +18,7 @@ use std::time::Duration;
 use self::interval::BatchInterval;
 use self::window::{Alarm, Window};
 use super::view::View;
-use crate::committee::select_vouched;
+use crate::committee::select_honest_lower_bound;
 use crate::context::Context;
 use crate::driver::Event;
 use crate::filter::EpochHashes;
@@ -243,13 +243,13 @@ impl Admission {
     fn update_count_limits(&mut self, context: &Context) {
         let fault_count = context.committee().fault_count();
         let unbatched_counts = self.lanes.iter().map(|usage| usage.unbatched_count);
-        let honest_count = select_vouched(fault_count, unbatched_counts) as f64;
+        let honest_count = select_honest_lower_bound(fault_count, unbatched_counts) as f64;
         let max_wait = self.interval.max + MAX_AGREEMENT_TIME;
         self.limits.unbatched_count = (self.limits.count_packets_in(max_wait.as_secs_f64()))
             .min(honest_count * MAX_UNBATCHED_RATIO + self.limits.reserve);
 
         let backlogs = (0..self.lanes.len()).map(|lane| self.count_backlog(lane));
-        let honest_backlog = select_vouched(fault_count, backlogs.clone());
+        let honest_backlog = select_honest_lower_bound(fault_count, backlogs.clone());
         let cap = context.config.parameters.max_undelivered_packet_count.into();
         let share = compute_fair_share(cap, fault_count, backlogs.map(|count| count as f64));
         self.limits.backlog =

@@ -176,9 +176,9 @@ impl EpochLanes {
         }
         let max_packet_count =
             BUFFER_FACTOR * u64::from(context.config.parameters.max_lane_backlog);
-        let has_room = lane.is_bufferable(block.header.height)
+        let has_capacity = lane.is_bufferable(block.header.height)
             && lane.count_uncertified_packets() < max_packet_count;
-        if !has_room && !lane.is_certified(&block.header) {
+        if !has_capacity && !lane.is_certified(&block.header) {
             return Err(TooFarAhead);
         }
         lane.unverified_blocks.insert(block.header.height, block);

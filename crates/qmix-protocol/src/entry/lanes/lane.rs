@@ -197,7 +197,9 @@ impl Lane {
                     self.insert_block(context, block);
                 }
                 Some(_) => {}
-                None => context.report_liar(self.owner, "it sent a block with an invalid packet"),
+                None => {
+                    context.report_misbehavior(self.owner, "it sent a block with an invalid packet")
+                }
             }
         }
     }

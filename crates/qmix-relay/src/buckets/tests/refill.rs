@@ -12,7 +12,7 @@ pub async fn stop_other_stores(group: &mut Group) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn gaps_are_refilled_despite_lying_peers() {
+async fn gaps_are_refilled_despite_byzantine_peers() {
     let mut group = Group::start(4);
     group.set_behavior(1, Behavior::ClaimDeleted);
     group.set_behavior(2, Behavior::AlterEntry);

@@ -110,22 +110,22 @@ impl Group<'_> {
     }
 
     /// Returns the (f+1)-th highest value, which an honest member has reached.
-    fn select_vouched<T: Ord>(&self, values: impl Iterator<Item = T>) -> Option<T> {
+    fn select_honest_lower_bound<T: Ord>(&self, values: impl Iterator<Item = T>) -> Option<T> {
         let mut values: Vec<T> = values.collect();
         values.sort_unstable();
         values.into_iter().nth_back(self.fault_count())
     }
 
-    fn get_vouched<T: Ord + Default>(&self, get_value: fn(&MemberStatus) -> T) -> T {
+    fn get_honest_lower_bound<T: Ord + Default>(&self, get_value: fn(&MemberStatus) -> T) -> T {
         let values = self.iter_details().map(|details| get_value(&details.status));
-        self.select_vouched(values).unwrap_or_default()
+        self.select_honest_lower_bound(values).unwrap_or_default()
     }
 
     fn diagnose_group(&self) -> GroupReport {
         let members = (0..).zip(&self.relays);
         let members: Vec<_> =
             members.map(|(index, relay)| self.diagnose_member(MemberIndex(index), relay)).collect();
-        let open_batch = self.get_vouched(|status| status.open_batch);
+        let open_batch = self.get_honest_lower_bound(|status| status.open_batch);
         let up_count = members.iter().filter(|member| member.health != Health::Down).count();
         let quorum_size = 2 * self.fault_count() + 1;
         let mut problems = Vec::new();
@@ -149,10 +149,10 @@ impl Group<'_> {
         GroupReport {
             group: self.index,
             health: Health::classify(is_down, has_problem),
-            epoch: self.get_vouched(|status| status.epoch),
+            epoch: self.get_honest_lower_bound(|status| status.epoch),
             open_batch,
-            retired_batch: self.get_vouched(|status| status.retired_batch),
-            retained_seconds: self.select_vouched(
+            retired_batch: self.get_honest_lower_bound(|status| status.retired_batch),
+            retained_seconds: self.select_honest_lower_bound(
                 self.iter_details()
                     .filter_map(|details| Some(details.buckets.as_ref()?.retained_seconds)),
             ),
@@ -212,10 +212,11 @@ impl Group<'_> {
                 claims.entry(&mailbox.name).or_default().push(mailbox);
             }
         }
-        let vouched = claims.iter().filter_map(|(name, claims)| {
+        let confirmed = claims.iter().filter_map(|(name, claims)| {
             let backlog_bytes =
-                self.select_vouched(claims.iter().map(|item| item.backlog_bytes))?;
-            let batch = self.select_vouched(claims.iter().map(|item| item.acknowledged_batch))?;
+                self.select_honest_lower_bound(claims.iter().map(|item| item.backlog_bytes))?;
+            let batch =
+                self.select_honest_lower_bound(claims.iter().map(|item| item.acknowledged_batch))?;
             Some((std::cmp::Reverse(backlog_bytes), name, batch))
         });
         let describe = |(backlog_bytes, name, batch): (std::cmp::Reverse<u64>, &&str, _)| {
@@ -226,12 +227,12 @@ impl Group<'_> {
             );
             Problem::new(LaggingMailbox, reason)
         };
-        let largest = BTreeSet::from_iter(vouched).into_iter().take(MAX_LISTED_MAILBOX_COUNT);
+        let largest = BTreeSet::from_iter(confirmed).into_iter().take(MAX_LISTED_MAILBOX_COUNT);
         largest.map(describe).collect()
     }
 
     fn diagnose_member(&self, member: MemberIndex, relay: &Relay) -> MemberReport {
-        let mut problems = self.find_accusations(member);
+        let mut problems = self.find_peer_reported_problems(member);
         problems.extend(self.find_send_backlog(member, relay));
         let mut is_down = has_kind(&problems, &[Unreachable, Lying]);
         match (relay.answer, relay.details) {
@@ -273,9 +274,9 @@ impl Group<'_> {
         }
     }
 
-    fn find_accusations(&self, member: MemberIndex) -> Vec<Problem> {
+    fn find_peer_reported_problems(&self, member: MemberIndex) -> Vec<Problem> {
         type GetSet = fn(&MemberStatus) -> MemberSet;
-        let accusations: [(_, _, GetSet); 4] = [
+        let report_kinds: [(_, _, GetSet); 4] = [
             (Unreachable, "cannot reach it", |status| status.unreachable_members),
             (Lying, "got wrong data from it", |status| status.lying_members),
             (Slow, "get no fragments from it", |status| status.slow_members),
@@ -286,14 +287,14 @@ impl Group<'_> {
             let peers = self.relays.iter().filter(|relay| {
                 relay.answer.is_ok_and(|status| status.peer_protocol == self.peer_protocol)
             });
-            let accusers = peers
+            let reporters = peers
                 .filter_map(|relay| relay.details)
                 .filter(|item| get_set(&item.status).contains(member));
-            let count = accusers.count();
+            let count = reporters.count();
             (count > self.fault_count())
                 .then(|| Problem::new(kind, format!("{count} members {text}")))
         };
-        accusations.into_iter().filter_map(evaluate).collect()
+        report_kinds.into_iter().filter_map(evaluate).collect()
     }
 
     /// A slow downlink shows in the queues of the other members, and a slow uplink in its own.
@@ -321,7 +322,7 @@ impl Group<'_> {
 
     fn find_member_problems(&self, details: &MemberDetails) -> Vec<Problem> {
         let status = &details.status;
-        let group_batch = self.get_vouched(|status| status.retired_batch);
+        let group_batch = self.get_honest_lower_bound(|status| status.retired_batch);
         let lag = group_batch.0.saturating_sub(status.retired_batch.0);
         let mut problems = Vec::new();
         if status.is_recovering {

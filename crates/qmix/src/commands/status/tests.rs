@@ -100,9 +100,9 @@ fn offline_newsroom_is_a_notice_until_a_disk_fills() {
 
 #[test]
 fn findings_about_others_need_three_of_seven_members() {
-    let diagnose_with_accusers = |accuser_count| {
+    let diagnose_with_reporters = |reporter_count| {
         diagnose_group(|index, relay| {
-            if index < accuser_count {
+            if index < reporter_count {
                 let MemberDetails { status, buckets, .. } = &mut relay.members[0];
                 *buckets = Some(build_lagging_status());
                 status.lying_members.insert(MemberIndex(6));
@@ -114,10 +114,10 @@ fn findings_about_others_need_three_of_seven_members() {
             true
         })
     };
-    let report = diagnose_with_accusers(2);
+    let report = diagnose_with_reporters(2);
     assert_eq!(report.health, Health::Healthy);
     assert_eq!(list_kinds(&report.cascades[0].groups[0].notices), []);
-    let report = diagnose_with_accusers(3);
+    let report = diagnose_with_reporters(3);
     assert_eq!(report.health, Health::Degraded);
     assert_eq!(list_member_kinds(&report, 6), [Lying, Behind]);
     assert_eq!(list_member_kinds(&report, 5), [Slow, Behind]);
@@ -187,7 +187,7 @@ fn other_peer_protocol_is_named_instead_of_the_peer_port() {
 }
 
 #[test]
-fn minority_with_another_peer_protocol_accuses_nobody() {
+fn minority_with_another_peer_protocol_causes_no_finding_about_others() {
     let report = diagnose_group(|index, relay| {
         relay.peer_protocol = format!("qmix-peer/{}", if index < 3 { 7 } else { 8 });
         relay.members[0].status.unreachable_members.0 = if index < 3 { 0b111_1000 } else { 0b111 };

@@ -6,19 +6,19 @@ use std::time::Duration;
 use crate::ids::{Peer, Time};
 
 /// A forged certificate or secret is costly to check, so its sender is ignored for this long.
-const FORGERY_TIMEOUT: Duration = Duration::from_secs(5);
+const BLOCK_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub struct Forgers {
-    ignored_until: BTreeMap<Peer, Time>,
+pub struct PeerBlocklist {
+    blocked_until: BTreeMap<Peer, Time>,
 }
 
-impl Forgers {
+impl PeerBlocklist {
     pub fn record_forgery(&mut self, now: Time, peer: Peer) {
-        self.ignored_until.insert(peer, now + FORGERY_TIMEOUT);
+        self.blocked_until.insert(peer, now + BLOCK_DURATION);
     }
 
-    pub fn is_ignored(&self, now: Time, peer: Peer) -> bool {
-        self.ignored_until.get(&peer).is_some_and(|&time| now < time)
+    pub fn is_blocked(&self, now: Time, peer: Peer) -> bool {
+        self.blocked_until.get(&peer).is_some_and(|&time| now < time)
     }
 }

@@ -9,8 +9,8 @@ pub(super) enum Rejection {
     Invalid(&'static str),
 }
 
-pub(super) type Verdict<T = ()> = Result<T, Rejection>;
+pub(super) type ValidationResult<T = ()> = Result<T, Rejection>;
 
-pub(super) fn require_valid(is_valid: bool, part: &'static str) -> Verdict {
+pub(super) fn require_valid(is_valid: bool, part: &'static str) -> ValidationResult {
     if is_valid { Ok(()) } else { Err(Rejection::Invalid(part)) }
 }
