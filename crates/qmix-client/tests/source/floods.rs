@@ -25,7 +25,7 @@ fn levels_match_the_specification() {
 }
 
 #[tokio::test]
-async fn two_cheaters_cannot_make_a_source_work() {
+async fn two_byzantine_members_cannot_make_a_source_work() {
     use Behavior::{Refuse, RefusePacket};
     for faults in [[Refuse, Refuse], [Refuse, RefusePacket], [RefusePacket, RefusePacket]] {
         let network = MockNetwork::start(&faults).await;
@@ -49,7 +49,7 @@ async fn cascade_that_takes_no_stamps_is_ruled_out_before_a_post() {
 
 /// `RefusePacket` and `Censor` hide the flood from the health check. Refusals request the longest delay.
 #[tokio::test]
-async fn two_cheaters_cannot_starve_a_source_in_a_flood() {
+async fn two_byzantine_members_cannot_starve_a_source_in_a_flood() {
     use Behavior::{Censor, Disconnect, Honest, Refuse, RefusePacket, Stall};
     let hedge_delay = Duration::from_millis(200);
     let timing = Timing {

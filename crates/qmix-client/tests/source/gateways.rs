@@ -155,9 +155,9 @@ async fn hedge_opens_no_connection_before_its_budget_and_then_posts_to_two_membe
 }
 
 /// The member with `Stall` stands for a distant honest one, whose answer is outstanding when a
-/// second cheater passes the health check.
+/// second Byzantine member passes the health check.
 #[tokio::test]
-async fn member_that_was_asked_late_does_not_count_as_a_cheater() {
+async fn member_that_was_asked_late_does_not_count_as_faulty() {
     let network = MockNetwork::start(&[Behavior::Refuse, Behavior::Stall, Behavior::Censor]).await;
     let timing = Timing {
         health_hedge_delay: Duration::from_secs(1),

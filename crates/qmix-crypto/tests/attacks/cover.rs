@@ -1,4 +1,4 @@
-//! Cheaters compute what cover becomes at the layer whose key they lack, and subtract it.
+//! Byzantine members compute what cover becomes at the layer whose key they lack, and subtract it.
 
 use curve25519_dalek::MontgomeryPoint;
 use qmix_crypto::packet::{MIXED_PACKET_BYTES, derive_cover, peel_packet};

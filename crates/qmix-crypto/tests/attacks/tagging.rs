@@ -1,5 +1,6 @@
-//! Cheaters change a victim's packet just before the exit's last layer, whose key they lack, and
-//! look for the change in the output. This takes more than f cheaters, or a bug in the attestations.
+//! Byzantine members change a victim's packet just before the exit's last layer, whose key they
+//! lack, and look for the change in the output. This takes more than f Byzantine members, or a bug
+//! in the attestations.
 
 #[path = "../../src/packet/cipher.rs"]
 mod cipher;

@@ -22,7 +22,7 @@ use crate::report::write_json;
 /// The share of the pages that must remain, on average, in every row that is no control.
 const GOAL_FRACTION: f64 = 0.75;
 /// The share of the gateways that cheat.
-const CHEATER_FRACTION: f64 = 2.0 / 7.0;
+const BYZANTINE_FRACTION: f64 = 2.0 / 7.0;
 /// The tip is written after this many intervals, and its parts leave within `SLOT_COUNT`.
 const START_SLOT_COUNT: f64 = 20.0;
 const SLOT_COUNT: usize = 400;
@@ -50,9 +50,9 @@ pub struct Arguments {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 enum Case {
     HonestGateways,
-    /// Cheaters answer no health check.
+    /// Byzantine members answer no health check.
     SilentGateways,
-    /// Cheaters pass the health check and drop the packet.
+    /// Byzantine members pass the health check and drop the packet.
     CensoringGateways,
     /// A part takes the first slot after the previous part's receipt.
     ControlWithoutGap,
@@ -178,12 +178,12 @@ impl Model {
                 _ => self.pacing.draw_slot_delay(rng).as_secs_f64(),
             };
             let round_trip = rng.random_range(0.1..0.6);
-            let cheater_delay = match self.case {
+            let byzantine_delay = match self.case {
                 Case::SilentGateways => Timing::DIRECT.health_hedge_delay.as_secs_f64(),
                 Case::CensoringGateways => Timing::DIRECT.hedge_budget.as_secs_f64(),
                 _ => 0.0,
             };
-            let delay = if rng.random_bool(CHEATER_FRACTION) { cheater_delay } else { 0.0 };
+            let delay = if rng.random_bool(BYZANTINE_FRACTION) { byzantine_delay } else { 0.0 };
             // The connection takes two round trips, and the lane's certificate up to one and a half.
             let saved_time = slot_time + delay + 2.5 * round_trip + rng.random_range(0.2..0.9);
             let batch = (saved_time / self.batch_seconds) as u64;

@@ -1,4 +1,4 @@
-//! Cheaters that start downloads and never finish them.
+//! Byzantine members that start downloads and never finish them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,14 +59,16 @@ fn build_cascade() -> Vec<Node> {
     nodes.collect()
 }
 
-/// From 8 s on, `cheaters` of each group send false headers, and neither shards nor attestations.
-fn run_attack(cheaters: [usize; 2]) {
+/// From 8 s on, `Byzantine members` of each group send false headers, and neither shards nor
+/// attestations.
+fn run_attack(byzantine_members: [usize; 2]) {
     let mut nodes = build_cascade();
-    let gateway = (0..7).find(|index| !cheaters.contains(index)).unwrap();
+    let gateway = (0..7).find(|index| !byzantine_members.contains(index)).unwrap();
     let mut now = Time::default();
     for step in 0..40 * STEPS_PER_SECOND {
         now = Time(Duration::from_millis(1000 * step / STEPS_PER_SECOND));
-        let is_byzantine = |index| step >= 8 * STEPS_PER_SECOND && cheaters.contains(&(index % 7));
+        let is_byzantine =
+            |index| step >= 8 * STEPS_PER_SECOND && byzantine_members.contains(&(index % 7));
         let outputs: Vec<_> = nodes.iter_mut().map(|node| node.run_step(now)).collect();
         for (sender, actions) in outputs.into_iter().enumerate() {
             let from =
@@ -86,9 +88,9 @@ fn run_attack(cheaters: [usize; 2]) {
                 nodes[receiver].inputs.push(Input::Message { from, message });
             }
         }
-        if is_byzantine(cheaters[0]) {
+        if is_byzantine(byzantine_members[0]) {
             let refusal = nodes[gateway].member.get_status(now).refusal;
-            assert!(refusal.is_none(), "{cheaters:?} at {now:?}: {refusal:?}");
+            assert!(refusal.is_none(), "{byzantine_members:?} at {now:?}: {refusal:?}");
         }
         if step % 16 == 0
             && let Some(epoch) = nodes[gateway].member.get_status(now).submission_epoch
@@ -105,7 +107,7 @@ fn run_attack(cheaters: [usize; 2]) {
         }
     }
     let delivered_batch = nodes[14 + gateway].member.get_status(now).retired_batch;
-    assert!(delivered_batch.0 >= 15, "{cheaters:?}: {delivered_batch}");
+    assert!(delivered_batch.0 >= 15, "{byzantine_members:?}: {delivered_batch}");
 }
 
 #[test]

@@ -92,7 +92,7 @@ impl EpochTimer {
         if is_new_epoch {
             let is_directory_end = mem::take(&mut self.directory_ends.is_requested);
             self.directory_ends.end_count += u32::from(is_directory_end);
-            // Cheaters could otherwise use the allowance of one member after another.
+            // Byzantine members could otherwise use the allowance of one member after another.
             if !mem::take(&mut self.deactivation_ends.is_reserved) && !is_directory_end {
                 self.recovery_ends.try_reserve(context, self.opened_at);
             }

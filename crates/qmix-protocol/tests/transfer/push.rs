@@ -20,7 +20,7 @@ fn third_fragment_completes_the_step_and_stops_the_other_holders() {
 }
 
 #[test]
-fn two_cheaters_that_send_first_neither_change_nor_delay_the_step() {
+fn two_byzantine_members_that_send_first_neither_change_nor_delay_the_step() {
     let (blob, forged) = (build_blob(1, 40_000, 2000), build_blob(2, 40_000, 2000));
     let forgeries: [&dyn Fn(u8) -> Fragment; 3] = [
         &|sender| encode_fragment(&forged, sender),
@@ -36,8 +36,8 @@ fn two_cheaters_that_send_first_neither_change_nor_delay_the_step() {
     ];
     for forge_fragment in forgeries {
         let mut group = Group::new();
-        for cheater in [0, 1] {
-            group.push_fragment(cheater, STEP, forge_fragment(cheater));
+        for byzantine_member in [0, 1] {
+            group.push_fragment(byzantine_member, STEP, forge_fragment(byzantine_member));
         }
         group.push_blob(&[3, 4, 6], STEP, &blob);
         let joiner = group.get_node(JOINER);

@@ -37,7 +37,7 @@ impl SecretsFile {
     /// Returns empty secrets if the file does not exist.
     pub fn open(directory: &Path) -> Result<(Self, Secrets), StorageError> {
         let file = Self::new(directory);
-        file.remove_stale_files()?;
+        file.recover_interrupted_write()?;
         let path = &file.current_path;
         let Some(bytes) = ignore_missing(fs::read(path))?.map(Zeroizing::new) else {
             return Ok((file, Secrets::default()));
@@ -52,14 +52,14 @@ impl SecretsFile {
 
     pub(super) fn discard(directory: &Path) -> io::Result<()> {
         let file = Self::new(directory);
-        file.remove_stale_files()?;
+        file.recover_interrupted_write()?;
         erase_file(&file.current_path)?;
         sync_directory(directory)
     }
 
     /// Replaces the content atomically and durably, and overwrites the old content with zeros.
     pub fn write_secrets(&mut self, secrets: &Secrets) -> io::Result<()> {
-        self.remove_stale_files()?;
+        self.recover_interrupted_write()?;
         let mut file = create_file(&self.new_path)?;
         file.write_all(&encode_preamble(MAGIC))?;
         file.write_all(&hash_bytes(CHECKSUM_DOMAIN, &secrets.0).0)?;
@@ -72,7 +72,7 @@ impl SecretsFile {
     }
 
     /// Completes or reverts an interrupted [`Self::write_secrets`].
-    fn remove_stale_files(&self) -> io::Result<()> {
+    fn recover_interrupted_write(&self) -> io::Result<()> {
         if !self.current_path.try_exists()? {
             ignore_missing(fs::rename(&self.old_path, &self.current_path))?;
         }

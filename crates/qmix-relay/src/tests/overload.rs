@@ -126,9 +126,9 @@ async fn stamp_for_a_forwarded_challenge_is_useless_at_its_issuer() {
             let mut upstream = Connection::open(issuer, None).await.unwrap();
             let bytes = upstream.get(CHALLENGE_PATH, 32).await.unwrap();
             let router = Router::new().route(CHALLENGE_PATH, get(async move || bytes));
-            let cheater = serve_router(router, ServerLimits::new(1024));
-            let mut connection = Connection::open(&cheater, None).await.unwrap();
-            let gateway = if is_control { issuer } else { &cheater };
+            let byzantine_member = serve_router(router, ServerLimits::new(1024));
+            let mut connection = Connection::open(&byzantine_member, None).await.unwrap();
+            let gateway = if is_control { issuer } else { &byzantine_member };
             let challenge = Challenge::request(&mut connection, gateway).await.unwrap();
             let path = format!("{PACKETS_PATH}?stamp={}", challenge.find_nonce(128, || true));
             tokio::select! {

@@ -155,15 +155,15 @@ fn send_repeats(peer_index: usize, batch: u64, shard_count: u32) -> impl Iterato
 #[tokio::test(flavor = "multi_thread")]
 async fn repeats_of_an_old_batch_starve_neither_first_sends_nor_the_repeats_of_another_peer() {
     let network = Network::new();
-    let (_cheater, cheater_probe) = network.start_relay(1).await;
+    let (_byzantine_relay, byzantine_probe) = network.start_relay(1).await;
     let (_receiver, probe) = network.start_relay(2).await;
     let (_sender, sender_probe) = start_sender(&network, 40, LinkSettings::default()).await;
     wait_until("the second link", || sender_probe.count_connections(2) > 0).await;
-    // The cheater's repeats take over 3 minutes.
+    // The Byzantine member's repeats take over 3 minutes.
     let actions = send_repeats(1, 1, 5000).chain(send_repeats(2, 2, 5));
     sender_probe.queue_poll(actions.chain(send_shards(2, 3, 10)));
     wait_until("the other peer's shards", || count_messages(&probe) == 15).await;
-    assert!(count_messages(&cheater_probe) < 2500);
+    assert!(count_messages(&byzantine_probe) < 2500);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,8 +5,8 @@
 //! promise the following batch, as they would after a signed report.
 //!
 //! Once 2f+1 members have frozen a batch, gateways name it as the `after_batch` of their blocks, so
-//! that a cheater's report cannot add those blocks to it. A member acknowledges such a block only if
-//! it has frozen the batch too, so a gateway cannot use that field to delay a packet.
+//! that a Byzantine member's report cannot add those blocks to it. A member acknowledges such a
+//! block only if it has frozen the batch too, so a gateway cannot use that field to delay a packet.
 //!
 //! Signing a report freezes it too. A stalling leader's late report could otherwise take the blocks of
 //! the following, frozen batch, and leave one source alone in it.

@@ -60,7 +60,7 @@ pub struct Lane {
     pub announced_height: u64,
     /// Blocks from the owner that wait for the verification of their packets, by height.
     pub unverified_blocks: BTreeMap<u64, Block>,
-    /// One job runs per lane, so a cheater's invalid blocks occupy at most one.
+    /// One job runs per lane, so a Byzantine member's invalid blocks occupy at most one.
     is_verifying: bool,
     /// Fetched blocks that the certified chain does not reach yet, by height and digest.
     fetched_blocks: BTreeMap<(u64, Digest), VerifiedBlock>,

@@ -104,7 +104,7 @@ fn restart_does_not_shorten_the_last_batch_of_a_deactivated_cascade() {
 }
 
 #[test]
-fn cheater_cannot_choose_the_senders_while_only_some_members_have_the_version() {
+fn byzantine_member_cannot_choose_the_senders_while_only_some_members_have_the_version() {
     let mut group = build_group(600);
     group.set_cascade_state(3..MEMBER_COUNT, Draining);
     group.link_filter = Box::new(|from, _, message| {

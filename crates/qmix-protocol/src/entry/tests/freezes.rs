@@ -200,9 +200,9 @@ fn gateway_cannot_exclude_a_block_from_a_batch_that_is_not_frozen() {
 #[test]
 fn false_announcements_of_members_that_cheat_at_different_times_do_not_add_up() {
     let mut group = Group::new(7, build_parameters());
-    for cheater in [0, 1] {
+    for byzantine_member in [0, 1] {
         for member in 2..MEMBER_COUNT {
-            group.send_message(cheater, member, Message::Frozen(BatchNumber(u64::MAX)));
+            group.send_message(byzantine_member, member, Message::Frozen(BatchNumber(u64::MAX)));
         }
         let last_batch = group.get_open_position().number.0 + 6;
         run_senders_until(&mut group, |group| group.get_open_position().number.0 > last_batch);

@@ -103,7 +103,7 @@ async fn two_cheaters_neither_fake_nor_hide_a_gap() {
     group.update_store_directory();
     group.add_batch(&[(1, 1)]);
     group.wait_until_settled(ALL_MEMBERS).await;
-    // The cheaters answer first.
+    // The Byzantine members answer first.
     (2..7)
         .for_each(|member| group.set_behavior(member, Behavior::Delay(Duration::from_millis(100))));
     (0..2).for_each(|member| group.set_behavior(member, Behavior::ClaimDeleted));

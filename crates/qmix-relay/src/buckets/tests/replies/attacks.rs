@@ -36,9 +36,9 @@ impl Group {
         Arc::new(ReplyFile { certificate, replies: replies.into() })
     }
 
-    /// Makes the first `cheater_count` members serve only `files`, and sign no other.
-    fn serve_only(&self, cheater_count: usize, files: &[Arc<ReplyFile>]) {
-        for member in 0..cheater_count {
+    /// Makes the first `byzantine_count` members serve only `files`, and sign no other.
+    fn serve_only(&self, byzantine_count: usize, files: &[Arc<ReplyFile>]) {
+        for member in 0..byzantine_count {
             let files = files.to_vec();
             let head = files.last().map(|file| file.certificate.clone());
             let signer = &self.configs[member].signer;
@@ -126,7 +126,7 @@ async fn two_stale_exits_hide_no_reply_but_three_stop_the_log() {
 
     group.set_rewriter(3, |_, _, response| response);
     group.add_epoch(3, &[build_reply(0, 3, "hidden by three")]);
-    // The cheaters have the honest shares, so only they get the certificate.
+    // The Byzantine members have the honest shares, so only they get the certificate.
     group.wait_for_file(0..3, 3).await;
     let mut reader = group.download_replies().await;
     assert_eq!(open_texts(&reader), ["genuine", "despite two"]);
