@@ -91,7 +91,8 @@ fn packet_is_valid_only_unchanged_and_in_its_context() {
         assert!(!verify_packets(&context, &[packet]));
     }
     let mut variants = vec![vec![], packet[..40].to_vec(), [&packet[..], &[0]].concat()];
-    variants.extend((0..96 * 8).chain([96 * 8, POSTED_PACKET_BYTES * 8 - 1]).map(|bit| {
+    let body_bits = (96..POSTED_PACKET_BYTES).map(|offset| 8 * offset + offset % 8);
+    variants.extend((0..96 * 8).chain(body_bits).map(|bit| {
         let mut variant = packet.clone();
         variant[bit / 8] ^= 1 << (bit % 8);
         variant

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use qmix_crypto::LayerLayout;
 use qmix_lab::history::{Event, HistoryWriter, read_history};
-use qmix_lab::report::Report;
+use qmix_lab::report::{Report, ViolationKind};
 use qmix_lab::scenario::Scenario;
 use qmix_lab::simulator::{Specification, run_scenario};
 use qmix_protocol::directory::Parameters;
@@ -55,6 +55,18 @@ fn derive_rate(bandwidth_mbit: u32) -> f64 {
     Parameters::default().derive_admission_rate(LayerLayout::new(2).unwrap(), bandwidth_mbit).into()
 }
 
+/// Returns the tips per second that fill a link of `bandwidth_mbit` beside the cover.
+fn compute_tip_capacity(bandwidth_mbit: u32) -> f64 {
+    let parameters = Parameters::default();
+    let cover_rate =
+        1e3 * f64::from(parameters.min_batch_size) / f64::from(parameters.min_batch_interval_ms);
+    PacketWork::new(LayerLayout::new(2).unwrap()).compute_link_capacity(bandwidth_mbit) - cover_rate
+}
+
+fn assert_only_late_tips(report: &Report) {
+    assert!(report.violations.iter().all(|item| item.kind == ViolationKind::Late), "{report}");
+}
+
 fn verify_ramp_to_90_percent_of_the_rate(kind: &str, members: &str) {
     let text = format!(
         "duration_seconds = 26\nnetwork.bandwidth_mbit = 1000\n\
@@ -81,7 +93,7 @@ fn overload_of_links_with_their_true_bandwidth_keeps_90_percent_in_time() {
     let rate = derive_rate(400);
     let text = format!(
         "duration_seconds = 100\ntraffic.rate = [[0, {}]]\nnetwork.bandwidth_mbit = 400",
-        2.0 * rate
+        2.0 * compute_tip_capacity(400)
     );
     let (report, tips) = run_cascade(&text, &["flood", "stall"], LEADING_PAIR, 100);
     let saved_rate = measure_saved_rate(&tips, 20.0..100.0);
@@ -91,17 +103,14 @@ fn overload_of_links_with_their_true_bandwidth_keeps_90_percent_in_time() {
 /// Only a late batch shows that the descriptors are false, so the tips before it are late too.
 #[test]
 fn overload_of_links_with_a_false_bandwidth_keeps_90_percent_in_time() {
-    let parameters = Parameters::default();
-    let cover_rate =
-        1e3 * f64::from(parameters.min_batch_size) / f64::from(parameters.min_batch_interval_ms);
-    let capacity =
-        PacketWork::new(LayerLayout::new(2).unwrap()).compute_link_capacity(400) - cover_rate;
+    let capacity = compute_tip_capacity(400);
     let text = format!(
         "duration_seconds = 170\ntraffic.rate = [[0, {}]]\n\
          network.bandwidth_mbit = 400\nnetwork.declared_bandwidth_mbit = 10000",
         2.0 * capacity
     );
     let (report, tips) = run_cascade(&text, &["silent"], SILENT_PAIR, 200);
+    assert_only_late_tips(&report);
     assert!(report.measurements.alarms.keys().any(|text| text.contains("limits new tips")));
     let late_tips = tips.iter().filter(|tip| tip.delivery_time - tip.receipt_time > 30.0);
     let last_receipt_time = late_tips.map(|tip| tip.receipt_time).fold(0.0, f64::max);
@@ -119,6 +128,7 @@ fn late_batches_of_mostly_cover_cause_an_alarm_and_no_refusal() {
     let text = "duration_seconds = 70\ntraffic.rate = [[0, 100]]\n\
                 network.bandwidth_mbit = 60\nnetwork.declared_bandwidth_mbit = 1000";
     let (report, _) = run_cascade(text, &["silent"], SILENT_PAIR, 100);
+    assert_only_late_tips(&report);
     assert!(report.delivery_seconds.max > 30.0 && report.tips.refused == 0, "{report}");
     let alarms = Vec::from_iter(report.measurements.alarms.keys());
     assert!(matches!(alarms[..], [text] if text.contains("delivers late")), "{alarms:?}");

@@ -98,6 +98,22 @@ fn members_with_an_old_directory_leave_no_new_bucket_without_cover() {
     let buckets: BTreeSet<_> = entries.iter().map(|entry| get_entry_bucket(entry)).collect();
     assert_eq!(entries.len(), 1 + MIN_BATCH_SIZE);
     assert!(buckets.len() > MIN_BATCH_SIZE / 2, "{buckets:?}");
+    assert_eq!(collect_covered_buckets(&mut group), BTreeSet::from_iter(0..BUCKET_COUNT));
+
+    // The control uses the bucket count of the five members' directory.
+    assert_eq!(collect_covered_buckets(&mut Group::start_with_buckets(1)), BTreeSet::from([0]));
+}
+
+/// Runs 30 batches. Their uniform cover misses one of 64 buckets with probability 0.00005.
+fn collect_covered_buckets(group: &mut Group) -> BTreeSet<u32> {
+    let mut buckets = BTreeSet::new();
+    for _ in 0..30 {
+        let tip = group.build_tip();
+        group.save_packets(Epoch(0), [(VICTIM_GATEWAY, tip.packet)]);
+        let cover = group.finish_batch().into_iter().filter(|entry| *entry != tip.entry);
+        buckets.extend(cover.map(|entry| get_entry_bucket(&entry)));
+    }
+    buckets
 }
 
 #[test]

@@ -17,7 +17,7 @@ use qmix_crypto::{
     BUCKET_ENTRY_BYTES, Digest, LayerContext, LayerSecret, LayerSeed, TipId, hash_packet, seal_tip,
 };
 use qmix_lab::simulator::disk::{BulkWrite, Disk, enqueue_actions};
-use qmix_protocol::api::{Request, Response, SubmitResponse};
+use qmix_protocol::api::{InclusionQuery, InclusionResponse, Request, Response, SubmitResponse};
 use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::MemberConfig;
@@ -263,6 +263,21 @@ impl Group {
         self.run_until(|group| group.responses.values().all(Option::is_some));
         for response in self.responses.values().flatten() {
             assert!(matches!(response, Response::Submit(SubmitResponse::Saved(_))), "{response:?}");
+        }
+    }
+
+    pub fn query_inclusion(
+        &mut self,
+        member: MemberIndex,
+        query: InclusionQuery,
+    ) -> InclusionResponse {
+        let (id, request) =
+            (RequestId(self.responses.len() as u64), Request::QueryInclusion(query));
+        self.nodes[member.index()].inputs.push(Input::Request { id, request });
+        self.run_until(|group| group.responses.contains_key(&id));
+        match self.responses.remove(&id).flatten() {
+            Some(Response::Inclusion(response)) => response,
+            response => panic!("the response to an inclusion query is {response:?}"),
         }
     }
 

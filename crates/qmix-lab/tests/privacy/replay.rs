@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qmix_protocol::api::Request;
+use qmix_crypto::hash_packet;
+use qmix_crypto::packet::{BODY_BYTES, sign_packet};
+use qmix_protocol::api::{InclusionQuery, InclusionResponse, Request};
 use qmix_protocol::{Epoch, MemberIndex, Message, transfer};
 
 use crate::group::{Group, Tip, find_repeated_entries};
@@ -83,8 +85,8 @@ fn copy_after_a_rollback_of_two_holders_of_the_first_layer_is_dropped() {
     assert_replay_fails(group, victim);
 }
 
-#[test]
-fn copy_in_the_next_epoch_is_refused() {
+/// Delivers the victim's tip in epoch 0, and opens epoch 1.
+fn start_second_epoch() -> (Group, Tip) {
     let mut group = Group::start();
     let victim = save_victim(&mut group);
     group.finish_batch();
@@ -94,6 +96,12 @@ fn copy_in_the_next_epoch_is_refused() {
     group.run_until(|group| group.is_accepting(Epoch(1)));
     // The last batch of epoch 0.
     group.finish_batch();
+    (group, victim)
+}
+
+#[test]
+fn copy_in_the_next_epoch_is_refused() {
+    let (mut group, victim) = start_second_epoch();
     // The filter of epoch 1 is empty, and only the signature binds the packet to epoch 0.
     let verify =
         |epoch| Request::verify_submission(&group.committee, epoch, victim.packet.clone(), 0);
@@ -102,4 +110,23 @@ fn copy_in_the_next_epoch_is_refused() {
     assert!(!group.is_lane_acknowledged(ATTACKER_GATEWAY));
     let control = group.mix_without_defences(&group.list_lane_blocks());
     assert_eq!(find_repeated_entries(control), [victim.entry]);
+
+    // The same path takes a packet that is signed for epoch 1.
+    let (mut group, _) = start_second_epoch();
+    let context = group.committee.get_seal_context(Epoch(1));
+    let packet = sign_packet(&mut group.rng, &context, &[0; BODY_BYTES]);
+    group.inject_packets(ATTACKER_GATEWAY, Epoch(1), vec![packet.into()]);
+    assert!(group.is_lane_acknowledged(ATTACKER_GATEWAY));
+}
+
+/// After an exclusion, a source without a receipt sends its tip in a second packet.
+#[test]
+fn delivered_packet_is_not_excluded_unless_the_query_hashes_its_posted_form() {
+    let (mut group, victim) = start_second_epoch();
+    let query = InclusionQuery::new(Epoch(0), &victim.packet);
+    let control = InclusionQuery { packet_hash: hash_packet(&victim.packet), ..query };
+    for member in group.committee.members().iter() {
+        assert!(matches!(group.query_inclusion(member, query), InclusionResponse::Included(_)));
+        assert!(matches!(group.query_inclusion(member, control), InclusionResponse::Excluded(_)));
+    }
 }
