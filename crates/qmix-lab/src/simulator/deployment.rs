@@ -14,6 +14,8 @@ use super::plan::{MAX_MEMBER_COUNT, Plan};
 const NETWORK: Digest = Digest([7; 32]);
 pub const CASCADE: CascadeId = CascadeId(0);
 pub const BUCKET_COUNT: u32 = 2;
+/// Each directory version adds this many buckets, which changes the selector ranges.
+const ADDED_BUCKET_COUNT: u32 = 200;
 
 /// All seeds share the identities, which are expensive to generate.
 static IDENTITIES: LazyLock<Vec<Arc<IdentitySecret>>> = LazyLock::new(|| {
@@ -59,6 +61,8 @@ impl Deployment {
         let (peer, version) = (node.peer, node.directory_version);
         let committee = self.committees[peer.group.index()].clone();
         let identity_index = peer.group.index() * committee.member_count() + peer.member.index();
+        let added_version_count = (version - self.directory.version) as u32;
+        let bucket_count = BUCKET_COUNT + added_version_count * ADDED_BUCKET_COUNT;
         MemberConfig {
             signer: Signer {
                 committee,
@@ -67,7 +71,7 @@ impl Deployment {
             },
             committees: self.committees.clone(),
             parameters: self.directory.cascades[0].parameters.clone(),
-            directory: Arc::new(Directory { version, ..self.directory.clone() }),
+            directory: Arc::new(Directory { version, bucket_count, ..self.directory.clone() }),
         }
     }
 }

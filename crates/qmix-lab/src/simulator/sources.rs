@@ -24,9 +24,13 @@ use super::world::World;
 
 /// Number of posts after which a source also queries inclusion.
 const POSTS_BEFORE_QUERY: usize = 3;
+/// The index of the source that posts two bodies under one key.
+const VARIANT_SOURCE_INDEX: usize = 1;
 
 struct Packet {
     bytes: Bytes,
+    /// The same tip with the same key and another body. It replaces `bytes` in every second post.
+    variant: Option<Bytes>,
     query: InclusionQuery,
     post_count: usize,
     is_epoch_closed: bool,
@@ -145,8 +149,9 @@ impl Sources {
         source.prepare_packet(world, gateway);
         let Some(packet) = &mut source.packet else { return };
         packet.post_count += 1;
-        let (query, packet_bytes) = (packet.query, packet.bytes.clone());
-        let mut requests = vec![(gateway, build_post(query.epoch, packet.bytes.clone()))];
+        let variant = packet.variant.as_ref().filter(|_| packet.post_count.is_multiple_of(2));
+        let (query, packet_bytes) = (packet.query, variant.unwrap_or(&packet.bytes).clone());
+        let mut requests = vec![(gateway, build_post(query.epoch, packet_bytes.clone()))];
         if source.is_saved || packet.is_epoch_closed || packet.post_count > POSTS_BEFORE_QUERY {
             let gateways = list_gateways(&world.nodes).into_iter();
             requests.extend(gateways.map(|node| (node, Request::QueryInclusion(query))));
@@ -259,12 +264,21 @@ fn build_packet(
     let (context, recipient) = (build_seal_context(epoch), deployment.mailbox.get_public());
     let entry = seal_tip(rng, &context, 0, &recipient, tip_id, &build_tip_body(tip_id));
     let entry = entry.expect("the tip is short and the key is valid");
-    let body = encode_body(rng, SelectorRanges::new(bucket_count), &entry);
-    let body = body.expect("the entry is sealed, and bucket 0 exists");
-    let bytes = Bytes::from(wrap_packets(rng, &envelopes, &[body]).remove(0));
+    let encode_entry = |rng: &mut Random| {
+        encode_body(rng, SelectorRanges::new(bucket_count), &entry)
+            .expect("the entry is sealed, and bucket 0 exists")
+    };
+    let wrap_body =
+        |rng: &mut Random, body| Bytes::from(wrap_packets(rng, &envelopes, &[body]).remove(0));
+    let body = encode_entry(rng);
+    // Equal generators draw equal keys.
+    let variant = (tip_id == build_tip_id(VARIANT_SOURCE_INDEX))
+        .then(|| wrap_body(&mut rng.clone(), encode_entry(&mut rng.clone())));
+    let bytes = wrap_body(rng, body);
     Some(Packet {
         query: InclusionQuery::new(epoch, &bytes),
         bytes,
+        variant,
         post_count: 0,
         is_epoch_closed: false,
         including_members: MemberSet::EMPTY,

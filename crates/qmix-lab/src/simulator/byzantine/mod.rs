@@ -46,7 +46,7 @@ pub enum Behavior {
     AttestFalsely,
     /// Signs wrong batch statements, and sends certificates without a quorum.
     ForgeCertificates,
-    /// Lies in heartbeats, recovery replies and inclusion answers.
+    /// Lies in heartbeats, freeze announcements, recovery replies and inclusion answers.
     MisreportState,
     /// Mutates the encoding of some messages.
     Corrupt,
@@ -195,6 +195,7 @@ impl ByzantineMember {
             }
             Message::Handoff(message) => self.rewrite_handoff(message),
             _ if !self.has_behavior(Behavior::MisreportState) => {}
+            Message::Entry(entry::Message::Frozen(batch)) => batch.0 += 3,
             Message::Heartbeat(heartbeat) => {
                 heartbeat.state.retired_batch.0 += 3;
                 heartbeat.state.is_abstaining = self.targets.len() > 5;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use qmix_crypto::{Digest, MailboxSecret, TipId, open_entries};
+use qmix_crypto::{
+    BUCKET_ENTRY_BYTES, Digest, MailboxSecret, TipId, get_entry_bucket, open_entries,
+};
 use qmix_protocol::blob::Blob;
 use qmix_protocol::certificate::BatchStatement;
 use qmix_protocol::committee::Committee;
@@ -52,6 +54,7 @@ impl Tip {
 pub struct Deliveries {
     exit_committee: Arc<Committee>,
     mailbox: MailboxSecret,
+    min_batch_size: u32,
     heal_time: Time,
     has_deadline: bool,
     required_epoch_count: u64,
@@ -70,6 +73,7 @@ impl Deliveries {
         Self {
             exit_committee: deployment.committees[plan.group_count - 1].clone(),
             mailbox: deployment.mailbox.clone(),
+            min_batch_size: plan.parameters.min_batch_size,
             heal_time: plan.heal_time,
             has_deadline: u128::from(plan.parameters.delta_ms) > plan.max_link_delay.as_millis(),
             required_epoch_count: plan.required_epoch_count,
@@ -132,9 +136,18 @@ impl Deliveries {
             if now <= self.heal_time {
                 self.heal_epoch = epoch;
             }
-            let entries = output.to_slices().concat();
-            for (tip_id, body) in open_entries(&self.mailbox, &build_seal_context(epoch), &entries)
-            {
+            let output = output.to_slices().concat();
+            let entries = output.chunks(BUCKET_ENTRY_BYTES);
+            let bucket = Vec::from_iter(entries.filter(|entry| get_entry_bucket(entry) == 0));
+            let tips = open_entries(&self.mailbox, &build_seal_context(epoch), &bucket.concat());
+            let (packet_count, min_batch_size) = (statement.packet_count, self.min_batch_size);
+            ensure!(
+                packet_count >= tips.len() as u32 + min_batch_size,
+                "batch {batch} has {} tips among {packet_count} packets, so its cover is below \
+                 min_batch_size {min_batch_size}",
+                tips.len()
+            );
+            for (tip_id, body) in tips {
                 self.update_tip(tip_id, |tip| {
                     ensure!(body == build_tip_body(tip_id), "it arrived modified");
                     let previous = tip.delivery.replace(Delivery { batch, epoch, time: now });
