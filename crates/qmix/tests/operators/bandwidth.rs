@@ -89,6 +89,7 @@ fn files_without_a_bandwidth_open_and_count_as_the_minimum() {
         "build --newsrooms newsrooms.csv --groups 1 --group-size 4 {descriptors}"
     ));
     assert!(text.contains("\"relay-2\" states no bandwidth"), "{text}");
+    assert!(text.contains("layer_order = 1"), "{text}");
     let min_rate = list_draft_rates(&operators)[0];
     update_bandwidth(&operators, "relay-2", 400);
     assert!(list_draft_rates(&operators)[0] > 2 * min_rate);

@@ -155,6 +155,11 @@ impl CascadeArguments {
         {
             let id = draft.add_cascade(groups, parameters.clone(), state);
             let cascade = find_cascade(&mut draft.directory, id)?;
+            // A descriptor without a bandwidth is from a release that ignores `layer_order` and binds
+            // its seeds to order 1. With another value, the cascade would stop at its upgrade.
+            if cascade.iter_members().any(|relay| relay.bandwidth_mbit.is_none()) {
+                cascade.parameters.layer_order = 1;
+            }
             advice.extend(authority::set_admission_rate(cascade, rate)?);
         }
         Ok(advice)
