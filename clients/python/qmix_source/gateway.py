@@ -96,7 +96,7 @@ def read_refusal(reader: Reader) -> ValueError:
 
 
 def request_offer(cascade: Cascade, member: Relay) -> Offer:
-    reader = send_request(cascade, member, "/health")
+    reader = send_request(cascade, member, "/health?packet_format=2")
     if reader.read_integer(1) != 0:
         raise read_refusal(reader)
     epoch, certificate_count = reader.read_integer(8), reader.read_integer(4)

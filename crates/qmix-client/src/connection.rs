@@ -16,6 +16,7 @@ use qmix_protocol::CascadeId;
 use qmix_protocol::api::Health;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::RelayDescriptor;
+use qmix_protocol::packet_format::POSTED_FORMAT_VERSION;
 use rustls::{AlertDescription, CertificateError};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -35,6 +36,12 @@ const RECEIVE_BUFFER_BYTES: u32 = 4 << 20;
 
 /// The health of each cascade whose entry group has a relay.
 pub type HealthList = BTreeMap<CascadeId, Health>;
+
+/// Returns the path and query of a health request for a packet with or without a stamp.
+pub fn format_health_path(cascade: CascadeId, is_stamped: bool) -> String {
+    let route = if is_stamped { "stamped-health" } else { "health" };
+    format!("/v1/cascades/{cascade}/{route}?packet_format={POSTED_FORMAT_VERSION}")
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -217,7 +224,7 @@ pub(crate) async fn connect_tls(
     let stream = CoalescingStream::new(connect_socket(address, proxy, options).await?);
     let mut config = tls::build_client_config(relay.identity.signing_key);
     if options.is_health_check {
-        config.alpn_protocols = vec![tls::HTTP_PROTOCOL.into()];
+        config.alpn_protocols = tls::HEALTH_CHECK_PROTOCOLS.map(Vec::from).into();
     }
     let handshake = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), stream);
     let mut stream = handshake.await.map_err(|cause| classify_handshake_error(address, cause))?;

@@ -14,8 +14,11 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, PeerIncompatible, SignatureScheme,
 };
 
-/// The only ALPN name that a source offers, and only for a health check. It travels in the clear.
+/// The ALPN name that a relay selects if a health answer follows the handshake.
 pub const HTTP_PROTOCOL: &[u8] = b"http/1.1";
+/// The ALPN names with which a source asks for a health answer for packet format 2. They travel in
+/// the clear, so they are those of a web browser.
+pub const HEALTH_CHECK_PROTOCOLS: [&[u8]; 2] = [b"h2", HTTP_PROTOCOL];
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
 const ED25519_KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
@@ -35,11 +38,11 @@ pub fn get_provider() -> Arc<CryptoProvider> {
     PROVIDER.clone()
 }
 
-/// Returns whether a source asks for a health answer. General HTTPS clients offer the same ALPN name,
+/// Returns whether a source asks for a health answer. General HTTPS clients offer the same ALPN names,
 /// but more signature schemes.
 pub fn is_health_check(hello: &ClientHello<'_>) -> bool {
     hello.signature_schemes() == [SignatureScheme::ED25519]
-        && hello.alpn().is_some_and(|names| names.eq([HTTP_PROTOCOL]))
+        && hello.alpn().is_some_and(|names| names.eq(HEALTH_CHECK_PROTOCOLS))
 }
 
 /// Returns the Ed25519 public key of `certificate`.

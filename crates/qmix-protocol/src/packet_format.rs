@@ -8,6 +8,9 @@ use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use crate::config::MemberConfig;
 use crate::directory::Directory;
 
+/// The only packet format that gateways accept.
+pub const POSTED_FORMAT_VERSION: u32 = 2;
+
 /// The exit group's key certificate fixes the format of an epoch for all groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PacketFormat {

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::ExitNetwork;
 use super::directory_sync::get_request_timeout;
-use crate::connection::Connection;
+use crate::connection::{Connection, format_health_path};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_HEALTH_BYTES: usize = 1 << 16;
@@ -62,7 +62,7 @@ impl ExitNetwork {
         cascade: CascadeId,
         member: &RelayDescriptor,
     ) -> Option<String> {
-        let (proxy, path) = (self.proxy.as_deref(), format!("/v1/cascades/{cascade}/health"));
+        let (proxy, path) = (self.proxy.as_deref(), format_health_path(cascade, false));
         let request = async {
             Connection::open(member, proxy).await?.get_borsh(&path, MAX_HEALTH_BYTES).await
         };

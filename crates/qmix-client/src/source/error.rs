@@ -99,6 +99,8 @@ pub enum RefusalError {
     Unreachable { cascade: CascadeId, fault_count: usize, cause: String },
     #[error("cascade {cascade}: the entry members disagree on the epoch")]
     EpochDisputed { cascade: CascadeId },
+    #[error("cascade {cascade}: its relays must upgrade before they take this program's packets")]
+    RelaysOutdated { cascade: CascadeId },
     #[error("the directory has no active cascade")]
     NoActiveCascade,
     #[error("the directory does not list cascade {cascade}")]
@@ -123,6 +125,7 @@ impl RefusalError {
                 "the network cannot be reached; check your internet connection, and Tor or another \
                  SOCKS5 proxy if you use one"
             }
+            Self::RelaysOutdated { .. } => "the network is not yet upgraded for this program",
             Self::MailboxNotOpen { .. } => {
                 "the newsroom's key is new and opens within about a minute"
             }

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_protocol::api::{Health, RefusalReason};
+use qmix_protocol::packet_format::PacketFormat;
 use qmix_protocol::{Epoch, MemberIndex, MemberSet};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::network::CascadeView;
 use super::{MAX_RESPONSE_BYTES, RefusalError, Source, VerifiedEpoch};
-use crate::connection::{ConnectOptions, Connection, ConnectionError};
+use crate::connection::{ConnectOptions, Connection, ConnectionError, format_health_path};
 
 /// The limit on a timestamp's age allows for clocks that are an hour apart. It is drawn for each
 /// check, so that a gateway cannot read the source's clock from the result.
@@ -89,6 +90,8 @@ enum HealthFailure {
     Connection(#[from] ConnectionError),
     #[error("the epoch keys lack a valid certificate")]
     InvalidKeys,
+    #[error("the epoch keys are for packet format 1")]
+    OutdatedFormat,
 }
 
 impl HealthFailure {
@@ -241,6 +244,9 @@ impl Source {
         let mut connection = self.connect_member_with(cascade, member, options).await?;
         match request_health(&mut connection, cascade, is_stamped).await? {
             Health::Refusing(refusal) => Err(HealthFailure::Refused(refusal.reason)),
+            Health::Accepting { keys, .. } if keys.get_packet_format() == PacketFormat::V1 => {
+                Err(HealthFailure::OutdatedFormat)
+            }
             Health::Accepting { epoch, keys, opening_proof, timestamps, directory_version } => {
                 let proven_minute = cascade.verify_timestamps(epoch, &timestamps);
                 let age = proven_minute.map(|minute| self.network.clock.get_age_minutes(minute));
@@ -268,8 +274,7 @@ async fn request_health(
     if let Some(health) = connection.take_health(cascade.id) {
         return Ok(health);
     }
-    let route = if is_stamped { "stamped-health" } else { "health" };
-    connection.get_borsh(&format!("/v1/cascades/{}/{route}", cascade.id), MAX_RESPONSE_BYTES).await
+    connection.get_borsh(&format_health_path(cascade.id, is_stamped), MAX_RESPONSE_BYTES).await
 }
 
 pub(super) fn shuffle_members(members: MemberSet) -> Vec<MemberIndex> {
@@ -280,13 +285,18 @@ pub(super) fn shuffle_members(members: MemberSet) -> Vec<MemberIndex> {
 
 /// Prefers the most frequently stated reason to a connection error.
 fn summarize_failures(cascade: &CascadeView, failures: &[HealthFailure]) -> RefusalError {
+    let fault_count = cascade.entry_committee().fault_count();
+    let is_outdated = |failure: &&HealthFailure| matches!(failure, HealthFailure::OutdatedFormat);
+    if failures.iter().filter(is_outdated).count() > fault_count {
+        return RefusalError::RelaysOutdated { cascade: cascade.id };
+    }
     let reasons = failures.iter().filter_map(HealthFailure::get_reason);
     match reasons.clone().max_by_key(|reason| reasons.clone().filter(|item| item == reason).count())
     {
         Some(reason) => RefusalError::Refusing { cascade: cascade.id, reason },
         None => RefusalError::Unreachable {
             cascade: cascade.id,
-            fault_count: cascade.entry_committee().fault_count(),
+            fault_count,
             cause: failures.last().map_or("no answer in time".into(), ToString::to_string),
         },
     }

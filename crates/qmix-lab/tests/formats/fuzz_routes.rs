@@ -83,7 +83,8 @@ async fn relays_survive_mutated_requests_and_clients_accept_no_mutated_proof() {
     send_tip().await.unwrap();
 
     let mut connection = Connection::open(entry, None).await.unwrap();
-    let health: Health = connection.get_borsh("/v1/cascades/0/health", 1 << 16).await.unwrap();
+    let health: Health =
+        connection.get_borsh("/v1/cascades/0/health?packet_format=2", 1 << 16).await.unwrap();
     let Health::Accepting { keys, .. } = &health else { panic!("{health:?}") };
     let status = connection.get("/v1/status", 1 << 16).await.unwrap();
     let inclusion: InclusionResponse = decode_body(&inclusion.unwrap()).unwrap();

@@ -7,11 +7,13 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use qmix::devnet::{RelayFile, get_mailbox_name, wait_until_accepting};
+use qmix_client::connection::Connection;
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::{Source, Tip};
 use qmix_lab::runner::machines::Placement;
 use qmix_lab::scenario::Scenario;
 use qmix_lab::workload::Workload;
+use qmix_protocol::directory::RelayDescriptor;
 use qmix_relay::{Environment, Relay};
 use tempfile::TempDir;
 use tokio::time::timeout;
@@ -30,6 +32,13 @@ async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade_from_0_2()
     verify_upgrade(include_bytes!("in-flight-v2.tar.zst")).await;
 }
 
+/// Sends the health request of a source that builds packet format 1.
+async fn verify_upgrade_message(gateway: &RelayDescriptor) {
+    let mut connection = Connection::open(gateway, None).await.unwrap();
+    let error = connection.get("/v1/cascades/0/health", 1 << 16).await.unwrap_err();
+    assert!(error.to_string().contains("upgrade your program"), "{error}");
+}
+
 async fn verify_upgrade(archive: &[u8]) {
     let directory = TempDir::new().unwrap();
     let root = directory.path();
@@ -45,6 +54,7 @@ async fn verify_upgrade(archive: &[u8]) {
         Placement::place_locally(&scenario, None, 1).unwrap();
     let mut relay_ids = spec.list_relays();
     relay_ids.retain(|relay| relay.get_data_directory(root).exists());
+    let gateway_index = relay_ids[0].member.index();
     let client_config = spec.write_files(root, &relay_addresses, &relay_ids).unwrap();
     let mut relays = Vec::new();
     for relay in relay_ids {
@@ -72,6 +82,8 @@ async fn verify_upgrade(archive: &[u8]) {
     // The cascade goes on in packet format 2.
     let source = Source::open(&client_config).await.unwrap();
     wait_until_accepting(&source.get_directory()).await.unwrap();
+    let gateway = &source.get_directory().cascades[0].groups[0][gateway_index];
+    verify_upgrade_message(gateway).await;
     source.send(Tip::new(get_mailbox_name(0), "new").unwrap(), TIMEOUT).await.unwrap();
     loop {
         for tip in timeout(TIMEOUT, follower.next_tips()).await.unwrap().unwrap().1 {

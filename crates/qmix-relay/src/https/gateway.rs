@@ -12,6 +12,7 @@ use qmix_client::connection::HealthList;
 use qmix_client::stamp::CHALLENGE_PATH;
 use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response, SubmitResponse};
 use qmix_protocol::context::encode;
+use qmix_protocol::packet_format::POSTED_FORMAT_VERSION;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
 use serde::Deserialize;
 
@@ -32,6 +33,12 @@ const INACTIVE: Refusal = Refusal { reason: RefusalReason::Inactive, ..NOT_READY
 
 /// A Borsh-encoded body, or a status with a message.
 type RouteResult = Result<Vec<u8>, (StatusCode, String)>;
+
+#[derive(Deserialize)]
+struct HealthParameters {
+    /// The format of the packets that the client builds.
+    packet_format: Option<u32>,
+}
 
 #[derive(Deserialize)]
 struct SubmitParameters {
@@ -76,18 +83,34 @@ fn is_entry_member(member: &MemberHandle) -> bool {
 async fn get_health(
     State(relay): State<RelayHandle>,
     Path(cascade): Path<CascadeId>,
+    Query(HealthParameters { packet_format }): Query<HealthParameters>,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
-    Ok(encode(&build_health(&relay, &member, false)))
+    encode_health(&build_health(&relay, &member, false), packet_format)
 }
 
 async fn get_stamped_health(
     State(relay): State<RelayHandle>,
     Path(cascade): Path<CascadeId>,
+    Query(HealthParameters { packet_format }): Query<HealthParameters>,
     Extension(stamp_load): Extension<StampLoad>,
 ) -> RouteResult {
     let member = find_entry_member(&relay, cascade)?;
-    Ok(encode(&build_health(&relay, &member, !stamp_load.is_excessive(Instant::now()))))
+    let is_stamped = !stamp_load.is_excessive(Instant::now());
+    encode_health(&build_health(&relay, &member, is_stamped), packet_format)
+}
+
+/// A client with another `packet_format` cannot decode the keys, so it gets a message to display.
+fn encode_health(health: &Health, packet_format: Option<u32>) -> RouteResult {
+    if matches!(health, Health::Accepting { .. }) && packet_format != Some(POSTED_FORMAT_VERSION) {
+        let message = format!(
+            "upgrade your program to qmix {}: this cascade requires \
+             packet_format={POSTED_FORMAT_VERSION}",
+            env!("CARGO_PKG_VERSION")
+        );
+        return Err((StatusCode::BAD_REQUEST, message));
+    }
+    Ok(encode(health))
 }
 
 async fn issue_challenge(Extension(challenge_slot): Extension<ChallengeSlot>) -> Vec<u8> {

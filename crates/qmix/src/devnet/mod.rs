@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use qmix_client::config::ClientConfig;
-use qmix_client::connection::Connection;
+use qmix_client::connection::{Connection, format_health_path};
 use qmix_client::directory::load_directory;
 use qmix_protocol::api::Health;
 use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
@@ -97,7 +97,7 @@ pub async fn wait_until_accepting(directory: &Directory) -> Result<()> {
 async fn check_accepting(cascade: &Cascade, member: &RelayDescriptor) -> Result<()> {
     let request = async {
         let mut connection = Connection::open(member, None).await?;
-        connection.get_borsh(&format!("/v1/cascades/{}/health", cascade.id), MAX_HEALTH_BYTES).await
+        connection.get_borsh(&format_health_path(cascade.id, false), MAX_HEALTH_BYTES).await
     };
     match timeout(HEALTH_TIMEOUT, request).await?? {
         Health::Accepting { .. } => Ok(()),
