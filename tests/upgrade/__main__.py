@@ -5,33 +5,39 @@ import logging
 import tempfile
 from pathlib import Path
 
-from ..conftest import BINARY
-from .network import SHORT_PARAMETERS, Shape, run_network
-from .procedure import upgrade_network
-from .wrong_order import check_wrong_orders
+from .clients import EXIT_PENDING, EXIT_REFUSED
+from .mixed_releases import check_mixed_releases
+from .network import PROGRAM, SHORT_PARAMETERS, Shape, run_network
+from .procedure import run_procedure, upgrade_in_place, upgrade_without_outage
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_program", type=Path)
-    parser.add_argument("--cascades", type=int, choices=[1, 2], default=1)
     parser.add_argument("--sources", type=int, default=16, help="number of concurrent sources")
+    parser.add_argument("--small", action="store_true", help="use 2 groups of 4, and short epochs")
     modes = parser.add_mutually_exclusive_group()
-    modes.add_argument("--small", action="store_true", help="use 2 groups of 4, and short epochs")
-    modes.add_argument("--wrong-order", action="store_true", help="check the error messages")
+    modes.add_argument("--two-cascades", action="store_true", help="start with two old cascades")
+    modes.add_argument("--in-place", action="store_true", help="upgrade the only, active cascade")
+    modes.add_argument("--mixed", action="store_true", help="check 0.2 together with this build")
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    old_program, program = arguments.old_program.resolve(), Path(BINARY).resolve()
-    with tempfile.TemporaryDirectory() as root:
-        if arguments.wrong_order:
-            with run_network(Path(root), Shape(1, 4, SHORT_PARAMETERS), old_program, 1) as network:
-                check_wrong_orders(network, program)
-            print("passed: every wrong order gave its message, and the saved tip arrived")
+    old_program, program = arguments.old_program.resolve(), PROGRAM
+    shape = Shape(2, 4, SHORT_PARAMETERS) if arguments.small else Shape(3, 7, "")
+    with (
+        tempfile.TemporaryDirectory() as root,
+        run_network(Path(root), shape, old_program, 2 if arguments.two_cascades else 1) as network,
+    ):
+        if arguments.mixed:
+            check_mixed_releases(network, program)
+            print("passed: each refusal named its cause, and each stored tip arrived once")
             return
-        shape = Shape(2, 4, SHORT_PARAMETERS) if arguments.small else Shape(3, 7, "")
-        with run_network(Path(root), shape, old_program, arguments.cascades) as network:
-            tip_count = upgrade_network(network, program, arguments.sources)
-        print(f"passed: {tip_count} tips arrived once each; none was refused, and no fetch failed")
+        procedure = upgrade_in_place if arguments.in_place else upgrade_without_outage
+        counts = run_procedure(procedure, network, program, arguments.sources)
+    print(
+        f"passed: {counts[0]} saved and {counts[EXIT_PENDING]} resumed tips arrived once each, "
+        f"and {counts[EXIT_REFUSED]} refused tips did not arrive"
+    )
 
 
 main()

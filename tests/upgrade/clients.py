@@ -1,8 +1,9 @@
-"""Sources and newsrooms that run without a pause. Any exit code but 0 fails the run."""
+"""Sources and newsrooms that run without a pause. Only an outage permits a failed command."""
 
 import base64
 import json
-from collections.abc import Callable, Iterator
+import logging
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import cycle
@@ -11,12 +12,15 @@ from threading import Event
 
 from .network import MAILBOXES, Network, require_condition
 
+logger = logging.getLogger(__name__)
+
 PRESENT_MAILBOXES = ("early", "late")
-FETCH_INTERVAL_SECONDS = 0.5
+RETRY_INTERVAL_SECONDS = 0.5
+EXIT_FAILURE, EXIT_REFUSED, EXIT_PENDING = 1, 3, 4
 
 
-def format_send_command(source: str, mailbox: str) -> str:
-    return f"source send --config {source}/client.toml --outbox {source}/outbox --to {mailbox}"
+def format_source_command(source: str, subcommand: str) -> str:
+    return f"source {subcommand} --config {source}/client.toml --outbox {source}/outbox"
 
 
 def format_fetch_command(mailbox: str) -> str:
@@ -32,22 +36,40 @@ class Clients:
         self.programs = dict.fromkeys([*self.sources, *MAILBOXES], program)
         self.run_counts = dict.fromkeys([*self.sources, *PRESENT_MAILBOXES], 0)
         self.saved_tips: dict[str, list[str]] = {mailbox: [] for mailbox in MAILBOXES}
+        self.send_exit_codes: list[int] = []
+        self.is_outage = False
         self.stop = Event()
         self.futures: list[Future[None]] = []
+
+    def run_client(self, party: str, line: str, outage_codes: set[int], text: str = "") -> int:
+        """Returns the exit code, which must be 0, or one of outage_codes during an outage."""
+        was_outage = self.is_outage
+        program = self.programs[party]
+        result = self.network.run_command(program, line, text)
+        is_permitted = (was_outage or self.is_outage) and result.returncode in outage_codes
+        assert result.returncode == 0 or is_permitted, f"{program} {line}: {result}"
+        if result.returncode != 0:
+            self.stop.wait(RETRY_INTERVAL_SECONDS)
+        return result.returncode
 
     def send_tips(self, source: str) -> None:
         self.network.copy_config(source)
         mailboxes = cycle(MAILBOXES)
         while not self.stop.is_set():
             mailbox, body = next(mailboxes), f"tip {self.run_counts[source]} of {source}"
-            command = format_send_command(source, mailbox)
-            self.network.get_output(self.programs[source], command, body)
-            self.saved_tips[mailbox].append(body)
+            line = format_source_command(source, f"send --timeout 30 --to {mailbox}")
+            exit_code = self.run_client(source, line, {EXIT_REFUSED, EXIT_PENDING}, body)
+            self.send_exit_codes.append(exit_code)
+            while exit_code == EXIT_PENDING and not self.stop.is_set():
+                line = format_source_command(source, "resume --timeout 10")
+                exit_code = self.run_client(source, line, {EXIT_PENDING})
+            if exit_code != EXIT_REFUSED:
+                self.saved_tips[mailbox].append(body)
             self.run_counts[source] += 1
 
     def follow_mailbox(self, mailbox: str) -> None:
-        while not self.stop.wait(FETCH_INTERVAL_SECONDS):
-            self.network.get_output(self.programs[mailbox], format_fetch_command(mailbox))
+        while not self.stop.wait(RETRY_INTERVAL_SECONDS):
+            self.run_client(mailbox, format_fetch_command(mailbox), {EXIT_FAILURE})
             self.run_counts[mailbox] += 1
 
     def wait_for_condition(self, description: str, predicate: Callable[[], bool]) -> None:
@@ -65,6 +87,11 @@ class Clients:
             "all clients progress",
             lambda: all(self.run_counts[party] >= count + 2 for party, count in counts.items()),
         )
+
+    def upgrade_parties(self, parties: Sequence[str], program: Path) -> None:
+        logger.info("upgrading %s", ", ".join(parties))
+        self.programs.update(dict.fromkeys(parties, program))
+        self.wait_for_runs()
 
     @contextmanager
     def apply_load(self) -> Iterator[None]:

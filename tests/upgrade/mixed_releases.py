@@ -1,74 +1,99 @@
-"""What each party sees if the upgrade from release 0.1 goes in a wrong order."""
+"""What each party sees while programs of release 0.2 and of this build share a network."""
 
+import json
 import logging
+import signal
 import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlsplit
+from urllib.request import ProxyHandler, Request, build_opener
 
-from .clients import Clients, format_fetch_command, format_send_command
+from ..conftest import TIMEOUT_SECONDS
+from .clients import EXIT_FAILURE, EXIT_PENDING, EXIT_REFUSED, Clients, format_source_command
 from .network import CONFIG, Network, require_condition
+from .procedure import activate_cascade
 
 logger = logging.getLogger(__name__)
 
+SEND_COMMAND = format_source_command("source", "send --to early")
 
-def read_serve_warning(network: Network, program: Path) -> str:
-    line = format_fetch_command("early").replace("fetch", "serve --port 0")
-    path = network.root / "serve.log"
-    with (
-        path.open("w") as log,
-        subprocess.Popen([program, *line.split()], cwd=network.root, stderr=log) as process,
-    ):
+
+@contextmanager
+def serve_page(network: Network, program: Path) -> Iterator[Callable[..., str]]:
+    """Yields a function that posts its keyword arguments to api/tips, or else gets that path."""
+    command = [str(program), *format_source_command("page", "serve --no-cover").split()]
+    with subprocess.Popen(command, cwd=network.root, stdout=subprocess.PIPE, text=True) as process:
         try:
-            require_condition("serve warns", lambda: "warning" in path.read_text())
+            assert process.stdout is not None
+            url = next(line for line in process.stdout if line.startswith("ready")).split()[1]
+            origin = f"http://{urlsplit(url).netloc}"
+
+            def request_tips(**fields: str) -> str:
+                body = json.dumps(fields).encode() if fields else None
+                headers = {"Origin": origin, "Content-Type": "application/json"}
+                request = Request(f"{url}api/tips", body, headers)
+                with build_opener(ProxyHandler({})).open(request, timeout=TIMEOUT_SECONDS) as reply:
+                    return str(reply.read(), "utf-8")
+
+            yield request_tips
         finally:
             process.terminate()
-    return path.read_text()
 
 
-def check_wrong_orders(network: Network, program: Path) -> None:
-    """network has one cascade with one group of four, and runs the old release."""
+def check_mixed_releases(network: Network, program: Path) -> None:
+    """network has one cascade, and runs release 0.2."""
     old_program, network.authority_program = network.authority_program, program
-    network.copy_config("source")
-    send, clients = format_send_command("source", "early"), Clients(network, program, 0)
+    clients = Clients(network, old_program, 0)
+    expected_tips = clients.saved_tips["early"]
+    for party in ("source", "pending", "page"):
+        network.copy_config(party)
 
-    def require_error(party_program: Path, line: str, exit_code: int, expected_text: str) -> None:
-        result = network.run_command(party_program, line, "refused tip")
+    def require_exit(party_program: Path, line: str, exit_code: int, expected_text: str) -> None:
+        body = f"tip {len(expected_tips)} with exit code {exit_code}"
+        result = network.run_command(party_program, line, body)
         output = result.stdout + result.stderr
         logger.info("%s %s exits with %d:\n%s", party_program, line, result.returncode, output)
         assert result.returncode == exit_code and expected_text in output
+        if exit_code in (0, EXIT_PENDING):
+            expected_tips.append(body)
 
-    def get_status_text() -> str:
-        return network.run_command(program, f"status {CONFIG}").stdout
+    logger.info("the new authority adds a cascade of old relays")
+    network.add_cascades("cascade add", old_program, 1)
+    activate_cascade(network, 1)
+    network.drain_cascade(0)
+    network.publish_changes("cascade standby 0")
+    names, fault_count = network.cascades[1], network.shape.fault_count
+    require_exit(old_program, SEND_COMMAND, 0, "saved")
+    require_exit(program, SEND_COMMAND, EXIT_REFUSED, "its relays must upgrade")
 
-    def get_epoch() -> int:
-        return int(network.get_status(0)["groups"][0]["epoch"])
+    logger.info("an old source posts a packet that gets no receipt")
+    for name in names[: fault_count + 1]:
+        network.processes[name].send_signal(signal.SIGSTOP)
+    line = format_source_command("pending", "send --timeout 15 --to early")
+    require_exit(old_program, line, EXIT_PENDING, "resume")
+    network.kill_relays(names[: fault_count + 1])
 
-    logger.info("a newsroom upgrades before the relays")
-    network.get_output(program, send, "saved tip")
-    clients.saved_tips["early"].append("saved tip")
-    require_error(program, format_fetch_command("early"), 1, "of cascade 0 run qmix 0.1.0")
-    assert "of cascade 0 run qmix 0.1.0" in read_serve_warning(network, program)
+    logger.info("the relays of the active cascade upgrade")
+    for name in names[: fault_count + 1]:
+        network.restart_relay(1, name, program)
+    require_exit(program, f"status {CONFIG}", EXIT_FAILURE, "its peer protocol is")
+    for name in names[fault_count + 1 :]:
+        network.restart_relay(1, name, program)
+    network.wait_until_up(1)
+    require_exit(old_program, SEND_COMMAND, EXIT_REFUSED, "upgrade your program to qmix")
+    require_exit(program, SEND_COMMAND, 0, "saved")
+    with serve_page(network, old_program) as request_tips:
+        for text in ("short tip of the old page", "long tip of the old page." * 100):
+            request_tips(mailbox="early", text=text)
+            expected_tips.append(text)
+        require_condition("the page is refused", lambda: "cannot be reached" in request_tips())
 
-    logger.info("half of an active cascade upgrades")
-    for name in network.cascades[0][:2]:
-        network.restart_relay(0, name, program)
-    require_condition("all gateways refuse", lambda: "4 gateways refuse" in get_status_text())
-    require_error(program, f"status {CONFIG}", 1, "its peer protocol is")
-    assert "peer port" not in get_status_text()
-    require_error(old_program, send, 3, "refused")
-    require_error(program, send, 3, "refused")
-
-    logger.info("the authority publishes format 3 before all have upgraded")
-    network.get_output(old_program, format_fetch_command("late"))
-    assert "Upgrade the relays" in network.run_authority("cascade set-rate 0 2400")
-    network.publish_changes()
-    require_error(program, f"status {CONFIG}", 1, "it uses directory version 1, not 2")
-    for name in network.cascades[0][2:]:
-        network.restart_relay(0, name, program)
-    network.wait_until_up(0)
-    require_error(old_program, format_fetch_command("late"), 0, "format")
-    require_error(old_program, format_fetch_command("absent"), 1, "format")
-    # Sources need the new version once the keys of an epoch name it.
-    last_epoch = get_epoch() + 2
-    require_condition("epochs change", lambda: get_epoch() > last_epoch)
-    require_error(old_program, send, 3, "format")
-    clients.check_delivery("early")
+    logger.info("the new program sends the tips of both outboxes")
+    network.get_output(program, format_source_command("pending", "resume"))
+    with serve_page(network, program):
+        require_condition(
+            "the long tip is complete", lambda: expected_tips[-1] in clients.fetch_inbox("early")
+        )
+        clients.check_delivery("early")

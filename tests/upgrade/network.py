@@ -2,6 +2,7 @@
 
 import json
 import random
+import signal
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -9,9 +10,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from ..conftest import TIMEOUT_SECONDS
+from ..conftest import BINARY, TIMEOUT_SECONDS
 from ..promise_check.network import wait_until
 
+PROGRAM = Path(BINARY).resolve()
 CONFIG = "--config authority/client.toml"
 MAILBOXES = ("early", "late", "absent")
 SHORT_PARAMETERS = """min_batch_size = 20
@@ -30,6 +32,10 @@ class Shape:
     group_count: int
     group_size: int
     parameters: str
+
+    @property
+    def fault_count(self) -> int:
+        return self.group_size // 3
 
 
 class Network:
@@ -90,8 +96,11 @@ class Network:
         size = shape.group_count * shape.group_size
         indexes = range(first_index, first_index + size * cascade_count)
         names = [f"relay-{index}" for index in indexes]
+        has_bandwidth_option = "--bandwidth-mbit" in self.get_output(program, "relay init --help")
         for index, name in zip(indexes, names, strict=True):
             options = f"--dir {name} --name {name} --host {self.subnet}.{index + 1}"
+            if has_bandwidth_option:
+                options += " --bandwidth-mbit 1000"
             self.get_output(program, f"relay init {options} --network authority/client.toml")
         options = f"--groups {shape.group_count} --group-size {shape.group_size}"
         descriptors = " ".join(f"{name}/descriptor.toml" for name in names)
@@ -107,17 +116,24 @@ class Network:
             command = [str(program), "relay", "run", "--config", f"{name}/relay.toml"]
             self.processes[name] = subprocess.Popen(command, cwd=self.root, stderr=log)
 
+    def kill_relays(self, names: list[str]) -> None:
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes[name].wait()
+
     def restart_relay(self, cascade: int, name: str, program: Path) -> None:
         """Returns when the new process answers on its public port."""
-        self.processes[name].terminate()
-        assert self.processes[name].wait(TIMEOUT_SECONDS) == 0
+        if self.processes[name].returncode != -signal.SIGKILL:
+            self.processes[name].terminate()
+            assert self.processes[name].wait(TIMEOUT_SECONDS) == 0
         self.start_relay(name, program)
         require_condition(
             f"{name} answers", lambda: self.get_members(cascade)[name]["peer_protocol"] is not None
         )
 
     def get_status(self, cascade: int) -> Any:
-        result = self.run_command(self.authority_program, f"status --json {CONFIG}")
+        result = self.run_command(PROGRAM, f"status --json {CONFIG}")
         return json.loads(result.stdout)["cascades"][cascade]
 
     def get_members(self, cascade: int) -> dict[str, Any]:
@@ -127,7 +143,8 @@ class Network:
     def wait_until_up(self, cascade: int) -> None:
         def is_up() -> bool:
             status = json.dumps(self.get_status(cascade))
-            return not any(f'"{word}"' in status for word in ("down", "refusing", "no_answer"))
+            words = ("down", "refusing", "no_answer", "old_directory")
+            return not any(f'"{word}"' in status for word in words)
 
         require_condition(f"cascade {cascade} is up", is_up)
 
@@ -145,9 +162,7 @@ def run_network(root: Path, shape: Shape, program: Path, cascade_count: int) -> 
         network.create_directory(cascade_count)
         yield network
     except Exception:
-        print(network.run_command(network.authority_program, f"status {CONFIG}").stdout)
+        print(network.run_command(PROGRAM, f"status {CONFIG}").stdout)
         raise
     finally:
-        for process in network.processes.values():
-            process.kill()
-            process.wait()
+        network.kill_relays(list(network.processes))

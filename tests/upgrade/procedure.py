@@ -1,6 +1,9 @@
-"""The steps of docs/upgrading.md, under load."""
+"""The two procedures of docs/upgrading.md, under load."""
 
 import logging
+import random
+from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
 from .clients import Clients
@@ -20,56 +23,97 @@ def check_mismatch_report(network: Network, cascade: int) -> None:
     logger.info("cascade %d: status names %d mismatches", cascade, len(protocols[True]))
 
 
-def upgrade_cascade(clients: Clients, cascade: int, substitute: int, program: Path) -> None:
+def publish_bandwidths(network: Network, cascade: int, program: Path) -> None:
+    for name in network.cascades[cascade]:
+        network.get_output(program, f"relay set-bandwidth --dir {name} 800")
+        network.run_authority(f"member update {name}/descriptor.toml")
+    network.publish_changes()
+
+
+def upgrade_idle_cascade(clients: Clients, cascade: int, program: Path) -> None:
     network = clients.network
-    logger.info("draining cascade %d", cascade)
-    if network.get_status(substitute)["state"] != "active":
-        network.run_authority(f"cascade activate {substitute}")
-    network.drain_cascade(cascade)
     for name in network.cascades[cascade]:
         network.restart_relay(cascade, name, program)
         check_mismatch_report(network, cascade)
         clients.wait_for_runs()
     network.wait_until_up(cascade)
+    publish_bandwidths(network, cascade, program)
 
 
-def upgrade_network(network: Network, program: Path, source_count: int) -> int:
-    """Moves every party of network to program. Returns the number of saved tips."""
+def activate_cascade(network: Network, cascade: int) -> None:
+    logger.info("activating cascade %d", cascade)
+    network.publish_changes(f"cascade activate {cascade}")
+    network.wait_until_up(cascade)
+
+
+def upgrade_without_outage(clients: Clients, program: Path) -> None:
+    """Uses cascade 1 if the network has one, and otherwise adds it with new relays."""
+    network = clients.network
+    network.authority_program = program
+    # The other newsrooms keep the old program until the end.
+    clients.upgrade_parties(["early"], program)
+    if len(network.cascades) == 1:
+        network.add_cascades("cascade add", program, 1)
+    else:
+        network.drain_cascade(1)
+        upgrade_idle_cascade(clients, 1, program)
+    activate_cascade(network, 1)
+    clients.upgrade_parties(clients.sources[::2], program)
+    clients.upgrade_parties(clients.sources[1::2], program)
+    network.drain_cascade(0)
+    upgrade_idle_cascade(clients, 0, program)
+    activate_cascade(network, 0)
+    logger.info("moving all tips to cascade 0")
+    network.drain_cascade(1)
+
+
+def upgrade_in_place(clients: Clients, program: Path) -> None:
+    """The network has one cascade with at least two groups."""
+    network, shape = clients.network, clients.network.shape
+    (names,) = network.cascades
+    clients.is_outage = True
+    logger.info("upgrading f members of each group, which fall behind the others")
+    first_names = [
+        name for index, name in enumerate(names) if index % shape.group_size < shape.fault_count
+    ]
+    other_names = [name for name in names if name not in first_names]
+    for name in first_names:
+        network.restart_relay(0, name, program)
+    clients.wait_for_runs()
+
+    # The exit group stays up, so a fetch shows which saved tips have not reached it.
+    network.kill_relays([name for name in names[: -shape.group_size] if name in other_names])
+    in_flight_count = len(set(clients.saved_tips["absent"]) - set(clients.fetch_inbox("absent")))
+    logger.info("%d saved tips for one mailbox are in flight", in_flight_count)
+    assert in_flight_count > 0
+    random.shuffle(other_names)
+    logger.info("upgrading %s", ", ".join(other_names))
+    for name in other_names:
+        network.restart_relay(0, name, program)
+    network.authority_program = program
+    network.wait_until_up(0)
+    # A newsroom of 0.1 cannot read the tips of later sources, and one of 0.2 can.
+    is_release_0_1 = " 0.1." in network.get_output(clients.programs["late"], "--version")
+    clients.programs.update(dict.fromkeys(MAILBOXES if is_release_0_1 else ["early"], program))
+    publish_bandwidths(network, 0, program)
+    clients.upgrade_parties(clients.sources, program)
+    clients.is_outage = False
+
+
+Procedure = Callable[[Clients, Path], None]
+
+
+def run_procedure(
+    procedure: Procedure, network: Network, program: Path, source_count: int
+) -> Counter[int]:
+    """Checks the delivery of every tip, and returns the number of `send` runs by exit code."""
     clients = Clients(network, network.authority_program, source_count)
-    cascade_count = len(network.cascades)
-
-    def upgrade_clients(*parties: str) -> None:
-        logger.info("upgrading %s", ", ".join(parties))
-        clients.programs.update(dict.fromkeys(parties, program))
-        clients.wait_for_runs()
-
     with clients.apply_load():
         clients.wait_for_runs()
-        # Sources upgrade when they like, so both releases send during every step of the relays.
-        upgrade_clients(*clients.sources[::2])
-        network.authority_program = program
-        if cascade_count == 1:
-            network.add_cascades("cascade add", program, 1)
-        for cascade in range(cascade_count):
-            upgrade_cascade(clients, cascade, 1 if cascade == 0 else 0, program)
-        logger.info("moving all tips to the cascade that upgraded last")
-        network.run_authority(f"cascade activate {cascade_count - 1}")
-        network.drain_cascade(cascade_count % 2)
-
-        upgrade_clients("early")
-        upgrade_clients("late", "absent", *clients.sources[1::2])
-        logger.info("publishing the new directory format")
-        rows = ["name,public_key"]
-        for mailbox in MAILBOXES:
-            key = network.get_output(program, f"newsroom public-key --key {mailbox}/secret.key")
-            rows.append(f"{mailbox},{key}")
-        (network.root / "newsrooms.csv").write_text("\n".join(rows))
-        network.publish_changes("cascade set-rate 0 2400", "mailbox import newsrooms.csv")
-        clients.wait_for_condition(
-            "the relays load the directory",
-            lambda: "old_directory" not in str(network.get_status(cascade_count - 1)),
-        )
+        procedure(clients, program)
         clients.wait_for_runs()
     for mailbox in MAILBOXES:
         clients.check_delivery(mailbox)
-    return sum(map(len, clients.saved_tips.values()))
+        clients.programs[mailbox] = program
+        clients.check_delivery(mailbox)
+    return Counter(clients.send_exit_codes)

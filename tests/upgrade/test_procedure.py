@@ -1,13 +1,12 @@
-"""The upgrade procedure from this build to itself. `python -m tests.upgrade` takes an older one."""
+"""An upgrade from this build to itself. `python -m tests.upgrade` takes an earlier release."""
 
 from pathlib import Path
 
-from ..conftest import BINARY
-from .network import SHORT_PARAMETERS, Shape, run_network
-from .procedure import upgrade_network
+from .network import PROGRAM, SHORT_PARAMETERS, Shape, run_network
+from .procedure import run_procedure, upgrade_without_outage
 
 
 def test_upgrade_refuses_no_tip_and_delivers_each_once(tmp_path: Path) -> None:
-    program = Path(BINARY).resolve()
-    with run_network(tmp_path, Shape(1, 4, SHORT_PARAMETERS), program, 1) as network:
-        upgrade_network(network, program, source_count=4)
+    with run_network(tmp_path, Shape(1, 4, SHORT_PARAMETERS), PROGRAM, 1) as network:
+        exit_codes = run_procedure(upgrade_without_outage, network, PROGRAM, source_count=4)
+    assert set(exit_codes) == {0}
