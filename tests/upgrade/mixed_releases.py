@@ -11,13 +11,22 @@ from urllib.parse import urlsplit
 from urllib.request import ProxyHandler, Request, build_opener
 
 from ..conftest import TIMEOUT_SECONDS
-from .clients import EXIT_FAILURE, EXIT_PENDING, EXIT_REFUSED, Clients, format_source_command
+from .clients import (
+    EXIT_FAILURE,
+    EXIT_PENDING,
+    EXIT_REFUSED,
+    Clients,
+    format_fetch_command,
+    format_source_command,
+)
 from .network import CONFIG, Network, require_condition
 from .procedure import activate_cascade
 
 logger = logging.getLogger(__name__)
 
 SEND_COMMAND = format_source_command("source", "send --to early")
+UPGRADE_MESSAGE = "upgrade your program to qmix"
+REPLY_TEXT = "reply of the old newsroom"
 
 
 @contextmanager
@@ -65,6 +74,10 @@ def check_mixed_releases(network: Network, program: Path) -> None:
     network.drain_cascade(0)
     network.publish_changes("cascade standby 0")
     names, fault_count = network.cascades[1], network.shape.fault_count
+    output = network.get_output(old_program, f"{SEND_COMMAND} --allow-replies", "first tip")
+    (network.root / "source/passphrase").write_text(output.splitlines()[0].split(": ")[1])
+    expected_tips.append("first tip")
+    clients.check_delivery("early")
     require_exit(old_program, SEND_COMMAND, 0, "saved")
     require_exit(program, SEND_COMMAND, EXIT_REFUSED, "its relays must upgrade")
 
@@ -82,7 +95,7 @@ def check_mixed_releases(network: Network, program: Path) -> None:
     for name in names[fault_count + 1 :]:
         network.restart_relay(1, name, program)
     network.wait_until_up(1)
-    require_exit(old_program, SEND_COMMAND, EXIT_REFUSED, "upgrade your program to qmix")
+    require_exit(old_program, SEND_COMMAND, EXIT_REFUSED, UPGRADE_MESSAGE)
     require_exit(program, SEND_COMMAND, 0, "saved")
     with serve_page(network, old_program) as request_tips:
         for text in ("short tip of the old page", "long tip of the old page." * 100):
@@ -97,3 +110,19 @@ def check_mixed_releases(network: Network, program: Path) -> None:
             "the long tip is complete", lambda: expected_tips[-1] in clients.fetch_inbox("early")
         )
         clients.check_delivery("early")
+
+    logger.info("the new program posts the reply that the old newsroom has queued")
+    network.get_output(old_program, "newsroom reply --store early/inbox --tip 1", REPLY_TEXT)
+    require_exit(old_program, format_fetch_command("early"), EXIT_FAILURE, UPGRADE_MESSAGE)
+    clients.programs["early"] = program
+
+    def count_replies(source_program: Path) -> int:
+        clients.check_delivery("early")
+        line = "source replies --config source/client.toml --passphrase-file source/passphrase"
+        return network.run_command(source_program, line).stdout.count(REPLY_TEXT)
+
+    clients.check_delivery("early")
+    # Replies are published at the end of an epoch.
+    network.drain_cascade(1)
+    require_condition("the reply is published", lambda: count_replies(program) > 0)
+    assert count_replies(program) == count_replies(old_program) == 1

@@ -151,7 +151,7 @@ async fn old_directory_does_not_show_whether_it_lists_the_recipient() {
         network.lock_state().directory_version = 2;
         let source = network.open_source().await;
         let stop = network.wait_until(|state| {
-            state.requests.iter().filter(|(path, _)| path.ends_with("health")).count() > 20
+            state.requests.iter().filter(|(path, _)| path.contains("health?")).count() > 20
         });
         let tip = Tip::new(mailbox, TEXT).unwrap();
         let error = source.send_with_outbox(tip, &network.open_outbox(), stop).await.unwrap_err();

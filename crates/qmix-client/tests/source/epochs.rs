@@ -53,7 +53,7 @@ async fn two_signed_exclusions_do_not_cause_a_new_packet() {
     let error = source.send_with_outbox(create_tip(), &outbox, stop).await.unwrap_err();
     assert!(matches!(error, SendError::Pending { .. }), "{error}");
     let state = network.lock_state();
-    assert_eq!(state.requests.iter().filter(|(path, _)| path.ends_with("health")).count(), 1);
+    assert_eq!(state.requests.iter().filter(|(path, _)| path.contains("health?")).count(), 1);
 }
 
 /// The clock of a suspended virtual machine stops, so many epochs can pass in what the client

@@ -31,7 +31,7 @@ async fn two_byzantine_members_cannot_make_a_source_work() {
         let network = MockNetwork::start(&faults).await;
         network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap();
         for (path, _) in &network.lock_state().requests {
-            assert!(path.ends_with("/health") || path.ends_with("/packets"), "{faults:?}: {path}");
+            assert!(path.contains("/health?") || path.ends_with("/packets"), "{faults:?}: {path}");
         }
     }
 }
@@ -44,7 +44,10 @@ async fn cascade_that_takes_no_stamps_is_ruled_out_before_a_post() {
     let state = network.lock_state();
     let routes =
         Vec::from_iter(state.requests.iter().map(|(path, _)| path.rsplit('/').next().unwrap()));
-    assert_eq!(routes, [["health"; 3], ["stamped-health"; 3]].concat());
+    assert_eq!(
+        routes,
+        [["health?packet_format=2"; 3], ["stamped-health?packet_format=2"; 3]].concat()
+    );
 }
 
 /// `RefusePacket` and `Censor` hide the flood from the health check. Refusals request the longest delay.

@@ -55,7 +55,7 @@ async fn count_health_requests(behavior: Behavior) -> usize {
     network.publish_directory(directory);
     network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap_err();
     let requests = &network.lock_state().requests;
-    requests.iter().filter(|(path, _)| path.ends_with("/health")).count()
+    requests.iter().filter(|(path, _)| path.contains("/health?")).count()
 }
 
 #[tokio::test]

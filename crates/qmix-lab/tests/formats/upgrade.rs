@@ -54,7 +54,7 @@ async fn verify_upgrade(archive: &[u8]) {
         Placement::place_locally(&scenario, None, 1).unwrap();
     let mut relay_ids = spec.list_relays();
     relay_ids.retain(|relay| relay.get_data_directory(root).exists());
-    let gateway_index = relay_ids[0].member.index();
+    let gateway_index = usize::from(relay_ids[0].member);
     let client_config = spec.write_files(root, &relay_addresses, &relay_ids).unwrap();
     let mut relays = Vec::new();
     for relay in relay_ids {
