@@ -25,7 +25,9 @@ ATTACKS = [
     "tamper",
     "withhold",
 ]
-ATTACK_SECONDS = 20
+# Above the delivery bound of 30 s, so that an attack that stops delivery causes late tips.
+ATTACK_SECONDS = 35
+FINAL_LOAD_SECONDS = 20
 
 
 class Cheater:
@@ -89,7 +91,7 @@ def run_attacks(schedule: FaultSchedule, lab_binary: Path) -> None:
         schedule.run_outage("tamper, equivocate and pause 3 honest members", paused, is_pause=True)
         name = "tamper, equivocate and kill every honest member"
         schedule.run_outage(name, schedule.honest_relays)
-        time.sleep(ATTACK_SECONDS)
+        time.sleep(FINAL_LOAD_SECONDS)
     counts = sum((cheater.count_actions() for cheater in cheaters), Counter[str]())
     schedule.record_step(f"actions of the cheaters: {dict(counts)}")
     schedule.history.errors += [f"{kind} never acted" for kind in ATTACKS if counts[kind] == 0]
