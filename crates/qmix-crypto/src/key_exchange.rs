@@ -39,7 +39,7 @@ fn derive_layer_keys(
     (body_keys, blinding_scalars)
 }
 
-/// What takes the packets of a block through one layer.
+/// The keys and the output elements of a block's packets at one layer.
 pub(crate) struct BlockKeys {
     pub(crate) body_keys: Zeroizing<Vec<BodyKey>>,
     /// For each packet, whether its element has low order, so that its keys are public.
@@ -94,7 +94,7 @@ pub(crate) struct SenderChain {
     bindings: Vec<Digest>,
 }
 
-/// What a sender needs to wrap a block of packets.
+/// The first elements and the body keys with which a sender wraps a block of packets.
 pub(crate) struct SenderKeys {
     pub(crate) first_elements: Vec<Point>,
     /// Indexed by layer, then by packet.

@@ -4,7 +4,7 @@ use crate::{BUCKET_ENTRY_BYTES, CryptoError};
 
 /// Length of the X25519 element that starts an envelope.
 pub(crate) const ELEMENT_BYTES: usize = 32;
-/// Length of the AES-GCM tag that each layer appends.
+/// Length of an AES-GCM tag. Each layer of packet format 1 appends one; format 2 has none.
 pub(crate) const TAG_BYTES: usize = 16;
 
 /// For each layer in peeling order, the members that are not holders.
@@ -74,13 +74,13 @@ impl LayerLayout {
         self.excluded_members[layer].iter().fold(all_members, |mask, member| mask & !(1 << member))
     }
 
-    /// Returns the length of a bucket entry inside `envelope_count` whole envelopes.
+    /// Returns the length of a bucket entry inside `envelope_count` whole envelopes of format 1.
     pub fn get_packet_length(&self, envelope_count: usize) -> usize {
         BUCKET_ENTRY_BYTES + envelope_count * (ELEMENT_BYTES + self.layer_count() * TAG_BYTES)
     }
 
-    /// Returns the length of a packet with `envelope_count` envelopes, which is at least 1, after
-    /// `peeled_layer_count` layers of the outer one.
+    /// Returns the length of a format 1 packet with `envelope_count` envelopes, which is at least
+    /// 1, after `peeled_layer_count` layers of the outer one.
     pub fn get_peeled_length(&self, envelope_count: usize, peeled_layer_count: usize) -> usize {
         if peeled_layer_count == self.layer_count() {
             self.get_packet_length(envelope_count - 1)

@@ -152,7 +152,8 @@ impl Context {
         self.actions.push(Action::Emit(event));
     }
 
-    /// Records for the status that `member` sent wrong data. Nothing else follows from it.
+    /// Records for the status that `member` sent wrong data. It does not change how the member's
+    /// messages are handled.
     pub fn report_misbehavior(&mut self, member: MemberIndex, reason: &str) {
         if !self.get_misbehaving_members().contains(member) {
             self.emit(Event::Suspected { member, reason: reason.into() });

@@ -30,7 +30,7 @@ impl PacketFormat {
     }
 }
 
-/// What a group agrees on about the directory for each epoch.
+/// The values of the directory on which a group agrees for each epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DirectorySummary {
     pub version: u64,

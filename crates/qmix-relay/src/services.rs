@@ -1,4 +1,4 @@
-//! What all members of one relay share.
+//! The resources and callbacks that all members of one relay share.
 
 use std::io;
 use std::net::SocketAddr;

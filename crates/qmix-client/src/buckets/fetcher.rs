@@ -18,7 +18,8 @@ use super::ExitGroup;
 use super::requests::{RETRY_INTERVAL, Request, Requests};
 use crate::threads::run_computation;
 
-/// Other members are asked much earlier. It grows with the hedge delay, for slow links.
+/// The timeout of one request, which is far above the hedge delay. It is multiplied by
+/// `backoff_factor`, for slow links.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_BACKOFF_FACTOR: u32 = 16;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);

@@ -19,7 +19,7 @@ use super::latencies::Latencies;
 /// Minimum time between two requests to one member for the same data.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Dropping it does not cancel the request, because that would cost a packet.
+/// A running read request. Dropping it does not cancel it, which would cost an IP packet.
 pub(super) struct Request {
     pub member: MemberIndex,
     pub start_time: Instant,
@@ -182,7 +182,8 @@ impl Requests {
                     if group.query_latest_batch(member, after, MAX_WAIT_MS).await <= Some(after)
                         && Instant::now() < retry_time
                     {
-                        // An honest member holds the poll, so later reads poll another one.
+                        // An honest member does not answer before `retry_time` without a new batch.
+                        // The recorded failure makes later reads poll another member.
                         lock(&latencies).record_failure(member);
                         sleep_until(retry_time).await;
                     }

@@ -56,7 +56,7 @@ pub struct SchedulerStatus {
     pub tip_interval_seconds: Option<f64>,
     /// The interval is longer than configured, because of an overload.
     pub is_slowed: bool,
-    /// The number of stored tips that this scheduler leaves alone, because they require a proxy.
+    /// The number of stored tips that this scheduler does not send, because they require a proxy.
     pub proxy_tip_count: usize,
     pub saved_cover_count: u64,
     /// The reason for which the latest slot was refused, if it was.

@@ -10,7 +10,8 @@ use rand::Rng;
 use rand_distr::Exp1;
 
 const MAX_SLOT_INTERVAL: Duration = Duration::from_millis(Parameters::MAX_PAGE_INTERVAL_MS as u64);
-/// A constant interval would let gateways link a page's Tor circuits by their phase.
+/// The maximum relative deviation of a slot's delay from the interval. A constant delay would let
+/// gateways link a page's Tor circuits by their phase.
 const SLOT_JITTER: f64 = 0.1;
 /// The interval doubles after a slot with an overload, and shrinks by this factor after any other.
 const RECOVERY_FACTOR: f64 = 0.75;
@@ -22,7 +23,7 @@ const MAX_RESUME_DELAY: Duration = Duration::from_secs(30);
 /// Whether a scheduler sends cover, and how often.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CoverMode {
-    /// Tips leave at once.
+    /// Tips are sent at once, without cover.
     Off,
     /// One packet per `page_interval_ms` or `proxy_page_interval_ms` of the directory.
     Directory,
@@ -63,8 +64,9 @@ impl Pacing {
         }
     }
 
-    /// Continues `previous`, the pacing of a slot in which f+1 gateways did or did not report an overload.
-    pub(super) fn follow(self, previous: &Self, was_overloaded: bool) -> Self {
+    /// Returns `self` with the next `overload_factor` after that of `previous`. `was_overloaded`
+    /// means that f+1 gateways reported an overload in the last slot.
+    pub(super) fn adjust_for_overload(self, previous: &Self, was_overloaded: bool) -> Self {
         let factor = previous.overload_factor * if was_overloaded { 2.0 } else { RECOVERY_FACTOR };
         let max_factor = MAX_SLOT_INTERVAL.div_duration_f64(self.base_interval);
         Self { overload_factor: factor.min(max_factor).max(1.0), ..self }
@@ -85,7 +87,8 @@ impl Pacing {
     /// Returns the time after the receipt of a tip's packet during which slots carry only cover. It
     /// nearly always outlasts that packet's batch.
     pub fn draw_tip_gap(&self, rng: &mut impl Rng) -> Duration {
-        // The density is smooth and unbounded. A sharp limit would rule out pages by their phase.
+        // The gap has a smooth density and no upper bound. With a bound, an observer could exclude
+        // the pages whose slot times do not fit it.
         let delays = (0..GAP_TERM_COUNT).map(|_| rng.sample::<f64, _>(Exp1));
         self.get_min_tip_gap().mul_f64(1.0 + delays.sum::<f64>())
     }
@@ -114,10 +117,13 @@ mod tests {
         let base = Pacing::new(&Parameters::default(), false);
         let (mut pacing, mut seconds) = (base, Vec::new());
         for _ in 0..7 {
-            pacing = base.follow(&pacing, true);
+            pacing = base.adjust_for_overload(&pacing, true);
             seconds.push(pacing.get_slot_interval().as_secs());
         }
         assert_eq!(seconds, [4, 8, 16, 32, 64, 120, 120]);
-        assert_eq!((0..15).fold(pacing, |pacing, _| base.follow(&pacing, false)), base);
+        assert_eq!(
+            (0..15).fold(pacing, |pacing, _| base.adjust_for_overload(&pacing, false)),
+            base
+        );
     }
 }

@@ -113,7 +113,7 @@ impl Exchange<'_> {
                     self.source.network.record_overload();
                 }
             }
-            // f members alone must not make a source work, or choose when it works.
+            // f members alone must not make a source compute stamps, or choose when it does.
             needs_stamps |=
                 overloaded_members.len() > fault_count && self.source.stamp_hash_count > 0;
             attempt_time = if needs_stamps {
@@ -130,7 +130,7 @@ impl Exchange<'_> {
         }
     }
 
-    /// The first f failures may all be lies, so they cause no delay.
+    /// The first f failures may all come from Byzantine members, so they cause no delay.
     fn get_retry_delay(&self, failure_count: usize, failure: &PostFailure) -> Duration {
         let timing = self.source.timing;
         let fault_count = self.cascade.entry_committee().fault_count();

@@ -257,7 +257,7 @@ impl Scheduler {
         let was_overloaded = self.source.network.take_overload();
         let state = &mut *self.lock_state();
         state.pacing = (Pacing::select(self.cover_mode, &directory, has_proxy).zip(state.pacing))
-            .map(|(pacing, previous)| pacing.follow(&previous, was_overloaded));
+            .map(|(pacing, previous)| pacing.adjust_for_overload(&previous, was_overloaded));
         let delay = match state.pacing {
             Some(pacing) => pacing.draw_slot_delay(&mut rand::rng()),
             None => RETRY_INTERVAL.mul_f64(rand::random_range(0.0..2.0)),

@@ -38,8 +38,9 @@ impl SealedTip {
         })
     }
 
-    /// Follows the key changes in the bucket of `tip`, so that a later run has no question about them.
-    /// No packet of the current part may be unsettled. Fails if saved parts have a replaced key.
+    /// Removes closed keys from `candidates`, or seals `tip` again if its recipient's key was
+    /// replaced, so that a later run needs no confirmation from the user. No packet of the current
+    /// part may be unsettled. Fails if saved parts have a replaced key.
     pub fn update_keys(&mut self, view: &DirectoryView, tip: &Tip) -> Result<(), SendError> {
         let mailbox = view.find_mailbox(&tip.mailbox)?;
         if self.recipient == Some(mailbox.sealing_key) {

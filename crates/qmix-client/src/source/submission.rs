@@ -25,7 +25,7 @@ fn deserialize_hex<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 impl Packet {
-    /// Returns the question whether a decided batch holds this packet.
+    /// Returns the query for whether a decided batch contains this packet.
     pub fn build_query(&self) -> InclusionQuery {
         InclusionQuery::new(self.epoch, &self.bytes)
     }
@@ -69,7 +69,7 @@ pub(super) struct Submission {
     pub tip: Option<Tip>,
     pub sealed: Option<SealedTip>,
     pub fingerprint: Option<Fingerprint>,
-    /// A source with a proxy has had this entry, so a direct connection must never carry it.
+    /// A source with a proxy has stored or sent this entry, so it is never sent without one.
     #[serde(default)]
     pub requires_proxy: bool,
     /// Orders and names the tips of one outbox, from 1. It is 0 for cover and in older formats.

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::CryptoError;
 
-/// With fewer buckets than this, the remaining ranges take cover that nobody downloads.
+/// The minimum number of ranges. If `bucket_count` is lower, the exit group omits the entries of
+/// the remaining ranges, which are cover, from its output.
 const MIN_RANGE_COUNT: u32 = 64;
 
 /// A partition of the 32-bit selectors into ranges whose sizes differ by at most 1. Range i belongs

@@ -45,7 +45,7 @@ pub(super) async fn censor_health(
     if rand::random() { None } else { std::future::pending().await }
 }
 
-/// Answers the target's requests with silence or a lie, in rotation.
+/// Answers the target's requests with no response or a false one, in rotation.
 pub(super) async fn censor_request(
     State(controller): State<Arc<Controller>>,
     request: Request,
@@ -55,7 +55,8 @@ pub(super) async fn censor_request(
     if !address.is_some_and(|address| is_target(&controller, address)) {
         return next.run(request).await;
     }
-    // The rotation is random, because each request kind would otherwise meet the same lie.
+    // The rotation is random, because each request kind would otherwise always get the same
+    // response.
     let choice = rand::random_range(0..4);
     let route = request.uri().path().rsplit('/').next().unwrap_or_default().to_owned();
     let reply = match (route.as_str(), choice) {

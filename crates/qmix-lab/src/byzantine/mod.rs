@@ -1,7 +1,7 @@
 //! Byzantine relays: a real member with its real keys, inside a wrapper that rewrites its traffic.
 //!
 //! Colluders need no channel of their own. They derive victims and forgeries from the same [`Plan`]
-//! and from the same protocol data, so their lies match.
+//! and from the same protocol data, so their forged messages match.
 
 mod adversary;
 mod censor;

@@ -313,7 +313,7 @@ impl Scenario {
     }
 
     /// Returns the first time in `lifetime`, from a batch's decision to its retirement, at which
-    /// more than f members of its group are faulty or have lied about it.
+    /// more than f members of its group are faulty or have sent wrong data for it.
     pub fn find_excess_time(&self, cascade: u32, group: u8, lifetime: Range<f64>) -> Option<f64> {
         (self.faults.iter().map(|fault| fault.at_seconds))
             .filter(|time| lifetime.contains(time))
@@ -323,7 +323,8 @@ impl Scenario {
             .reduce(f64::min)
     }
 
-    /// Whether more than f members of a group are faulty at `time` or have lied since `start_time`.
+    /// Whether more than f members of a group are faulty at `time` or have sent wrong data since
+    /// `start_time`.
     fn exceeds_fault_count(&self, cascade: u32, group: u8, start_time: f64, time: f64) -> bool {
         let is_counted = |fault: &Fault| {
             fault.overlaps(if fault.kind.sends_wrong_data() { start_time } else { time }, time)

@@ -6,7 +6,8 @@ use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
 use super::Parameters;
 
-/// The part of a link that the headers of Ethernet, IP, UDP and QUIC leave, at an MTU of 1,500.
+/// The fraction of a link's bandwidth that remains after Ethernet, IP, UDP and QUIC headers, at an
+/// MTU of 1,500.
 pub const PAYLOAD_FRACTION: f64 = 0.93;
 /// The lowest bandwidth of a member. On slower links, two stalling members make batches late.
 pub const MIN_BANDWIDTH_MBIT: u32 = 200;
@@ -63,7 +64,7 @@ impl Parameters {
     }
 
     /// Returns the highest `admission_rate` that links of `bandwidth_mbit` carry in time while f
-    /// lanes flood. It is 0 if the cover alone is too much for them.
+    /// lanes flood. It is 0 if the cover alone exceeds the usable capacity.
     pub fn derive_admission_rate(&self, layout: LayerLayout, bandwidth_mbit: u32) -> u32 {
         let capacity = PacketWork::new(layout).compute_link_capacity(bandwidth_mbit);
         let max_wait_ms = self.max_batch_wait_ms.max(self.min_batch_interval_ms).max(1);

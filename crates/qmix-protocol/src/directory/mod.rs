@@ -89,8 +89,8 @@ pub struct RelayDescriptor {
     pub peer_address: String,
     /// `host:port` of the HTTPS interface.
     pub public_address: String,
-    /// What its link carries each way. Descriptors from before release 0.3 state none. Encoded in the
-    /// extension.
+    /// The bandwidth of its link in each direction. Descriptors from before release 0.3 state none.
+    /// Encoded in the extension.
     #[borsh(skip)]
     pub bandwidth_mbit: Option<NonZeroU32>,
 }

@@ -15,7 +15,7 @@ const MAX_GROUP_COUNT: usize = 8;
 /// Bounds the signature checks that an unsigned file can cause.
 const MAX_SUCCESSION_COUNT: usize = 100;
 const MAX_BUCKET_COUNT: u32 = 1 << 16;
-/// Bounds the cover that every batch carries.
+/// Upper bound on `min_batch_size`, which is the number of cover packets in every batch.
 const MAX_MIN_BATCH_SIZE: u32 = 2300;
 /// A lane must admit one full block.
 const MIN_LANE_BACKLOG: u32 = 320;

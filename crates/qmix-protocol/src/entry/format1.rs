@@ -47,7 +47,8 @@ impl LaneCover {
         }
         let own_certificate = lanes.get_open_epoch().get_complete_own_certificate();
         let own_certificate = own_certificate.filter(|_| self.queued_batch == open.number)?.clone();
-        // A frozen report lacks the cover.
+        // A frozen report may predate the cover, so `own_certificate` replaces its own lane's
+        // entry.
         let mut certificates = lanes.report_certificates(open);
         certificates.retain(|item| item.header.lane != context.own_index());
         certificates.push(own_certificate);

@@ -231,7 +231,8 @@ impl Certifier {
     fn sign_next_batch(&mut self, context: &mut Context, mixer: &Mixer) -> bool {
         let batch = self.find_first_uncertified_batch();
         let Some(open) = self.open.get_mut(&batch) else { return false };
-        // The result changes only if more than f members lied and have since corrected themselves.
+        // The result changes only if more than f members attested a wrong output and then the right
+        // one.
         let result =
             mixer.get_result(context, batch).filter(|&item| open.signed_result != Some(item));
         let (Some(decision), Some(result)) = (&open.decision, result) else { return false };

@@ -121,7 +121,8 @@ impl Downloads {
         } else if let ObjectId::Batch(batch, _) = object
             && batch.0 > retired_batch.0 + BATCH_WINDOW
         {
-            // The push is beyond the window, which reaches it before the following window ends.
+            // `batch` is beyond the window, so its push is dropped. The batches of the next window
+            // are therefore requested at once.
             self.record_loss(BatchNumber(retired_batch.0 + BATCH_WINDOW));
         }
         let has_push_budget = |object| is_push_receiver(context, object, context.own_position());

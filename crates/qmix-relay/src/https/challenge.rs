@@ -5,7 +5,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qmix_client::stamp::Challenge;
 
-/// A challenge serves one packet on one connection, so nobody can replay or steal a stamp.
+/// The pending challenge of one connection. It is valid for one packet, so a stamp cannot be
+/// replayed or used on another connection.
 #[derive(Clone, Default)]
 pub struct ChallengeSlot(Arc<Mutex<Option<[u8; 32]>>>);
 

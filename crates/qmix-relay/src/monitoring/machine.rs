@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 const TRAFFIC_PERIOD: Duration = Duration::from_hours(30 * 24);
-/// With these two, the estimate changes in steps of over 380 KB, and so shows no single packet.
+/// With this minimum and `TRAFFIC_STEP_BYTES`, each step of `monthly_sent_bytes` corresponds to
+/// over 380 KB of sent data, so the value reveals no single packet.
 const MIN_TRAFFIC_SAMPLE_DURATION: Duration = Duration::from_secs(10);
 const TRAFFIC_STEP_BYTES: u64 = 100_000_000_000;
 
@@ -17,7 +18,7 @@ pub struct MachineStatus {
     pub core_count: usize,
     /// The machine's memory, or the limit of the process's control group if that is lower.
     pub memory_bytes: u64,
-    /// What the process sends in 30 days at its mean rate so far.
+    /// The bytes that the process would send in `TRAFFIC_PERIOD` at its mean rate so far.
     pub monthly_sent_bytes: u64,
 }
 

@@ -15,11 +15,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::wire::{Class, FrameHeader};
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 
-/// A peer may send its share of this time at once. Batches are closer together than this.
+/// The burst size of each rate limit is its rate times this duration, which exceeds the batch
+/// interval.
 const BURST_DURATION: Duration = Duration::from_secs(8);
-/// A window holds the data of the longest round trip, and the eighth that quinn grants late.
+/// `window_bytes` is the peer's peak rate times this duration: a round trip of 600 ms, plus the
+/// eighth of a window that quinn reads before it grants more.
 const WINDOW_SECONDS: f64 = 0.7;
-/// It allows 100 MB/s at a round trip of 600 ms.
+/// Upper bound on `window_bytes`. It allows 100 MB/s at a round trip of 600 ms.
 pub const MAX_WINDOW_BYTES: u32 = 64 << 20;
 /// The bytes per second of control messages, which do not grow with the link.
 const GROUP_CONTROL_RATE: f64 = 512e3;
@@ -34,7 +36,7 @@ struct ClassBudget {
     queue_capacity: Arc<Semaphore>,
 }
 
-/// It outlasts the peer's connections, so a reconnection gains nothing.
+/// The limits on the frames from one peer. A new connection does not reset them.
 pub struct ReceiveBudget {
     /// The bytes that the peer may send ahead of the member's reads.
     pub window_bytes: u32,
@@ -70,7 +72,8 @@ fn compute_link_fractions(config: &MemberConfig, sender: Peer, receiver: Peer) -
     }
 }
 
-/// Returns the bytes per second of `fraction` of a link. No rate is 0, so every wait ends.
+/// Returns the bytes per second of `fraction` of `link_rate`. The result is at least
+/// `ADJACENT_CONTROL_RATE`, so every wait is finite.
 fn compute_rate(fraction: f64, link_rate: f64) -> f64 {
     (fraction * link_rate).max(ADJACENT_CONTROL_RATE)
 }

@@ -22,10 +22,10 @@ const INITIAL_RATE_FRACTION: f64 = 1.0 / 7.0;
 const MIN_RATE_FRACTION: f64 = 1.0 / 64.0;
 /// A path may lose this fraction of the bytes for other reasons than congestion.
 const MAX_RANDOM_LOSS: f64 = 0.03;
-/// So few lost datagrams show nothing, however small the round is.
+/// The number of lost datagrams per round that do not count toward the loss fraction.
 const MAX_RANDOM_LOSS_COUNT: u64 = 2;
-/// One burst of random loss can exceed `MAX_RANDOM_LOSS` of a small round, so a round may also lose
-/// what earlier ones left of their share, up to this much.
+/// One burst of random loss can exceed `MAX_RANDOM_LOSS` of a small round, so `loss_credit_bytes`
+/// carries over the loss allowance that earlier rounds did not use, up to this limit.
 const MAX_LOSS_CREDIT_BYTES: f64 = 64e3;
 /// Votes wait in the path's queue too, so with a longer delay there neither the rate nor the window
 /// grows. Delay never lowers them: other traffic or a busy peer may cause it, whatever the rate is.
@@ -72,7 +72,7 @@ pub struct RateController {
     max_rate: f64,
     rate: f64,
     increase: f64,
-    /// Datagrams from before this time say nothing about the current rate.
+    /// The time of the last decrease of `rate`. Datagrams sent before it do not count in `round`.
     decrease_time: Instant,
     round: Round,
     rtt: Duration,

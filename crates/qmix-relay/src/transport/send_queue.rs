@@ -9,7 +9,8 @@ use tokio::time::Instant;
 use super::queue_delay::QueueDelay;
 use crate::uplink::TrafficClass;
 
-/// Repeats must not displace other messages. The member's fragments bound their number.
+/// Repeats count as 0 bytes, so that they cannot overflow the queue. The member's fragments bound
+/// their number.
 fn count_bytes(queued: &QueuedMessage) -> usize {
     if queued.message.is_repeat() { 0 } else { queued.encoded_length + size_of_val(queued) }
 }

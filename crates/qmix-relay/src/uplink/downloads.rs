@@ -27,13 +27,14 @@ pub(super) struct DownloadQueue(Mutex<VecDeque<(usize, oneshot::Sender<usize>)>>
 impl TrafficQueue for DownloadQueue {
     fn release_item(&self, class: TrafficClass) -> Option<usize> {
         let mut requests = (class == TrafficClass::Download).then(|| self.0.lock())?;
-        // A connection that has closed costs nothing.
+        // The request of a closed connection is dropped without a charge.
         std::iter::from_fn(|| requests.pop_front())
             .find_map(|(byte_count, sender)| sender.send(byte_count).ok().map(|()| byte_count))
     }
 }
 
-/// A client's connection, whose long writes wait for grants. One that does not read gets no more.
+/// A client's connection, whose long writes wait for grants. It requests the next grant only after
+/// it has written `granted_bytes`.
 pub struct ScheduledStream<Stream> {
     stream: Stream,
     uplink: Arc<Uplink>,

@@ -1,8 +1,9 @@
 //! The scheduler for all bytes that a relay sends. See `journal/budgets.md`.
 //!
-//! The relay sends no faster than its link, so the queue forms here and not in a router, which knows
-//! no priorities. Control messages and short responses are charged and never wait. All other data
-//! belongs to a [`TrafficClass`], and the classes that have data share the link by their weights.
+//! The relay sends no faster than its link, so the queue forms here and not in a router, which
+//! ignores traffic classes. Control messages and short responses are charged and never wait. All
+//! other data belongs to a [`TrafficClass`], and the classes that have data share the link by their
+//! weights.
 
 mod downloads;
 
@@ -28,7 +29,8 @@ pub enum TrafficClass {
     Batch,
     /// Long HTTPS responses. A bucket page is the last transfer of a tip, so they must not starve.
     Download,
-    /// Data that a peer requests again or beyond its share, and archives. It has no bound.
+    /// Data that a peer requests again or beyond its share, and archives. Admission does not limit
+    /// its rate.
     Repeat,
 }
 
@@ -44,8 +46,8 @@ impl TrafficClass {
         }
     }
 
-    /// Repeats leave half of the idle link unused, so that a queue in a router drains while a faulty
-    /// peer requests them.
+    /// Returns the multiple of an item's length that is charged. `Repeat` thus uses at most half of
+    /// the link, so that a queue in a router drains while a faulty peer requests repeats.
     fn get_cost_factor(self) -> usize {
         if self == Self::Repeat { 2 } else { 1 }
     }

@@ -46,7 +46,7 @@ pub enum Behavior {
     AttestFalsely,
     /// Signs wrong batch statements, and sends certificates without a quorum.
     ForgeCertificates,
-    /// Lies in heartbeats, freeze announcements, recovery replies and inclusion answers.
+    /// Sends false heartbeats, freeze announcements, recovery replies and inclusion answers.
     MisreportState,
     /// Mutates the encoding of some messages.
     Corrupt,

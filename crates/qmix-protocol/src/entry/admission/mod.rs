@@ -3,12 +3,12 @@
 //! - **Rate.** Any 2f+1 lanes together may take the directory's `admission_rate`.
 //!   Duplicates do not count.
 //! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
-//! - **No hoarding.** A lane has only a few seconds of packets that are in no batch.
+//! - **Unbatched packets.** A lane has at most a few seconds of packets that are in no batch.
 //! - **Window.** After a late batch, all lanes together are limited to what the cascade delivers in time.
 //! - **Priority.** A packet with more proof of work passes slightly higher limits.
 //! - **Interval.** Batches wait until cover is a small part of them.
 //!
-//! A gateway may cheat, so every member tracks every lane and applies the same limits.
+//! A gateway may be Byzantine, so every member tracks every lane and applies the same limits.
 
 mod interval;
 mod window;
@@ -99,8 +99,8 @@ impl LaneUsage {
     }
 
     /// Counts the packets that were certified without this member. A gateway could otherwise exceed
-    /// its rate by turning to different members. A member that catches up sees the packets of a long
-    /// time at once, so these overfill the bucket by at most a second.
+    /// its rate by collecting acknowledgements from different members. A member that catches up
+    /// sees the packets of a long time at once, so these overfill the bucket by at most a second.
     fn raise_unbatched_count(&mut self, unbatched_count: u64, limits: &Limits) {
         let max_burst_count =
             limits.count_packets_in(Check::BLOCK.burst_seconds + 1.0).max(self.burst_count);
@@ -190,7 +190,8 @@ impl Admission {
             usage.unbatched_count = unbatched_count;
         }
         self.refund_duplicates(view.filter);
-        // Neither an outage nor a pause of this process says anything about the capacity.
+        // The window's clock stops during an outage or a pause of this process, because that time
+        // would lower the measured delivery rate.
         let is_measurable = view.unavailable.is_none() && elapsed < RATE_TIME_CONSTANT;
         self.window.advance_clock(elapsed * is_measurable.into(), view.delivered_batch);
         let backlog = (0..self.lanes.len()).map(|lane| self.count_backlog(lane)).sum();
@@ -228,8 +229,9 @@ impl Admission {
         }
     }
 
-    /// f flooding lanes look like f busy ones. So the others keep `admission_rate` only if no lane's
-    /// part of it depends on what the rest take.
+    /// Returns the packets per second of each lane: `admission_rate` / (2f+1), or its share of
+    /// `total_rate` if that is lower. The first value does not depend on the load of other lanes,
+    /// so f flooding lanes cannot lower it.
     fn compute_rate_limit(&self, context: &Context, total_rate: Option<f64>) -> f64 {
         let (config, committee) = (&context.config, context.committee());
         let cascade = config.directory.get_cascade(committee.cascade);

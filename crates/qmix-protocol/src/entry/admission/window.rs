@@ -4,7 +4,7 @@
 //! a limit derived from it would refuse a ramp that the cascade can carry. So the window applies
 //! only after a batch was late, and only for as long as the load fills it.
 //!
-//! All counts are packets of lanes, without cover: refusals remove no cover.
+//! All counts are packets of lanes, without cover, whose amount per batch is constant.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -17,7 +17,8 @@ const MAX_LATENCY: Duration = Duration::from_secs(24);
 /// The window holds what the cascade delivers in this time, so under overload a packet takes this
 /// long from admission to delivery.
 const TARGET_LATENCY: Duration = Duration::from_secs(22);
-/// A batch gets this old only if the backlog grows even with the smallest window.
+/// The rate limit is 0 while the oldest undelivered batch exceeds this age. That happens only if
+/// the backlog grows even with a window of `min_size`.
 const CLOSING_LATENCY: Duration = Duration::from_secs(60);
 /// The smallest window, in multiples of a batch's cover. With fewer tips, most bytes are cover, and
 /// refusing them would hardly speed a batch up.
@@ -27,8 +28,9 @@ const RATE_TIME_CONSTANT: Duration = Duration::from_secs(24);
 /// The rate falls by this many percent for each percent by which the backlog exceeds the window. A
 /// hard limit admits a burst after each delivery, and the same bursts then recur in every round.
 const BACKLOG_GAIN: f64 = 3.0;
-/// With room in the window, the rate exceeds the delivery rate by this power of the factor by which
-/// batches are early, and at least by the minimum. A higher power overshoots the capacity.
+/// While the backlog is below the window, the rate limit exceeds `delivery_rate` by at most the
+/// factor (`TARGET_LATENCY` / `latency`) ^ `GROWTH_EXPONENT`, or `MIN_GROWTH_FACTOR` if that is
+/// higher. A higher exponent overshoots the capacity.
 const GROWTH_EXPONENT: f64 = 0.25;
 const MIN_GROWTH_FACTOR: f64 = 1.05;
 /// The load fills the window while it is at least this part of the window's rate.

@@ -66,7 +66,8 @@ impl EpochLanes {
         self.lanes.iter_mut().for_each(|lane| lane.packet_length = packet_length);
     }
 
-    /// In such an epoch, blocks carry the members' cover, and the member signs no receipts.
+    /// In an epoch of packet format 1, blocks carry the members' cover, and the member signs no
+    /// receipts.
     pub fn is_format_1(&self) -> bool {
         self.format == Some(PacketFormat::V1)
     }

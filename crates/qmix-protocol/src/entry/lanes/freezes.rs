@@ -20,8 +20,9 @@ use crate::entry::record::{Key, Record};
 use crate::ids::{BatchNumber, MemberIndex};
 use crate::ledger::block::BlockCertificate;
 
-/// An announcement counts for at most this many batches after the open one. False ones of members
-/// that cheat at different times would otherwise add up for ever.
+/// An announcement counts for at most this many batches after the open one. Without the limit,
+/// false announcements of members that are Byzantine at different times would accumulate to more
+/// than f.
 const MAX_ANNOUNCED_BATCH_COUNT: u64 = 4;
 
 #[derive(Debug, Default)]

@@ -27,7 +27,7 @@ use super::read::Lookup;
 use super::state::BucketRange;
 
 const FORMAT_VERSION: u32 = 1;
-/// Its alarm lasts until the next successful probe.
+/// The task name under which failed reads raise an alarm. The next successful probe clears it.
 const READ_TASK: &str = "reading the archive";
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Limits on the work for one bucket in one round, so that a flooded bucket delays no other.

@@ -26,7 +26,7 @@ impl BucketStore {
         loop {
             let floors: Vec<_> = self.lock_state().floors.iter().collect();
             for (bucket, floor) in floors {
-                // The probe raises the alarm.
+                // `run_archive_probe_loop` raises the alarm for an unreachable archive.
                 if let Err(error) = self.scan_bucket(archive, bucket, floor).await {
                     tracing::warn!("cannot compare the archive with its index: {error:#}");
                     break;

@@ -19,7 +19,7 @@ pub struct Database {
     path: PathBuf,
     /// `None` before the first operation on the current file.
     connection: Mutex<Option<Connection>>,
-    /// Signals each time that the path has another file, which may lack content.
+    /// Signals each replacement of the file at `path`. The new file may lack pages.
     pub replacements: watch::Sender<()>,
 }
 
@@ -86,7 +86,8 @@ impl Database {
         Ok(connection)
     }
 
-    /// This is the only damage that causes `ReadOnly`. Permissions and mounts cause it too.
+    /// Returns whether the header's write version exceeds `MAX_WRITE_VERSION`. Any other `ReadOnly`
+    /// error comes from permissions or the mount, and not from damage.
     fn has_damaged_write_version(&self) -> bool {
         let mut version = [0];
         let file = fs::File::open(&self.path);

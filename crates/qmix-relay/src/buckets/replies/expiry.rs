@@ -1,7 +1,8 @@
 //! Expires reply files by their age.
 //!
-//! A file has no certified time. Its time on a member's disk is no earlier than its publication, so
-//! the member can vouch that it and all earlier files are old. A file expires once f+1 members do.
+//! A file has no certified time. Its modification time on a member's disk is no earlier than its
+//! publication, and so gives a lower bound on its age and on that of all earlier files. A file
+//! expires once f+1 members report that it is older than `RETENTION_PERIOD`.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,15 +20,16 @@ use super::Replies;
 use crate::buckets::BucketStore;
 
 impl Replies {
-    /// Returns the rest of the [`RETENTION_PERIOD`] of a stored `file`. A reply's own `unix_seconds`
-    /// is a newsroom's claim.
+    /// Returns the rest of the [`RETENTION_PERIOD`] of a stored `file`. It ignores the replies'
+    /// `unix_seconds`, which newsrooms set and no member verifies.
     pub(super) fn compute_remaining_period(&self, file: &ReplyFile) -> Option<Duration> {
         let metadata = disk::get_file_path(&self.path, file).metadata().ok()?;
         let age = metadata.modified().ok()?.elapsed().unwrap_or_default();
         Some(RETENTION_PERIOD.saturating_sub(age))
     }
 
-    /// Returns the epoch before which all files are old, by this member's clock or by f+1 members'.
+    /// Returns the epoch before which all files are older than [`RETENTION_PERIOD`], by this
+    /// member's clock or by f+1 members'.
     pub fn get_expiry_claim(&self) -> Epoch {
         self.log.borrow().get_expiry_epoch().max(*self.local_expiry_epoch.lock())
     }
@@ -52,7 +54,7 @@ impl Replies {
     /// Adds the stored expiry epoch to `log`, which has the stored files.
     pub(super) fn load_expiry_epoch(&self, log: &mut ReplyLog) -> Result<()> {
         if self.get_expiry_path().exists() {
-            // The peers restore a damaged value.
+            // A damaged value counts as epoch 0, until `run_expiry_loop` gets the peers' values.
             let epoch = read_text(&self.get_expiry_path()).ok().and_then(|text| text.parse().ok());
             log.raise_expiry_epoch(Epoch(epoch.unwrap_or_default()));
             return Ok(());

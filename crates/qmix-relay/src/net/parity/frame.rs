@@ -12,7 +12,7 @@ const HEADER_BYTES: usize = 7;
 const TAG_BYTES: usize = 4;
 pub const PREFIX_BYTES: usize = 1 + HEADER_BYTES + TAG_BYTES;
 const LENGTH_BYTES: usize = 2;
-/// The most that a frame is longer than the longest datagram of its block.
+/// Upper bound on a frame's length minus that of the longest datagram in its block.
 pub const OVERHEAD_BYTES: u16 = (PREFIX_BYTES + LENGTH_BYTES + 1) as u16;
 
 type Tag = [u8; TAG_BYTES];

@@ -11,7 +11,7 @@ use super::{MAX_DATA_COUNT, MAX_PARITY_COUNT};
 
 /// The weight of a datagram in the estimate falls by a factor of e in this time.
 const HISTORY_DURATION: Duration = Duration::from_secs(60);
-/// Parity would add to congestion, so there is none for this time after it.
+/// The time after congestion during which losses are not counted, since parity would add load.
 const CONGESTION_HOLD_DURATION: Duration = Duration::from_secs(5);
 /// The estimate assumes this many delivered datagrams in addition to the measured ones.
 const PRIOR_DATAGRAM_COUNT: f64 = 100.0;
@@ -27,7 +27,7 @@ pub struct LossReport {
     pub repaired_bytes: u64,
 }
 
-/// Sums whose terms decay with their age.
+/// Counts of datagrams and of loss bursts, which decay with the time constant `HISTORY_DURATION`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct LossEstimate {
     pub sent_count: f64,
@@ -65,7 +65,7 @@ fn compute_poisson_tail(mean: f64, count: u32) -> f64 {
 struct History {
     estimate: LossEstimate,
     update_time: Instant,
-    /// Earlier losses are attributed to congestion.
+    /// Losses before this time are attributed to congestion, and do not enter `estimate`.
     hold_end: Instant,
     /// The receiver measures the loss, because the latest datagrams were numbered.
     is_reported: bool,

@@ -101,7 +101,7 @@ impl ParitySender {
     }
 
     pub(super) fn start_numbering(&self, key: TagKey) {
-        // The handshake loses datagrams while the peer is down, which says nothing about the path.
+        // Handshake datagrams that were lost while the peer was down are not random loss.
         self.monitor.clear_estimate(Instant::now());
         self.state.lock().key = Some(key);
     }
@@ -176,7 +176,7 @@ impl SocketLayer for ParitySender {
     fn send_batch(&self, transmit: &Transmit) -> io::Result<()> {
         let datagram_bytes = transmit.segment_size.unwrap_or(transmit.contents.len());
         if transmit.segment_size.is_none() && datagram_bytes > self.monitor.get_mtu() {
-            // A probe has the length of a frame, so the MTU that QUIC finds leaves room for one.
+            // An MTU probe is sent as a frame, so the MTU that QUIC finds allows for the framing.
             return self.send_frames(transmit, &build_unnumbered_frame(transmit.contents));
         }
         let datagrams = transmit.contents.chunks(datagram_bytes);

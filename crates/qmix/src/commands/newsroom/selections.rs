@@ -13,7 +13,7 @@ use crate::web::ApiResult;
 
 /// The page uses a selection at once, so only concurrent tabs need more than one.
 const MAX_SELECTION_COUNT: usize = 16;
-/// Holds more than 20 million sequences.
+/// The maximum size of a selection's request body: more than 20 million sequences.
 const MAX_BODY_BYTES: usize = 256 << 20;
 
 /// The latest selections by identifier. Each has ascending sequences.

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::outln;
 
-/// The server answers anyone, so it does not stay open if its operator forgets it.
+/// The server exits after this time, because it accepts unauthenticated clients.
 const LIFETIME: Duration = Duration::from_secs(600);
 const BUFFER_BYTES: usize = 64 << 10;
 

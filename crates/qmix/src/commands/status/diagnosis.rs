@@ -1,7 +1,7 @@
 //! Turns the relays' answers into findings.
 //!
-//! Up to f members of a group may lie. So a finding about another member, a mailbox or the group
-//! needs f+1 of them, and a relay's own text is always printed with escapes.
+//! Up to f members of a group may report false values. So a finding about another member, a mailbox
+//! or the group needs f+1 of them, and a relay's own text is always printed with escapes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
@@ -162,7 +162,8 @@ impl Group<'_> {
         }
     }
 
-    /// Such members work until the load nears the `admission_rate`.
+    /// Reports the members whose link or machine is too small for `admission_rate`. They keep up
+    /// with a lower load.
     fn find_undersized_members(&self, members: &[MemberReport]) -> Vec<Problem> {
         let Cascade { parameters, .. } = self.cascade;
         let (rate, layout) = (parameters.admission_rate, LayerLayout::new(self.fault_count()));

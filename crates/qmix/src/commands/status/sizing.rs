@@ -2,7 +2,8 @@
 
 use super::Answers;
 
-/// Sources allow for relays whose clocks are an hour apart, but a synchronized clock is never this far off.
+/// The clock error above which a relay is reported. Sources tolerate a difference of an hour
+/// between relays, but a synchronized clock stays below this value.
 pub const MAX_CLOCK_ERROR_MINUTES: u64 = 5;
 /// The kernel reserves a part of the installed memory.
 const USABLE_MEMORY_FRACTION: f64 = 0.9;

@@ -15,12 +15,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Finding;
 
-/// One TCP connection does not fill a long path.
+/// The number of parallel TCP connections. One cannot saturate a path with a long round trip.
 const CONNECTION_COUNT: usize = 16;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The connections get this long to reach their rate, and are then measured for as long.
 const PHASE_DURATION: Duration = Duration::from_secs(3);
-/// This part of the stated bandwidth confirms it. Each direction also carries acknowledgements.
+/// The check passes at this fraction of `bandwidth_mbit`, since each direction also carries
+/// acknowledgements.
 const MIN_CONFIRMING_FRACTION: f64 = 0.9;
 const BUFFER_BYTES: usize = 64 << 10;
 

@@ -63,7 +63,8 @@ impl Role {
         self.parameters.derive_admission_rate(self.layout, bandwidth_mbit.get())
     }
 
-    /// The authority sees only the bandwidth, so the processor must carry whatever that allows.
+    /// The authority derives `admission_rate` from the bandwidth alone, so the processor must
+    /// sustain the packet rate of that bandwidth.
     fn check_processor(&self, config: &RelayConfig) -> Finding {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let core_count = core_count.min(config.get_thread_count());

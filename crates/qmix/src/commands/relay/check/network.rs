@@ -66,7 +66,8 @@ async fn check_each_address(descriptor: &RelayDescriptor) -> Finding {
     }
 }
 
-/// Considers only peers that run and have the relay's protocol. Up to f in each group may lie.
+/// Considers only peers that run and have the relay's protocol. Up to f in each group may be
+/// Byzantine.
 fn check_links(
     &Membership { cascade, position, descriptor }: &Membership,
     answers: &Answers,

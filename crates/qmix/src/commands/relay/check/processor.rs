@@ -9,7 +9,7 @@ use qmix_crypto::{Digest, LayerContext, LayerLayout, LayerSeed, SealContext, has
 use qmix_protocol::directory::capacity::PacketWork;
 use rustix::time::{ClockId, clock_gettime};
 
-/// So few packets are peeled on the calling thread.
+/// The size of the measured block, which is small enough to be peeled on the calling thread.
 const SAMPLE_PACKET_COUNT: usize = 64;
 const SAMPLE_RUN_COUNT: usize = 5;
 /// Coding, sending, receiving and checking a byte take as long as hashing it this often.
