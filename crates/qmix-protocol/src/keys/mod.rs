@@ -45,6 +45,7 @@ use crate::ledger::dealing::iter_held_layers;
 use crate::ledger::keys::{Seeding, find_seeding, prune_seedings};
 use crate::packet_format::{DirectorySummary, PacketFormat};
 use crate::peer_blocklist::PeerBlocklist;
+use crate::rate_limit::RateLimit;
 use certificates::CertificateStore;
 use dealer::Dealer;
 use voting::KeyVoting;
@@ -80,7 +81,7 @@ pub struct Keys {
     certificates: CertificateStore,
     missing_dealers: MemberSet,
     is_missing_secrets: bool,
-    sharing_allowed_at: BTreeMap<MemberIndex, Time>,
+    sharing_limits: BTreeMap<MemberIndex, RateLimit>,
     peer_blocklist: PeerBlocklist,
     retry_deadline: Option<Time>,
     /// Whether the state changed since the last poll.
@@ -113,7 +114,7 @@ impl Keys {
             certificates: CertificateStore::load(context, disk)?,
             missing_dealers: MemberSet::EMPTY,
             is_missing_secrets: false,
-            sharing_allowed_at: BTreeMap::new(),
+            sharing_limits: BTreeMap::new(),
             peer_blocklist: PeerBlocklist::default(),
             retry_deadline: None,
             is_dirty: true,
@@ -155,8 +156,8 @@ impl Keys {
                 }
             }
             Message::SecretsRequest => {
-                if self.sharing_allowed_at.get(&member).is_none_or(|&time| time <= context.now) {
-                    self.sharing_allowed_at.insert(member, context.now + MIN_SHARING_INTERVAL);
+                let limit = self.sharing_limits.entry(member).or_default();
+                if limit.try_consume(context.now, MIN_SHARING_INTERVAL, Duration::ZERO) {
                     let shared = self.collect_shared_secrets(context, member);
                     context.send_to_member(member, Message::Secrets(Box::new(shared)));
                 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{ReplyFile, ReplyFileError, ReplyHeader};
-use crate::committee::{Certificate, Committee};
+use crate::committee::{Certificate, Committee, select_honest_lower_bound};
 use crate::ids::Epoch;
 
 /// Files are served and read for at least this long, however quickly epochs end.
@@ -51,9 +51,8 @@ impl ReplyLog {
 
     /// Returns the highest expiry epoch that f+1 of the members' `claims` reach. One of those members
     /// is honest, so faulty members and wrong clocks expire no file early.
-    pub fn select_expiry_epoch(&self, mut claims: Vec<Epoch>) -> Epoch {
-        claims.sort_unstable();
-        claims.into_iter().nth_back(self.committee.fault_count()).unwrap_or_default()
+    pub fn select_expiry_epoch(&self, claims: Vec<Epoch>) -> Epoch {
+        select_honest_lower_bound(self.committee.fault_count(), claims.into_iter())
     }
 
     /// Records that the files before `epoch` are older than [`RETENTION_PERIOD`].
