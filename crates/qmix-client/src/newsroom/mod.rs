@@ -86,7 +86,6 @@ pub use spool::drain_spool;
 use crate::directory::LoadError;
 use crate::files::FileError;
 use crate::replies::ReplyError;
-use crate::source::RefusalError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NewsroomError {
@@ -112,8 +111,6 @@ pub enum NewsroomError {
     ReplyRefused(#[from] ReplyRefusal),
     #[error(transparent)]
     Reply(#[from] ReplyError),
-    #[error(transparent)]
-    CascadeRefused(#[from] RefusalError),
     #[error("the directory names no cascade for replies")]
     NoReplyCascade,
     #[error("no exit group confirmed that directory version {directory_version} is the newest")]

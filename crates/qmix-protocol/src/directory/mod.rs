@@ -133,15 +133,6 @@ impl Directory {
         self.get_cascade(id).is_some_and(|cascade| cascade.state == CascadeState::Active)
     }
 
-    /// Returns the `bucket_count` of the earlier `version`. Buckets are added only with mailboxes.
-    pub fn count_buckets_at(&self, version: u64) -> u32 {
-        let old_mailboxes = self.mailboxes.iter().filter(|item| item.added_version <= version);
-        let last_old_bucket = old_mailboxes.map(|mailbox| mailbox.bucket.0).max();
-        let buckets = self.mailboxes.iter().map(|mailbox| mailbox.bucket.0);
-        let first_new_bucket = buckets.filter(|&bucket| Some(bucket) > last_old_bucket).min();
-        first_new_bucket.unwrap_or(self.bucket_count).max(1)
-    }
-
     /// Returns the entry with the newest key of the mailbox called `name`.
     pub fn get_mailbox(&self, name: &str) -> Option<&Mailbox> {
         self.mailboxes.iter().rfind(|mailbox| mailbox.name == name)
