@@ -24,3 +24,30 @@ What the runs showed:
 - A new newsroom said only that an old exit group "did not answer". It now names the group's release.
 - An old newsroom with a cached directory only warns about format 3, and exits with 0. A released program cannot be changed, so the
   directory goes last.
+
+## Packet format 2
+
+Release 0.3 also changes the sources' packets, so no source works with relays of both releases. A source already skips a
+cascade that fails its health check. The procedure therefore keeps one cascade of each release active while sources
+upgrade. It splits the senders by release for that time. A 0.3 authority cannot drain a cascade of 0.1, which cannot read
+its directories, so 0.1 upgrades in place.
+
+Runs with 3 groups of 7, production parameters and 8 sources, on a busy 32-core machine. No tip was lost or repeated.
+
+| From | Procedure | Saved | Pending, then resumed | Refused |
+|---|---|---|---|---|
+| 0.2 | A new second cascade | 4,743 | 0 | 0 |
+| 0.2 | Two old cascades | 7,028 | 0 | 0 |
+| 0.2 | In place, with at least 38 saved tips in flight | 275 | 7 | 19 |
+| 0.1 | In place, with at least 31 | 315 | 6 | 24 |
+
+What the runs showed:
+
+- A cascade of 0.2 relays that a 0.3 authority had added stopped at its upgrade, with a saved tip inside. The old relays
+  ignored `layer_order = 2` and bound their seeds to order 1. Groups of 4 have one order, so small tests passed. A
+  descriptor without a bandwidth now selects order 1.
+- A 0.2 source said `the response body does not decode`. The only text of a relay that it prints is the body of an HTTP
+  error, but its health check ends in the TLS handshake. New sources therefore offer other ALPN names, the old ones fall
+  back to `GET /health`, and that route requires `packet_format`. A new directory format would have stopped old
+  newsrooms too. The old page replaces every such error by a fixed text, which no relay can change.
+- Replies are packets too, so a 0.2 newsroom receives tips from a 0.3 cascade but cannot reply. Its replies wait.
