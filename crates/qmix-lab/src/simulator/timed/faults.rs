@@ -167,6 +167,10 @@ impl<'a> Faults<'a> {
                 world.push_input(node_index, Input::DiskLow(false));
             } else if kind == FaultKind::SlowDownlink {
                 world.hardware.iter_mut().for_each(|item| item.override_downlink(node_index, None));
+            } else if kind == FaultKind::Flood {
+                // These send queues are unbounded, so their junk would prolong the fault. The
+                // attack's wrapper reports the loss to the member.
+                world.hardware.iter_mut().for_each(|item| item.links.clear_node(node_index));
             }
         }
     }
