@@ -1,7 +1,7 @@
 # One batch clock
 
 Tried in 08b4faa and reverted in babe75a. The notes of the original runs were lost, so this entry is written from the
-two commits.
+two commits, and both reasons for the revert were reproduced.
 
 ## Problem
 
@@ -19,3 +19,13 @@ epoch stages correct both routes. These rules decide who shares a batch, so they
 
 The one clock was no shorter either: it added 129 lines and removed 108. It still needed the epoch stages, and special
 cases for the last batch, which has no successor that could take later blocks.
+
+## Reproduction
+
+| Variant of 08b4faa | Check | Result |
+|---|---|---|
+| Unchanged | `cargo test -p qmix-protocol --lib entry` | All 56 tests pass |
+| Unchanged | `qmix-lab simulate --seeds 13` | "member 0 froze batch 7 with two undecided batches before it" |
+| `max_cut_batch = open.number.next()` | The same 56 tests | `stalled_agreement_at_any_stage_of_an_epoch_makes_no_large_batch` fails: a batch holds 3.7 s of packets |
+
+The privacy tests and the simulator's search were not repeated on either variant.

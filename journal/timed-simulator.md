@@ -79,3 +79,23 @@ deliver every tip. These are the slowest tips, from their receipt, over all pair
 | `worst-quiet` | 27.8 s | Both leaders of an epoch's last batch stall in every group. The bound is 28.3 s. |
 | `worst-loaded`, at 2,500 tips/s | **31.9 s** | An epoch change and two stalled views make a batch of 16,000 packets, which takes 8 s in each group |
 | `worst-unlimited-rate` | **38.2 s** | Without an `admission_rate`, two flooding gateways overload the links before a batch is late. With a rate of 2,500 it is 21.7 s. A longer search reached 40.7 s. |
+
+## With packet format 2
+
+The figures above are for format 1. These are single runs, with the slowest tip from its receipt.
+
+| Run | `--scale` | Slowest tip |
+|---|---|---|
+| `quiet`; `loaded` | 50 | 16.6 s; 14.2 s |
+| `worst-quiet`; `worst-loaded` | 50 | 22.7 s; 24.4 s |
+| `attacks` on `quiet`, all 294 runs | 200 | 24.9 s, under `stall` |
+| `attacks` on `loaded`: `flood`; `stall`; `silent`; `tamper` | 200 | 28.5 s; 24.9 s; 24.0 s; 23.6 s |
+| `worst-unlimited-rate` | 50 | **33.5 s** |
+| Its faults with the derived rate on 200; 400; 1,000; 2,400 Mbit/s, at 360; 940; 3,000; 3,000 tips/s | 50 | **32.8 s**; 29.0 s; **30.4 s**; **32.9 s** |
+| `worst-slow-links` | 50 | **34.6 s** |
+
+On 200 Mbit/s, two flooding lanes raise a batch to between 3,300 and 4,000 packets, and it takes 4 to 9 s in each group.
+Real relays took 32.0 s in that scenario with 40 s of load, but on an overloaded machine.
+
+The faults of `worst-unlimited-rate` first gave 92 s on 200 Mbit/s. Junk stayed in the send queues of members whose
+flood had ended, so more than f were faulty at once. The simulator now empties those queues at the fault's end.
