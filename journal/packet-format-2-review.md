@@ -42,6 +42,9 @@ The first review found these. The second checked the fixes, and found no other i
 | The exit certifies the bucket count | `selector_follows_the_bucket_count_of_the_exits_keys_alone` | The entry's and the directory's counts |
 | The exit rewrites bodies | `cover_passes_every_check_that_a_tip_passes_at_the_exit` | Random entries |
 
+As a one-time check, the verification of blocks was removed from the source. The tests of variants, of early cover and of a
+copy in the next epoch then failed.
+
 ## Two deviations from the design
 
 **GMAC and CTR share a key: accepted.** GMAC encrypts the blocks with counters 0 and 1 under the zero nonce. A key stream
@@ -92,9 +95,9 @@ have a single sender. Their lanes have no rate limit, since cover must pass, so 
 | Overload with the true bandwidth | Its load was twice the admitted rate, and is again twice the link's capacity. **Weaker, as the product is:** it requires about 850 tips/s on 400 Mbit/s instead of 1,197, although now under a flood too. |
 | Links too slow for the cover | **Reversed by design:** late tips and an alarm, instead of a refusal |
 | Late batches in `entry/tests/admission.rs` | **Weaker by design:** a refusal within 70 s instead of 40 s |
-| The simulator's variants | **Weaker, with cause:** only one source's, and only through a cheating gateway, since an invalid block stops its lane |
+| The simulator's variants | **Weaker, with cause:** only one source's, and only through a cheating gateway, since an invalid block stops its lane. Without the check of blocks, 2 of 400 seeds fail. |
 | The `replay` cheater | As strict: variants and old epochs' packets now come in blocks, since its own gateway refuses them. |
-| `byzantine/overload.toml` | Same load and limits. They are now 72% of what its links carry, instead of 90%. |
+| `byzantine/overload.toml` | Was weaker: smaller packets left it at 1.6 times the admitted rate, of which it required 72%. Links of 470 Mbit/s instead of 545 restore 2 times and 90%. One run passed with 1,767 tips/s, the slowest 13.8 s after its receipt. |
 | `tests/transfer` | Same assertions, but only for layer order 1 |
 | Entry latency, the ramps, `capped-links` | Stricter |
 | `idle` | Fault-free again, with a bound of 20 s instead of 25 |
