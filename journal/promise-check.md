@@ -44,7 +44,7 @@ None of these showed in a run, and none lets f members lose or forge a saved tip
 
 | Finding | Effect | Fix and test |
 |---|---|---|
-| A source replaced its packet on f+1 unsigned answers | Two packets of one tip in batches; see below | 2f+1 answers; `two_liars_and_a_member_without_hashes_do_not_cause_a_second_packet` |
+| A source replaced its packet on f+1 unsigned answers | Two packets of one tip in batches; see below | 2f+1 answers; `two_byzantine_members_and_one_without_hashes_do_not_cause_a_second_packet` |
 | Unread HTTPS responses had no total limit | Anyone could pin 2.5 MB of bucket pages on each of up to 30,000 connections to an exit member (computed, not run) | A 1 GiB budget that closes the oldest connection; `unread_responses_over_the_budget_close_the_oldest_connection`. Archive downloads are limited to 64, without a test. |
 | A download buffered 64 unverifiable chunks of up to 4 MiB per source | A cheater could occupy 256 MiB in every open download (computed) | Chunks over 320 KiB do not decode; `oversized_chunk_is_rejected` |
 | Chunks that arrived before a manifest were attributed to the manifest's sender | A cheater could have honest sources distrusted and left out of the plan | Each chunk keeps its sender; `wrong_chunk_ahead_of_the_manifest_is_blamed_on_its_sender` |
