@@ -80,10 +80,19 @@ pub(crate) fn sign_random_packet(
 }
 
 /// Returns a well-formed block with the same parent, whose first packet is `packet`.
-pub(super) fn replace_first_packet(block: &Block, packet: &[u8]) -> Block {
+fn replace_first_packet(block: &Block, packet: &[u8]) -> Block {
     let packets = [packet, &block.packets.bytes()[packet.len()..]].concat();
     let root = build_packet_tree(&packets).root();
     Block { header: BlockHeader { root, ..block.header }, packets: Chunk::new(packets.into()) }
+}
+
+/// Returns a well-formed child of `block` with the same packets, except that the first is `packet`.
+pub(super) fn forge_child_block(block: &Block, packet: &[u8]) -> Block {
+    let mut child = replace_first_packet(block, packet);
+    child.header.height += 1;
+    child.header.parent = block.header.compute_digest();
+    child.header.total_packet_count += (block.packets.bytes().len() / POSTED_PACKET_BYTES) as u64;
+    child
 }
 
 /// Returns a valid block with the same parent and one other packet. Equal blocks give equal forks.

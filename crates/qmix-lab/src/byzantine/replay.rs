@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::adversary::{Adversary, Attack};
-use super::forgery::{alter_bytes, replace_first_packet};
+use super::forgery::{alter_bytes, forge_child_block};
 
 /// The relay's own request identifiers count up from 0.
 const INJECTED_REQUEST: RequestId = RequestId(u64::MAX);
@@ -84,12 +84,7 @@ impl Attack for Replay {
                 true => alter_bytes(packet, adversary.rng.random::<u16>().into()),
                 false => packet.clone(),
             };
-            let mut next_block = replace_first_packet(block, &variant);
-            next_block.header.height += 1;
-            next_block.header.parent = block.header.compute_digest();
-            next_block.header.total_packet_count +=
-                (block.packets.bytes().len() / POSTED_PACKET_BYTES) as u64;
-            adversary.send_message(to, entry::Message::Block(next_block));
+            adversary.send_message(to, entry::Message::Block(forge_child_block(block, &variant)));
         }
         self.record_message(adversary, to, &message);
         Some(message)

@@ -1,12 +1,13 @@
 //! Alters, drops and injects packets, and attests and sends the result.
 
 use qmix_crypto::hash_packet;
+use qmix_crypto::packet::{BODY_BYTES, POSTED_PACKET_BYTES, sign_packet};
 use qmix_protocol::api::Request;
-use qmix_protocol::{Input, Message, Peer};
+use qmix_protocol::{Input, Message, Peer, entry};
 use rand::Rng;
 
 use super::adversary::{Adversary, Attack};
-use super::forgery::{alter_bytes, alter_digest, forge_fragment};
+use super::forgery::{alter_bytes, alter_digest, forge_child_block, forge_fragment};
 
 /// The fraction of submitted packets that the gateway alters.
 const ALTERED_SUBMISSION_FRACTION: f64 = 0.1;
@@ -15,11 +16,19 @@ pub(super) struct Tamper;
 
 impl Attack for Tamper {
     fn intercept_input(&mut self, adversary: &mut Adversary, mut input: Input) -> Option<Input> {
-        if let Input::Request { request: Request::Submit { packet, packet_hash, .. }, .. } =
-            &mut input
+        if let Input::Request {
+            request: Request::Submit { epoch, packet, packet_hash, .. }, ..
+        } = &mut input
             && adversary.rng.random_bool(ALTERED_SUBMISSION_FRACTION)
         {
-            *packet = alter_bytes(packet, adversary.rng.random::<u16>().into());
+            // An invalid packet would stop the member's lane until the epoch ends, also after the
+            // fault's duration. So the altered body gets a new signature.
+            let body = alter_bytes(
+                packet.last_chunk::<BODY_BYTES>()?,
+                adversary.rng.random::<u16>().into(),
+            );
+            let context = adversary.signer().committee.get_seal_context(*epoch);
+            *packet = sign_packet(&mut adversary.rng, &context, &body).into();
             *packet_hash = hash_packet(packet);
             adversary.count_action();
         }
@@ -34,6 +43,14 @@ impl Attack for Tamper {
     ) -> Option<Message> {
         match message {
             _ if adversary.is_colluder(to) => Some(message),
+            // An altered packet with its original signature precedes each valid block.
+            Message::Entry(entry::Message::Block(ref block)) => {
+                let packet = &block.packets.bytes()[..POSTED_PACKET_BYTES];
+                let packet = alter_bytes(packet, adversary.rng.random::<u16>().into());
+                adversary
+                    .send_message(to, entry::Message::Block(forge_child_block(block, &packet)));
+                Some(message)
+            }
             Message::Attestation(mut attestation) => {
                 attestation.summary.digest = alter_digest(attestation.summary.digest);
                 adversary.replace_message(attestation)
