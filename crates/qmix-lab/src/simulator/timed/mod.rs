@@ -50,8 +50,9 @@ fn get_end_time(scenario: &Scenario) -> Time {
 
 /// Divides every parameter that counts packets by `scale`.
 fn scale_parameters(mut parameters: Parameters, scale: u32) -> Parameters {
+    // A batch of only cover has exactly this size, which must not scale back to below the minimum.
+    parameters.min_batch_size = parameters.min_batch_size.div_ceil(scale);
     for packet_count in [
-        &mut parameters.min_batch_size,
         &mut parameters.epoch_packet_count,
         &mut parameters.max_lane_backlog,
         &mut parameters.admission_rate,
