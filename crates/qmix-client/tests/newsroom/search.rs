@@ -49,7 +49,8 @@ fn search_finds_and_highlights_equivalent_spellings_only() {
     ];
     for &(body, text, expected) in cases {
         let inbox = Inbox::open_in_memory().unwrap();
-        let body = [b"\xff\xfe", body.as_bytes()].concat();
+        // The prefix is invalid UTF-8, and no byte order mark.
+        let body = [b"\xff\xff", body.as_bytes()].concat();
         store_bodies(&inbox, [body.clone()]);
         assert_eq!(find_tips(&inbox, text, false).is_empty(), expected.is_empty(), "{text}");
         let ranges = SearchQuery::parse(text).find_ranges(&body).into_iter();
