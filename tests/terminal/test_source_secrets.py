@@ -49,7 +49,8 @@ def run_prompt(devnet: Devnet) -> Iterator[Terminal]:
     script = 'trap : INT QUIT; "$@"; echo "exit code $?"; exec sleep 1000'
     command = [BINARY, "source", "replies", "--config", str(devnet.config)]
     with subprocess.Popen(
-        ["setsid", "--ctty", "sh", "-c", script, "sh", *command],
+        # A background job or nohup would pass on ignored signals.
+        ["env", "--default-signal", "setsid", "--ctty", "sh", "-c", script, "sh", *command],
         stdin=slave,
         stdout=slave,
         stderr=slave,
