@@ -57,12 +57,19 @@ async fn check_delivery(behavior: Behavior) {
     }
     let read_count = get_read_count(&group, 1);
     group.add_batch(&[(2, 8 * PAGE_ENTRY_COUNT)]);
-    // A reader requests the pages of bucket 1 from all members.
-    let (client, bucket) = (group.connect_client(), BucketIndex(1));
-    let mut reader = BucketReader::start_for_mailbox(client, bucket, 1, BatchNumber(5), 128 << 20);
-    let chunk = group.read_to_end(&mut reader).await;
-    assert_eq!((chunk.pages.len(), chunk.gaps), (8, vec![]));
-    assert!(get_read_count(&group, 1) > read_count);
+    // A reader requests each page from a member with the fewest unanswered requests, so it may
+    // never ask member 1 if the others answer quickly.
+    for _ in 0..200 {
+        let (client, bucket) = (group.connect_client(), BucketIndex(1));
+        let mut reader =
+            BucketReader::start_for_mailbox(client, bucket, 1, BatchNumber(5), 128 << 20);
+        let chunk = group.read_to_end(&mut reader).await;
+        assert_eq!((chunk.pages.len(), chunk.gaps), (8, vec![]));
+        if get_read_count(&group, 1) > read_count {
+            return;
+        }
+    }
+    panic!("no reader asked member 1");
 }
 
 macro_rules! test_behaviors {
