@@ -135,7 +135,7 @@ fn each_slower_component_delays_tips_and_equal_hardware_replays_exactly() {
 #[test]
 fn slow_links_of_single_members_delay_tips() {
     let measure = |members| {
-        let link = format!("{{ group = 0, members = {members}, bandwidth_mbit = 100 }}");
+        let link = format!("{{ group = 0, members = {members}, bandwidth_mbit = 50 }}");
         let text = format!("{SMALL_CASCADE}network.links = [{link}]\n");
         verify_scenario(&text, build_specification()).delivery_seconds.p50
     };
