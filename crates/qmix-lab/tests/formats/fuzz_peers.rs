@@ -1,6 +1,7 @@
 //! Mutants of what a relay reads from its peer port: the certificate, the hello and the frames.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use qmix::devnet::RelayId;
 use qmix_client::tls::{build_client_config, extract_signing_key, get_provider};
@@ -54,6 +55,13 @@ async fn send_bytes(relay: &RelayDescriptor, key: CertifiedKey, bytes: &[u8]) ->
     is_accepted
 }
 
+/// Each accepted connection takes about a second of the peer's budget, which holds 8 s.
+async fn refill_receive_budget() {
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(8)).await;
+    tokio::time::resume();
+}
+
 // The runtime has one thread, on which `count_panics` observes the relay's tasks.
 #[tokio::test]
 async fn relay_accepts_only_a_valid_certificate_and_hello_and_survives_mutated_frames() {
@@ -65,6 +73,7 @@ async fn relay_accepts_only_a_valid_certificate_and_hello_and_survives_mutated_f
     let key = build_certified_key(RelayId { member: 1, ..ENTRY_RELAY });
     let frames = encode(&(false, encode(&Message::Heartbeat(Heartbeat::default())))).repeat(2);
     for round in scale_rounds(200) {
+        refill_receive_budget().await;
         let hello = mutator.mutate_bytes(&HELLO);
         let is_valid = hello.starts_with(&HELLO);
         assert_eq!(send_bytes(receiver, key.clone(), &hello).await, is_valid, "{hello:?}");
