@@ -93,9 +93,14 @@ The figures above are for format 1. These are single runs, with the slowest tip 
 | `worst-unlimited-rate` | 50 | **33.5 s** |
 | Its faults with the derived rate on 200; 400; 1,000; 2,400 Mbit/s, at 360; 940; 3,000; 3,000 tips/s | 50 | **32.8 s**; 29.0 s; **30.4 s**; **32.9 s** |
 | `worst-slow-links` | 50 | **34.6 s** |
+| The same with an `admission_rate` and a load of 250 | 50 | **30.9 s** |
+| `worst-derived-rate`, from a search of 10 rounds | 100 | **34.4 s** |
+| The same with an `admission_rate` of 2,600 at 2,500 tips/s; of 2,000 at 2,000 | 100 | 28.4 s; 25.6 s |
 
 On 200 Mbit/s, two flooding lanes raise a batch to between 3,300 and 4,000 packets, and it takes 4 to 9 s in each group.
-Real relays took 32.0 s in that scenario with 40 s of load, but on an overloaded machine.
+Real relays took 32.0 s in that scenario with 40 s of load, but on an overloaded machine. In
+`worst-derived-rate` the two faults move between members: a flood is followed by a partition around the epoch change.
+Both misses are open.
 
 The faults of `worst-unlimited-rate` first gave 92 s on 200 Mbit/s. Junk stayed in the send queues of members whose
 flood had ended, so more than f were faulty at once. The simulator now empties those queues at the fault's end.
