@@ -152,7 +152,6 @@ impl Checker {
         to: MemberIndex,
         message: &entry::Message,
     ) -> Result<()> {
-        let mut stored_ids = node.disk.blobs.keys().copied();
         match *message {
             entry::Message::Block(entry::Block { ref header, .. }) => {
                 let slot = Slot::Block((header.epoch, header.lane, header.height));
@@ -161,17 +160,28 @@ impl Checker {
             entry::Message::AcknowledgeBlock { epoch, height, signature } => {
                 let position = (epoch, to, height);
                 if self.fill_member_slot(node, Slot::BlockAcknowledgement(position), &signature)? {
-                    let is_stored = stored_ids.any(|id| {
-                        matches!(id, BlobId::Block { epoch, lane, height, .. } if (epoch, lane, height) == position)
-                    });
-                    ensure!(is_stored, "block {position:?} is acknowledged but not on disk");
-                    // Each block has at least one packet.
-                    let decided_height = self.decided_heights.get(&(epoch, to)).copied();
-                    let backlog = height.saturating_sub(decided_height.unwrap_or(0));
+                    let is_at_position = |id: BlobId| matches!(id, BlobId::Block { epoch, lane, height, .. } if (epoch, lane, height) == position);
+                    let blobs = node.disk.blobs.iter().filter(|(id, _)| is_at_position(**id));
+                    let blocks = blobs.filter_map(|(_, blob)| entry::Block::from_blob(blob));
+                    let total_count = blocks.map(|block| block.header.total_packet_count).min();
+                    let total_count = total_count.with_context(|| {
+                        format!("block {position:?} is acknowledged but not on disk")
+                    })?;
+                    let max_count = self.total_packet_counts.entry(position).or_default();
+                    *max_count = total_count.max(*max_count);
+                    let decided_count = match self.decided_heights.get(&(epoch, to)) {
+                        None | Some(0) => 0,
+                        // The count is unknown only if more than f members have been faulty.
+                        Some(&height) => *self
+                            .total_packet_counts
+                            .get(&(epoch, to, height))
+                            .unwrap_or(&total_count),
+                    };
+                    let backlog = total_count.saturating_sub(decided_count);
                     let cap = self.parameters.max_lane_backlog;
                     ensure!(
                         backlog <= cap.into(),
-                        "{backlog} blocks exceed max_lane_backlog {cap}"
+                        "{backlog} packets exceed max_lane_backlog {cap}"
                     );
                 }
             }

@@ -48,6 +48,8 @@ pub struct Checker {
     decision_views: BTreeMap<(GroupIndex, BatchNumber), u64>,
     certified_outputs: BTreeMap<(GroupIndex, BatchNumber), Digest>,
     decided_heights: BTreeMap<(Epoch, MemberIndex), u64>,
+    /// The highest `total_packet_count` of the forks that honest members have acknowledged.
+    total_packet_counts: BTreeMap<BlockPosition, u64>,
     /// The last batch for which each entry member has reported.
     reported_batches: BTreeMap<MemberIndex, BatchNumber>,
     /// That batch at the time when the member signed a block's receipt.
@@ -75,6 +77,7 @@ impl Checker {
             decision_views: BTreeMap::new(),
             certified_outputs: BTreeMap::new(),
             decided_heights: BTreeMap::new(),
+            total_packet_counts: BTreeMap::new(),
             reported_batches: BTreeMap::new(),
             receipt_signers: BTreeMap::new(),
         }
