@@ -26,7 +26,6 @@ mod status;
 mod sync;
 #[cfg(test)]
 mod tests;
-mod thread_pool;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -46,6 +45,7 @@ pub use archive::ArchiveConfig;
 pub use routes::build_router;
 pub use status::{BucketStatus, LaggingMailbox};
 
+use crate::runtime::thread_pool::ThreadPool;
 use crate::storage::Volume;
 use acknowledgements::AcknowledgementTable;
 use archive::Archive;
@@ -54,12 +54,11 @@ use outputs::{OutputDirectory, OutputFile};
 use replies::Replies;
 use retention::RetainedFiles;
 use state::State;
-use thread_pool::ThreadPool;
 
 const READ_THREAD_COUNT: usize = 8;
 const ACKNOWLEDGEMENT_THREAD_COUNT: usize = 2;
 const BACKGROUND_THREAD_COUNT: usize = 4;
-const CONCURRENT_ARCHIVE_READ_COUNT: usize = 16;
+const READ_SLOT_COUNT: usize = 16;
 
 /// Periods and sizes of the background work.
 #[derive(Clone, Copy, Debug)]
@@ -127,9 +126,9 @@ pub struct BucketStore {
     read_threads: ThreadPool,
     acknowledgement_threads: ThreadPool,
     background_threads: ThreadPool,
-    /// A read keeps its slot from its first archived object to its last, so that waiting reads hold
-    /// no partial replies.
-    archive_read_slots: Semaphore,
+    /// The permits of each [`read::ReadSlot`]. Separate, so that a slow archive delays no local read.
+    local_read_slots: Arc<Semaphore>,
+    archive_read_slots: Arc<Semaphore>,
 }
 
 impl BucketStore {
@@ -174,7 +173,8 @@ impl BucketStore {
             read_threads: ThreadPool::new("bucket-read", READ_THREAD_COUNT)?,
             acknowledgement_threads: ThreadPool::new("bucket-ack", ACKNOWLEDGEMENT_THREAD_COUNT)?,
             background_threads: ThreadPool::new("bucket-store", BACKGROUND_THREAD_COUNT)?,
-            archive_read_slots: Semaphore::new(CONCURRENT_ARCHIVE_READ_COUNT),
+            local_read_slots: Semaphore::new(READ_SLOT_COUNT).into(),
+            archive_read_slots: Semaphore::new(READ_SLOT_COUNT).into(),
             served_batch: watch::Sender::default(),
         };
         for output in store.outputs.load_files()? {

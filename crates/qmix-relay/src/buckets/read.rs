@@ -10,9 +10,13 @@ use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{
     MAX_READ_BATCH_COUNT, MAX_WAIT_MS, Page, ReadQuery, ReadReply, TARGET_REPLY_BYTES,
 };
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::BucketStore;
 use super::backlog::Record;
+
+/// Bounds the number of replies that are in memory and do not count toward the server's limits yet.
+pub(super) type ReadSlot = Option<Arc<OwnedSemaphorePermit>>;
 
 pub(super) enum Lookup {
     Found(Box<Page>),
@@ -27,6 +31,10 @@ struct Reply {
 }
 
 impl Reply {
+    fn new(query: ReadQuery) -> Self {
+        Self { query, pages: Vec::new(), byte_count: 0 }
+    }
+
     /// Returns `None` if the reply is full.
     fn get_next_batch(&self) -> Option<BatchNumber> {
         let page_count = self.pages.len() as u32;
@@ -44,25 +52,32 @@ impl Reply {
 impl BucketStore {
     /// Returns only pages that match their certificate. It never claims that a batch is empty or
     /// absent without a proof, so a store that is still refilling cannot give a wrong answer.
-    pub(super) async fn read_pages(self: &Arc<Self>, query: ReadQuery) -> Result<ReadReply> {
+    pub(super) async fn read_pages(
+        self: &Arc<Self>,
+        query: ReadQuery,
+    ) -> Result<(ReadReply, ReadSlot)> {
         let get_floor = || self.lock_state().floors.get(query.bucket);
         if query.batch > get_floor() {
             let mut served_batch = self.served_batch.subscribe();
             let arrival = served_batch.wait_for(|&served| served >= query.batch);
             let wait = Duration::from_millis(query.wait_ms.min(MAX_WAIT_MS).into());
             if tokio::time::timeout(wait, arrival).await.is_err() {
-                return Ok(ReadReply::Pages(Vec::new()));
+                return Ok((ReadReply::Pages(Vec::new()), None));
             }
         }
-        let mut reply = Reply { query, pages: Vec::new(), byte_count: 0 };
-        let mut archive_slot = None;
+        let mut reply = Reply::new(query);
+        let mut slot = self.local_read_slots.clone().acquire_owned().await?;
         loop {
             let object;
             (reply, object) =
                 self.run_in_pool(&self.read_threads, |store| store.read_local(reply)).await?;
             let Some(object) = object else { break };
-            if archive_slot.is_none() {
-                archive_slot = Some(self.archive_read_slots.acquire().await?);
+            if !Arc::ptr_eq(slot.semaphore(), &self.archive_read_slots) {
+                // A read without a slot holds no pages, so it starts again.
+                reply = Reply::new(query);
+                drop(slot);
+                slot = self.archive_read_slots.clone().acquire_owned().await?;
+                continue;
             }
             let page_count = reply.pages.len();
             for page in self.read_object(&object).await {
@@ -76,12 +91,12 @@ impl BucketStore {
         }
         let floor = get_floor();
         if !reply.pages.is_empty() || query.batch > floor {
-            return Ok(ReadReply::Pages(reply.pages));
+            return Ok((ReadReply::Pages(reply.pages), Some(slot.into())));
         }
         let find = move |store: &Self| store.find_stored_batch(query.bucket, query.batch.next());
         let next_batch = self.run_in_pool(&self.read_threads, find).await?;
         let last_batch = next_batch.and_then(BatchNumber::previous).unwrap_or(floor);
-        Ok(ReadReply::DeletedThrough(last_batch.clamp(query.batch, floor)))
+        Ok((ReadReply::DeletedThrough(last_batch.clamp(query.batch, floor)), None))
     }
 
     /// Returns the first batch from `first_batch` on of which some tier has a page of `bucket`.

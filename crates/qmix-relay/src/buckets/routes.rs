@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
+use axum::{Extension, Router};
 use borsh::BorshDeserialize;
 use qmix_protocol::CascadeId;
 use qmix_protocol::certificate::BatchCertificate;
@@ -15,6 +15,7 @@ use qmix_protocol::context::encode;
 use qmix_protocol::mailbox::{Acknowledgement, CertificateQuery, MAX_WAIT_MS};
 
 use super::BucketStore;
+use super::read::ReadSlot;
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 
@@ -34,11 +35,12 @@ async fn route_request(
     State(find_store): State<Arc<StoreFinder>>,
     Path((cascade, operation)): Path<(CascadeId, String)>,
     body: Bytes,
-) -> Result<Vec<u8>, RouteError> {
+) -> Result<(Extension<ReadSlot>, Vec<u8>), RouteError> {
     let store = find_store(cascade).ok_or_else(|| {
         (StatusCode::NOT_FOUND, format!("this relay is not an exit member of cascade {cascade}"))
     })?;
-    store.handle_request(&operation, &body).await
+    let (reply, slot) = store.handle_request(&operation, &body).await?;
+    Ok((Extension(slot), reply))
 }
 
 impl BucketStore {
@@ -46,13 +48,14 @@ impl BucketStore {
         self: &Arc<Self>,
         operation: &str,
         body: &[u8],
-    ) -> Result<Vec<u8>, RouteError> {
-        match operation {
+    ) -> Result<(Vec<u8>, ReadSlot), RouteError> {
+        let result = match operation {
             "read" => {
                 let reply = self.read_pages(decode_request(body)?).await;
-                let reply = reply.map_err(|error| self.hide_error("reading pages", error))?;
+                let (reply, slot) =
+                    reply.map_err(|error| self.hide_error("reading pages", error))?;
                 self.record_outcome("reading pages", Ok(()));
-                Ok(encode(&reply))
+                return Ok((encode(&reply), slot));
             }
             "certificate" => Ok(encode(&self.wait_for_certificate(decode_request(body)?).await)),
             "acknowledge" => {
@@ -83,7 +86,8 @@ impl BucketStore {
                 None => Err((StatusCode::BAD_REQUEST, "the signature is invalid".into())),
             },
             _ => Err((StatusCode::NOT_FOUND, format!("{operation:?} is not an operation"))),
-        }
+        };
+        result.map(|reply| (reply, None))
     }
 
     /// Gives the cause to the operator instead of the client.

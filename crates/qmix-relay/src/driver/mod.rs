@@ -33,7 +33,7 @@ const BULK_BUDGET: Duration = Duration::from_millis(2);
 const REQUEST_BUDGET: Duration = Duration::from_millis(1);
 /// Inputs that arrive within this time share one wake-up, one poll and one write to each peer.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(3);
-/// The member is suspended while more than this waits for the disk.
+/// The member is suspended while a write fails, or while more than this waits for a slow disk.
 const MAX_PENDING_ACTION_COUNT: usize = 20_000;
 const MAX_PENDING_WRITE_BYTES: usize = 1 << 30;
 
@@ -55,8 +55,11 @@ pub fn start_driver(
 ) -> std::io::Result<watch::Receiver<Arc<MemberStatus>>> {
     let DriverParts { scope, services, inputs, transport, storage, buckets } = parts;
     let initial_status = member.get_status(Time::default());
-    let executor =
-        EffectExecutor { cascade: initial_status.cascade, services: services.clone(), transport };
+    let executor = EffectExecutor {
+        cascade: initial_status.cascade,
+        services: services.clone(),
+        transport: transport.clone(),
+    };
     let (status, status_receiver) = watch::channel(Arc::new(initial_status));
     let blobs = Arc::new(storage.blobs);
     let driver = Driver {
@@ -82,6 +85,7 @@ pub fn start_driver(
         scope: scope.clone(),
         services,
         inputs,
+        transport,
         blobs,
         buckets,
         status,
@@ -96,6 +100,7 @@ struct Driver {
     scope: Scope,
     services: Arc<Services>,
     inputs: Arc<InputQueue>,
+    transport: Arc<Transport>,
     committer: Committer,
     writes: WriteQueue,
     jobs: Arc<JobScheduler>,
@@ -112,7 +117,13 @@ impl Driver {
         let (mut poll_time, mut status_time) = (self.start, self.start);
         while !self.scope.is_cancelled() {
             let round_start = Instant::now();
-            let is_suspended = self.committer.count_pending_actions() > MAX_PENDING_ACTION_COUNT
+            let has_write_error = self.services.disk.has_write_error();
+            if has_write_error {
+                // Peers push every batch to a connected member, even if it sends nothing.
+                self.transport.close_inbound_connections();
+            }
+            let is_suspended = has_write_error
+                || self.committer.count_pending_actions() > MAX_PENDING_ACTION_COUNT
                 || self.writes.count_pending_bytes() > MAX_PENDING_WRITE_BYTES;
             if !is_suspended && (self.handle_inputs() || round_start >= poll_time) {
                 let (actions, deadline) = self.member.poll_actions(self.get_time());

@@ -1,4 +1,4 @@
-//! A bound on the memory of responses that clients have not received yet.
+//! A bound on the total size of responses that clients have not received yet.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 /// Above `max_bytes` it closes the connections with the oldest responses, so that clients that do
-/// not read can neither exhaust the memory nor lock out those that do. A charge with a higher
+/// not read can neither exhaust memory or disk nor lock out those that do. A charge with a higher
 /// eviction priority precedes all older ones.
 pub struct ResponseBudget {
     max_bytes: usize,
@@ -27,9 +27,9 @@ struct State {
     next_index: u64,
 }
 
-struct ChargedBody {
+struct GuardedBytes<Guard> {
     bytes: Bytes,
-    _charge: Charge,
+    _guard: Guard,
 }
 
 /// Counts toward the budget until it is dropped.
@@ -46,7 +46,8 @@ impl ResponseBudget {
 
     /// Returns `bytes`, which count until the result is dropped or `connection` is cancelled.
     pub fn charge_body(self: &Arc<Self>, bytes: Bytes, connection: &CancellationToken) -> Bytes {
-        self.charge_bytes(bytes.len(), 0, connection).attach_to_body(bytes)
+        let charge = self.charge_bytes(bytes.len(), 0, connection);
+        attach_guard(bytes, charge)
     }
 
     /// Charges one stream. All streams of `connection` share `stream_token`, and the connection with
@@ -62,7 +63,7 @@ impl ResponseBudget {
         charge
     }
 
-    fn charge_bytes(
+    pub fn charge_bytes(
         self: &Arc<Self>,
         byte_count: usize,
         eviction_priority: usize,
@@ -83,14 +84,12 @@ impl ResponseBudget {
     }
 }
 
-impl Charge {
-    /// Returns `bytes`, which hold this charge until they are dropped.
-    pub fn attach_to_body(self, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(ChargedBody { bytes, _charge: self })
-    }
+/// Returns `bytes`, which hold `guard` until they are dropped.
+pub fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    Bytes::from_owner(GuardedBytes { bytes, _guard: guard })
 }
 
-impl AsRef<[u8]> for ChargedBody {
+impl<Guard> AsRef<[u8]> for GuardedBytes<Guard> {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }

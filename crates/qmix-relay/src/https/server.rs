@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::ConnectInfo;
+use axum::http::header::CONTENT_LENGTH;
 use axum::http::{Request, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Router};
@@ -27,7 +28,8 @@ use tower::ServiceExt;
 
 use crate::https::challenge::ChallengeSlot;
 use crate::https::handshake::PublicAcceptor;
-use crate::https::response_budget::{Charge, ResponseBudget};
+use crate::https::response_budget::{Charge, ResponseBudget, attach_guard};
+use crate::https::spool::{BLOCK_BYTES, MIN_SPOOLED_BYTES, ResponseSpool};
 use crate::metrics::Metrics;
 use crate::net::listener::{EvictionLock, accept_connections};
 use crate::uplink::Uplink;
@@ -41,6 +43,8 @@ pub struct ServerLimits {
     /// The total size of the large responses that wait for their clients, and of uploads. Open
     /// HTTP/2 streams may take half as much again.
     pub max_unsent_bytes: usize,
+    /// Large responses beyond this total size wait in the [`ResponseSpool`]'s file.
+    pub max_unsent_memory_bytes: usize,
     /// The time for the handshake, for the next request's header, and for a request's body.
     pub read_timeout: Duration,
     /// The time for a route to produce its response.
@@ -58,6 +62,7 @@ impl ServerLimits {
                 as usize,
             max_body_bytes: 64 << 10,
             max_unsent_bytes: 1 << 30,
+            max_unsent_memory_bytes: 64 << 20,
             read_timeout: Duration::from_secs(20),
             handler_timeout: Duration::from_secs(120),
             write_timeout: Duration::from_secs(30),
@@ -85,6 +90,7 @@ pub struct Server {
     pub limits: ServerLimits,
     pub metrics: Arc<Metrics>,
     pub uplink: Arc<Uplink>,
+    pub spool: Arc<ResponseSpool>,
 }
 
 impl Server {
@@ -159,6 +165,7 @@ impl Server {
             .auto_date_header(false)
             .http2()
             .max_concurrent_streams(MAX_STREAM_COUNT)
+            .max_send_buf_size(BLOCK_BYTES)
             .max_header_list_size(MAX_HEADER_BYTES as u32)
             .auto_date_header(false);
         let serve = async {
@@ -192,20 +199,28 @@ impl Server {
             ..MIN_CHARGED_BYTES => bytes,
             _ => budget.charge_body(bytes, &eviction),
         };
-        let response = self.handle_request(request, charge_body).await.into_response();
+        let mut response = self.handle_request(request, charge_body).await.into_response();
+        // They hold a route's permits until the body is charged, but not until the client reads it.
+        let _extensions = std::mem::take(response.extensions_mut());
         if stream_charge.is_none()
             && hyper::body::Body::size_hint(response.body()).lower() < MIN_CHARGED_BYTES
         {
             return Ok(response);
         }
-        let (parts, body) = response.into_parts();
-        let bytes = charge_body(body.collect().await?.to_bytes());
+        let (mut parts, body) = response.into_parts();
+        let bytes = body.collect().await?.to_bytes();
+        if bytes.len() >= MIN_SPOOLED_BYTES {
+            parts.headers.insert(CONTENT_LENGTH, bytes.len().into());
+            let charges = (budget.charge_bytes(bytes.len(), 0, &eviction), stream_charge);
+            return Ok(Response::from_parts(parts, self.spool.build_body(bytes, charges).await));
+        }
+        let bytes = charge_body(bytes);
         let body = match stream_charge {
             // hyper would drop an empty body, and so its charge, while the header is still queued.
             Some(charge) if bytes.is_empty() => {
-                Body::from_stream(stream::iter([Ok::<_, BoxError>(charge.attach_to_body(bytes))]))
+                Body::from_stream(stream::iter([Ok::<_, BoxError>(attach_guard(bytes, charge))]))
             }
-            Some(charge) => charge.attach_to_body(bytes).into(),
+            Some(charge) => attach_guard(bytes, charge).into(),
             None => bytes.into(),
         };
         Ok(Response::from_parts(parts, body))

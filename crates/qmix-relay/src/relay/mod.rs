@@ -18,6 +18,7 @@ use crate::config::RelayConfig;
 use crate::gossip::{self, Gossip};
 use crate::https::handshake::PublicAcceptor;
 use crate::https::server::{Server, ServerLimits};
+use crate::https::spool::ResponseSpool;
 use crate::identity_file::read_identity_file;
 use crate::net::listener::bind_listener;
 use crate::net::tls::TlsIdentity;
@@ -84,6 +85,8 @@ impl Relay {
         let public_listener = bind_listener(public_address)
             .with_context(|| format!("cannot listen on public_listen_address {public_address}"))?;
         let limits = ServerLimits::new(raise_file_limit()?);
+        let spool =
+            ResponseSpool::new(config.data_directory.clone(), limits.max_unsent_memory_bytes)?;
 
         let loader = DirectoryLoader::new(config.network.clone());
         let directory = wait_for_directory(&loader, config.network.get_poll_interval()).await?;
@@ -118,7 +121,7 @@ impl Relay {
         let acceptor =
             PublicAcceptor::new(&services.tls, move |address| check_health(&gateway, address));
         let (metrics, uplink) = (services.metrics.clone(), services.uplink.clone());
-        let server = Server { acceptor, router, limits, metrics, uplink };
+        let server = Server { acceptor, router, limits, metrics, uplink, spool };
         scope.spawn_task(server.serve_clients(public_listener));
         scope.spawn_task(gossip.run_exchanges());
         let find_transport = move |cascade| Some(handle.get_member(cascade)?.transport.clone());

@@ -3,3 +3,4 @@
 pub mod byte_rate_limit;
 pub mod process;
 pub(crate) mod scope;
+pub(crate) mod thread_pool;

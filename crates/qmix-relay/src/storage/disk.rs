@@ -123,6 +123,11 @@ impl Disk {
         }
     }
 
+    /// Returns whether a write is being retried.
+    pub fn has_write_error(&self) -> bool {
+        self.state.lock().get_write_error().is_some()
+    }
+
     pub fn is_low(&self) -> bool {
         self.state.lock().is_low()
     }

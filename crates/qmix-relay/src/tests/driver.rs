@@ -50,6 +50,7 @@ async fn full_disk_delays_effects_and_loses_nothing() {
     let [(relay, probe), (_peer, peer_probe)] = network.start_pair().await;
     let send = |number| Action::Send { to: get_peer(1), message: build_message(number, None) };
     probe.is_disk_full.store(true, Ordering::SeqCst);
+    probe.is_disk_blocked.store(true, Ordering::SeqCst);
     let secrets = Action::WriteSecrets(Secrets(vec![9; 32].into()));
     probe.queue_poll([put_record(1), send(1), emit_event(1), secrets, store_blob(1)]);
     probe.queue_poll([send(2), emit_event(2), build_job(0, || {})]);
@@ -62,13 +63,14 @@ async fn full_disk_delays_effects_and_loses_nothing() {
         probe.count_inputs(|input| matches!(input, Input::JobFinished(_))) == 1
     })
     .await;
+    probe.is_disk_blocked.store(false, Ordering::SeqCst);
     wait_until("retries", || probe.failed_write_count.load(Ordering::SeqCst) >= 6).await;
-    wait_until("DiskLow", || count_disk_inputs(true) == 1).await;
     assert_eq!(peer_probe.list_received(0, false), [0; 0]);
     assert_eq!(*probe.events.lock(), []);
     assert_eq!(probe.count_inputs(|input| matches!(input, Input::BlobStored(_))), 0);
 
     probe.is_disk_full.store(false, Ordering::SeqCst);
+    wait_until("DiskLow", || count_disk_inputs(true) == 1).await;
     wait_until("the messages", || peer_probe.list_received(0, false) == [1, 2, 3]).await;
     wait_until("the blob", || {
         probe.count_inputs(|input| matches!(input, Input::BlobStored(_))) == 1
@@ -81,6 +83,45 @@ async fn full_disk_delays_effects_and_loses_nothing() {
     let state = load_state(&network);
     assert_eq!((state.records.len(), state.blobs.len()), (2, 1));
     assert_eq!(*state.secrets.0, [9; 32]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_with_a_full_disk_accumulates_neither_writes_nor_messages() {
+    let network = Network::new();
+    let [(relay, probe), (peer, peer_probe)] = network.start_pair().await;
+    let [member, peer_member] =
+        [&relay, &peer].map(|relay| relay.get_handle().get_member(CascadeId(0)).unwrap());
+    let is_connected =
+        || peer_member.transport.list_failures().iter().all(|failure| failure.peer != get_peer(0));
+    let send = |number| Action::Send { to: get_peer(0), message: build_message(number, Some(100)) };
+    probe.is_disk_full.store(true, Ordering::SeqCst);
+    probe.queue_poll([store_blob(1)]);
+    wait_until("the alarm", || member.get_status().alarms.concat().contains("suspended")).await;
+    wait_until("the disconnection", || !is_connected()).await;
+    probe.queue_poll([store_blob(2), emit_event(2)]);
+    peer_probe.queue_poll([send(1)]);
+    // These retries last longer than the peer's longest reconnection delay.
+    let min_count = probe.failed_write_count.load(Ordering::SeqCst) + 10;
+    wait_until("retries", || {
+        assert!(!is_connected());
+        probe.failed_write_count.load(Ordering::SeqCst) >= min_count
+    })
+    .await;
+    assert_eq!(*probe.events.lock(), []);
+
+    let connection_counts = [probe.count_connections(1), peer_probe.count_connections(0)];
+    probe.is_disk_full.store(false, Ordering::SeqCst);
+    wait_until("Connected at both members", || {
+        probe.count_connections(1) > connection_counts[0]
+            && peer_probe.count_connections(0) > connection_counts[1]
+    })
+    .await;
+    peer_probe.queue_poll([send(2)]);
+    wait_until("only the new message", || probe.list_received(1, true) == [2]).await;
+    wait_until("both blobs", || {
+        probe.count_inputs(|input| matches!(input, Input::BlobStored(_))) == 2
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -74,6 +74,8 @@ pub struct Probe {
     /// The result of each coming poll.
     polls: Mutex<Vec<Vec<Action>>>,
     pub is_disk_full: AtomicBool,
+    /// Writes neither complete nor fail while it is set.
+    pub is_disk_blocked: AtomicBool,
     pub failed_write_count: AtomicUsize,
     pub is_partitioned: AtomicBool,
     /// Replaces the member's status.
@@ -178,6 +180,10 @@ impl Volume for Probe {
     }
 
     fn check_writable(&self) -> io::Result<()> {
+        let start = Instant::now();
+        while self.is_disk_blocked.load(Ordering::SeqCst) && start.elapsed() < WAIT_TIMEOUT {
+            std::thread::sleep(Duration::from_millis(5));
+        }
         if self.is_disk_full.load(Ordering::SeqCst) {
             self.failed_write_count.fetch_add(1, Ordering::SeqCst);
             return Err(io::ErrorKind::StorageFull.into());

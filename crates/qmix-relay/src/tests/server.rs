@@ -19,6 +19,7 @@ use tokio_rustls::client::TlsStream;
 
 use crate::https::handshake::PublicAcceptor;
 use crate::https::server::{Server, ServerLimits};
+use crate::https::spool::ResponseSpool;
 use crate::net::listener::bind_listener;
 use crate::uplink::Uplink;
 
@@ -40,8 +41,9 @@ pub(super) fn serve_router_on(
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let acceptor = PublicAcceptor::without_health(&identity);
+    let spool = ResponseSpool::new(std::env::temp_dir(), limits.max_unsent_memory_bytes).unwrap();
     tokio::spawn(
-        Server { acceptor, router, limits, metrics: Arc::default(), uplink }
+        Server { acceptor, router, limits, metrics: Arc::default(), uplink, spool }
             .serve_clients(listener),
     );
     RelayDescriptor {
@@ -174,11 +176,49 @@ async fn incomplete_upload_over_the_budget_closes_its_connection() {
 }
 
 #[tokio::test]
+async fn unread_responses_over_the_memory_limit_are_freed_and_arrive_intact() {
+    // The kernel's buffers hold far less than one response.
+    const BODY_BYTES: usize = (16 << 20) + 1;
+    let build_body = |_| Arc::<[u8]>::from_iter(rand::random_iter().take(BODY_BYTES));
+    let bodies = Arc::new([0; 5].map(build_body));
+    let served_bodies = bodies.clone();
+    let get_body =
+        async move |index: Bytes| Bytes::from_owner(served_bodies[usize::from(index[0])].clone());
+    let limits =
+        ServerLimits { max_unsent_memory_bytes: 2 * BODY_BYTES, ..ServerLimits::new(1024) };
+    let relay = serve_router(Router::new().route("/", post(get_body)), limits);
+    let mut streams = Vec::new();
+    for index in 0..bodies.len() as u8 {
+        let mut stream = connect_tls(&relay).await;
+        let header = b"POST / HTTP/1.1\r\nconnection: close\r\ncontent-length: 1\r\n\r\n";
+        stream.write_all(&[&header[..], &[index]].concat()).await.unwrap();
+        stream.read_u8().await.unwrap();
+        streams.push(stream);
+    }
+    assert_eq!(bodies.iter().filter(|body| Arc::strong_count(body) > 1).count(), 2);
+    for (mut stream, body) in streams.into_iter().zip(bodies.iter()).rev() {
+        let mut response = Vec::new();
+        stream.read_to_end(&mut response).await.unwrap();
+        assert!(response.ends_with(body));
+    }
+}
+
+#[tokio::test]
 async fn unread_responses_over_the_budget_close_the_oldest_connection() {
+    for max_unsent_memory_bytes in [0, 1 << 30] {
+        check_oldest_connection_is_closed(max_unsent_memory_bytes).await;
+    }
+}
+
+async fn check_oldest_connection_is_closed(max_unsent_memory_bytes: usize) {
     // The kernel's buffers hold far less than one response.
     const BODY_BYTES: usize = 48 << 20;
     let router = Router::new().route("/", post(async || vec![b'x'; BODY_BYTES]));
-    let limits = ServerLimits { max_unsent_bytes: 2 * BODY_BYTES, ..ServerLimits::new(1024) };
+    let limits = ServerLimits {
+        max_unsent_bytes: 2 * BODY_BYTES,
+        max_unsent_memory_bytes,
+        ..ServerLimits::new(1024)
+    };
     let relay = serve_router(router, limits);
     let mut streams = Vec::new();
     for _ in 0..3 {

@@ -69,8 +69,8 @@ async fn accept_peer(
     let cascade = CascadeId(u32::from_le_bytes(read_array(&mut frames).await.ok()?));
     let transport = find_transport(cascade)?;
     let link = transport.links.values().find(|link| link.signing_key == signing_key)?;
-    link.start_reader(connection, keys, frames);
-    Some(())
+    // The member is suspended during a write error, so its messages would accumulate.
+    (!link.services.disk.has_write_error()).then(|| link.start_reader(connection, keys, frames))
 }
 
 struct Frame {

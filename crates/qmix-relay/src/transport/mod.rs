@@ -148,6 +148,14 @@ impl Transport {
         }
     }
 
+    /// Closes the connections on which the member receives. Once a peer has reconnected, both
+    /// members get an `Input::Connected`.
+    pub fn close_inbound_connections(&self) {
+        for link in self.links.values() {
+            link.reader.lock().iter().for_each(JoinHandle::abort);
+        }
+    }
+
     /// Uses the addresses in `cascade` for later connections.
     pub fn update_addresses(&self, cascade: &Cascade) {
         for (peer, descriptor) in list_members(cascade) {

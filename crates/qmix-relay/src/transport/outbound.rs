@@ -174,7 +174,10 @@ impl Link {
         frames.set_priority(CONTROL_PRIORITY)?;
         frames.write_all(&encode(&self.cascade)).await?;
         let key = read_array(&mut keys).await.ok().with_context(|| {
-            format!("the peer does not accept this relay in cascade {}", self.cascade)
+            format!(
+                "the peer does not accept this relay in cascade {}, or cannot write to its disk",
+                self.cascade
+            )
         })?;
         Ok((connection, ControlStream { frames, keys, unused_key: Some(OneTimePublicKey(key)) }))
     }

@@ -23,7 +23,7 @@ use qmix_protocol::{BatchNumber, Epoch};
 use tokio::sync::watch;
 
 use super::BucketStore;
-use super::thread_pool::ThreadPool;
+use crate::runtime::thread_pool::ThreadPool;
 use serving::Queues;
 use signing::Candidate;
 

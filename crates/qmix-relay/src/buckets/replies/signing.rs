@@ -102,7 +102,7 @@ impl BucketStore {
     /// Waits until the page is mixed or refilled.
     async fn wait_for_page(self: &Arc<Self>, query: ReadQuery) -> Result<Page> {
         loop {
-            if let ReadReply::Pages(mut pages) = self.read_pages(query).await?
+            if let (ReadReply::Pages(mut pages), _) = self.read_pages(query).await?
                 && let Some(page) = pages.pop()
             {
                 return Ok(page);

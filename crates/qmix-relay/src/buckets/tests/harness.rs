@@ -34,6 +34,7 @@ use tokio::time::{sleep, timeout};
 use crate::buckets::{ArchiveConfig, BucketStore, Limits, StoreConfig};
 use crate::https::handshake::PublicAcceptor;
 use crate::https::server::{Server, ServerLimits};
+use crate::https::spool::ResponseSpool;
 use crate::net::listener::bind_listener;
 use crate::storage::Volume;
 
@@ -141,7 +142,7 @@ async fn serve_request(
         (Behavior::DropAcknowledgements, "acknowledge") => return Ok(Vec::new()),
         _ => {}
     }
-    let mut reply = store.handle_request(&operation, &body).await?;
+    let (mut reply, _) = store.handle_request(&operation, &body).await?;
     if let Behavior::DelayReply(delay) = behavior {
         let has_page = reply.len() > BUCKET_ENTRY_BYTES;
         sleep(if has_page { delay } else { delay.min(Duration::from_millis(600)) }).await;
@@ -227,10 +228,13 @@ impl Group {
             let address = listener.local_addr().unwrap().to_string();
             let member = Arc::new(Member::default());
             let path = format!("/v1/cascades/{CASCADE}/buckets/{{operation}}");
+            let limits = ServerLimits::new(20_000);
             let server = Server {
                 acceptor: PublicAcceptor::without_health(secret),
                 router: Router::new().route(&path, post(serve_request)).with_state(member.clone()),
-                limits: ServerLimits::new(20_000),
+                limits,
+                spool: ResponseSpool::new(std::env::temp_dir(), limits.max_unsent_memory_bytes)
+                    .unwrap(),
                 metrics: Arc::default(),
                 uplink: crate::uplink::Uplink::start_unlimited(),
             };

@@ -3,12 +3,20 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use axum::body::Body;
+use axum::http::Request;
 use qmix_client::buckets::MIN_HEDGE_DELAY;
 use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_protocol::BatchNumber;
-use qmix_protocol::mailbox::PAGE_ENTRY_COUNT;
+use qmix_protocol::context::encode;
+use qmix_protocol::mailbox::{PAGE_ENTRY_COUNT, ReadQuery};
+use tokio::time::timeout;
+use tower::ServiceExt;
 
-use super::harness::{ALL_MEMBERS, Behavior, CASCADE, Group, MEMBER_COUNT, wait_until};
+use super::harness::{
+    ALL_MEMBERS, Behavior, CASCADE, Group, MEMBER_COUNT, TIMEOUT, get_bucket, wait_until,
+};
+use crate::buckets::{READ_SLOT_COUNT, build_router};
 
 fn list_read_counts(group: &Group) -> Vec<usize> {
     group.members.iter().map(|member| member.read_count.load(Ordering::Relaxed)).collect()
@@ -94,4 +102,25 @@ async fn current_newsroom_uses_f_plus_one_members() {
     }
     let is_used = |&member: &usize| counts[12][member] > counts[1][member];
     assert_eq!(ALL_MEMBERS.filter(is_used).count(), 3, "{counts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_waits_until_the_server_has_taken_an_earlier_reply() {
+    let mut group = Group::start_shared(1);
+    group.add_batch(&[(0, 1)]);
+    let store = group.get_store(0);
+    let router = build_router(std::sync::Arc::new(move |_| Some(store.clone())));
+    let (bucket, batch) = (get_bucket(0), BatchNumber(1));
+    let query = ReadQuery { bucket, batch, page_index: 0, batch_count: 1, wait_ms: 0 };
+    let send_read = async || {
+        let request = Request::post(format!("/v1/cascades/{CASCADE}/buckets/read"));
+        router.clone().oneshot(request.body(Body::from(encode(&query))).unwrap()).await.unwrap()
+    };
+    let mut responses = Vec::new();
+    for _ in 0..READ_SLOT_COUNT {
+        responses.push(send_read().await);
+    }
+    assert!(timeout(Duration::from_millis(500), send_read()).await.is_err());
+    responses[0].extensions_mut().clear();
+    assert!(timeout(TIMEOUT, send_read()).await.unwrap().status().is_success());
 }

@@ -75,7 +75,7 @@ async fn every_request_for_files_has_a_rate_limit_and_only_members_refill() {
         let start_time = Instant::now();
         let requests = (0..request_count).map(|_| store.handle_request(operation, &body));
         for response in join_all(requests).await {
-            assert_eq!(response.unwrap(), expected_response);
+            assert_eq!(response.unwrap().0, expected_response);
         }
         assert!(start_time.elapsed() >= Duration::from_millis(250), "{bytes_per_second} bytes/s");
     }

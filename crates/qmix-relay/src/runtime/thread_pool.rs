@@ -1,4 +1,4 @@
-//! A fixed set of threads for the store's blocking calls.
+//! A fixed set of threads for blocking calls.
 //!
 //! SQLite allocates from the C library, which keeps freed memory in an arena for each thread.
 //! Tokio's pool would spread the calls over more than a hundred threads. See `journal/memory.md`.
@@ -6,7 +6,7 @@
 use anyhow::{Context, Result};
 use tokio::sync::oneshot;
 
-pub(super) struct ThreadPool(rayon::ThreadPool);
+pub struct ThreadPool(rayon::ThreadPool);
 
 impl ThreadPool {
     pub fn new(thread_name: &'static str, thread_count: usize) -> Result<Self> {
