@@ -56,12 +56,6 @@ fn get_unreported_protocol() -> String {
 }
 
 impl RelayStatus {
-    /// Returns whether the relay runs the release of this program.
-    pub fn has_own_release(&self) -> bool {
-        self.software_version == env!("CARGO_PKG_VERSION")
-            && self.peer_protocol.as_bytes() == PEER_PROTOCOL
-    }
-
     pub fn get_buckets(&self, cascade: CascadeId) -> Option<&BucketStatus> {
         let member = self.members.iter().find(|member| member.status.cascade == cascade);
         member.and_then(|member| member.buckets.as_ref()).or(self.removed_cascades.get(&cascade))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use qmix_client::newsroom::{
     Inbox, KeyProblem, NewsroomError, RingFollower, RingProgress, drain_spool, send_replies,
 };
@@ -124,7 +124,7 @@ impl Arguments {
     /// Downloads until the spool or the inbox has every batch of the relays' newest directory.
     async fn download_bucket(
         &self,
-        mailbox @ OpenMailbox { network, keys, inbox, .. }: &OpenMailbox,
+        OpenMailbox { network, keys, inbox, .. }: &OpenMailbox,
         printer: &mut Printer,
         start_time: Instant,
     ) -> Result<RingProgress> {
@@ -147,11 +147,6 @@ impl Arguments {
             let (newest_version, ()) = tokio::join!(network.confirm_directory(), follower.finish());
             if newest_version.as_ref().is_ok_and(|&newest| newest > version) {
                 continue;
-            }
-            for &cascade in &stalled_cascades {
-                if let Some(reason) = mailbox.describe_release_mismatch(cascade).await {
-                    bail!("the download stalled: {reason}");
-                }
             }
             ensure!(
                 stalled_cascades.is_empty(),

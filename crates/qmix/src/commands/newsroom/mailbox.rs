@@ -5,11 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use qmix_client::config::ClientConfig;
 use qmix_client::newsroom::{ExitNetwork, Inbox, KeyProblem, KeyRing};
-use qmix_protocol::CascadeId;
 
 use super::keys::KeyArguments;
 use super::passphrase::Unlocker;
-use crate::commands::status::{format_release, query_relays};
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 
@@ -51,25 +49,6 @@ impl MailboxArguments {
 }
 
 impl OpenMailbox {
-    /// Explains a failing download if more than f exit members of `cascade` run another release.
-    pub async fn describe_release_mismatch(&self, cascade: CascadeId) -> Option<String> {
-        let directory = self.network.get_directory();
-        let relays = directory.get_bucket_group(cascade)?.relays;
-        let answers = query_relays(relays.iter(), self.config.proxy.clone()).await;
-        let mut statuses: Vec<_> =
-            answers.values().flatten().filter(|status| !status.has_own_release()).collect();
-        statuses.sort_by_key(|status| (&status.software_version, &status.peer_protocol));
-        let status = statuses.get(relays.len() / 3)?;
-        Some(format!(
-            "{} of the {} exit relays of cascade {cascade} run {}, and this program is qmix {}; \
-             the tips wait there until both sides have upgraded",
-            statuses.len(),
-            relays.len(),
-            format_release(&status.software_version, &status.peer_protocol),
-            env!("CARGO_PKG_VERSION")
-        ))
-    }
-
     pub fn list_key_problems(&self) -> Vec<KeyProblem> {
         self.keys.list_problems(&self.network.get_directory())
     }

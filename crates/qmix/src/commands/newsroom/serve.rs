@@ -31,7 +31,6 @@ use crate::exit::{ExitStatus, WithExitStatus};
 use crate::web::{ApiResult, Page, PageArguments, PageServer};
 
 const RESTART_DELAY: Duration = Duration::from_secs(5);
-const RELEASE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const PAGE: Page = Page {
     html: include_str!("page/index.html"),
     stylesheet: include_str!("page/page.css"),
@@ -64,7 +63,6 @@ pub struct PageState {
     /// The running follower, or the error that stopped the last one.
     monitor: watch::Sender<Result<RingMonitor, String>>,
     outages: watch::Sender<Outages>,
-    release_mismatches: watch::Sender<Vec<String>>,
     /// Why the last round of replies failed.
     reply_error: watch::Sender<Option<String>>,
     /// Describes the damaged tips that the last export omitted.
@@ -83,7 +81,6 @@ impl Arguments {
             session: hex::encode(rand::random::<[u8; 16]>()),
             monitor: watch::Sender::new(Ok(download.follower.get_monitor())),
             outages: Default::default(),
-            release_mismatches: Default::default(),
             reply_error: Default::default(),
             export_warning: Default::default(),
             selections: Default::default(),
@@ -104,7 +101,6 @@ impl Arguments {
             () = wait_for_shutdown() => Ok(()),
             result = server.serve(PAGE, api) => result,
             never = state.keep_sending_replies() => match never {},
-            never = state.watch_releases() => match never {},
             never = state.keep_following(download) => match never {},
             never = state.mailbox.network.watch_outages(&state.outages) => match never {},
         };
@@ -209,24 +205,6 @@ impl PageState {
         }
     }
 
-    /// Keeps `release_mismatches` current. It asks the relays only while the download fails.
-    async fn watch_releases(&self) -> Infallible {
-        loop {
-            tokio::time::sleep(RELEASE_CHECK_INTERVAL).await;
-            let (monitor, directory) =
-                (self.monitor.borrow().clone(), self.mailbox.network.get_directory());
-            let mut reasons = Vec::new();
-            if monitor.is_ok_and(|monitor| !monitor.get_progress().is_reachable()) {
-                for cascade in &directory.cascades {
-                    reasons.extend(self.mailbox.describe_release_mismatch(cascade.id).await);
-                }
-            }
-            if self.release_mismatches.send_replace(reasons.clone()) != reasons {
-                reasons.iter().for_each(|reason| errln!("warning: {reason}"));
-            }
-        }
-    }
-
     pub async fn use_inbox<T: Send + 'static>(
         &self,
         operation: impl FnOnce(Inbox) -> Result<T, NewsroomError> + Send + 'static,
@@ -289,7 +267,7 @@ async fn get_status(State(state): State<Arc<PageState>>) -> ApiResult<Json<Value
         "last_sequence": last_sequence,
         "remaining_batch_count": remaining_batch_count,
         "is_reachable": is_reachable,
-        "outages": Vec::from_iter(outages.chain(state.release_mismatches.borrow().clone())),
+        "outages": Vec::from_iter(outages),
         "key_problems": Vec::from_iter(state.mailbox.list_key_problems().iter().map(describe_key_problem)),
         "notices": Vec::from_iter(notices),
         "error": monitor.err(),

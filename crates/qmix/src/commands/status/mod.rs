@@ -26,7 +26,7 @@ use crate::{console, errln};
 pub use diagnosis::Answers;
 use diagnosis::diagnose_network;
 use report::Health;
-pub use report::{format_bytes, format_release};
+pub use report::format_bytes;
 
 const DIRECT_TIMEOUT: Duration = Duration::from_secs(4);
 const PROXY_TIMEOUT: Duration = Duration::from_secs(45);

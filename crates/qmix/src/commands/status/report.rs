@@ -235,7 +235,7 @@ fn format_problems(problems: &[Problem], indent: usize) -> impl Iterator<Item = 
     })
 }
 
-pub fn format_release(software_version: &str, peer_protocol: &str) -> String {
+fn format_release(software_version: &str, peer_protocol: &str) -> String {
     format!("qmix {} ({})", software_version.escape_debug(), peer_protocol.escape_debug())
 }
 
