@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 SEND_COMMAND = format_source_command("source", "send --to early")
 UPGRADE_MESSAGE = "upgrade your program to qmix"
+PENDING_TEXT = "tip without a receipt"
 REPLY_TEXT = "reply of the old newsroom"
 
 
@@ -49,6 +50,28 @@ def serve_page(network: Network, program: Path) -> Iterator[Callable[..., str]]:
             yield request_tips
         finally:
             process.terminate()
+
+
+def try_pending_tip(network: Network, cascade: int, program: Path) -> bool:
+    """Sends a tip while f+1 entry members are paused, and kills them if it was posted.
+
+    The source asks random members, and posts nothing if their answers do not prove the epoch.
+    """
+    names = network.cascades[cascade][: network.shape.fault_count + 1]
+    for name in names:
+        network.processes[name].send_signal(signal.SIGSTOP)
+    line = format_source_command("pending", "send --timeout 15 --to early")
+    result = network.run_command(program, line, PENDING_TEXT)
+    if result.returncode == EXIT_PENDING:
+        network.kill_relays(names)
+        return True
+    assert result.returncode == EXIT_REFUSED, result
+    for name in names:
+        network.processes[name].send_signal(signal.SIGCONT)
+    network.wait_until_up(cascade)
+    # A receipt in the open epoch lets one member prove it.
+    network.get_output(program, format_source_command("source", "send --to late"), "tip")
+    return False
 
 
 def check_mixed_releases(network: Network, program: Path) -> None:
@@ -82,11 +105,8 @@ def check_mixed_releases(network: Network, program: Path) -> None:
     require_exit(program, SEND_COMMAND, EXIT_REFUSED, "its relays must upgrade")
 
     logger.info("an old source posts a packet that gets no receipt")
-    for name in names[: fault_count + 1]:
-        network.processes[name].send_signal(signal.SIGSTOP)
-    line = format_source_command("pending", "send --timeout 15 --to early")
-    require_exit(old_program, line, EXIT_PENDING, "resume")
-    network.kill_relays(names[: fault_count + 1])
+    require_condition("a tip is pending", lambda: try_pending_tip(network, 1, old_program))
+    expected_tips.append(PENDING_TEXT)
 
     logger.info("the relays of the active cascade upgrade")
     for name in names[: fault_count + 1]:
