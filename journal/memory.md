@@ -85,3 +85,65 @@ batches in flight add over 100 MiB. The response budget still allows 1 GiB for c
 At 9eb1f1b the peak was 416 MiB, but the run failed. When the offline newsrooms returned, nested rayon jobs overflowed a
 client's stack, so 65,629 tips counted as lost. One tip took 30.3 s, probably after two hedges of 6 s against members
 with full disks. With a limit on nested jobs and a hedge of 3 s, the run at 0b5145b passed with 361 MiB.
+
+## Release 0.3: full disks and returning newsrooms
+
+The soak stayed near 260 MiB, but reached 779 during `disk_full` and at least 667 when 400 newsrooms returned. So
+the finding under "Wrong guesses" no longer holds for full disks. The runs below used the dev profile on 32 shared
+cores. Each figure is one run, in MiB.
+
+### Full disks
+
+A member whose writes failed sent nothing, but still received and mixed every batch, and grew by 10 MiB/s. It is now
+suspended while a write fails. Peers push to every connected member, and the receive buffers of all peers hold about
+500 MiB at 1 Gbit/s (computed), so it also closes and refuses their connections. It then catches up as after a partition.
+The two thresholds for pending writes remain, for a disk that is slow and reports no error.
+
+| 500 tips/s, two full disks per group for 50 s | Before | After |
+|---|---|---|
+| Largest RSS of a member with a full disk, at the fault's end | 729 | 131 |
+| Largest RSS of any member until the load's end | 729 | 248 |
+| Slowest tip | 17.8 s | 16.7 s |
+
+### Downloads
+
+Replies were built as fast as they were requested, and only the response budget of 1 GiB bounded them.
+
+| Option | Outcome |
+|---|---|
+| A smaller budget | Rejected on paper: honest readers would close each other's connections. |
+| A read waits until earlier replies are sent | Rejected on paper: a few dozen clients that do not read would block all others. |
+| Shorter replies under pressure | Rejected on paper: readers count a short reply as a failure, and each costs a whole archive object. |
+| Responses beyond 64 MiB wait in a temporary file | Alone, 549 with 570 newsrooms at a load average of 380. Nothing bounded the replies that waited to be written. |
+| That file, and 16 slots from a read's start until its reply is in the file or within the 64 MiB | Chosen. The slots alone were not measured. |
+
+1,140 newsrooms returned at once, after 60 s at 800 tips/s. Replies accumulate only when the readers are slow, which here
+took other work on the machine:
+
+| Build | Load average | Largest RSS | Mean download, GB a day |
+|---|---|---|---|
+| Before | 180 | 584 | 2.81 |
+| After | 320 | 379 | 3.79 |
+| Before | 26 | 352 | 1.47 |
+| After | 28 | 331 | 1.47 |
+
+The extra bytes under load are probably hedged requests. The loads differ, so a contribution of the file is not excluded.
+
+For the cost at the peak rate, 88 readers took batches of 30,000 entries, 18,600 of them in one bucket, from seven stores
+over loopback. The table has the mean milliseconds for batches 2 to 4, in alternating runs at load averages of 120 to 230.
+Every run transferred 2.04 GB. A whole cascade at 6,000 tips/s was not run.
+
+| Limits | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 824 | 562 | 610 |
+| After | 823 | 471 | 336 |
+| Every response of 64 KiB or more through the file | 805 | 701 | 431 |
+
+Responses under 64 KiB, the buffers of each response in the file, and all responses on a full disk are still bounded only
+through the budget of 1 GiB.
+
+### Floods
+
+In `links/slow-links-flood.toml` honest members reached 461, and the flooders 286. The flooders send shards for future
+batches, of which a member keeps 64 MiB for each peer (`UNRESERVED_BYTES_PER_PEER`). A middle or exit member has four such
+peers. With 16 MiB the largest RSS was 316. The limit is unchanged, because honest pushes of large batches use it too.
