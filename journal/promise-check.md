@@ -319,3 +319,70 @@ at most 12% of the CPU idle.
 Every saved tip and every queued reply arrived once and unaltered, and nothing else did. No batch had under 1,750 packets,
 and all 11 attacks acted. No read reported an incomplete download, so these runs do not show reading during an outage of the
 exits. The likely cause is that each read follows a `fetch`, which waits until the outage ends.
+
+## Check of packet format 2 and lossy links
+
+A checker that wrote none of the product's code compared the README and `docs/promises.md` with the black-box check.
+
+| Promise | In the black-box check |
+|---|---|
+| A receipt of 2f+1; delivery once and unaltered, also after resume, outages and lost disks; nothing forged; no refused tip arrives | Checked |
+| One certified output per batch, of at least 1,000 packets | Checked at the exit. No layer of format 2 drops a packet. |
+| 30 s to the inbox on working links; refusal from 5 s into an outage | Checked at 10 tips/s. Clients' links have no delay or loss. |
+| On working links, tips are admitted | Added, at 10 tips/s |
+| Each reply arrives once, unaltered and in order | Checked, now also during outages |
+| Next batch, leader replacement, catching up before signing | Only through their effect on delivery |
+| Privacy, peak load, outsiders' floods, false bandwidths, alarms, full disks, archives, long tips, killed clients, restored inboxes, upgrades, the authority's procedures | Not checked |
+
+| Defect of the check | Change |
+|---|---|
+| It passed a hash to the Python client's `verify_receipt`, which takes a packet since format 2 | It verifies receipts against the printed hash |
+| An attack lasted 20 s, so one that stopped delivery altogether could meet the 30 s bound | 35 s |
+| A network that refused nearly every tip passed | From 30 s after an outage, each tip with the 40 s timeout needs a receipt |
+| A bound without samples passed, and resumed tips were not timed | Both are checked |
+| Links had no bandwidth limit, so `flood` could not fill them | Each link has the bandwidth that the signed directory states |
+| Replies were read only after a `fetch`, which blocks during an outage | Reading is independent of it |
+| The seed did not choose the link delays, and a failed run kept no history | Both fixed |
+
+| Option for loss | Outcome |
+|---|---|
+| The link emulator | Rejected: it runs in the relay's process, and the lab's results already depend on it |
+| `tc netem` | The test machine's kernel lacks it |
+| A UDP forwarder in Python | Not built: a run has about 25 million datagrams |
+| An nftables rule in a network namespace | Chosen. The kernel's counters must confirm the loss, and that no packet exceeded 1,500 bytes. |
+
+### Runs
+
+These are all the runs, one at a time, with development builds and data on tmpfs. Other jobs shared the 32 cores.
+**In every run, each saved tip and each queued reply arrived once and unaltered, and nothing else did.** Every receipt was
+valid, no batch had under 1,000 packets, and every tip in an outage's window was refused. The kernel's loss was 1.00% or
+2.00%, as requested.
+
+With 1,000 Mbit/s and delays of 50 to 300 ms:
+
+| Code | Seed | Faults | Loss | Exit code | Load average | Saved (after resume) | Refused | Receipt to inbox outside outages: median, max |
+|---|---|---|---|---|---|---|---|---|
+| 3b035d1 | 41207 | Crashes | 0 | 0 | 3 to 15 | 1,209 (116) | 639 | 7.9 s, 15.8 s |
+| 3b035d1 | 58316 | Attacks of 20 s | 0 | 0 | 14 to 63 | 2,557 (288) | 339 | 9.1 s, 15.9 s |
+| 3b035d1 | 92754 | Attacks of 20 s | 1% | 0 | 8 to 84 | 2,523 (306) | 338 | 9.6 s, 19.3 s |
+| e98721f | 63028 | Crashes | 1% | 0 | 54 to 233 | 1,239 (150) | 649 | 12.4 s, 19.2 s |
+
+At the limits of a working link, with 200 Mbit/s, cheaters and seed 17689:
+
+| Code | Delay, ms | Loss | Attacks of | Exit code | Load average and idle CPU during `flood` | Saved (after resume) | Refused | Median, max |
+|---|---|---|---|---|---|---|---|---|
+| 3b035d1 | 300 | 2% | 20 s | **2** | 208; 9 to 15% | 2,526 (404) | 343 | 22.0 s, **40.3 s** (258 late) |
+| 3b035d1 | 300 | 0 | 20 s | 0 | 65; 25 to 53% | 2,537 (350) | 343 | 14.5 s, 22.5 s |
+| 3b035d1 | 300 | 2% | 20 s | 0 | 52; 17 to 22% | 2,538 (345) | 358 | 17.6 s, 29.6 s |
+| e98721f | 300 | 2% | 35 s | **2** | 41; 18 to 56% | 4,511 (692) | 347 | 19.5 s, **31.4 s** (24 late) |
+| e98721f | 50 to 300 | 2% | 35 s | **2** | 209; 0% | 4,053 (490) | 386 | 16.8 s, **51.8 s** (348 late) |
+| 0e28a2a | 50 to 300 | 2% | 35 s | 0 | 89; 24 to 40% | 4,203 (467) | 340 | 13.2 s, 24.8 s |
+
+The repeats changed no limit, and served to separate the product from the machine. In all six runs, the slowest tip was in
+flight during `flood`. Most of the excess at 40.3 and 51.8 s went away with idle CPU. The 31.4 s occurred with idle CPU, so
+**two flooding members per group can break the 30 s bound when every link is at all its limits at once**. The sum in
+`docs/architecture.md` leaves 0.5 to 2.75 s for transmission at 300 ms. The flood raised each later group's time for a
+batch from about 4 s to between 7 and 10 s.
+
+`source send --json` printed the element hash as `packet_hash` for an `Included` receipt. This was found by reading, and
+affects no tip.
