@@ -366,6 +366,8 @@ With 1,000 Mbit/s and delays of 50 to 300 ms:
 | 3b035d1 | 58316 | Attacks of 20 s | 0 | 0 | 14 to 63 | 2,557 (288) | 339 | 9.1 s, 15.9 s |
 | 3b035d1 | 92754 | Attacks of 20 s | 1% | 0 | 8 to 84 | 2,523 (306) | 338 | 9.6 s, 19.3 s |
 | e98721f | 63028 | Crashes | 1% | 0 | 54 to 233 | 1,239 (150) | 649 | 12.4 s, 19.2 s |
+| b115135 | 30871 | Attacks of 35 s | 1% | 0 | 9 to 60 | 4,179 (431) | 340 | 9.9 s, 18.8 s |
+| b115135 | 74492 | Attacks of 35 s | 0 | 0 | 19 to 62 | 4,357 (460) | 338 | 8.7 s, 15.8 s |
 
 At the limits of a working link, with 200 Mbit/s, cheaters and seed 17689:
 
