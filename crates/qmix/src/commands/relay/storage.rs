@@ -9,9 +9,9 @@ use qmix_relay::storage::{LocalVolume, Volume};
 use crate::commands::status::format_bytes;
 
 const ABSENCE_DAYS: u64 = 30;
-/// A quiet cascade has 17,280 batches a day, each with 4.0 MB of cover and proofs for 500 buckets.
+/// A quiet cascade has 17,280 batches a day, each with 2.4 MB of cover and proofs for 500 buckets.
 /// With 4,000 newsrooms, nearly every bucket has an absent one.
-const DAILY_BYTES: u64 = 69_000_000_000;
+const DAILY_BYTES: u64 = 42_000_000_000;
 pub const EXIT_STORAGE_BYTES: u64 = ABSENCE_DAYS * DAILY_BYTES;
 
 /// Returns where the tips of absent newsrooms are stored. `None` is S3.
