@@ -114,13 +114,7 @@ fn build_world(
     Ok(world)
 }
 
-fn record_event(
-    scenario: &Scenario,
-    world: &World,
-    node: NodeIndex,
-    mut event: Event,
-    records: &mut Vec<Record>,
-) {
+fn record_event(world: &World, node: NodeIndex, mut event: Event, records: &mut Vec<Record>) {
     let relay = to_relay(world.nodes[node].peer);
     let time_ms = world.now.since(LOAD_START).as_millis() as u32;
     if let Event::StageFinished { batch, ref stage, .. } = event
@@ -131,9 +125,7 @@ fn record_event(
     if let (Event::Certified { packet_count, .. }, Some(hardware)) =
         (&mut event, world.plan.hardware)
     {
-        let scale = hardware.scale.get();
-        // `scale_parameters` rounds the cover down by this remainder.
-        *packet_count = *packet_count * scale + scenario.parameters.min_batch_size % scale;
+        *packet_count *= hardware.scale.get();
     }
     records.push(Record::Event { relay, time_ms, event });
 }
@@ -171,7 +163,7 @@ pub fn run_scenario(
                     load.handle_response(world, node, id, response)?
                 }
                 Action::Emit(event) if !faults.is_byzantine(node) => {
-                    record_event(scenario, world, node, event, &mut records)
+                    record_event(world, node, event, &mut records)
                 }
                 _ => {}
             }
