@@ -21,7 +21,7 @@ epoch ends it at once. Its members then post cover to their own lanes, since der
 
 ## Four cascades
 
-I expected a pass, since one cascade had carried 6,000 tips/s. The run at 25d6967 saved 90.0%. In one sample at 120 s, steal time was over 30% on 12 of the 84 relay
+I expected a pass, since one cascade had carried 6,000 tips/s. The run at 25d6967 saved 90.0%. In one sample at 120 s, steal time was over 30% on 11 of the 84 relay
 machines, and at most 54%. With two members faulty, a group waits for its slowest honest member. The entry's tunnel threads used up to 87% of a core.
 
 | Cascade | Slowest stage in the first minute of the fault | Later |
@@ -62,3 +62,4 @@ No tip that was submitted after 220 s took over 30 s from its receipt, so the lo
 `moving-cheaters` saved 54%, and the soak refused 11% of the tips during `torn_log`. With format 2, the lab's `tamper` left an invalid block in the cheater's own
 lane, which was then dead for the epoch. Two such lanes and two crashed members make a source meet three failures first in 4 of 35 cases, or 11%.
 The cheater now signs the altered body again, and sends the invalid variant in a separate block. `moving-cheaters` then saved every tip.
+The soak had saved 99.7% with up to 778 MiB on 8 machines. With that change and the bounds in `memory.md`, it passed on one machine at 250fcb7.

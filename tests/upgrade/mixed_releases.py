@@ -63,6 +63,7 @@ def try_pending_tip(network: Network, cascade: int, program: Path) -> bool:
     line = format_source_command("pending", "send --timeout 15 --to early")
     result = network.run_command(program, line, PENDING_TEXT)
     if result.returncode == EXIT_PENDING:
+        assert "resume" in result.stdout + result.stderr
         network.kill_relays(names)
         return True
     assert result.returncode == EXIT_REFUSED, result

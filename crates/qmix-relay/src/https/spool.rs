@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use axum::body::Body;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
@@ -17,15 +17,19 @@ use tokio::sync::Semaphore;
 
 use crate::https::response_budget::attach_guard;
 use crate::runtime::thread_pool::ThreadPool;
+use crate::storage::{LOW_FREE_BYTES, LocalVolume, Volume};
 
 /// The unit in which the file is allocated and read.
 pub const BLOCK_BYTES: usize = 32 << 10;
 /// A shorter body stays in memory, since a connection would buffer as much of it.
 pub const MIN_SPOOLED_BYTES: usize = 2 * BLOCK_BYTES;
+/// The file leaves this much free space, so that readers cannot make the relay refuse tips.
+const MIN_FREE_BYTES: u64 = 2 * LOW_FREE_BYTES;
 const THREAD_COUNT: usize = 4;
 
 pub struct ResponseSpool {
     directory: PathBuf,
+    min_free_bytes: u64,
     /// Has a permit for each byte that may stay in memory.
     memory: Arc<Semaphore>,
     /// The file has no name, and its space is freed with its last block.
@@ -55,7 +59,13 @@ impl ResponseSpool {
     pub fn new(directory: PathBuf, max_memory_bytes: usize) -> Result<Arc<Self>> {
         let memory = Arc::new(Semaphore::new(max_memory_bytes));
         let threads = ThreadPool::new("response-spool", THREAD_COUNT)?;
-        Ok(Arc::new(Self { directory, memory, file: Mutex::default(), threads }))
+        Ok(Arc::new(Self {
+            directory,
+            min_free_bytes: MIN_FREE_BYTES,
+            memory,
+            file: Mutex::default(),
+            threads,
+        }))
     }
 
     /// Returns a body with `bytes`, which holds `guard` until it is sent or dropped.
@@ -78,6 +88,8 @@ impl ResponseSpool {
     }
 
     fn write_blocks(&self, bytes: &[u8]) -> Result<Vec<Block>> {
+        let free_bytes = LocalVolume(self.directory.clone()).measure_free_bytes()?;
+        ensure!(free_bytes >= self.min_free_bytes, "only {free_bytes} bytes are free");
         let file = self.open_file()?;
         bytes.chunks(BLOCK_BYTES).map(|chunk| file.write_block(chunk)).collect()
     }
@@ -140,6 +152,17 @@ mod tests {
         assert_eq!(first_blocks[0].read_bytes().unwrap(), vec![1; 100]);
         drop(first_blocks);
         assert!(spool.file.lock().upgrade().is_none());
+    }
+
+    #[tokio::test]
+    async fn body_stays_in_memory_below_min_free_bytes() {
+        for (min_free_bytes, is_spooled) in [(0, true), (u64::MAX, false)] {
+            let mut spool = ResponseSpool::new(std::env::temp_dir(), 0).unwrap();
+            Arc::get_mut(&mut spool).unwrap().min_free_bytes = min_free_bytes;
+            let body = spool.build_body("page".into(), ()).await;
+            assert_eq!(spool.file.lock().upgrade().is_some(), is_spooled);
+            assert_eq!(axum::body::to_bytes(body, 4).await.unwrap(), "page");
+        }
     }
 
     #[tokio::test]
