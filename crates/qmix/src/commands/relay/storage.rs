@@ -58,8 +58,8 @@ mod tests {
     #[test]
     fn small_disk_is_told_what_it_lacks() {
         assert!(
-            describe_free_space(138_000_000_000)
-                .starts_with("lacks 1932.0 GB of that, and may be full after 2.0 days")
+            describe_free_space(84_000_000_000)
+                .starts_with("lacks 1176.0 GB of that, and may be full after 2.0 days")
         );
         assert_eq!(describe_free_space(3_000_000_000_000), "has 3000.0 GB free.");
     }
