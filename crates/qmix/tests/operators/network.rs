@@ -127,14 +127,19 @@ impl Network {
         wait_until(|| count_tips() >= expected_count);
     }
 
-    /// Fetches, and returns every tip in the newsroom's inbox.
-    pub fn fetch_inbox(&self, mailbox: usize) -> Vec<Tip> {
+    /// Fetches, and returns what `qmix newsroom list --json` prints, which includes incomplete tips.
+    pub fn fetch_inbox_as_json(&self, mailbox: usize) -> Vec<Value> {
         let (key, store) =
             (format!("newsroom-{mailbox}/secret.key"), format!("newsroom-{mailbox}/inbox"));
         self.operators.run(&format!("newsroom fetch {CONFIG} --key {key} --store {store}"));
-        let tips = parse_json_lines(
+        parse_json_lines(
             &self.operators.get_output(&format!("newsroom list --json --store {store}")),
-        );
+        )
+    }
+
+    /// Fetches, and returns every tip in the newsroom's inbox.
+    pub fn fetch_inbox(&self, mailbox: usize) -> Vec<Tip> {
+        let tips = self.fetch_inbox_as_json(mailbox);
         let decode_body =
             |tip: &Value| BASE64_STANDARD.decode(tip["body_base64"].as_str().unwrap()).unwrap();
         tips.iter().map(|tip| (mailbox, String::from_utf8(decode_body(tip)).unwrap())).collect()

@@ -147,6 +147,7 @@ fn page_follows_the_authoritys_interval_and_a_neighbors_closure_stops_no_long_ti
     wait_until(|| has_status("\"slot_interval_seconds\":0.5"));
     assert!(!has_status("\"saved\""), "the tip left before the directory changed");
     wait_until(|| has_status("\"saved\""));
-    wait_until(|| !network.fetch_inbox(1).is_empty());
+    // The receipt of the last part precedes its batch.
+    wait_until(|| network.fetch_inbox_as_json(1).iter().any(|tip| tip["missing_part_count"] == 0));
     assert_eq!(network.fetch_inbox(1), [(1, text)]);
 }

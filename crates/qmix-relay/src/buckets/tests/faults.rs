@@ -16,16 +16,18 @@ fn get_read_count(group: &Group, member: usize) -> usize {
     group.members[member].read_count.load(Ordering::Relaxed)
 }
 
-/// A newsroom polls a random member, so it may never ask `member`.
-/// This requires all tips from new inboxes of `mailbox` until one has asked it, and returns that one.
+/// A newsroom polls a random member, so it may ask `member` for no batch that exists, and then has not
+/// seen its behavior. This requires all tips from new inboxes of `mailbox` until one has asked it for
+/// such a batch, and returns that one.
 async fn expect_tips_despite_member(group: &Group, mailbox: usize, member: usize) -> Newsroom {
-    let read_count = get_read_count(group, member);
+    let get_due_read_count = || group.members[member].due_read_count.load(Ordering::Relaxed);
+    let initial_count = get_due_read_count();
     // All attempts miss `member` with a probability of at most (6/7)^200.
     for _ in 0..200 {
         let mut newsroom = group.start_newsroom(mailbox);
         group.expect_tips(&mut newsroom).await;
         assert_eq!(newsroom.inbox.list_notices().unwrap(), []);
-        if get_read_count(group, member) > read_count {
+        if get_due_read_count() > initial_count {
             return newsroom;
         }
     }

@@ -96,6 +96,8 @@ pub struct Member {
     /// `None` is unlimited.
     pub free_bytes: Mutex<Option<u64>>,
     pub read_count: AtomicUsize,
+    /// Like `read_count`, without the long polls and prefetches for a future batch.
+    pub due_read_count: AtomicUsize,
 }
 
 impl Volume for Member {
@@ -120,6 +122,8 @@ async fn serve_request(
     if operation == "read" {
         member.read_count.fetch_add(1, Ordering::Relaxed);
         let mut query: ReadQuery = borsh::from_slice(&body).unwrap();
+        let is_due = query.batch <= *store.served_batch.borrow();
+        member.due_read_count.fetch_add(is_due.into(), Ordering::Relaxed);
         query.batch.0 += u64::from(behavior == Behavior::OmitBatch);
         query.bucket.0 += u32::from(behavior == Behavior::SwapBucket);
         query.batch_count = if behavior == Behavior::Truncate { 1 } else { query.batch_count };
