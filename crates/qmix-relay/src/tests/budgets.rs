@@ -123,9 +123,10 @@ async fn fast_peer_gets_only_its_share_of_the_downlink() {
     let count_bytes = |index| (probe.list_received(index, true).len() * SHARD_BYTES) as f64;
     wait_until("more than the burst", || count_bytes(0) > 8.5 * bytes_per_second[0].1).await;
     for (index, rate) in bytes_per_second {
+        wait_until("a shard of each sender", || count_bytes(index) > 0.0).await;
         let byte_count = count_bytes(index);
         let max_bytes = rate * (8.0 + start.elapsed().as_secs_f64()) + SHARD_BYTES as f64;
-        assert!((1.0..max_bytes).contains(&byte_count), "relay {index} sent {byte_count} bytes");
+        assert!(byte_count < max_bytes, "relay {index} sent {byte_count} bytes");
     }
     assert!(receiver.get_handle().services.metrics.throttled_frames.get() > 0);
 }

@@ -5,13 +5,15 @@ use std::io::Read;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use qmix_client::connection::Connection;
 use qmix_client::newsroom::{Inbox, NewsroomKey, NewsroomPublicKey, Notice};
 use qmix_crypto::TipId;
+use qmix_protocol::api::Health;
 use qmix_protocol::{BatchNumber, CascadeId};
 use rustix::process::Signal;
 
 use crate::network::{CONFIG, Network, request_page};
-use crate::support::{Process, assert_exit_code, parse_json_lines, wait_until};
+use crate::support::{Process, TIMEOUT, assert_exit_code, parse_json_lines, wait_until};
 
 const KEY: &str = "newsroom-0/secret.key";
 const OTHER_INBOX: &str = "another inbox has acknowledged";
@@ -30,7 +32,26 @@ fn start_network(relay_settings: &str) -> Network {
     network
 }
 
-/// A new mailbox or key is refused until the epoch keys name its directory version.
+/// Sources seal to a replaced key until the epoch keys name the directory version of its successor.
+#[tokio::main(flavor = "current_thread")]
+async fn wait_until_epoch_keys_are_current(network: &Network) {
+    let (directory, deadline) = (network.operators.read_published(), Instant::now() + TIMEOUT);
+    for relay in &directory.cascades[0].groups[0] {
+        loop {
+            let mut connection = Connection::open(relay, None).await.unwrap();
+            let health = connection.get_borsh("/v1/cascades/0/health?packet_format=2", 1 << 16);
+            if let Health::Accepting { keys, .. } = health.await.unwrap()
+                && keys.get_min_directory_version() >= directory.version
+            {
+                break;
+            }
+            assert!(Instant::now() < deadline, "{} lacks current epoch keys", relay.name);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+/// A new mailbox is refused until the epoch keys name its directory version.
 fn save_tip(network: &Network, mailbox: usize, body: &str) {
     wait_until(|| match network.send_tip(mailbox, body.into()) {
         3 => false,
@@ -293,6 +314,7 @@ fn key_replacement_loses_no_tip_and_the_page_shows_the_retirement() {
         &format!("mailbox replace newsroom-0 {added_key}"),
         &format!("mailbox replace newsroom-1 {}", operators.run("newsroom keygen --key new.key")),
     ]);
+    wait_until_epoch_keys_are_current(&network);
     [0, 1].into_iter().for_each(|mailbox| save_tip(&network, mailbox, "new key"));
     let recovered = Newsroom { key: "new.key", ..lost };
     wait_until(|| {

@@ -232,7 +232,8 @@ impl Group {
             let address = listener.local_addr().unwrap().to_string();
             let member = Arc::new(Member::default());
             let path = format!("/v1/cascades/{CASCADE}/buckets/{{operation}}");
-            let limits = ServerLimits::new(20_000);
+            // The frames that close an idle connection would count as received bytes in a slow run.
+            let limits = ServerLimits { read_timeout: TIMEOUT, ..ServerLimits::new(20_000) };
             let server = Server {
                 acceptor: PublicAcceptor::without_health(secret),
                 router: Router::new().route(&path, post(serve_request)).with_state(member.clone()),
