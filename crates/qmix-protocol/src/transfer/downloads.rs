@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use qmix_crypto::packet::MIXED_PACKET_BYTES;
+
 use super::assembly::Assembly;
 use super::route::{Senders, get_senders, is_push_receiver};
 use super::{Header, JobOutput, Message, Missing, ObjectId, Part};
@@ -11,13 +13,13 @@ use crate::context::Context;
 use crate::driver::{Job, Work};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Peer, Time};
 use crate::job::DecodingResult;
+use crate::message::MAX_CONTROL_MESSAGE_BYTES;
 use crate::window::{BATCH_WINDOW, RETRY_INTERVAL, is_in_window};
 
 /// Time for which data in flight can arrive before the member fetches the object from its group.
 const FETCH_DELAY: Duration = Duration::from_millis(300);
-/// The bytes that one peer may store beyond the fragments whose size the member knows. Pushed and
-/// fetched objects each get this much, because the oldest batch may wait for a fetch.
-const UNRESERVED_BYTES_PER_PEER: usize = 64 << 20;
+/// Upper bound on [`compute_unreserved_limit`], which reaches it at about 12,000 packets/s.
+const MAX_UNRESERVED_BYTES: usize = 64 << 20;
 
 #[derive(Debug)]
 struct Download {
@@ -101,6 +103,24 @@ fn is_push_expected(context: &Context, retired_batch: BatchNumber, object: Objec
         && is_push_receiver(context, object, context.own_position())
 }
 
+/// Returns the bytes that one peer may store for objects whose size the member does not know yet.
+/// Pushed and fetched objects each get this much, because the oldest batch may wait for a fetch.
+///
+/// An honest peer needs them only until f+1 senders have sent their headers. The limit is its fragment
+/// of the packets that the cascade admits in `max_batch_wait_ms`, with their cover. See
+/// `journal/memory.md`.
+fn compute_unreserved_limit(context: &Context) -> usize {
+    let (config, committee) = (&context.config, context.committee());
+    // `admission_rate` may change between directory versions.
+    let cascade = config.directory.get_cascade(committee.cascade);
+    let parameters = cascade.map_or(&config.parameters, |cascade| &cascade.parameters);
+    let wait_ms = parameters.max_batch_wait_ms.max(parameters.min_batch_interval_ms);
+    let packet_count =
+        parameters.compute_peak_packet_rate(committee.layout) * f64::from(wait_ms) / 1e3;
+    let byte_count = (packet_count * MIXED_PACKET_BYTES as f64) as usize;
+    (byte_count / (committee.fault_count() + 1)).min(MAX_UNRESERVED_BYTES)
+}
+
 impl Downloads {
     /// Returns the assembly for a header or a shard that `from` has sent, or `None` to drop it. The
     /// member requests later what it dropped and turns out to need.
@@ -111,6 +131,7 @@ impl Downloads {
         from: Peer,
         object: ObjectId,
         byte_count: usize,
+        is_header: bool,
     ) -> Option<&mut Assembly> {
         let senders = get_senders(context, object, context.own_position())?;
         if !senders.contains(from) {
@@ -129,8 +150,11 @@ impl Downloads {
         let unreserved = (self.downloads.iter())
             .filter(|(other, _)| has_push_budget(**other) == has_push_budget(object))
             .map(|(_, download)| download.count_unreserved_bytes(from, 0));
+        // Shards never displace a header, because f+1 headers reserve the memory for their shards.
+        let header_allowance = if is_header { MAX_CONTROL_MESSAGE_BYTES } else { 0 };
         if self.downloads.get(&object)?.count_unreserved_bytes(from, byte_count) > 0
-            && unreserved.sum::<usize>() + byte_count > UNRESERVED_BYTES_PER_PEER
+            && unreserved.sum::<usize>() + byte_count
+                > compute_unreserved_limit(context) + header_allowance
         {
             self.record_loss(retired_batch);
             return None;

@@ -78,16 +78,21 @@ impl Transfers {
                 }
                 let byte_count = header.count_own_bytes();
                 if let Some(assembly) =
-                    downloads.admit_message(context, retired_batch, from, object, byte_count)
+                    downloads.admit_message(context, retired_batch, from, object, byte_count, true)
                 {
                     assembly.insert_header(from.member, header);
                 }
             }
             Message::Shard { object, index, bytes, .. } => {
                 downloads.postpone_requests(context, from, object);
-                if let Some(assembly) =
-                    downloads.admit_message(context, retired_batch, from, object, bytes.len())
-                {
+                if let Some(assembly) = downloads.admit_message(
+                    context,
+                    retired_batch,
+                    from,
+                    object,
+                    bytes.len(),
+                    false,
+                ) {
                     assembly.insert_shard(from.member, index, bytes);
                 }
             }

@@ -9,7 +9,7 @@ use qmix_crypto::{Digest, IdentitySecret, LayerLayout};
 use qmix_protocol::blob::{Blob, BlobId, Manifest};
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::{Context, MemberConfig};
-use qmix_protocol::directory::{Directory, Parameters};
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, Parameters};
 use qmix_protocol::driver::{BlobReader, JobOutput};
 use qmix_protocol::transfer::{Fragment, Message, Missing, ObjectId, Part, Transfers};
 use qmix_protocol::{Action, BatchNumber, CascadeId, GroupIndex, MemberIndex, Peer, Time};
@@ -105,6 +105,16 @@ impl Group {
 
     pub fn get_node(&mut self, member: u8) -> &mut Node {
         &mut self.0[usize::from(member)]
+    }
+
+    /// Publishes a directory version in which the cascade has `admission_rate`.
+    pub fn set_admission_rate(&mut self, admission_rate: u32) {
+        let parameters = Parameters { admission_rate, ..Parameters::default() };
+        let cascade =
+            Cascade { id: CascadeId(0), state: CascadeState::Active, parameters, groups: vec![] };
+        for node in &mut self.0 {
+            Arc::make_mut(&mut node.context.config.directory).cascades = vec![cascade.clone()];
+        }
     }
 
     pub fn expect_object(&mut self, member: u8, missing: Missing, expected: &Blob) {

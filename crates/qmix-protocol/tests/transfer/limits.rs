@@ -15,6 +15,7 @@ const INPUT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Input);
 fn overflow_is_dropped_and_requested_later_while_a_known_batch_keeps_its_slot() {
     let (small, large) = (build_blob(1, 3 << 20, 600_000), build_blob(2, 210 << 20, 600_000));
     let mut group = Group::new();
+    group.set_admission_rate(u32::MAX);
     group.expect_object(JOINER, Missing::pushed(STEP, small.byte_count()), &small);
     group.push_blob(&[0, 1], build_step(2), &large);
     group.push_blob(&[0, 1, 3], STEP, &small);
@@ -27,6 +28,56 @@ fn overflow_is_dropped_and_requested_later_while_a_known_batch_keeps_its_slot() 
     assert_eq!(group.get_node(JOINER).decoded, [small, large]);
     // Each of two fragments of 70 MiB had 64 MiB stored already.
     assert!(group.get_node(JOINER).received_shard_bytes < 14 << 20);
+}
+
+#[test]
+fn bytes_stored_for_an_unknown_size_follow_the_admission_rate() {
+    const SHARD_BYTES: usize = 256 << 10;
+    let blob = build_blob(1, 3 * 192 * SHARD_BYTES, 3 * SHARD_BYTES);
+    let fragments = [0, 1, 3].map(|holder| (holder, encode_fragment(&blob, holder)));
+    for (admission_rate, expected_mib) in [(364, 2), (942, 6), (6000, 31)] {
+        let mut group = Group::new();
+        group.set_admission_rate(admission_rate);
+        // Only the first fragment exceeds the limit: the other two follow their attested header.
+        group.push_fragment(0, STEP, fragments[0].1.clone());
+        for (holder, fragment) in &fragments[1..] {
+            let header = fragment.header.clone();
+            group.deliver_message(*holder, JOINER, Message::Header { object: STEP, header });
+        }
+        for (holder, fragment) in &fragments[1..] {
+            group.push_fragment(*holder, STEP, fragment.clone());
+        }
+        group.get_node(JOINER).received_shard_bytes = 0;
+        group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
+        group.run_for(RETRY_INTERVAL);
+        let joiner = group.get_node(JOINER);
+        assert_eq!(joiner.decoded, std::slice::from_ref(&blob));
+        let stored_bytes = blob.byte_count() / 3 - joiner.received_shard_bytes;
+        assert_eq!(stored_bytes >> 20, expected_mib, "admission_rate is {admission_rate}");
+    }
+}
+
+/// Sends shards of falling size for batch 2, until `sender` may store no further byte.
+fn fill_push_budget(group: &mut Group, sender: u8) {
+    for (index, length) in (0..).zip((0..26).rev().flat_map(|exponent| [1 << exponent; 2])) {
+        let shard = Message::Shard {
+            object: build_step(2),
+            index,
+            bytes: vec![0; length].into(),
+            is_repeat: false,
+        };
+        group.deliver_message(sender, JOINER, shard);
+    }
+}
+
+#[test]
+fn overflow_of_later_batches_does_not_block_a_header() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 19_200, 1920));
+    [0, 1, 3].into_iter().for_each(|holder| fill_push_budget(&mut group, holder));
+    group.push_blob(&[0, 1, 3], STEP, &blob);
+    group.expect_object(JOINER, Missing::pushed(STEP, 0), &blob);
+    group.run_for(2 * RETRY_INTERVAL);
+    assert_eq!(group.get_node(JOINER).decoded, [blob]);
 }
 
 #[test]
@@ -79,16 +130,7 @@ fn cancelled_requests_start_no_further_encoding() {
 #[test]
 fn overflow_of_later_batches_does_not_block_a_fetch() {
     let (mut group, input) = (Group::new(), build_blob(1, 900, 900));
-    // Shards of falling size fill what member 0 may store.
-    for (index, length) in (0..).zip((0..26).rev().flat_map(|exponent| [1 << exponent; 2])) {
-        let shard = Message::Shard {
-            object: build_step(2),
-            index,
-            bytes: vec![0; length].into(),
-            is_repeat: false,
-        };
-        group.deliver_message(0, JOINER, shard);
-    }
+    fill_push_budget(&mut group, 0);
     for member in [0, 1, 3] {
         group.get_node(member).objects.insert(INPUT, input.clone());
     }
