@@ -10,6 +10,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from threading import Event
+from typing import Any
 
 from qmix_source.directory import Group
 from qmix_source.encoding import Reader, read_merkle_root
@@ -31,10 +32,12 @@ def parse_delivery(mailbox: str, line: bytes) -> Delivery:
     return Delivery(mailbox, tip["tip_id"], base64.b64decode(tip["body_base64"]), time.monotonic())
 
 
-def verify_receipt(group: Group, epoch: int, digest: bytes, encoding: bytes) -> None:
-    """digest is the packet hash for a lane's receipt, and the element hash for `Included`."""
-    reader = Reader(encoding)
-    if (variant := reader.read_integer(1)) == 0:
+def verify_receipt(group: Group, receipt: dict[str, Any]) -> None:
+    """A lane's receipt covers the packet hash, and `Included` the element hash."""
+    reader, epoch = Reader(bytes.fromhex(receipt["encoding"])), receipt["epoch"]
+    variant = reader.read_integer(1)
+    digest = bytes.fromhex(receipt["packet_hash" if variant == 0 else "element_hash"])
+    if variant == 0:
         root, _ = read_block_certificate(reader, group, epoch)
         is_covered = read_merkle_root(reader, digest) == root
     else:
@@ -68,9 +71,8 @@ class Clients:
         if (receipt := tip["receipt"]) is None:
             return
         submission.receipt_time = time.monotonic()
-        packet_hash, encoding = (bytes.fromhex(receipt[key]) for key in ("packet_hash", "encoding"))
         try:
-            verify_receipt(self.network.cascade.groups[0], receipt["epoch"], packet_hash, encoding)
+            verify_receipt(self.network.cascade.groups[0], receipt)
         except ValueError as error:
             submission.receipt_error = str(error)
 

@@ -14,7 +14,8 @@ use qmix_client::source::{
     ClaimedEntry, ContentKind, InputError, Outbox, Passphrase, Saved, SendError, Source, Thread,
     Tip, TipClaim,
 };
-use qmix_crypto::{MAX_TIP_BYTES, TipId};
+use qmix_crypto::packet::{POSTED_PACKET_BYTES, hash_posted_element};
+use qmix_crypto::{MAX_TIP_BYTES, TipId, hash_packet};
 use qmix_protocol::api::Receipt;
 use qmix_protocol::context::encode;
 use qmix_ui::arguments::parse_seconds;
@@ -231,18 +232,20 @@ fn describe_kind(kind: ContentKind) -> &'static str {
 
 fn describe_receipt(Saved { packet, receipt, .. }: &Saved) -> serde_json::Value {
     let signers: Vec<_> = receipt.get_signers().iter().collect();
-    let (block, packet_hash) = match receipt {
-        Receipt::Lane(receipt) => {
-            (Some(&receipt.certificate.statement), qmix_crypto::hash_packet(&packet.bytes))
-        }
-        Receipt::Decided(certificate) => (None, certificate.statement.0.packet_hash),
+    let block = match receipt {
+        Receipt::Lane(receipt) => Some(&receipt.certificate.statement),
+        Receipt::Decided(_) => None,
     };
+    // A packet of format 1 has no element hash, and its inclusion is signed under its packet hash.
+    let element_hash =
+        (packet.bytes.len() == POSTED_PACKET_BYTES).then(|| hash_posted_element(&packet.bytes));
     json!({
         "cascade": packet.cascade,
         "epoch": packet.epoch,
         "lane": block.map(|block| block.lane),
         "height": block.map(|block| block.height),
-        "packet_hash": packet_hash,
+        "packet_hash": hash_packet(&packet.bytes),
+        "element_hash": element_hash,
         "signer_count": signers.len(),
         "signers": signers,
         "encoding": hex::encode(encode(receipt)),
@@ -371,4 +374,30 @@ async fn resume_entries(
     let outcomes =
         outcomes.filter(|outcome| std::future::ready(outcome.kind != ContentKind::Cover));
     outcomes.inspect(report_outcome).collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use qmix_client::source::Packet;
+    use qmix_crypto::BlsSignature;
+    use qmix_protocol::api::IncludedStatement;
+    use qmix_protocol::committee::{Certificate, MultiSignature};
+    use qmix_protocol::{CascadeId, Epoch, MemberSet};
+
+    use super::*;
+
+    #[test]
+    fn included_receipt_names_the_packet_hash_and_the_signed_element_hash() {
+        let bytes = vec![9; POSTED_PACKET_BYTES].into();
+        let packet = Packet { cascade: CascadeId(0), epoch: Epoch(1), bytes };
+        let query = packet.build_query();
+        let signature =
+            MultiSignature { signers: MemberSet::EMPTY, signature: BlsSignature([0; 48]) };
+        let receipt =
+            Receipt::Decided(Certificate { statement: IncludedStatement(query), signature });
+        let object = describe_receipt(&Saved { packet: packet.clone(), receipt, post_count: 1 });
+        assert_eq!(object["packet_hash"], json!(hash_packet(&packet.bytes)));
+        assert_eq!(object["element_hash"], json!(query.packet_hash));
+        assert_ne!(object["packet_hash"], object["element_hash"]);
+    }
 }
