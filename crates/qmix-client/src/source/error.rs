@@ -66,7 +66,7 @@ pub enum InputError {
     TextLength { length: usize, limit: usize },
     #[error("mailbox {name:?} is not among the {mailbox_count} mailboxes of the directory")]
     UnknownMailbox { name: String, mailbox_count: usize },
-    #[error("mailbox {name:?} is retired")]
+    #[error("mailbox {name:?} is closed and takes no more tips")]
     RetiredMailbox { name: String },
     #[error("the directory lists an invalid key for mailbox {name:?}")]
     InvalidMailboxKey { name: String },

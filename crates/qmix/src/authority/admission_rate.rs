@@ -1,6 +1,6 @@
 //! Keeps each cascade's `admission_rate` within what its slowest member carries.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use qmix_crypto::LayerLayout;
 use qmix_protocol::directory::capacity::MIN_BANDWIDTH_MBIT;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
@@ -18,9 +18,10 @@ pub fn check_min_bandwidth(relay: &RelayDescriptor) -> Result<()> {
 
 /// Returns the rate for the slowest member of `cascade`, and text that names that member. One whose
 /// descriptor states no bandwidth counts as having the minimum.
-fn derive_rate(cascade: &Cascade) -> Result<(u32, String)> {
+pub(super) fn derive_rate(cascade: &Cascade) -> Result<(u32, String)> {
     let slowest = cascade.iter_members().min_by_key(|relay| relay.bandwidth_mbit);
-    let RelayDescriptor { name, bandwidth_mbit, .. } = slowest.expect("a cascade has members");
+    let RelayDescriptor { name, bandwidth_mbit, .. } =
+        slowest.context("the cascade has no members")?;
     let mbit = bandwidth_mbit.map_or(MIN_BANDWIDTH_MBIT, u32::from);
     let layout = LayerLayout::new(cascade.groups[0].len() / 3)?;
     let rate = cascade.parameters.derive_admission_rate(layout, mbit);

@@ -8,6 +8,8 @@ use qmix_protocol::directory::{
     RelayDescriptor, RemovedCascade,
 };
 
+use super::admission_rate::derive_rate;
+
 /// Returns one line for each cascade, group, relay and mailbox.
 pub fn describe_directory(directory: &Directory) -> Vec<String> {
     let cascades = directory.cascades.iter().flat_map(describe_cascade);
@@ -138,10 +140,16 @@ fn describe_cascade(cascade: &Cascade) -> Vec<String> {
     let to_table = |parameters: &Parameters| {
         toml::Table::try_from(parameters).expect("parameters are integers")
     };
-    let defaults = to_table(&Parameters::default());
+    let mut defaults = Parameters::default();
+    if let Ok((rate, _)) = derive_rate(cascade) {
+        defaults.admission_rate = rate;
+    }
+    let defaults = to_table(&defaults);
     for (name, value) in to_table(&cascade.parameters) {
         if value != defaults[&name] {
             lines.push(format!("  {name} = {value} (default {})", defaults[&name]));
+        } else if name == "admission_rate" {
+            lines.push(format!("  {name} = {value} (derived)"));
         }
     }
     for (group, members) in cascade.groups.iter().enumerate() {

@@ -7,6 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use qmix::authority::Workspace;
+use qmix_crypto::LayerLayout;
+use qmix_protocol::directory::Parameters;
 
 use crate::fixture::Operators;
 use crate::support::{Process, assert_exit_code};
@@ -62,6 +64,13 @@ fn rate_follows_the_slowest_member_unless_the_authority_sets_it() {
 fn missing_or_low_bandwidth_is_refused() {
     let operators = Operators::new("directory.bin");
     operators.build_directory(1, 1, "admission_rate = 77");
+    let summary = operators.run_authority("show");
+    let derived_rate =
+        Parameters::default().derive_admission_rate(LayerLayout::new(1).unwrap(), 1000);
+    assert!(
+        summary.contains(&format!("admission_rate = 77 (default {derived_rate})")),
+        "{summary}"
+    );
     assert_eq!(list_draft_rates(&operators), [77]);
     assert_exit_code(&operators.get_output(INITIALIZE), 2, "--bandwidth-mbit");
     for line in

@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use rustix::process::Signal;
 
 use crate::network::Network;
-use crate::support::{assert_exit_code, wait_until};
+use crate::support::{Process, assert_exit_code, wait_until};
 
 const CHECK: &str = "relay check --config relay-0/relay.toml";
 
@@ -32,6 +32,13 @@ fn check_names_each_missing_resource() {
     network.publish(&["cascade set-rate 0 200"]);
     (1..4).for_each(|index| network.start_relay(index));
     assert_lines(&operators.get_output(CHECK), "FAILED", &["public port", "links"]);
+    // The guide measures the link while the relay is stopped.
+    let mut command = operators.create_command("relay echo --listen 127.0.0.1:0");
+    let (_server, ready_line) = Process::start_until_ready(&mut command);
+    let output =
+        operators.get_output(&format!("{CHECK} {}", ready_line.replace("ready", "--echo")));
+    assert_lines(&output, "warning", &["ports"]);
+    assert!(!has_line(&output, "FAILED  public port") && !has_line(&output, "FAILED  links"));
     network.start_relay(0);
     network.wait_until_up(0);
     wait_until(|| has_line(&operators.get_output(CHECK), "ok      links: of 3 running peers"));

@@ -145,7 +145,9 @@ impl Arguments {
         let link_finding = link::check_link(self.echo.as_deref(), config.bandwidth_mbit).await;
         report.print_finding("link speed", link_finding);
         report.print_finding("UDP buffers", machine::check_udp_buffers());
-        network::check_network(&directory, &identity, &memberships, &mut report).await;
+        let may_be_stopped = self.echo.is_some();
+        network::check_network(&directory, &identity, &memberships, may_be_stopped, &mut report)
+            .await;
         ensure!(report.failure_count == 0, "{} of the checks failed", report.failure_count);
         Ok(())
     }

@@ -11,10 +11,12 @@ use super::{Finding, Membership, Report};
 use crate::commands::status::sizing::{MAX_CLOCK_ERROR_MINUTES, MedianClock};
 use crate::commands::status::{Answers, query_relays};
 
+/// With `may_be_stopped`, a relay that does not answer causes a warning instead of a failure.
 pub(super) async fn check_network(
     directory: &Directory,
     identity: &PublicIdentity,
     memberships: &[Membership<'_>],
+    may_be_stopped: bool,
     report: &mut Report,
 ) {
     let answers =
@@ -27,6 +29,10 @@ pub(super) async fn check_network(
     };
     let finding = match &answers[&identity.signing_key] {
         Ok(_) => check_each_address(descriptor).await,
+        Err(_) if may_be_stopped => {
+            let text = "not checked; start the relay, and repeat this without --echo";
+            return report.print_finding("ports", Ok(Finding::Warning(text.into())));
+        }
         Err(error) => Finding::Failed(format!(
             "{}\nStart the relay, and open this TCP port.",
             error.escape_debug()
