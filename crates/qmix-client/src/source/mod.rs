@@ -209,6 +209,11 @@ impl Source {
         if submission.count_parts().1 > 1 {
             return Err(RefusalError::LongTip.into());
         }
+        self.bind_route(&mut submission)?;
+        // A question to the user must precede all traffic. A cover packet before it and the tip's
+        // packet after it would show an observer that a key in the recipient's bucket has changed.
+        let view = self.network.get_view();
+        submission.check_recipient(&view, view.directory.version)?;
         let result = self.submit(&mut submission, Some(&entry), stop).await;
         if let Err(SendError::Input(_) | SendError::Excluded) = result {
             entry.remove().await?;

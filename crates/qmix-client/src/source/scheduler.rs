@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::jobs::{Job, JobQueues, SchedulerStatus, TipState, take_job};
 use super::outbox::{EntryName, find_max_number};
-use super::sealed::Fingerprint;
+use super::sealed::{Fingerprint, SealedTip};
 use super::submission::Submission;
 use super::thread::check_replies;
 use super::{
@@ -238,7 +238,9 @@ impl Scheduler {
     }
 
     fn add_job(&self, job: Job) {
-        let error = job.claim.submission.check_sendable(&self.source.network.get_view()).err();
+        let (submission, view) = (&job.claim.submission, self.source.network.get_view());
+        // Only the slot's epoch shows whether sources still use a replaced key.
+        let error = submission.check_sendable().and(submission.check_recipient(&view, 0)).err();
         self.lock_state().add_job(job, error);
         self.tip_added.notify_one();
     }
@@ -293,12 +295,24 @@ impl Scheduler {
         let ClaimedEntry { entry, submission } = &mut job.claim;
         let attempt_timeout = pin!(sleep(2 * self.source.timing.request_timeout));
         let stop = select(stop, attempt_timeout).map(drop);
+        let get_stored_key = |submission: &Submission| {
+            submission.sealed.as_ref().and_then(SealedTip::get_stored_key)
+        };
+        let stored_key = get_stored_key(submission);
         let error = self.source.submit(submission, Some(entry), stop).await.err();
-        // The entry stays without its tip, so that the failure is reported after a restart too.
-        if let Some(SendError::Input(_) | SendError::Excluded | SendError::ClosedRecipient) = error
-            && submission.post_gate.try_post()
-        {
-            (submission.tip, submission.sealed, submission.fingerprint) = (None, None, None);
+        let has_failed = matches!(
+            error,
+            Some(SendError::Input(_) | SendError::Excluded | SendError::ClosedRecipient)
+        );
+        // The tip waits for a new key, and its file still has the entries for the closed one.
+        let is_resealed = matches!(error, Some(SendError::Refused(_)))
+            && submission.kind == ContentKind::Tip
+            && get_stored_key(submission) != stored_key;
+        if (has_failed || is_resealed) && submission.post_gate.try_post() {
+            // The entry stays without its tip, so that the failure is reported after a restart too.
+            if has_failed {
+                (submission.tip, submission.sealed, submission.fingerprint) = (None, None, None);
+            }
             if let Err(error) = entry.store(submission).await {
                 tracing::warn!("outbox: {error}");
             }

@@ -20,37 +20,70 @@ pub(super) struct SealedTip {
     saved_part_count: u8,
     /// The keys of the open mailboxes that shared the recipient's bucket.
     candidates: BTreeSet<MailboxPublicKey>,
-    /// The recipient's key, which only the process that sealed the tip knows.
+    /// Only the process that sealed the tip knows them.
     #[serde(skip)]
-    recipient: Option<MailboxPublicKey>,
+    keys: Option<SealKeys>,
+}
+
+/// Two keys of the recipient, which differ only around a key replacement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct SealKeys {
+    /// Opens the stored entries. It is the newest key, because a later run cannot seal them again.
+    stored: MailboxPublicKey,
+    /// The reply key is derived for it. A newsroom joins only parts that have one reply key.
+    thread: MailboxPublicKey,
 }
 
 impl SealedTip {
     pub fn new(view: &DirectoryView, tip: &Tip) -> Result<Self, InputError> {
         let mailbox = view.find_mailbox(&tip.mailbox)?;
-        let entries =
-            (0..tip.count_parts()).map(|index| seal_entry(&view.directory, mailbox, tip, index));
+        Self::seal_parts(&view.directory, mailbox, mailbox.sealing_key, tip, 0)
+    }
+
+    fn seal_parts(
+        directory: &Directory,
+        mailbox: &Mailbox,
+        thread_key: MailboxPublicKey,
+        tip: &Tip,
+        saved_part_count: u8,
+    ) -> Result<Self, InputError> {
+        let entries = (saved_part_count.into()..tip.count_parts())
+            .map(|index| seal_entry(directory, mailbox, thread_key, tip, index));
         Ok(Self {
             v2_entries: entries.collect::<Result<Vec<_>, _>>()?.concat(),
-            saved_part_count: 0,
-            candidates: collect_candidates(&view.directory, mailbox),
-            recipient: Some(mailbox.sealing_key),
+            saved_part_count,
+            candidates: collect_candidates(directory, mailbox),
+            keys: Some(SealKeys { stored: mailbox.sealing_key, thread: thread_key }),
         })
     }
 
-    /// Removes closed keys from `candidates`, or seals `tip` again if its recipient's key was
-    /// replaced, so that a later run needs no confirmation from the user. No packet of the current
-    /// part may be unsettled. Fails if saved parts have a replaced key.
-    pub fn update_keys(&mut self, view: &DirectoryView, tip: &Tip) -> Result<(), SendError> {
-        let mailbox = view.find_mailbox(&tip.mailbox)?;
-        if self.recipient == Some(mailbox.sealing_key) {
-            self.candidates = &self.candidates & &collect_candidates(&view.directory, mailbox);
-        } else if self.saved_part_count == 0 {
-            *self = Self::new(view, tip)?;
+    /// Removes closed keys from `candidates`, or seals the unsaved parts again if the recipient's
+    /// key was replaced, so that a later run needs no confirmation from the user. The next packet
+    /// will be sealed to `epoch_key`. No packet of the current part may be unsettled. Returns the
+    /// key for which that packet's reply key is derived, if `tip` has several parts.
+    pub fn update_keys(
+        &mut self,
+        view: &DirectoryView,
+        tip: &Tip,
+        epoch_key: MailboxPublicKey,
+    ) -> Result<MailboxPublicKey, SendError> {
+        let (directory, mailbox) = (&view.directory, view.find_mailbox(&tip.mailbox)?);
+        let thread_key = match self.count_parts() {
+            (0, 1) => mailbox.sealing_key,
+            (0, _) => epoch_key,
+            _ => self.keys.ok_or(SendError::ClosedRecipient)?.thread,
+        };
+        if self.keys == Some(SealKeys { stored: mailbox.sealing_key, thread: thread_key }) {
+            self.candidates = &self.candidates & &collect_candidates(directory, mailbox);
         } else {
-            return Err(SendError::ClosedRecipient);
+            *self = Self::seal_parts(directory, mailbox, thread_key, tip, self.saved_part_count)?;
         }
-        Ok(())
+        Ok(thread_key)
+    }
+
+    /// Returns the key that opens the stored entries, if this process sealed them.
+    pub fn get_stored_key(&self) -> Option<MailboxPublicKey> {
+        self.keys.map(|keys| keys.stored)
     }
 
     pub fn is_well_formed(&self) -> bool {
@@ -73,15 +106,21 @@ impl SealedTip {
         has_next_part
     }
 
-    /// Returns the possible recipients. Fails if one has closed or has replaced its key.
+    /// Returns the possible recipients. Fails if one has closed, or if sources of an epoch with the
+    /// directory version `version` use the key that has replaced it.
     pub fn find_candidates<'a>(
         &self,
         view: &'a DirectoryView,
+        version: u64,
     ) -> Result<Vec<&'a Mailbox>, SendError> {
+        let is_open = |mailbox: &&Mailbox| {
+            view.find_mailbox_at(&mailbox.name, version.max(mailbox.added_version))
+                .is_ok_and(|current| current.sealing_key == mailbox.sealing_key)
+        };
         let (open_mailboxes, closed_mailboxes): (Vec<_>, Vec<_>) =
             (view.directory.mailboxes.iter())
                 .filter(|mailbox| self.candidates.contains(&mailbox.sealing_key))
-                .partition(|mailbox| mailbox.state == MailboxState::Open);
+                .partition(is_open);
         if open_mailboxes.len() + closed_mailboxes.len() < self.candidates.len() {
             return Err(RefusalError::RecipientNotListed.into());
         }
@@ -108,7 +147,8 @@ impl SealedTip {
         view: &DirectoryView,
         epoch: &VerifiedEpoch,
     ) -> Result<Vec<u8>, SendError> {
-        self.find_candidates(view)?.iter().try_for_each(|mailbox| epoch.check_mailbox(mailbox))?;
+        let candidates = self.find_candidates(view, epoch.min_directory_version)?;
+        candidates.iter().try_for_each(|mailbox| epoch.check_mailbox(mailbox))?;
         Ok(self.v2_entries[..BUCKET_ENTRY_BYTES].to_vec())
     }
 }
@@ -120,10 +160,12 @@ fn collect_candidates(directory: &Directory, recipient: &Mailbox) -> BTreeSet<Ma
         .collect()
 }
 
-/// Returns a new version 2 entry for the part of `tip` at `index`.
+/// Returns a new version 2 entry for the part of `tip` at `index`. Its reply key is derived for
+/// `thread_key`.
 pub(super) fn seal_entry(
     directory: &Directory,
     mailbox: &Mailbox,
+    thread_key: MailboxPublicKey,
     tip: &Tip,
     index: usize,
 ) -> Result<Vec<u8>, InputError> {
@@ -132,7 +174,7 @@ pub(super) fn seal_entry(
         seal_tip_v2(rng, directory.network, bucket, key, tip.id, &tip.body)
     } else {
         let reply_key = match &tip.thread {
-            Some(thread) => thread.derive_reply_key(directory, mailbox)?,
+            Some(thread) => thread.derive_reply_key(directory, mailbox, thread_key)?,
             None => [0; 32],
         };
         let bodies = tip.split_body();

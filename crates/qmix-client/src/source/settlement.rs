@@ -105,7 +105,7 @@ impl Source {
     }
 
     /// Makes `submission` require a proxy if this source has one. Fails if it lacks a required one.
-    fn bind_route(&self, submission: &mut Submission) -> Result<(), SendError> {
+    pub(super) fn bind_route(&self, submission: &mut Submission) -> Result<(), SendError> {
         if submission.requires_proxy && self.proxy.is_none() {
             return Err(SendError::ProxyRequired);
         }
@@ -130,7 +130,7 @@ impl Source {
         entry: Option<&OutboxEntry>,
         progress: &Progress,
     ) -> Result<Saved, SendError> {
-        submission.check_sendable(&self.network.get_view())?;
+        submission.check_sendable()?;
         let mut route = Route::without_gateway();
         loop {
             if let Some(packet) = &submission.packet {
@@ -280,24 +280,23 @@ async fn build_packet(
     epoch: &Arc<VerifiedEpoch>,
     submission: &mut Submission,
 ) -> Result<Packet, SendError> {
-    if let (Some(tip), Some(sealed)) = (&submission.tip, &mut submission.sealed) {
-        sealed.update_keys(view, tip)?;
-    }
     let (part_index, part_count) = submission.count_parts();
-    let payload = match (&submission.tip, &submission.sealed) {
-        (Some(tip), _) if part_count > 1 => {
-            let mailbox = view.find_mailbox(&tip.mailbox)?;
-            epoch.check_mailbox(mailbox)?;
-            Payload::Entry(seal_entry(&view.directory, mailbox, tip, part_index)?)
-        }
-        (Some(tip), _) => {
+    let payload = match (&submission.tip, &mut submission.sealed) {
+        (Some(tip), sealed) => {
+            // Each part goes to the key of its own epoch, and the inbox joins the parts of all keys.
             let mailbox = view.find_mailbox_at(&tip.mailbox, epoch.min_directory_version)?;
+            let (directory, bucket, key) = (&view.directory, mailbox.bucket.0, mailbox.sealing_key);
+            let thread_key =
+                sealed.as_mut().map(|sealed| sealed.update_keys(view, tip, key)).transpose()?;
             epoch.check_mailbox(mailbox)?;
-            let reply_key = (tip.thread.as_ref())
-                .map(|thread| thread.derive_reply_key(&view.directory, mailbox))
-                .transpose()?;
-            let (bucket, key) = (mailbox.bucket.0, mailbox.sealing_key);
-            Payload::Tip { tip: tip.clone(), bucket, key, reply_key }
+            if let Some(thread_key) = thread_key.filter(|_| part_count > 1) {
+                Payload::Entry(seal_entry(directory, mailbox, thread_key, tip, part_index)?)
+            } else {
+                let reply_key = (tip.thread.as_ref())
+                    .map(|thread| thread.derive_reply_key(directory, mailbox, key))
+                    .transpose()?;
+                Payload::Tip { tip: tip.clone(), bucket, key, reply_key }
+            }
         }
         (None, Some(sealed)) => Payload::Entry(sealed.select_entry(view, epoch)?),
         (None, None) if submission.kind == ContentKind::Cover => Payload::Cover,

@@ -131,12 +131,22 @@ impl Submission {
     }
 
     /// Fails if nothing can be posted without a decision of the user.
-    pub fn check_sendable(&self, view: &DirectoryView) -> Result<(), SendError> {
+    pub fn check_sendable(&self) -> Result<(), SendError> {
         if self.is_expired {
             return Err(SendError::Expired);
         }
-        if self.packet.is_none() && self.tip.is_none() && self.kind != ContentKind::Cover {
-            self.sealed.as_ref().ok_or(SendError::Excluded)?.find_candidates(view)?;
+        let has_content = self.packet.is_some() || self.tip.is_some() || self.sealed.is_some();
+        if !has_content && self.kind != ContentKind::Cover {
+            return Err(SendError::Excluded);
+        }
+        Ok(())
+    }
+
+    /// Fails if the next packet needs the stored entry, and no epoch with a directory version of at
+    /// least `min_version` can take that.
+    pub fn check_recipient(&self, view: &DirectoryView, min_version: u64) -> Result<(), SendError> {
+        if let (None, None, Some(sealed)) = (&self.packet, &self.tip, &self.sealed) {
+            sealed.find_candidates(view, min_version)?;
         }
         Ok(())
     }

@@ -26,12 +26,14 @@ impl Thread {
         Self { id: seed.derive_key(&MailboxPublicKey([0; 32])), seed: seed.into(), is_follow_up }
     }
 
+    /// `sealing_key` is one of the keys that `mailbox` has had.
     pub(super) fn derive_reply_key(
         &self,
         directory: &Directory,
         mailbox: &Mailbox,
+        sealing_key: MailboxPublicKey,
     ) -> Result<[u8; 32], InputError> {
-        check_replies(directory, mailbox).map(|()| self.seed.derive_key(&mailbox.sealing_key))
+        check_replies(directory, mailbox).map(|()| self.seed.derive_key(&sealing_key))
     }
 }
 

@@ -8,7 +8,9 @@ use axum::Router;
 use axum::extract::{Path, State};
 use axum::routing::post;
 use bytes::Bytes;
-use qmix_client::newsroom::{ExitNetwork, Follower, Inbox, NewsroomError, NewsroomKey};
+use qmix_client::newsroom::{
+    ExitNetwork, Follower, Inbox, KeyRing, NewsroomError, NewsroomKey, RingFollower,
+};
 use qmix_crypto::{
     BUCKET_ENTRY_BYTES, Digest, IdentitySecret, MAX_TIP_BYTES, SealContext, TipId, aggregate_bls,
     seal_cover, seal_tip,
@@ -207,6 +209,27 @@ impl MockExitGroup {
             let cascade = Cascade { id: CascadeId(1), ..directory.cascades[0].clone() };
             Arc::make_mut(directory).cascades.push(cascade);
         });
+    }
+
+    /// Lists `key` as the successor of [`get_key`].
+    pub fn replace_key(&self, key: &NewsroomKey) {
+        self.directory.send_modify(|directory| {
+            let (mailboxes, public) = (&mut Arc::make_mut(directory).mailboxes, key.get_public());
+            mailboxes.push(Mailbox {
+                sealing_key: public.sealing_key,
+                acknowledgement_key: public.acknowledgement_key,
+                ..mailboxes[0].clone()
+            });
+            mailboxes[0].state = MailboxState::Closed;
+        });
+    }
+
+    /// Like [`Self::run_follower`], for every key of `keys`.
+    pub async fn run_ring_follower(&self, keys: &KeyRing, inbox: &Inbox) {
+        let network = ExitNetwork::new(self.directory.subscribe(), None);
+        let follower = RingFollower::start(&network, keys, inbox).unwrap();
+        assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, [].into());
+        follower.finish().await;
     }
 
     pub fn start_follower(&self, start: StartFunction, inbox: &Inbox) -> Follower {

@@ -1,10 +1,11 @@
 //! The parts of a long tip become one tip.
 
 use bytes::Bytes;
-use qmix_client::newsroom::{Follower, NewsroomError, StoredTip};
+use qmix_client::newsroom::{Follower, KeyRing, NewsroomError, NewsroomKey, StoredTip};
 use qmix_crypto::{TipId, TipPart, seal_part};
 
 use crate::exit_group::{CONTEXT, MockExitGroup, Workspace, get_key};
+use crate::reply_rounds::get_reply_key;
 
 struct Delivery {
     workspace: Workspace,
@@ -85,4 +86,42 @@ async fn abandoned_tip_is_printed_again_when_its_parts_resume() {
     assert!(delivery.print_new_tips().is_empty());
     delivery.deliver_part(1, " middle ").await;
     assert_eq!(delivery.print_new_tips(), [b"start middle end"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn parts_for_two_keys_join_in_a_thread_of_the_replaced_key_and_keep_their_replies() {
+    let keys = [get_key(), NewsroomKey::from_seed([2; 32])];
+    let mut ring = KeyRing::from(&keys[0]);
+    ring.add_key(keys[1].clone());
+    let seal = |key_index: usize, id, index, count| {
+        let (key, part) = (
+            keys[key_index].get_public().sealing_key,
+            TipPart { index, count, reply_key: get_reply_key(0) },
+        );
+        let (rng, body) = (&mut rand::rng(), [b'0' + index]);
+        Bytes::from(seal_part(rng, CONTEXT.network, 0, &key, TipId([id; 16]), part, &body).unwrap())
+    };
+    for order in [[0, 1], [1, 0]] {
+        let Workspace { inbox, .. } = &Workspace::new();
+        let mut batches = Vec::new();
+        let mut deliver_entry = async |entry| {
+            batches.push(entry);
+            let exit_group = MockExitGroup::start(&batches).await;
+            exit_group.replace_key(&keys[1]);
+            exit_group.run_ring_follower(&ring, inbox).await;
+        };
+        deliver_entry(seal(order[0].into(), 1, order[0], 2)).await;
+        inbox.queue_reply(1, "about the first part").unwrap();
+        deliver_entry(seal(order[1].into(), 1, order[1], 2)).await;
+        // A thief of the replaced key knows the reply key, and writes to the new key.
+        deliver_entry(seal(1, 2, 0, 1)).await;
+
+        let tips = inbox.list_tips(0, 9).unwrap();
+        assert_eq!(Vec::from_iter(tips.iter().map(|tip| &tip.body[..])), [&b"01"[..], b"0"]);
+        let thread = inbox.read_thread(2).unwrap().unwrap();
+        assert_eq!(thread.sealing_key, keys[0].get_public().sealing_key);
+        assert_eq!((thread.sequences, thread.replies.len()), (vec![2], 1));
+        inbox.delete_tips(&[2]).unwrap();
+        assert_eq!(inbox.list_replies().unwrap(), []);
+    }
 }

@@ -5,13 +5,14 @@ use std::fs;
 use std::time::{Duration, UNIX_EPOCH};
 
 use qmix_client::source::{CoverMode, Scheduler, TipState};
-use qmix_crypto::{BUCKET_ENTRY_BYTES, MailboxSecret, TipId, seal_tip_v2};
+use qmix_crypto::{BUCKET_ENTRY_BYTES, MailboxSecret, TipId, TipPart, seal_tip_v2};
 use qmix_protocol::Epoch;
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 use serde_json::json;
 
 use crate::mock::{MAILBOX, MockNetwork, TEXT, create_tip, wait_until};
 use crate::scheduler::{LONG_INTERVAL, create_scheduler, list_states};
+use crate::threads::{build_reply_directory, create_thread};
 
 fn publish_mailboxes(network: &MockNetwork, version: u64, change: impl Fn(&mut [Mailbox])) {
     network.publish_directory(build_directory(network, version, change));
@@ -23,7 +24,7 @@ fn build_directory(
     version: u64,
     change: impl Fn(&mut [Mailbox]),
 ) -> Directory {
-    let mut directory = Directory { version, ..network.directory.clone() };
+    let mut directory = Directory { version, ..build_reply_directory(network) };
     directory.mailboxes.push(Mailbox {
         name: "neighbor".into(),
         sealing_key: MailboxSecret::from_bytes([5; 32]).get_public(),
@@ -137,43 +138,145 @@ async fn long_tip_continues_after_a_restart_with_one_packet_per_part() {
     assert_eq!(String::from_iter(bodies.into_iter().flat_map(String::from_utf8)), text);
 }
 
-/// Queues a tip of 9 parts, and replaces the key of the mailbox at `index` after the second.
-async fn replace_key_during_long_tip(network: &MockNetwork, index: usize) -> Scheduler {
-    publish_mailboxes(network, 2, |_| ());
-    let scheduler = create_scheduler(network, CoverMode::Off).await;
-    scheduler.enqueue_text(MAILBOX.into(), "a".repeat(16_384), None).await.unwrap();
-    scheduler.run(network.wait_until(|state| state.included.len() >= 2)).await;
-    let mut directory =
-        build_directory(network, 3, |mailboxes| mailboxes[index].state = MailboxState::Closed);
+/// The secret of the key that [`publish_replacement`] adds.
+const NEW_SECRET: [u8; 32] = [6; 32];
+const LONG_TIP_BYTES: usize = 16_384;
+
+/// Publishes version 3, which replaces the key of the mailbox at `index`. No epoch names it yet.
+fn publish_replacement(network: &MockNetwork, index: usize, is_closed_by_replacement: bool) {
+    let mut directory = build_directory(network, 3, |_| ());
     directory.mailboxes.push(Mailbox {
-        sealing_key: MailboxSecret::from_bytes([6; 32]).get_public(),
+        sealing_key: MailboxSecret::from_bytes(NEW_SECRET).get_public(),
         acknowledgement_key: [3; 32],
-        state: MailboxState::Open,
         added_version: 3,
         ..directory.mailboxes[index].clone()
     });
+    let replaced = &mut directory.mailboxes[index];
+    (replaced.state, replaced.is_closed_by_replacement) =
+        (MailboxState::Closed, is_closed_by_replacement);
+    network.lock_state().served_directory = Some(network.sign_directory(directory.clone()));
     network.publish_directory(directory);
+    // One group's certificate makes sources load the version.
     network.lock_state().directory_version = 3;
+    network.lock_state().max_entry_directory_version = 2;
+}
+
+fn open_new_key(network: &MockNetwork) {
+    network.lock_state().max_entry_directory_version = u64::MAX;
+}
+
+/// Queues a tip of 9 parts with a reply key.
+async fn enqueue_long_tip(network: &MockNetwork) -> Scheduler {
+    let scheduler = create_scheduler(network, CoverMode::Off).await;
+    let (thread, _) = create_thread(network, false).await;
+    scheduler.enqueue_text(MAILBOX.into(), "a".repeat(LONG_TIP_BYTES), Some(thread)).await.unwrap();
     scheduler
+}
+
+/// Runs until `part_count` parts have a receipt. The next part may have a packet.
+async fn run_until_part(scheduler: &Scheduler, part_count: usize) {
+    scheduler.run(wait_until(|| scheduler.get_status().tips[0].progress.0 >= part_count)).await;
+}
+
+/// Queues a tip of 9 parts, and replaces the key of the mailbox at `index` after the second.
+async fn replace_key_during_long_tip(
+    network: &MockNetwork,
+    index: usize,
+    is_closed_by_replacement: bool,
+) -> Scheduler {
+    publish_mailboxes(network, 2, |_| ());
+    let scheduler = enqueue_long_tip(network).await;
+    run_until_part(&scheduler, 2).await;
+    publish_replacement(network, index, is_closed_by_replacement);
+    scheduler
+}
+
+/// Requires that each part arrived once and that an inbox would join them. Returns the number of
+/// parts for the first key; all later parts must be for the new key.
+#[track_caller]
+fn count_old_key_parts(network: &MockNetwork) -> usize {
+    let mut tips = network.deliver_parts();
+    let old_count = tips.len();
+    tips.extend(network.deliver_parts_for(&MailboxSecret::from_bytes(NEW_SECRET)));
+    let (id, first_part) = (tips[0].id, tips[0].part.unwrap());
+    let expected = (0..9).map(|index| (id, Some(TipPart { index, ..first_part })));
+    assert_eq!(Vec::from_iter(tips.iter().map(|tip| (tip.id, tip.part))), Vec::from_iter(expected));
+    assert_eq!(tips.iter().map(|tip| tip.body.len()).sum::<usize>(), LONG_TIP_BYTES);
+    old_count
 }
 
 #[tokio::test]
 async fn key_change_of_a_neighbor_stops_no_long_tip_in_this_run_or_the_next() {
     let network = MockNetwork::start(&[]).await;
-    let scheduler = replace_key_during_long_tip(&network, 1).await;
-    scheduler.run(network.wait_until(|state| state.included.len() >= 5)).await;
+    let scheduler = replace_key_during_long_tip(&network, 1, false).await;
+    open_new_key(&network);
+    run_until_part(&scheduler, 5).await;
     drop(scheduler);
     run_until_saved(&create_scheduler(&network, CoverMode::Off).await).await;
-    assert_eq!(network.deliver_tips().iter().map(|(_, body)| body.len()).sum::<usize>(), 16_384);
+    assert_eq!(count_old_key_parts(&network), 9);
 }
 
 #[tokio::test]
-async fn key_change_of_the_recipient_ends_a_long_tip_with_an_error() {
+async fn long_tip_changes_its_key_with_the_epoch_and_needs_no_extra_packet() {
+    for is_restarted in [false, true] {
+        let network = MockNetwork::start(&[]).await;
+        let mut scheduler = replace_key_during_long_tip(&network, 0, true).await;
+        run_until_part(&scheduler, 5).await;
+        open_new_key(&network);
+        if is_restarted {
+            drop(scheduler);
+            scheduler = create_scheduler(&network, CoverMode::Off).await;
+        }
+        run_until_saved(&scheduler).await;
+        assert!((5..=6).contains(&count_old_key_parts(&network)));
+        assert_eq!(network.count_distinct_packets(), 9);
+    }
+}
+
+#[tokio::test]
+async fn long_tip_that_starts_before_the_new_key_opens_has_the_old_keys_reply_key() {
     let network = MockNetwork::start(&[]).await;
-    let scheduler = replace_key_during_long_tip(&network, 0).await;
-    let has_failed = || matches!(list_states(&scheduler)[..], [TipState::Failed(_)]);
-    scheduler.run(wait_until(has_failed)).await;
-    assert!(network.deliver_tips().len() <= 3);
+    publish_replacement(&network, 0, true);
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    let (thread, reply_key) = create_thread(&network, false).await;
+    scheduler.enqueue_text(MAILBOX.into(), "a".repeat(LONG_TIP_BYTES), Some(thread)).await.unwrap();
+    scheduler.run(network.wait_until(|state| !state.included.is_empty())).await;
+    drop(scheduler);
+    open_new_key(&network);
+    run_until_saved(&create_scheduler(&network, CoverMode::Off).await).await;
+    assert!((1..=2).contains(&count_old_key_parts(&network)));
+    assert_eq!(network.deliver_parts()[0].part.unwrap().reply_key, reply_key);
+    assert_eq!(network.count_distinct_packets(), 9);
+}
+
+#[tokio::test]
+async fn long_tip_sends_no_part_to_a_leaked_key_and_continues_after_a_restart() {
+    let network = MockNetwork::start(&[]).await;
+    let scheduler = replace_key_during_long_tip(&network, 0, false).await;
+    let is_refused = || match &list_states(&scheduler)[..] {
+        [TipState::Refused(reason)] => reason.contains("key is new"),
+        _ => false,
+    };
+    scheduler.run(wait_until(is_refused)).await;
+    drop(scheduler);
+    open_new_key(&network);
+    run_until_saved(&create_scheduler(&network, CoverMode::Off).await).await;
+    assert!((2..=3).contains(&count_old_key_parts(&network)));
+}
+
+#[tokio::test]
+async fn stored_parts_use_a_replaced_key_only_until_the_new_key_opens() {
+    let network = MockNetwork::start(&[]).await;
+    drop(replace_key_during_long_tip(&network, 0, true).await);
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    run_until_part(&scheduler, 5).await;
+    open_new_key(&network);
+    let expected_state = TipState::UncertainRecipient(vec![MAILBOX.into()]);
+    scheduler.run(wait_until(|| list_states(&scheduler) == [expected_state.clone()])).await;
+    let part_count = network.deliver_parts().len();
+    assert!((5..=6).contains(&part_count));
+    // The slot in which the tip stopped carried cover.
+    assert_eq!(network.count_distinct_packets(), part_count + 1);
 }
 
 #[tokio::test]

@@ -22,7 +22,7 @@ async fn start_network() -> Arc<MockNetwork> {
 }
 
 /// Returns the thread of a new passphrase, and its reply key for [`MAILBOX`].
-async fn create_thread(network: &MockNetwork, is_follow_up: bool) -> (Thread, [u8; 32]) {
+pub async fn create_thread(network: &MockNetwork, is_follow_up: bool) -> (Thread, [u8; 32]) {
     let (passphrase, directory) = (Passphrase::generate(), &network.directory);
     let key =
         passphrase.derive_seed(directory.network).derive_key(&directory.mailboxes[0].sealing_key);

@@ -97,9 +97,13 @@ impl Operators {
     }
 
     pub fn sign_and_publish(&self) {
+        self.sign_and_publish_to("www/directory.bin");
+    }
+
+    pub fn sign_and_publish_to(&self, path: &str) {
         self.run_authority("sign --key signer-0/secret.key");
         self.run_authority("sign --key signer-2/secret.key");
-        self.run_authority("publish --output www/directory.bin");
+        self.run_authority(&format!("publish --output {path}"));
     }
 
     pub fn read_published(&self) -> Directory {

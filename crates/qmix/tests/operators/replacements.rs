@@ -1,13 +1,17 @@
 //! Replacements with the default epoch duration, which exceeds the tests' timeout.
 
+use std::fs;
 use std::time::Instant;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use qmix_client::newsroom::Inbox;
 use qmix_client::replies::post_reply;
-use qmix_client::source::{RefusalError, SendError, Source, Tip};
+use qmix_client::source::{Passphrase, RefusalError, SendError, Source, Tip};
+use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::network::{CONFIG, Network};
-use crate::support::{TIMEOUT, wait_until};
+use crate::network::{CONFIG, Network, request_page};
+use crate::support::{Process, TIMEOUT, parse_json_lines, wait_until};
 
 const PARAMETERS: &str =
     "min_batch_size = 20\nmax_batch_wait_ms = 500\nmin_batch_interval_ms = 300\n";
@@ -88,6 +92,94 @@ fn measure_reply_delays_with_default_parameters() {
     run_replacements(&start_network(3, ""));
 }
 
+/// A running source page that has queued a tip of 9 parts with a passphrase.
+struct LongTip {
+    text: String,
+    ready_line: String,
+    _process: Process,
+}
+
+impl LongTip {
+    fn start(network: &Network, config_option: &str, mailbox: usize, outbox: &str) -> Self {
+        let line = format!("source serve {config_option} --outbox {outbox} --cover-interval 0.5");
+        let (process, ready_line) =
+            Process::start_until_ready(&mut network.operators.create_command(&line));
+        let numbers = (0..).flat_map(|number| format!("{outbox} {number} ").into_bytes());
+        let text = String::from_utf8(numbers.take(16_384).collect()).unwrap();
+        let thread =
+            json!({ "passphrase": Passphrase::generate().expose_text(), "is_follow_up": false });
+        let tip =
+            json!({ "mailbox": format!("newsroom-{mailbox}"), "text": text, "thread": thread });
+        request_page(&ready_line, "POST /api/tips", &tip.to_string());
+        Self { text, ready_line, _process: process }
+    }
+
+    fn has_status(&self, text: &str) -> bool {
+        request_page(&self.ready_line, "GET /api/tips", "").contains(text)
+    }
+}
+
+impl Network {
+    /// Fetches with the key file `key` into `store`, and returns the inbox's complete tips.
+    fn fetch_complete_tips(&self, key: &str, store: &str) -> Vec<String> {
+        self.operators.get_output(&format!("newsroom fetch {CONFIG} --key {key} --store {store}"));
+        let output = self.operators.get_output(&format!("newsroom list --json --store {store}"));
+        let decode_body =
+            |tip: &Value| BASE64_STANDARD.decode(tip["body_base64"].as_str().unwrap()).unwrap();
+        let tips = parse_json_lines(&output);
+        let tips = tips.iter().filter(|tip| tip["missing_part_count"] == 0);
+        tips.map(|tip| String::from_utf8(decode_body(tip)).unwrap()).collect()
+    }
+}
+
+#[test]
+fn long_tips_arrive_whole_and_once_during_a_key_replacement() {
+    let network = &start_network(2, PARAMETERS);
+    let operators = &network.operators;
+    let mut lines = vec!["mailbox close newsroom-1".to_owned()];
+    for index in 0..2 {
+        let path = format!("newsroom-{index}/secret.key");
+        fs::copy(operators.get_path(&path), operators.get_path(&format!("old-{index}.key")))
+            .unwrap();
+        let key = operators.run(&format!("newsroom add-key --key {path}"));
+        lines.push(format!("mailbox replace newsroom-{index} {}", key.trim()));
+    }
+    lines.iter().for_each(|line| drop(operators.run_authority(line)));
+    // The relays get the version after a source that has it has sent a part.
+    operators.sign_and_publish_to("early/directory.bin");
+    let config = fs::read_to_string(operators.get_path("authority/client.toml")).unwrap();
+    let mut config: toml::Table = config.parse().unwrap();
+    config["directory"] = "directory.bin".into();
+    fs::write(operators.get_path("early/client.toml"), config.to_string()).unwrap();
+    let tips = [
+        LongTip::start(network, CONFIG, 0, "replaced"),
+        LongTip::start(network, "--config early/client.toml", 0, "informed"),
+        LongTip::start(network, CONFIG, 1, "leaked"),
+    ];
+    wait_until(|| tips.iter().all(|tip| !tip.has_status("\"progress\":[0,9]")));
+    fs::rename(operators.get_path("early/directory.bin"), operators.get_path("www/directory.bin"))
+        .unwrap();
+    wait_until(|| tips.iter().all(|tip| tip.has_status("\"state\":\"saved\"")));
+
+    for (index, tips) in [&tips[..2], &tips[2..]].into_iter().enumerate() {
+        let (key, store) = (format!("newsroom-{index}/secret.key"), format!("inbox-{index}"));
+        let mut texts = Vec::new();
+        wait_until(|| {
+            texts = network.fetch_complete_tips(&key, &store);
+            texts.len() >= tips.len()
+        });
+        assert!(texts.len() == tips.len() && tips.iter().all(|tip| texts.contains(&tip.text)));
+        let counts = Inbox::open(&operators.get_path(&store)).unwrap().count_tips().unwrap();
+        assert_eq!(counts.incomplete, 0);
+
+        // The replaced key opens the first parts of each tip, and not the last ones.
+        let store = format!("old-inbox-{index}");
+        assert!(network.fetch_complete_tips(&format!("old-{index}.key"), &store).is_empty());
+        let counts = Inbox::open(&operators.get_path(&store)).unwrap().count_tips().unwrap();
+        assert_eq!(counts.incomplete, tips.len() as u64);
+    }
+}
+
 #[test]
 fn version_that_only_one_source_has_does_not_change_its_key() {
     let network = start_network(2, PARAMETERS);
@@ -97,10 +189,7 @@ fn version_that_only_one_source_has_does_not_change_its_key() {
     operators.run_authority("mailbox close newsroom-1");
     operators
         .run_authority(&format!("mailbox replace newsroom-1 {}", operators.create_newsroom(4)));
-    for signer in [0, 2] {
-        operators.run_authority(&format!("sign --key signer-{signer}/secret.key"));
-    }
-    operators.run_authority("publish --output withheld.bin");
+    operators.sign_and_publish_to("withheld.bin");
     let send_tip = |name| {
         let tip = Tip::new(name, "from the victim").unwrap();
         network.run_with_source("withheld.bin", async |source| source.send(tip, TIMEOUT).await)

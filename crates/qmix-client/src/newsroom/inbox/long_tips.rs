@@ -2,12 +2,16 @@
 //!
 //! Each part replaces the incomplete tip by a new, unread one with the next sequence. So the text
 //! of a sequence never changes, and a deletion never includes text that its user has not seen.
+//!
+//! Around a key replacement, the parts of one tip are sealed to different keys of the mailbox. The
+//! tip then belongs to a thread of the oldest one, whose thief can read the reply key.
 
 use qmix_crypto::{TipId, TipPart, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use super::Inbox;
+use super::threads::merge_empty_thread;
 
 /// The byte range of each part in the body of an incomplete tip.
 type PartRanges = Vec<Option<(usize, usize)>>;
@@ -35,35 +39,45 @@ impl Inbox {
         }
         let long_tip_id = hash_value("qmix/long-tip", &(tip_id, part.count, part.reply_key));
         let long_tip_id = self.blind_digest(long_tip_id);
-        let earlier_parts = self.take_parts(transaction, long_tip_id, part)?;
+        let (earlier_parts, earlier_thread_id) =
+            self.take_parts(transaction, long_tip_id, part)?.unzip();
         let mut parts = earlier_parts.unwrap_or_else(|| vec![None; part.count.into()]);
         parts[usize::from(part.index)] = Some(body.into());
         let (body, ranges) = join_parts(&parts);
-        let thread_id = self.ensure_thread(transaction, part.reply_key)?;
+        let earlier_thread_id = earlier_thread_id.flatten();
+        let thread_id = match earlier_thread_id {
+            Some(id) if self.is_thread_of_older_key(transaction, id)? => Some(id),
+            _ => self.ensure_thread(transaction, part.reply_key)?,
+        };
         if self.store_whole_tip(transaction, tip_id, thread_id, &body)? && ranges.contains(&None) {
             let sql = "UPDATE tips SET long_tip_id = ?1, part_ranges = ?2 WHERE sequence = ?3";
             let values = params![long_tip_id, encode(&ranges), transaction.last_insert_rowid()];
             transaction.prepare_cached(sql)?.execute(values)?;
         }
+        if let Some((earlier_id, id)) = earlier_thread_id.zip(thread_id)
+            && earlier_id != id
+        {
+            merge_empty_thread(transaction, earlier_id, id)?;
+        }
         Ok(true)
     }
 
-    /// Deletes the incomplete tip with `long_tip_id` and returns its parts, if it is intact and lacks
-    /// `new_part`.
+    /// Deletes the incomplete tip with `long_tip_id` and returns its parts and its thread, if it is
+    /// intact and lacks `new_part`.
     fn take_parts(
         &self,
         transaction: &Connection,
         long_tip_id: [u8; 32],
         new_part: TipPart,
-    ) -> rusqlite::Result<Option<Parts>> {
+    ) -> rusqlite::Result<Option<(Parts, Option<u64>)>> {
         let sql =
             "SELECT sequence, part_ranges FROM tips WHERE long_tip_id = ?1 ORDER BY sequence DESC";
         let read_row = |row: &Row| Ok((row.get(0)?, row.get::<_, Vec<u8>>(1).unwrap_or_default()));
         let row = transaction.prepare_cached(sql)?.query_row([long_tip_id], read_row).optional()?;
         let Some((sequence, part_ranges)) = row else { return Ok(None) };
         let parts = (self.read_verified_tip(transaction, sequence)?.filter(|tip| !tip.is_damaged))
-            .and_then(|tip| split_body(&tip.body, &part_ranges))
-            .filter(|parts| parts.get(usize::from(new_part.index)) == Some(&None));
+            .and_then(|tip| Some((split_body(&tip.body, &part_ranges)?, tip.thread_id)))
+            .filter(|(parts, _)| parts.get(usize::from(new_part.index)) == Some(&None));
         if parts.is_some() {
             transaction
                 .prepare_cached("DELETE FROM tips WHERE sequence = ?1")?

@@ -57,6 +57,16 @@ impl Inbox {
         Ok(Some(transaction.prepare_cached(sql)?.insert(values)? as u64))
     }
 
+    /// Returns whether the key of `thread_id` was bound before the key of this handle.
+    pub(super) fn is_thread_of_older_key(
+        &self,
+        transaction: &Connection,
+        thread_id: u64,
+    ) -> rusqlite::Result<bool> {
+        let sql = "SELECT 1 FROM threads WHERE thread_id = ?1 AND key_id < ?2";
+        transaction.prepare_cached(sql)?.exists(params![thread_id, self.key_id])
+    }
+
     /// Returns the thread of tip `sequence`, or `None` if it has none or does not exist.
     pub fn read_thread(&self, sequence: u64) -> Result<Option<Thread>, NewsroomError> {
         self.run(|connection| {
@@ -105,6 +115,19 @@ impl Inbox {
             connection.prepare_cached(sql)?.query_map([], |row| row.get(0))?.collect()
         })
     }
+}
+
+/// Moves the replies of `thread_id` to `successor_id` and deletes it, if it has no tip. Both threads
+/// must have the same reply key.
+pub(super) fn merge_empty_thread(
+    transaction: &Connection,
+    thread_id: u64,
+    successor_id: u64,
+) -> rusqlite::Result<()> {
+    let sql = "UPDATE replies SET thread_id = ?2
+               WHERE thread_id = ?1 AND NOT EXISTS (SELECT 1 FROM tips WHERE thread_id = ?1)";
+    transaction.prepare_cached(sql)?.execute([thread_id, successor_id])?;
+    delete_empty_thread(transaction, thread_id)
 }
 
 /// Deletes the reply key and the replies of `thread_id` if it has no tip.

@@ -337,10 +337,14 @@ impl MockNetwork {
 
     /// Peels the included packets, and returns the tips among them for [`MAILBOX`].
     pub fn deliver_parts(&self) -> Vec<OpenedTip> {
+        self.deliver_parts_for(&self.mailbox_secret)
+    }
+
+    pub fn deliver_parts_for(&self, secret: &MailboxSecret) -> Vec<OpenedTip> {
         let deliver = |packet: Packet| {
             let entry = self.peel_all_layers(&packet);
             let context = SealContext { network: NETWORK, cascade: 0, epoch: packet.epoch.0 };
-            open_parts(&self.mailbox_secret, &context, &entry)
+            open_parts(secret, &context, &entry)
         };
         let included = self.lock_state().included.clone();
         included.into_iter().flat_map(deliver).collect()
