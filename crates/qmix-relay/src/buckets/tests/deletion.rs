@@ -36,6 +36,8 @@ async fn absent_mailbox_keeps_only_its_bucket_across_restarts() {
         group.fetch_and_acknowledge(mailbox).await;
     }
     group.wait_until_settled(ALL_MEMBERS).await;
+    let has_one_bucket = |store: &BucketStore| store.get_status().stored_bytes < 8000;
+    group.wait_for_stores("the other bucket is deleted", ALL_MEMBERS, has_one_bucket).await;
     for member in ALL_MEMBERS {
         group.stop_store(member).await;
     }
@@ -58,7 +60,16 @@ async fn closed_mailbox_gets_the_tip_of_a_source_with_an_older_version() {
         group.update_store_directory();
         group.add_batch(&[(0, 1), (1, 1)]);
         group.fetch_and_acknowledge(0).await;
+        let key = get_key(0).get_public().acknowledgement_key;
+        let has_acknowledgement =
+            |store: &BucketStore| store.lock_acknowledgements().get_batch(&key) == BatchNumber(1);
+        group
+            .wait_for_stores("the acknowledgement spreads", ALL_MEMBERS, has_acknowledgement)
+            .await;
         group.wait_until_settled(ALL_MEMBERS).await;
+        if state == MailboxState::Retired {
+            group.wait_until_empty(ALL_MEMBERS).await;
+        }
         let newsroom = group.start_newsroom(1);
         assert_eq!(newsroom.follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
         assert_eq!(newsroom.inbox.count_tips().unwrap().total, expected_count);

@@ -60,9 +60,9 @@ async fn damaged_floors_and_acknowledgements_delete_nothing() {
         copy_files(&get_sample_directory(), group.root.path());
         let run_maintenance = async |group: &mut Group| {
             group.start_store(0);
-            let store = group.get_store(0);
-            wait_until("maintenance has run", || store.get_status().latest_batch == batch).await;
-            group.stop_store(0).await;
+            let has_status = || group.get_store(0).get_status().latest_batch == batch;
+            wait_until("maintenance has run", has_status).await;
+            let store = group.stop_store(0).await;
             assert_eq!(store.lock_state().floors.get(BucketIndex(0)), BatchNumber(0), "{sql}");
         };
         run_maintenance(&mut group).await;

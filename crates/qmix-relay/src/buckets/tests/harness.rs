@@ -91,6 +91,8 @@ type Rewriter = dyn Fn(&str, &[u8], Vec<u8>) -> Vec<u8> + Send;
 pub struct Member {
     rewriter: Mutex<Option<Box<Rewriter>>>,
     store: Mutex<Option<Arc<BucketStore>>>,
+    /// Signals each stop of `store`, which fails the requests that hold it.
+    stops: watch::Sender<()>,
     pub behavior: Mutex<Behavior>,
     pub is_disk_full: AtomicBool,
     /// `None` is unlimited.
@@ -114,6 +116,18 @@ impl Volume for Member {
 async fn serve_request(
     State(member): State<Arc<Member>>,
     Path(operation): Path<String>,
+    body: Bytes,
+) -> Result<Vec<u8>, (StatusCode, String)> {
+    let mut stops = member.stops.subscribe();
+    tokio::select! {
+        response = build_response(&member, operation, body) => response,
+        _ = stops.changed() => Err((StatusCode::SERVICE_UNAVAILABLE, String::new())),
+    }
+}
+
+async fn build_response(
+    member: &Member,
+    operation: String,
     mut body: Bytes,
 ) -> Result<Vec<u8>, (StatusCode, String)> {
     let behavior = *member.behavior.lock().unwrap();
@@ -324,12 +338,13 @@ impl Group {
         *self.members[member].store.lock().unwrap() = Some(store);
     }
 
-    pub async fn stop_store(&mut self, member: usize) {
+    /// Returns the store once no thread can write its files. The caller must hold no clone of it.
+    pub async fn stop_store(&mut self, member: usize) -> Arc<BucketStore> {
         let store = self.members[member].store.lock().unwrap().take().unwrap();
         self.store_tasks[member].shutdown().await;
-        // Long polls and blocking calls may still hold the store.
-        store.raise_served_batch(BatchNumber(u64::MAX));
-        sleep(Duration::from_millis(300)).await;
+        self.members[member].stops.send_replace(());
+        wait_until("the store is unused", || Arc::strong_count(&store) == 1).await;
+        store
     }
 
     pub fn start_shared_store(&mut self) {

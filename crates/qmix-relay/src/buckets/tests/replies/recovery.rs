@@ -13,13 +13,6 @@ use qmix_protocol::replies::{
 use super::*;
 use crate::buckets::BucketStore;
 
-/// Stops the store of `member`, and waits until no thread can write its files.
-async fn close_store(group: &mut Group, member: usize) {
-    let store = group.get_store(member);
-    group.stop_store(member).await;
-    wait_until("the store is unused", || Arc::strong_count(&store) == 1).await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn reply_survives_the_loss_of_every_disk_within_its_epoch() {
     // No mailbox keeps a batch, and those before the first file are deleted, as after an upgrade.
@@ -37,7 +30,7 @@ async fn reply_survives_the_loss_of_every_disk_within_its_epoch() {
         group.deliver_batch(&batch, 0..3);
         for members in [0..2, 2..4, 4..6, 6..7] {
             for member in members.clone() {
-                close_store(&mut group, member).await;
+                group.stop_store(member).await;
                 fs::remove_dir_all(group.get_path(member)).unwrap();
                 group.start_store(member);
             }
@@ -68,7 +61,7 @@ async fn files_survive_a_restart_of_the_group_until_they_expire() {
     let file = group.wait_for_file(ALL_MEMBERS, 1).await;
     let paths = Vec::from_iter(ALL_MEMBERS.map(|member| group.get_path(member).join("replies")));
     for member in ALL_MEMBERS {
-        close_store(&mut group, member).await;
+        group.stop_store(member).await;
     }
     paths[1..].iter().for_each(|path| flip_last_bytes(&path.join("0.bin"), 1));
     ALL_MEMBERS.for_each(|member| group.start_store(member));
