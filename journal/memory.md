@@ -146,4 +146,81 @@ through the budget of 1 GiB.
 
 In `links/slow-links-flood.toml` honest members reached 461, and the flooders 286. The flooders send shards for future
 batches, of which a member keeps 64 MiB for each peer (`UNRESERVED_BYTES_PER_PEER`). A middle or exit member has four such
-peers. With 16 MiB the largest RSS was 316. The limit is unchanged, because honest pushes of large batches use it too.
+peers. With 16 MiB the largest RSS was 316. The limit was left unchanged, because honest pushes of large batches use it too.
+
+## The stand-in: a limit that follows the admission rate
+
+`scale/stand-in.toml` reached 675 MiB apart from full disks. The runs below are one cascade with its network, parameters
+and 417 tips/s, so `admission_rate` is 942. They used the release profile on 12 cores, which other work shared at load
+averages of 70 to 1,700. Figures are the peak RSS in MiB of the entry / middle / exit group, cheaters included.
+
+### The change
+
+A peer may now store one fragment of the packets that the cascade admits in `max_batch_wait_ms`: 7 MiB here instead of
+64. The 64 MiB remain as a cap, because a scenario without a bandwidth has an `admission_rate` of a million.
+
+Two flooders in each group for 100 s, with 4,000 mailboxes, alternating. The cores were overloaded in all six runs, and
+the cascade refused 15 to 54% of the tips:
+
+| Limit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 64 MiB | 494 / 554 / 651 | 495 / 528 / 630 | 560 / 592 / 600 |
+| 7 MiB | 383 / 375 / 408 | 410 / 387 / 473 | 357 / 350 / 420 |
+
+With 400 mailboxes and 110 s, one run each gave 417 / 474 / 563 before and 394 / 358 / 417 after. A run that had enough
+processor time, with a flood of 230 s and an epoch change, saved every tip and reached 351 / 307 / 349.
+These two runs with the new limit had jemalloc's profiler, and not yet the allowance below.
+
+A smaller limit is full more often, and a full one also dropped headers. Only f+1 headers can reserve memory for an object
+whose size the member cannot derive, so that object could stay missing. Headers now get one control message's length
+beyond the limit. No run showed this; `overflow_of_later_batches_does_not_block_a_header` fails without the allowance.
+
+### What honest peers need
+
+The guess under "Floods" was wrong: honest pushes hardly use the limit. Headers travel ahead of the shards, and the third
+one reserves the whole fragment. A temporary probe recorded the most that any peer stored, as a share of the new limit, in
+`simulate scenario` at scale 50 for 50 s:
+
+| Load and link | No fault | `silent` | `stall` | `withhold` | `pause` for 20 s |
+|---|---|---|---|---|---|
+| 6,000 tips/s, 1,800 Mbit/s declared | 0% | 0% | 8% | 8% | 35% |
+| 900 tips/s, 400 Mbit/s | | 0% | 34% | 34% | 58% |
+| 350 tips/s, 200 Mbit/s | | | | 38% | |
+
+In all ten, the median, p99 and slowest tip were the same with both limits. Real relays used 37% under `withhold`.
+
+| Option | Outcome |
+|---|---|
+| A fixed 16 MiB | Rejected on paper: a paused member's peers stored about 13 MiB at 6,000 tips/s, and higher rates would exceed it. |
+| No shard before f+1 headers | Rejected on paper: each early shard would cost a request after 2 s. |
+| Stop reading from a peer at the limit | Rejected on paper: its shards of an older batch would wait behind those of a later one. |
+
+### The other faults
+
+Each row is one run with the new limit, 400 mailboxes and jemalloc's profiler. Its faults acted in sequence for 30 to 65 s
+each, which is shorter than in the stand-in.
+
+| Faults | Peak |
+|---|---|
+| `partition_outbound`, `pause`, `partition_inbound`, `partition`, `disk_full`, `kill`, each with the return | 238 / 222 / 248 |
+| `withhold`, `replay` | 295 / 209 / 241 |
+| `stall`, `silent`, `withhold`, `replay` | 367 / 281 / 302 |
+
+All three refused tips, and none lost one. In the last, the cascade nearly stopped for a minute during `withhold`, at a
+load average of 1,500, and the clients ran out of descriptors. The run in the row above did not repeat that.
+
+### What remains
+
+The heap profile of an exit member at 415 MiB, in an overloaded flood, had 343 MiB live:
+
+| Data | MiB |
+|---|---|
+| Its own fragments | 142 |
+| Other packet data, of which 40 have no exact stack | 88 |
+| Received shards | 34 |
+| quinn's receive buffers, 2 MiB for each link | 27 |
+| Parity windows | 16 |
+
+A member keeps 5 packet lengths of fragments for each packet in flight, because a joining member may restart. So memory
+grows when batches are slow, and only the admission window limits that. In the stopped cascade above, the connections of
+waiting sources took about 100 MiB at an entry member. Only the limit of 30,000 connections bounds those.

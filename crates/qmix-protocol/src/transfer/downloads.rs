@@ -18,7 +18,7 @@ use crate::window::{BATCH_WINDOW, RETRY_INTERVAL, is_in_window};
 
 /// Time for which data in flight can arrive before the member fetches the object from its group.
 const FETCH_DELAY: Duration = Duration::from_millis(300);
-/// Upper bound on [`compute_unreserved_limit`], which reaches it at about 12,000 packets/s.
+/// Upper bound on [`compute_unreserved_limit`], for an `admission_rate` above 12,800.
 const MAX_UNRESERVED_BYTES: usize = 64 << 20;
 
 #[derive(Debug)]
