@@ -15,6 +15,7 @@ pub mod directory;
 pub mod encoding;
 pub mod ids;
 pub mod ledger;
+pub mod link_share;
 pub mod mailbox;
 pub mod packet_format;
 mod peer_blocklist;

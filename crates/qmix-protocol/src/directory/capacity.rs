@@ -19,6 +19,11 @@ const RESERVED_COVER_MULTIPLE: f64 = 2.5;
 /// A batch is full, and waits no longer, once its lanes have this multiple of its cover.
 pub(crate) const FULL_BATCH_COVER_MULTIPLE: f64 = 2.0;
 
+/// Returns the bytes of messages per second that a link of `bandwidth_mbit` carries.
+pub fn compute_payload_rate(bandwidth_mbit: u32) -> f64 {
+    PAYLOAD_FRACTION * f64::from(bandwidth_mbit) * 1e6 / 8.0
+}
+
 /// The work of an entry member for each packet. Members of later groups have less.
 #[derive(Clone, Copy, Debug)]
 pub struct PacketWork {
@@ -45,8 +50,7 @@ impl PacketWork {
 
     /// Returns the packets per second, cover included, that fill a link of `bandwidth_mbit`.
     pub fn compute_link_capacity(&self, bandwidth_mbit: u32) -> f64 {
-        let byte_rate = PAYLOAD_FRACTION * f64::from(bandwidth_mbit) * 1e6 / 8.0;
-        byte_rate / (self.copy_count * self.packet_length as f64)
+        compute_payload_rate(bandwidth_mbit) / (self.copy_count * self.packet_length as f64)
     }
 }
 

@@ -11,12 +11,14 @@ use super::peer::{MockPeer, listen_as};
 const DELAY: Duration = Duration::from_millis(600);
 
 /// Returns the duration of each of 6 bursts of 1 MB, and the share of parity in the sent bytes.
-async fn measure_bursts(loss_percent: f64) -> (Vec<Duration>, f64) {
+async fn measure_bursts(loss_percent: f64, bandwidth_mbit: u32) -> (Vec<Duration>, f64) {
     let network = Network::new();
     let (_receiver, probe) = network.start_relay(1).await;
     let delay_ms = [("relay-1".into(), DELAY.as_millis() as u32)].into();
     let links = LinkSettings { delay_ms, mtu: Some(1500), loss_percent, ..Default::default() };
-    let (sender, sender_probe) = start_probed_relay(network.build_config(0), links).await;
+    let mut config = network.build_config(0);
+    config.bandwidth_mbit = bandwidth_mbit.try_into().unwrap();
+    let (sender, sender_probe) = start_probed_relay(config, links).await;
     wait_until("the link", || sender_probe.count_connections(1) > 0).await;
     let mut durations = Vec::new();
     for number in 0..6 {
@@ -31,16 +33,23 @@ async fn measure_bursts(loss_percent: f64) -> (Vec<Duration>, f64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn measured_loss_costs_no_round_trip() {
-    let (durations, parity_share) = measure_bursts(1.5).await;
+    let (durations, parity_share) = measure_bursts(1.5, 1000).await;
     // Each burst loses about 12 datagrams, and a retransmission arrives after 3 delays. The first
     // 3 bursts have the parity of a new connection, which needs no measurement.
     assert!(durations[3..].iter().any(|&duration| duration < 3 * DELAY), "{durations:?}");
     assert!((0.05..0.35).contains(&parity_share), "{parity_share}");
 }
 
+/// At 40 Mbit/s, the bursts take about half of the receiver's share of the link.
+#[tokio::test(flavor = "multi_thread")]
+async fn parity_continues_on_a_loaded_link() {
+    let (_, parity_share) = measure_bursts(1.5, 40).await;
+    assert!((0.05..0.35).contains(&parity_share), "{parity_share}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn parity_costs_under_5_percent_on_a_clean_link() {
-    let (_, parity_share) = measure_bursts(0.0).await;
+    let (_, parity_share) = measure_bursts(0.0, 1000).await;
     assert!(parity_share < 0.05, "{parity_share}");
 }
 

@@ -3,21 +3,16 @@
 //! A packet costs the same bytes whichever members fail, so each peer has a known share of the link.
 //! The member reads a peer's frames no faster than that, and QUIC's flow control stops the peer.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
-use std::time::Duration;
 
 use qmix_protocol::context::MemberConfig;
-use qmix_protocol::directory::capacity::PacketWork;
+use qmix_protocol::link_share::{BURST_DURATION, LinkShare};
 use qmix_protocol::{Message, Peer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::wire::{Class, FrameHeader};
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 
-/// The burst size of each rate limit is its rate times this duration, which exceeds the batch
-/// interval.
-const BURST_DURATION: Duration = Duration::from_secs(8);
 /// `window_bytes` is the peer's peak rate times this duration: a round trip of 600 ms, plus the
 /// eighth of a window that quinn reads before it grants more.
 const WINDOW_SECONDS: f64 = 0.7;
@@ -28,6 +23,9 @@ const GROUP_CONTROL_RATE: f64 = 512e3;
 const ADJACENT_CONTROL_RATE: f64 = 64e3;
 /// The bytes of control messages from one peer that may wait for the member.
 const CONTROL_QUEUE_BYTES: usize = 2 << 20;
+
+/// The parity for a peer, as a fraction of its share. Bursts of 10 at 1% loss need this much.
+const MAX_PARITY_FRACTION: f64 = 0.2;
 
 /// The limits on one class of frames from one peer.
 struct ClassBudget {
@@ -40,6 +38,8 @@ struct ClassBudget {
 pub struct ReceiveBudget {
     /// The bytes that the peer may send ahead of the member's reads.
     pub window_bytes: u32,
+    /// The peer's share for bulk messages, in bytes per second.
+    pub bulk_rate: f64,
     /// Indexed by [`Class`].
     classes: [ClassBudget; 2],
 }
@@ -51,27 +51,6 @@ pub fn build_control_limit(config: &MemberConfig, peer: Peer) -> ByteRateLimit {
     ByteRateLimit::new(rate, BURST_DURATION)
 }
 
-/// Returns the mean and the peak fraction of the member's link that bulk messages from `sender` to
-/// `receiver` take, when the cascade's packets fill that link.
-fn compute_link_fractions(config: &MemberConfig, sender: Peer, receiver: Peer) -> (f64, f64) {
-    let committee = &config.signer.committee;
-    let required_count = (committee.fault_count() + 1) as f64;
-    let copy_count = PacketWork::new(committee.layout).copy_count;
-    let fragment_fraction = (copy_count * required_count).recip();
-    match sender.group.cmp(&receiver.group) {
-        Ordering::Equal => {
-            let joins = committee.iter_joins(receiver.member);
-            let steps =
-                joins.filter(|step| committee.get_holders(step - 1).contains(sender.member));
-            // One further fragment covers the sender's lane or the exit's output, and fetches.
-            ((steps.count() + 1) as f64 * fragment_fraction, required_count.recip())
-        }
-        // The sender passes its fragment of a handoff to all members at once.
-        Ordering::Less => (fragment_fraction, (committee.member_count() as f64).recip()),
-        Ordering::Greater => (0.0, 0.0),
-    }
-}
-
 /// Returns the bytes per second of `fraction` of `link_rate`. The result is at least
 /// `ADJACENT_CONTROL_RATE`, so every wait is finite.
 fn compute_rate(fraction: f64, link_rate: f64) -> f64 {
@@ -81,8 +60,21 @@ fn compute_rate(fraction: f64, link_rate: f64) -> f64 {
 /// Returns the limit on the bulk messages to `peer` that have the priority of a batch. A peer can
 /// fetch objects that it does not need, and gets those beyond its share as repeats.
 pub fn build_priority_limit(config: &MemberConfig, peer: Peer, link_rate: f64) -> ByteRateLimit {
-    let (mean_fraction, _) = compute_link_fractions(config, get_own_position(config), peer);
-    ByteRateLimit::new(compute_rate(mean_fraction, link_rate), BURST_DURATION)
+    let share = LinkShare::new(&config.signer.committee, get_own_position(config), peer);
+    ByteRateLimit::new(compute_rate(share.mean_fraction, link_rate), BURST_DURATION)
+}
+
+/// Returns the bytes per second at which a new connection to `peer` starts. `path_rate` is the lower
+/// of the two members' bandwidths.
+pub fn compute_initial_rate(config: &MemberConfig, peer: Peer, path_rate: f64) -> f64 {
+    let share = LinkShare::new(&config.signer.committee, get_own_position(config), peer);
+    share.peak_fraction * path_rate
+}
+
+/// Returns the bytes per second of parity that `peer` may cause. `path_rate` is as above.
+pub fn compute_parity_rate(config: &MemberConfig, peer: Peer, path_rate: f64) -> f64 {
+    let share = LinkShare::new(&config.signer.committee, get_own_position(config), peer);
+    compute_rate(MAX_PARITY_FRACTION * share.mean_fraction, path_rate)
 }
 
 pub fn get_own_position(config: &MemberConfig) -> Peer {
@@ -97,11 +89,12 @@ fn count_queued_bytes(body_length: usize) -> usize {
 impl ReceiveBudget {
     /// `link_rate` is the bandwidth of the member's link in bytes per second.
     pub fn new(config: &MemberConfig, peer: Peer, link_rate: f64) -> Self {
-        let (mean_fraction, peak_fraction) =
-            compute_link_fractions(config, peer, get_own_position(config));
+        let LinkShare { mean_fraction, peak_fraction } =
+            LinkShare::new(&config.signer.committee, peer, get_own_position(config));
         let window_bytes = ((compute_rate(peak_fraction, link_rate) * WINDOW_SECONDS) as u32)
             .min(MAX_WINDOW_BYTES);
-        let bulk_limit = ByteRateLimit::new(compute_rate(mean_fraction, link_rate), BURST_DURATION);
+        let bulk_rate = compute_rate(mean_fraction, link_rate);
+        let bulk_limit = ByteRateLimit::new(bulk_rate, BURST_DURATION);
         let bulk_queue_bytes =
             count_queued_bytes(Class::Bulk.get_max_message_bytes()).max(window_bytes as usize);
         let classes = [
@@ -112,7 +105,7 @@ impl ReceiveBudget {
             rate_limit,
             queue_capacity: Arc::new(Semaphore::new(byte_count)),
         });
-        Self { window_bytes, classes }
+        Self { window_bytes, bulk_rate, classes }
     }
 
     /// Waits until a new connection may get its window, which counts as received.

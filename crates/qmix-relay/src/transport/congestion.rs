@@ -12,13 +12,10 @@ use std::time::{Duration, Instant};
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
-use super::Uplink;
 use super::backlog::Backlog;
 use crate::net::parity::LossMonitor;
 
-/// The first rate and the lowest, as fractions of the relay's bandwidth. A member sends a handoff
-/// to seven peers at once.
-const INITIAL_RATE_FRACTION: f64 = 1.0 / 7.0;
+/// The lowest rate, as a fraction of `max_rate`.
 const MIN_RATE_FRACTION: f64 = 1.0 / 64.0;
 /// A path may lose this fraction of the bytes for other reasons than congestion.
 const MAX_RANDOM_LOSS: f64 = 0.03;
@@ -83,13 +80,18 @@ pub struct RateController {
 }
 
 impl RateController {
-    pub fn new(backlog: Arc<Backlog>, monitor: Arc<LossMonitor>, uplink: &Uplink) -> Self {
+    pub fn new(
+        backlog: Arc<Backlog>,
+        monitor: Arc<LossMonitor>,
+        initial_rate: f64,
+        max_rate: f64,
+    ) -> Self {
         Self {
             backlog,
             monitor,
             loss_credit_bytes: MAX_LOSS_CREDIT_BYTES,
-            max_rate: uplink.max_rate,
-            rate: INITIAL_RATE_FRACTION * uplink.max_rate,
+            max_rate,
+            rate: initial_rate.max(MIN_RATE_FRACTION * max_rate),
             increase: MAX_INCREASE,
             decrease_time: Instant::now(),
             round: Round::default(),
@@ -150,11 +152,14 @@ impl RateController {
             let reduced_rate = self.rate * DECREASE_FACTOR * carried_fraction.clamp(0.5, 1.0);
             self.rate = reduced_rate.max(DRAIN_FACTOR * delivery_rate).min(self.rate);
             (self.increase, self.decrease_time) = (0.0, now);
-        } else if utilization > MIN_UTILIZATION && queue_delay < MAX_QUEUE_DELAY.as_secs_f64() {
-            let step =
-                if utilization > SATURATION { SATURATED_INCREASE_STEP } else { INCREASE_STEP };
-            self.increase = (self.increase + step).min(MAX_INCREASE);
-            self.rate *= 1.0 + self.increase;
+        } else if queue_delay < MAX_QUEUE_DELAY.as_secs_f64() {
+            self.monitor.confirm_estimate();
+            if utilization > MIN_UTILIZATION {
+                let step =
+                    if utilization > SATURATION { SATURATED_INCREASE_STEP } else { INCREASE_STEP };
+                self.increase = (self.increase + step).min(MAX_INCREASE);
+                self.rate *= 1.0 + self.increase;
+            }
         }
         // The round trips of a busy link include its own queue.
         if utilization < MIN_UTILIZATION && now >= self.period_start + BASE_RTT_PERIOD {
@@ -247,12 +252,11 @@ mod tests {
 
     impl Path {
         fn new(capacity: f64) -> Self {
-            let mut uplink = Uplink::new(std::num::NonZeroU32::MIN);
-            uplink.max_rate = MAX_RATE;
             let controller = RateController::new(
                 Arc::new(Backlog::new(Arc::default())),
                 Arc::default(),
-                &uplink,
+                MAX_RATE / 7.0,
+                MAX_RATE,
             );
             let controller = RateController { rtt: RTT, datagram_bytes: 1400, ..controller };
             let (now, random_loss) = (Instant::now(), 0.0);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use qmix_crypto::{IdentitySecret, hash_bytes};
+use qmix_protocol::link_share::BURST_DURATION;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
     AckFrequencyConfig, AsyncUdpSocket, ClientConfig, Endpoint, EndpointConfig, MtuDiscoveryConfig,
@@ -20,6 +21,7 @@ use super::connection::{EndpointRuntime, OwnedConnection};
 use super::wire::Class;
 use crate::net::parity::{self, LossMonitor, ParitySender, SentBytes};
 use crate::net::udp::{MAX_PAYLOAD_BYTES, build_layered_socket, enlarge_receive_buffers};
+use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
 use crate::services::Services;
 
@@ -109,8 +111,8 @@ impl Link {
         address: SocketAddr,
     ) -> anyhow::Result<OutgoingConnection> {
         let monitor = Arc::<LossMonitor>::default();
-        let controller =
-            RateController::new(self.backlog.clone(), monitor.clone(), &self.services.uplink);
+        let (backlog, max_rate) = (self.backlog.clone(), self.services.uplink.max_rate);
+        let controller = RateController::new(backlog, monitor.clone(), self.initial_rate, max_rate);
         let mut transport = build_transport_config();
         transport.congestion_controller_factory(Arc::new(controller));
         transport.datagram_receive_buffer_size(Some(REPORT_BUFFER_BYTES));
@@ -147,6 +149,7 @@ impl Link {
                 services.uplink.charge_bytes(parity_bytes);
             }
         };
-        ParitySender::new(socket, monitor, self.services.uplink.max_rate, record_bytes)
+        let budget = ByteRateLimit::new(self.parity_rate, BURST_DURATION);
+        ParitySender::new(socket, monitor, budget, record_bytes)
     }
 }

@@ -100,8 +100,9 @@ impl Link {
             // The peer has restarted or dropped messages, which may include replies.
             link.peer_seen.notify_waiters();
             link.loss.notify_one();
+            let parity = &link.services.parity;
             let Err(error) = tokio::select! {
-                never = link.services.parity.repair_connection(&connection) => Ok(never),
+                never = parity.repair_connection(&connection, link.budget.bulk_rate) => Ok(never),
                 result = link.read_control_stream(keys, frames) => result,
                 result = link.read_bulk_streams(&connection) => result,
             };

@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use qmix_protocol::context::MemberConfig;
+use qmix_protocol::directory::capacity::compute_payload_rate;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
 use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, Peer};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,10 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
 use backlog::Backlog;
-use budget::{ReceiveBudget, build_control_limit, build_priority_limit, get_own_position};
+use budget::{
+    ReceiveBudget, build_control_limit, build_priority_limit, compute_initial_rate,
+    compute_parity_rate, get_own_position,
+};
 pub use endpoint::{PeerPort, open_peer_port};
 pub use inbound::serve_peers;
 pub use outbound::Command;
@@ -34,7 +38,7 @@ use crate::input_queue::InputQueue;
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
 use crate::services::Services;
-use crate::uplink::{TrafficClass, TrafficQueue, Uplink};
+use crate::uplink::{TrafficClass, TrafficQueue};
 
 /// The bytes of control and of bulk messages that may wait to be sent to one peer. Queued bulk
 /// messages share their data with the member.
@@ -73,6 +77,10 @@ struct Link {
     /// The limit on the control messages to the peer.
     control_limit: ByteRateLimit,
     priority_limit: ByteRateLimit,
+    /// The bytes per second at which each connection starts.
+    initial_rate: f64,
+    /// The limit on each connection's parity, in bytes per second.
+    parity_rate: f64,
     budget: ReceiveBudget,
     reader: Mutex<Option<JoinHandle<()>>>,
     /// Messages may have been lost.
@@ -107,6 +115,8 @@ impl Transport {
             peer != own_position && peer.group.0.abs_diff(own_position.group.0) <= 1
         });
         let links = peers.map(|(peer, descriptor)| {
+            let peer_rate = descriptor.bandwidth_mbit.map(|mbit| compute_payload_rate(mbit.get()));
+            let path_rate = peer_rate.unwrap_or(f64::INFINITY).min(services.uplink.max_rate);
             let link = Arc::new(Link {
                 scope: scope.clone(),
                 services: services.clone(),
@@ -123,6 +133,8 @@ impl Transport {
                 backlog: Arc::new(Backlog::new(services.uplink.readiness.clone())),
                 control_limit: build_control_limit(config, peer),
                 priority_limit: build_priority_limit(config, peer, services.uplink.max_rate),
+                initial_rate: compute_initial_rate(config, peer, path_rate),
+                parity_rate: compute_parity_rate(config, peer, path_rate),
                 budget: ReceiveBudget::new(config, peer, services.uplink.max_rate),
                 reader: Mutex::default(),
                 loss: Notify::new(),

@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qmix_protocol::directory::capacity::PAYLOAD_FRACTION;
+use qmix_protocol::directory::capacity::compute_payload_rate;
 use tokio::sync::Notify;
 
 use crate::runtime::byte_rate_limit::ByteRateLimit;
@@ -99,7 +99,7 @@ impl Scheduler {
 
 impl Uplink {
     pub fn new(bandwidth_mbit: NonZeroU32) -> Self {
-        let max_rate = PAYLOAD_FRACTION * f64::from(bandwidth_mbit.get()) * 1e6 / 8.0;
+        let max_rate = compute_payload_rate(bandwidth_mbit.get());
         let uplink = Self {
             max_rate,
             readiness: Arc::default(),

@@ -64,6 +64,8 @@ fn compute_poisson_tail(mean: f64, count: u32) -> f64 {
 
 struct History {
     estimate: LossEstimate,
+    /// `estimate` at the end of the latest round without congestion.
+    confirmed_estimate: LossEstimate,
     update_time: Instant,
     /// Losses before this time are attributed to congestion, and do not enter `estimate`.
     hold_end: Instant,
@@ -90,7 +92,13 @@ pub struct LossMonitor {
 impl Default for LossMonitor {
     fn default() -> Self {
         let (estimate, now) = (LossEstimate::default(), Instant::now());
-        let history = History { estimate, update_time: now, hold_end: now, is_reported: false };
+        let history = History {
+            estimate,
+            confirmed_estimate: estimate,
+            update_time: now,
+            hold_end: now,
+            is_reported: false,
+        };
         Self { history: history.into(), repaired_bytes: 0.into(), mtu: u16::MAX.into() }
     }
 }
@@ -113,8 +121,18 @@ impl LossMonitor {
         }
     }
 
+    /// Records that the loss so far was random.
+    pub fn confirm_estimate(&self) {
+        let mut history = self.history.lock();
+        history.confirmed_estimate = history.estimate;
+    }
+
+    /// Discards the losses since [`Self::confirm_estimate`]. The earlier ones remain, because two
+    /// faulty peers can congest the receiver's link, and random loss continues meanwhile.
     pub fn record_congestion(&self, now: Instant) {
-        self.clear_estimate(now + CONGESTION_HOLD_DURATION);
+        let mut history = self.history.lock();
+        history.estimate = history.confirmed_estimate;
+        history.hold_end = now + CONGESTION_HOLD_DURATION;
     }
 
     /// Returns the bytes that the receiver has repaired since the previous call.
@@ -122,10 +140,10 @@ impl LossMonitor {
         self.repaired_bytes.swap(0, Relaxed)
     }
 
-    /// Discards the estimate, and the losses until `hold_end`.
-    pub(super) fn clear_estimate(&self, hold_end: Instant) {
+    pub(super) fn clear_estimate(&self, now: Instant) {
         let mut history = self.history.lock();
-        (history.estimate, history.hold_end) = (LossEstimate::default(), hold_end);
+        (history.estimate, history.confirmed_estimate) = Default::default();
+        history.hold_end = now;
     }
 
     pub fn record_report(&self, now: Instant, report: LossReport) {

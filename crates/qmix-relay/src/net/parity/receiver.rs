@@ -53,10 +53,11 @@ impl ParityReceiver {
         build_layered_socket(Arc::new(layer))
     }
 
-    /// Repairs the datagrams of a peer's `connection`, and reports their loss to it.
-    pub async fn repair_connection(&self, connection: &Connection) -> Infallible {
+    /// Repairs the datagrams of a peer's `connection`, and reports their loss to it. `data_rate` is
+    /// the peer's share of the downlink, in bytes per second.
+    pub async fn repair_connection(&self, connection: &Connection, data_rate: f64) -> Infallible {
         let key = TagKey::export_from(connection);
-        let session = self.open_session(connection.remote_address(), key);
+        let session = self.open_session(connection.remote_address(), key, data_rate);
         loop {
             session.report_changed.notified().await;
             let report = std::mem::take(&mut session.window.lock().report);
@@ -69,8 +70,13 @@ impl ParityReceiver {
     }
 
     /// The session lasts until the result is dropped.
-    pub(super) fn open_session(&self, address: SocketAddr, key: TagKey) -> Arc<Session> {
-        let (window, report_changed) = Default::default();
+    pub(super) fn open_session(
+        &self,
+        address: SocketAddr,
+        key: TagKey,
+        data_rate: f64,
+    ) -> Arc<Session> {
+        let (window, report_changed) = (Window::new(data_rate).into(), Notify::new());
         let session = Arc::new(Session { key, window, report_changed });
         let mut sessions = self.sessions.lock();
         sessions.retain(|_, session| session.strong_count() > 0);

@@ -20,11 +20,6 @@ use crate::runtime::byte_rate_limit::ByteRateLimit;
 
 /// A block that is not full ends after this time, which a repair therefore takes at most.
 const BLOCK_DURATION: Duration = Duration::from_millis(20);
-/// The fraction of the relay's bandwidth that one link's parity may use, whatever its peer reports.
-/// A relay has at most 20 links per cascade, so parity takes at most 5% of its uplink.
-const MAX_BANDWIDTH_FRACTION: f64 = 1.0 / 400.0;
-/// An unused budget is kept for this time, which covers the interval between batches.
-const BUDGET_BURST: Duration = Duration::from_secs(5);
 /// The loss of a new connection is unknown, so this many of its first datagrams in batches get one
 /// parity frame per `STARTUP_DATA_COUNT`. With the framing, that is under 5% of their bytes.
 const STARTUP_DATAGRAM_COUNT: usize = 2000;
@@ -74,17 +69,17 @@ pub struct ParitySender {
 }
 
 impl ParitySender {
-    /// `uplink_rate` is the relay's bandwidth in bytes per second.
+    /// `budget` limits the parity, whatever loss the peer reports.
     pub fn new(
         socket: Arc<dyn AsyncUdpSocket>,
         monitor: Arc<LossMonitor>,
-        uplink_rate: f64,
+        budget: ByteRateLimit,
         record_bytes: impl Fn(SentBytes) + Send + Sync + 'static,
     ) -> Self {
         Self {
             socket,
             monitor,
-            budget: ByteRateLimit::new(MAX_BANDWIDTH_FRACTION * uplink_rate, BUDGET_BURST),
+            budget,
             record_bytes: Box::new(record_bytes),
             state: Mutex::default(),
             block_opened: Notify::new(),

@@ -19,6 +19,7 @@ use super::receiver::Session;
 use super::window::{MAX_FRAME_COUNT, MAX_STORED_BYTES, Window};
 use super::{LossMonitor, MAX_DATA_COUNT, MAX_PARITY_COUNT, ParityReceiver, ParitySender};
 use crate::net::udp::{MAX_PAYLOAD_BYTES, SocketLayer, bind_socket, build_layered_socket};
+use crate::runtime::byte_rate_limit::ByteRateLimit;
 
 const ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0));
 const KEY: TagKey = TagKey([1; 32]);
@@ -74,22 +75,23 @@ struct Link {
 }
 
 impl Link {
-    fn new(uplink_rate: f64) -> Self {
+    fn new(parity_rate: f64) -> Self {
         let unused_socket = bind_socket(ADDRESS).unwrap();
         let wire = Arc::new(MemorySocket { unused_socket, datagrams: Mutex::default() });
         let (socket, monitor) = (build_layered_socket(wire.clone()), Arc::<LossMonitor>::default());
         monitor.set_mtu(MTU as u16);
-        let sender = ParitySender::new(socket.clone(), monitor.clone(), uplink_rate, |_| ());
+        let budget = ByteRateLimit::new(parity_rate, Duration::from_secs(5));
+        let sender = ParitySender::new(socket.clone(), monitor.clone(), budget, |_| ());
         sender.start_numbering(KEY);
         let receiver = Arc::<ParityReceiver>::default();
-        let session = receiver.open_session(ADDRESS, KEY);
+        let session = receiver.open_session(ADDRESS, KEY, 0.0);
         let (receiving_socket, rng) = (receiver.wrap_socket(socket), StdRng::seed_from_u64(0));
         Self { wire, monitor, sender, receiving_socket, session, rng }
     }
 
     /// Returns a link whose estimate is a loss of 1%.
-    fn new_lossy(uplink_rate: f64) -> Self {
-        let (link, now) = (Self::new(uplink_rate), Instant::now());
+    fn new_lossy(parity_rate: f64) -> Self {
+        let (link, now) = (Self::new(parity_rate), Instant::now());
         link.monitor.record_sent(now, 1_000_000, true);
         let report = LossReport { lost_count: 10_000, burst_count: 10_000, repaired_bytes: 0 };
         link.monitor.record_report(now, report);
@@ -228,9 +230,24 @@ fn parity_starts_with_a_loss_and_ends_after_it_or_with_congestion() {
     assert_eq!(send_at(186, true), 1);
 }
 
+#[test]
+fn congestion_discards_its_own_losses_and_keeps_the_confirmed_ones() {
+    let (monitor, now) = (LossMonitor::default(), Instant::now());
+    let record_losses = |lost_count, burst_count| {
+        monitor.record_sent(now, 10_000, true);
+        monitor.record_report(now, LossReport { lost_count, burst_count, repaired_bytes: 0 });
+        monitor.get_estimate().count_parity(MAX_DATA_COUNT)
+    };
+    assert_eq!(record_losses(100, 100), 6);
+    monitor.confirm_estimate();
+    assert_eq!(record_losses(3000, 100), MAX_PARITY_COUNT);
+    monitor.record_congestion(now);
+    assert_eq!(record_losses(3000, 100), 6);
+}
+
 #[tokio::test]
 async fn false_reports_cannot_raise_parity_beyond_the_budget() {
-    let (mut link, start) = (Link::new(4e6), Instant::now());
+    let (mut link, start) = (Link::new(10e3), Instant::now());
     let report = LossReport { lost_count: u64::MAX, burst_count: 1 << 40, repaired_bytes: 0 };
     link.monitor.record_report(Instant::now(), report);
     let datagrams = link.send_batches(200);
@@ -261,14 +278,17 @@ async fn forged_frames_cost_at_most_the_repair_of_one_block() {
 
 #[test]
 fn decoding_time_of_one_peer_is_bounded() {
-    let (start, mut window) = (Instant::now(), Window::default());
-    let repair_datagram = |sequence| {
-        let header = Header { sequence, data_count: 1, parity_count: 1, parity_index: 0 };
-        window.insert_frame(header, vec![2, 0, 7, 7].into()).len()
-    };
-    let repaired_count: usize = (1..2000).step_by(2).map(repair_datagram).sum();
-    let max_count = 250 + (125.0 * start.elapsed().as_secs_f64()) as usize;
-    assert!((200..=max_count).contains(&repaired_count), "{repaired_count}");
+    for (data_rate, blocks_per_second) in [(0.0, 125.0), (32e6, 375.0)] {
+        let (start, mut window) = (Instant::now(), Window::new(data_rate));
+        let repair_datagram = |sequence| {
+            let header = Header { sequence, data_count: 1, parity_count: 1, parity_index: 0 };
+            window.insert_frame(header, vec![2, 0, 7, 7].into()).len()
+        };
+        let repaired_count: usize = (1..6000).step_by(2).map(repair_datagram).sum();
+        let expected_seconds = 1.6..=2.0 + start.elapsed().as_secs_f64();
+        let seconds = repaired_count as f64 / blocks_per_second;
+        assert!(expected_seconds.contains(&seconds), "{repaired_count} at {data_rate} bytes/s");
+    }
 }
 
 /// A peer has the key, so most of these frames have a valid tag.

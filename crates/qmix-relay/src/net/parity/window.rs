@@ -12,9 +12,11 @@ use crate::runtime::byte_rate_limit::ByteRateLimit;
 
 pub const MAX_FRAME_COUNT: usize = 2 * (MAX_DATA_COUNT + MAX_PARITY_COUNT);
 pub const MAX_STORED_BYTES: usize = 2 * MAX_BLOCK_BYTES;
-/// All peers share the thread that decodes, so each gets this many bytes of blocks per second, which
-/// is a few percent of a core.
-const DECODE_RATE: f64 = 32e6;
+/// All peers share the thread that decodes, so each has a limit on its bytes of blocks per second.
+/// The lowest limit is a few percent of a core.
+const MIN_DECODE_RATE: f64 = 32e6;
+/// With the setup, a full block of 1,500-byte datagrams costs this multiple of its data.
+const DECODE_COST_FACTOR: f64 = 3.0;
 /// The decoder's setup costs as much as a block of this size.
 const DECODE_SETUP_BYTES: usize = 256 << 10;
 const DECODE_BURST: Duration = Duration::from_secs(2);
@@ -28,19 +30,19 @@ pub struct Window {
     pub report: LossReport,
 }
 
-impl Default for Window {
-    fn default() -> Self {
+impl Window {
+    /// Every block can be repaired while the peer sends up to `data_rate` bytes per second.
+    pub fn new(data_rate: f64) -> Self {
+        let decode_rate = MIN_DECODE_RATE.max(DECODE_COST_FACTOR * data_rate);
         Self {
             first_sequence: 0,
             shards: VecDeque::new(),
             stored_bytes: 0,
-            decode_limit: ByteRateLimit::new(DECODE_RATE, DECODE_BURST),
+            decode_limit: ByteRateLimit::new(decode_rate, DECODE_BURST),
             report: LossReport::default(),
         }
     }
-}
 
-impl Window {
     /// Stores a frame whose header is authentic, and returns the datagrams that it repairs.
     pub fn insert_frame(&mut self, header: Header, shard: Bytes) -> Vec<Bytes> {
         let Some(index) = self.extend_to(header.sequence) else { return Vec::new() };
