@@ -148,7 +148,7 @@ fn slow_links_of_single_members_delay_tips() {
 fn search_writes_a_slower_scenario_that_replays() {
     let (base, specification) = (parse_scenario(SMALL_CASCADE), build_specification());
     let output = tempfile::NamedTempFile::new().unwrap();
-    let seconds = search_attacks(&base, specification, 1, 4, output.path()).unwrap();
+    let seconds = search_attacks(&base, specification, 1, false, 4, output.path()).unwrap();
     let worst = Scenario::load(output.path()).unwrap();
     assert_eq!(
         run_scenario(&worst, specification, None, false).unwrap().delivery_seconds.max,

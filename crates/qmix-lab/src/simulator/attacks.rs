@@ -174,10 +174,18 @@ fn mutate_attacks(rng: &mut Random, base: &Scenario, attacks: &mut Vec<Attack>) 
     });
 }
 
-fn draw_candidate(rng: &mut Random, base: &Scenario, parent: &[Attack]) -> (Vec<Attack>, Scenario) {
+fn draw_candidate(
+    rng: &mut Random,
+    base: &Scenario,
+    parent: &[Attack],
+    has_fixed_members: bool,
+) -> (Vec<Attack>, Scenario) {
     loop {
         let mut attacks = parent.to_vec();
         (0..rng.random_range(1..4)).for_each(|_| mutate_attacks(rng, base, &mut attacks));
+        if has_fixed_members && let Some(&Attack { members, .. }) = attacks.last() {
+            attacks.iter_mut().for_each(|attack| attack.members = members);
+        }
         if attacks.len() <= MAX_FAULT_COUNT
             && let Some(scenario) = add_attacks(base, &attacks).ok().filter(is_tolerated)
         {
@@ -193,11 +201,13 @@ fn get_slowest_seconds(result: &Result<Report>) -> f64 {
 }
 
 /// Hill-climbs from `base`, with its seed. Writes each new worst scenario to `output_path`, and returns
-/// the seconds that the slowest tip takes from the receipt.
+/// the seconds that the slowest tip takes from the receipt. With `has_fixed_members`, all faults of a
+/// schedule have the same members.
 pub fn search_attacks(
     base: &Scenario,
     specification: Specification,
     round_count: usize,
+    has_fixed_members: bool,
     thread_count: usize,
     output_path: &Path,
 ) -> Result<f64> {
@@ -205,8 +215,8 @@ pub fn search_attacks(
     let mut rng = Random::seed_from_u64(base.seed);
     let (mut worst_attacks, mut worst_seconds) = (Vec::new(), 0.0);
     for round in 1..=round_count {
-        let candidates =
-            (0..CANDIDATE_COUNT).map(|_| draw_candidate(&mut rng, base, &worst_attacks));
+        let candidates = (0..CANDIDATE_COUNT)
+            .map(|_| draw_candidate(&mut rng, base, &worst_attacks, has_fixed_members));
         let results = map_in_parallel(candidates, thread_count, |(attacks, scenario)| {
             (run_on_one_thread(&scenario, specification), attacks, scenario)
         });

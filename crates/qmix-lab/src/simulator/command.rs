@@ -64,6 +64,9 @@ enum Command {
         /// Each round runs 8 variants.
         #[arg(long, default_value = "20")]
         rounds: NonZeroUsize,
+        /// Gives all faults the same members, instead of moving them between members.
+        #[arg(long)]
+        fixed_members: bool,
         /// Where to write the worst scenario.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -104,10 +107,16 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
                 kinds.flat_map(|kind| iter_faulty_sets(&scenario).map(move |set| (kind, set)));
             Ok(run_attacks(&scenario, specification, cases.collect(), thread_count))
         }
-        Some(Command::Search { scenario, specification, rounds, output }) => {
+        Some(Command::Search { scenario, specification, rounds, fixed_members, output }) => {
             let scenario = Scenario::load(&scenario)?;
-            let seconds =
-                search_attacks(&scenario, specification, rounds.get(), thread_count, &output)?;
+            let seconds = search_attacks(
+                &scenario,
+                specification,
+                rounds.get(),
+                fixed_members,
+                thread_count,
+                &output,
+            )?;
             Ok(seconds <= scenario.expectations.max_delivery_seconds)
         }
     }

@@ -81,9 +81,10 @@ impl World {
         let mut world = Self {
             network: Network::new(&plan, nodes.len(), &mut rng),
             checker: Checker::new(&plan, &deployment),
-            hardware: plan
-                .hardware
-                .map(|specification| Hardware::new(specification, &plan.bandwidths_mbit)),
+            hardware: plan.hardware.map(|specification| {
+                let machines = plan.iter_peers().zip(plan.bandwidths_mbit.iter().copied());
+                Hardware::new(specification, &deployment.committees, &Vec::from_iter(machines))
+            }),
             outputs: Vec::new(),
             plan,
             deployment,

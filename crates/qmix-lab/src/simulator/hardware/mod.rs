@@ -4,16 +4,23 @@ mod links;
 mod processor;
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
-use qmix_protocol::Message;
+use qmix_protocol::committee::Committee;
+use qmix_protocol::directory::capacity::compute_payload_rate;
 use qmix_protocol::driver::{Job, Work};
+use qmix_protocol::link_share::{BURST_DURATION, LinkShare};
+use qmix_protocol::{Message, Peer};
 
 use super::node::NodeIndex;
-use links::{Links, Path};
+use links::{Links, Path, PathLimits};
 use processor::Processor;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(2);
+
+/// quinn sends at this multiple of the congestion controller's rate.
+const PACING_GAIN: f64 = 1.25;
 
 // The costs are those of a Zen 5 core with AVX-512 IFMA.
 const PEEL_SECONDS_PER_PACKET: f64 = 12e-6;
@@ -70,21 +77,33 @@ fn get_encoded_length(message: &Message) -> f64 {
 }
 
 fn count_tick_bytes(mbit: NonZeroU32) -> f64 {
-    f64::from(mbit.get()) * 1e6 / 8.0 * TICK_INTERVAL.as_secs_f64()
+    compute_payload_rate(mbit.get()) * TICK_INTERVAL.as_secs_f64()
 }
 
 impl Hardware {
-    /// `bandwidths_mbit` has the link of each node.
-    pub fn new(specification: Specification, bandwidths_mbit: &[NonZeroU32]) -> Self {
+    /// `machines` has the position and the bandwidth of each node.
+    pub fn new(
+        specification: Specification,
+        committees: &[Arc<Committee>],
+        machines: &[(Peer, NonZeroU32)],
+    ) -> Self {
         let Specification { scale, cores, path_mbit, .. } = specification;
-        let node_count = bandwidths_mbit.len();
+        let node_count = machines.len();
         let tick_seconds = TICK_INTERVAL.as_secs_f64();
+        let tick_bytes: Vec<_> = machines.iter().map(|&(_, mbit)| count_tick_bytes(mbit)).collect();
+        let get_limits = |(from, to): Path| {
+            let (sender, receiver) = (machines[from].0, machines[to].0);
+            let share = LinkShare::new(&committees[receiver.group.index()], sender, receiver);
+            let peak_bytes = share.peak_fraction * tick_bytes[from].min(tick_bytes[to]);
+            PathLimits {
+                peak_bytes: (PACING_GAIN * peak_bytes).min(count_tick_bytes(path_mbit)),
+                mean_bytes: share.mean_fraction * tick_bytes[to],
+                burst_tick_count: BURST_DURATION.div_duration_f64(TICK_INTERVAL),
+            }
+        };
         Self {
             scale: scale.get().into(),
-            links: Links::new(
-                bandwidths_mbit.iter().copied().map(count_tick_bytes).collect(),
-                count_tick_bytes(path_mbit),
-            ),
+            links: Links::new(tick_bytes.clone(), get_limits),
             processors: (0..node_count).map(|_| Processor::new(cores * tick_seconds)).collect(),
             egress_bytes: vec![0.0; node_count],
         }
