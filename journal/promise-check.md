@@ -388,3 +388,45 @@ batch from about 4 s to between 7 and 10 s.
 
 `source send --json` printed the element hash as `packet_hash` for an `Included` receipt. This was found by reading, and
 affects no tip.
+
+## Check of 80a2ad9
+
+A checker that wrote none of the code compared the mission and `docs/promises.md` with the black-box check. The previous
+section's table of checked promises still holds, and the check's 26 tests show that its rules can fail. It has no long
+tip, key replacement or full disk, and stays at 10 tips/s. So of the changes below, its runs exercise only the parity,
+the bound on shards and the receipt's JSON.
+
+These are all the runs, with the release build (SHA-256 `ac884895…`), delays of 50 to 300 ms and data on tmpfs. At most
+two ran at once, and at least 17% of the 32 cores was idle in every 10 s. **Each saved tip and each queued reply arrived
+once and unaltered, and nothing else did.** No batch had under 1,000 packets, and all 11 attacks acted.
+
+| Seed | Faults | Loss | Mbit/s | Exit code | Load average | Saved (after resume) | Refused | Receipt to inbox outside outages: median, max | Refused in outage windows | Replies |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 703972 | Crashes | 0 | 1,000 | 0 | 6 to 41 | 1,246 (148) | 661 | 9.2 s, 16.5 s | 153 of 153 | 61 |
+| 852823 | Cheaters | 1.00% | 1,000 | 0 | 14 to 53 | 4,281 (474) | 348 | 9.8 s, 17.1 s | 88 of 88 | 64 |
+| 983072 | Cheaters | 2.00% | 200 | 0 | 5 to 51 | 4,208 (445) | 320 | 11.6 s, 20.3 s | 90 of 90 | 64 |
+
+In the first run, resuming and delivering the pending tips took 88 s, against about 20 s in the others. No bound applies,
+and the cause was not investigated.
+
+### Review
+
+It read `2faa7cb..80a2ad9`, 0e28a2a, b303286, a6abf5b and 9c406fd, and found no way to lose or repeat a tip or a part. A
+running source's key follows the epoch alone, and with cover a refused slot looks like any other.
+
+| Finding, open at 80a2ad9 | Evidence |
+|---|---|
+| The thief of a replaced key can move a long tip's later parts to a thread of the new key, which has no warning | Reproduced with the mock exit group. The thief reads part 0, and sends a forged part 1 first. `take_parts` then joins nothing with the real part 1, so it and the later parts start a thread of the new key. The thief's follow-up joins that thread. |
+| A peer refills its parity budget by closing the connection | Computed. Each connection starts with 8 s of budget. With false reports and a reconnection every few seconds, a member of the group can get 32 frames per 20 ms: 10% of a 200 Mbit/s link, ahead of all batches. Without reconnecting it gets about 3%. `docs/architecture.md` still states 1/400. |
+| An outbox can show which of a bucket's newsrooms is the recipient | Read. Only the recipient's replacement adds a new key to `candidates`; a neighbor's only removes one. A seized disk names the recipient if the tip is known to predate that key, as `saved_part_count` can now show. |
+| A key's age is the order in which the inbox bound it | Read. If the old key is added after the new one, a tip with parts for both ends in a thread of the new key. |
+| A lower `admission_rate` can leave a peer's stored shards above the new limit, which also drops its headers | Read. A lasting block needs two fetches of unknown size that each wait for the header of the other's sender. With a constant rate, no block was found. |
+
+| Changed test | Verdict |
+|---|---|
+| `false_reports_cannot_raise_parity_beyond_the_budget` | **Weaker.** It now supplies the budget itself, so no test bounds `compute_parity_rate`, or parity across connections. |
+| `full_disk_delays_effects_and_loses_nothing` | As strict on loss and order. **Weaker, as the design is,** in that a job's result and `DiskLow` need no longer arrive while writes fail. The refusal then comes from the suspended status, of which the new test asserts only the alarm. |
+| `key_change_of_the_recipient_ends_a_long_tip_with_an_error` | Removed with its behavior. Its replacements are stricter: they check each part's key, index and reply key. |
+| `stalled_member_is_not_asked_again` and the other users of `expect_tips_despite_member` | The same assertions, for a newsroom that has asked the member for an existing batch. A prefetch alone no longer qualifies. |
+| The simulator's link tests | As strict, with exact ticks for the new model, and two more cases. The simulated times in `docs/promises.md` predate that model. |
+| `decoding_time_of_one_peer_is_bounded`, `transfer/limits.rs`, the receipt check, `mixed_releases.py`, the waits of 5f27d0c, 2bb449a and bea81ab, the spool's tests | As strict or stricter. The first overflow test sets the rate that gives the earlier 64 MiB. |
