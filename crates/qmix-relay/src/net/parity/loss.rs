@@ -128,10 +128,12 @@ impl LossMonitor {
     }
 
     /// Discards the losses since [`Self::confirm_estimate`]. The earlier ones remain, because two
-    /// faulty peers can congest the receiver's link, and random loss continues meanwhile.
+    /// faulty peers can congest the receiver's link, and random loss continues meanwhile. Each of their
+    /// bursts then counts as one loss, since a queue that overflows briefly also causes bursts.
     pub fn record_congestion(&self, now: Instant) {
         let mut history = self.history.lock();
-        history.estimate = history.confirmed_estimate;
+        let confirmed = history.confirmed_estimate;
+        history.estimate = LossEstimate { lost_count: confirmed.burst_count, ..confirmed };
         history.hold_end = now + CONGESTION_HOLD_DURATION;
     }
 

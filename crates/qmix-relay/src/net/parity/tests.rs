@@ -231,14 +231,14 @@ fn parity_starts_with_a_loss_and_ends_after_it_or_with_congestion() {
 }
 
 #[test]
-fn congestion_discards_its_own_losses_and_keeps_the_confirmed_ones() {
+fn congestion_discards_its_own_losses_and_keeps_one_for_each_confirmed_burst() {
     let (monitor, now) = (LossMonitor::default(), Instant::now());
     let record_losses = |lost_count, burst_count| {
         monitor.record_sent(now, 10_000, true);
         monitor.record_report(now, LossReport { lost_count, burst_count, repaired_bytes: 0 });
         monitor.get_estimate().count_parity(MAX_DATA_COUNT)
     };
-    assert_eq!(record_losses(100, 100), 6);
+    assert_eq!(record_losses(300, 100), 18);
     monitor.confirm_estimate();
     assert_eq!(record_losses(3000, 100), MAX_PARITY_COUNT);
     monitor.record_congestion(now);
