@@ -4,9 +4,11 @@ use std::time::{Duration, Instant};
 
 use qmix_crypto::OneTimePublicKey;
 use qmix_netem::LinkSettings;
+use qmix_protocol::context::encode;
 
 use super::fixture::{Network, build_message, send_to, start_probed_relay, wait_until};
 use super::peer::{MockPeer, listen_as};
+use crate::net::parity::LossReport;
 
 const DELAY: Duration = Duration::from_millis(600);
 
@@ -51,6 +53,30 @@ async fn parity_continues_on_a_loaded_link() {
 async fn parity_costs_under_5_percent_on_a_clean_link() {
     let (_, parity_share) = measure_bursts(0.0, 1000).await;
     assert!(parity_share < 0.05, "{parity_share}");
+}
+
+/// At 8 Mbit/s, the parity for a peer is limited to 64 kB/s, with a burst of 8 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn false_reports_on_new_connections_share_one_parity_budget() {
+    let (network, start) = (Network::new(), Instant::now());
+    let endpoint = listen_as(&network, &network.identities[1]);
+    let mut config = network.build_config(0);
+    config.bandwidth_mbit = 8.try_into().unwrap();
+    let links = LinkSettings { mtu: Some(1500), ..Default::default() };
+    let (relay, probe) = start_probed_relay(config, links).await;
+    let report = LossReport { lost_count: u64::MAX, burst_count: 1 << 40, repaired_bytes: 0 };
+    for number in 0..20 {
+        let peer = MockPeer::accept_relay(&endpoint, OneTimePublicKey([9; 32])).await;
+        peer.connection.send_datagram(encode(&report).into()).unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        probe.queue_poll([send_to(1, build_message(number, Some(20_000)))]);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        peer.connection.close(0u32.into(), &[]);
+    }
+    let [_, parity_bytes] = relay.get_handle().get_link_byte_counts();
+    // One block may exceed the budget, and the framing of data is outside it.
+    let max_bytes = 64e3 * (8.0 + start.elapsed().as_secs_f64()) + 100e3;
+    assert!((100e3..max_bytes).contains(&(parity_bytes as f64)), "{parity_bytes} of {max_bytes}");
 }
 
 // On one thread, the mock queues all reports before it sends them in one batch of datagrams.

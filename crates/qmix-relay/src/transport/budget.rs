@@ -71,10 +71,12 @@ pub fn compute_initial_rate(config: &MemberConfig, peer: Peer, path_rate: f64) -
     share.peak_fraction * path_rate
 }
 
-/// Returns the bytes per second of parity that `peer` may cause. `path_rate` is as above.
-pub fn compute_parity_rate(config: &MemberConfig, peer: Peer, path_rate: f64) -> f64 {
+/// Returns the limit on the parity for `peer`, whatever loss it reports. `path_rate` is the lower of
+/// the two members' bandwidths.
+pub fn build_parity_limit(config: &MemberConfig, peer: Peer, path_rate: f64) -> ByteRateLimit {
     let share = LinkShare::new(&config.signer.committee, get_own_position(config), peer);
-    compute_rate(MAX_PARITY_FRACTION * share.mean_fraction, path_rate)
+    let rate = compute_rate(MAX_PARITY_FRACTION * share.mean_fraction, path_rate);
+    ByteRateLimit::new(rate, BURST_DURATION)
 }
 
 pub fn get_own_position(config: &MemberConfig) -> Peer {

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use qmix_crypto::{IdentitySecret, hash_bytes};
-use qmix_protocol::link_share::BURST_DURATION;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
     AckFrequencyConfig, AsyncUdpSocket, ClientConfig, Endpoint, EndpointConfig, MtuDiscoveryConfig,
@@ -21,7 +20,6 @@ use super::connection::{EndpointRuntime, OwnedConnection};
 use super::wire::Class;
 use crate::net::parity::{self, LossMonitor, ParitySender, SentBytes};
 use crate::net::udp::{MAX_PAYLOAD_BYTES, build_layered_socket, enlarge_receive_buffers};
-use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
 use crate::services::Services;
 
@@ -149,7 +147,6 @@ impl Link {
                 services.uplink.charge_bytes(parity_bytes);
             }
         };
-        let budget = ByteRateLimit::new(self.parity_rate, BURST_DURATION);
-        ParitySender::new(socket, monitor, budget, record_bytes)
+        ParitySender::new(socket, monitor, self.parity_limit.clone(), record_bytes)
     }
 }

@@ -26,8 +26,8 @@ use tokio::task::JoinHandle;
 
 use backlog::Backlog;
 use budget::{
-    ReceiveBudget, build_control_limit, build_priority_limit, compute_initial_rate,
-    compute_parity_rate, get_own_position,
+    ReceiveBudget, build_control_limit, build_parity_limit, build_priority_limit,
+    compute_initial_rate, get_own_position,
 };
 pub use endpoint::{PeerPort, open_peer_port};
 pub use inbound::serve_peers;
@@ -79,8 +79,8 @@ struct Link {
     priority_limit: ByteRateLimit,
     /// The bytes per second at which each connection starts.
     initial_rate: f64,
-    /// The limit on each connection's parity, in bytes per second.
-    parity_rate: f64,
+    /// A new connection does not reset it.
+    parity_limit: Arc<ByteRateLimit>,
     budget: ReceiveBudget,
     reader: Mutex<Option<JoinHandle<()>>>,
     /// Messages may have been lost.
@@ -134,7 +134,7 @@ impl Transport {
                 control_limit: build_control_limit(config, peer),
                 priority_limit: build_priority_limit(config, peer, services.uplink.max_rate),
                 initial_rate: compute_initial_rate(config, peer, path_rate),
-                parity_rate: compute_parity_rate(config, peer, path_rate),
+                parity_limit: build_parity_limit(config, peer, path_rate).into(),
                 budget: ReceiveBudget::new(config, peer, services.uplink.max_rate),
                 reader: Mutex::default(),
                 loss: Notify::new(),

@@ -62,7 +62,7 @@ impl State {
 pub struct ParitySender {
     socket: Arc<dyn AsyncUdpSocket>,
     monitor: Arc<LossMonitor>,
-    budget: ByteRateLimit,
+    budget: Arc<ByteRateLimit>,
     record_bytes: Box<dyn Fn(SentBytes) + Send + Sync>,
     state: Mutex<State>,
     block_opened: Notify,
@@ -73,7 +73,7 @@ impl ParitySender {
     pub fn new(
         socket: Arc<dyn AsyncUdpSocket>,
         monitor: Arc<LossMonitor>,
-        budget: ByteRateLimit,
+        budget: Arc<ByteRateLimit>,
         record_bytes: impl Fn(SentBytes) + Send + Sync + 'static,
     ) -> Self {
         Self {

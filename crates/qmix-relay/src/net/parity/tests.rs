@@ -80,7 +80,7 @@ impl Link {
         let wire = Arc::new(MemorySocket { unused_socket, datagrams: Mutex::default() });
         let (socket, monitor) = (build_layered_socket(wire.clone()), Arc::<LossMonitor>::default());
         monitor.set_mtu(MTU as u16);
-        let budget = ByteRateLimit::new(parity_rate, Duration::from_secs(5));
+        let budget = ByteRateLimit::new(parity_rate, Duration::from_secs(5)).into();
         let sender = ParitySender::new(socket.clone(), monitor.clone(), budget, |_| ());
         sender.start_numbering(KEY);
         let receiver = Arc::<ParityReceiver>::default();
