@@ -57,8 +57,8 @@ impl SealedTip {
         })
     }
 
-    /// Removes closed keys from `candidates`, or seals the unsaved parts again if the recipient's
-    /// key was replaced, so that a later run needs no confirmation from the user. The next packet
+    /// Seals the unsaved parts again if the open keys of the recipient's bucket have changed,
+    /// so that a later run needs no confirmation from the user. The next packet
     /// will be sealed to `epoch_key`. No packet of the current part may be unsettled. Returns the
     /// key for which that packet's reply key is derived, if `tip` has several parts.
     pub fn update_keys(
@@ -73,9 +73,10 @@ impl SealedTip {
             (0, _) => epoch_key,
             _ => self.keys.ok_or(SendError::ClosedRecipient)?.thread,
         };
-        if self.keys == Some(SealKeys { stored: mailbox.sealing_key, thread: thread_key }) {
-            self.candidates = &self.candidates & &collect_candidates(directory, mailbox);
-        } else {
+        // Any change in the bucket has the same effect, so the outbox does not show whose it was.
+        if self.keys != Some(SealKeys { stored: mailbox.sealing_key, thread: thread_key })
+            || self.candidates != collect_candidates(directory, mailbox)
+        {
             *self = Self::seal_parts(directory, mailbox, thread_key, tip, self.saved_part_count)?;
         }
         Ok(thread_key)

@@ -125,3 +125,48 @@ async fn parts_for_two_keys_join_in_a_thread_of_the_replaced_key_and_keep_their_
         assert_eq!(inbox.list_replies().unwrap(), []);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forged_part_keeps_the_later_parts_in_a_thread_of_the_replaced_key() {
+    let keys = [get_key(), NewsroomKey::from_seed([2; 32])];
+    let mut ring = KeyRing::from(&keys[0]);
+    ring.add_key(keys[1].clone());
+    let seal = |key_index: usize, id, index, count, body: &str| {
+        let key = keys[key_index].get_public().sealing_key;
+        let part = TipPart { index, count, reply_key: get_reply_key(0) };
+        let entry = seal_part(
+            &mut rand::rng(),
+            CONTEXT.network,
+            0,
+            &key,
+            TipId([id; 16]),
+            part,
+            body.as_bytes(),
+        );
+        Bytes::from(entry.unwrap())
+    };
+    let Workspace { inbox, .. } = &Workspace::new();
+    let mut batches = Vec::new();
+    for entry in [
+        seal(0, 1, 0, 3, "source0 "),
+        seal(1, 1, 1, 3, "FORGED1 "),
+        seal(1, 1, 1, 3, "source1 "),
+        seal(1, 1, 2, 3, "source2 "),
+        seal(1, 2, 0, 1, "FORGED follow-up"),
+    ] {
+        batches.push(entry);
+        let exit_group = MockExitGroup::start(&batches).await;
+        exit_group.replace_key(&keys[1]);
+        exit_group.run_ring_follower(&ring, inbox).await;
+    }
+    let tips = inbox.search_tips(&Default::default(), 9).unwrap();
+    assert_eq!(tips.len(), 3);
+    for tip in tips {
+        let (thread, text) = (
+            inbox.read_thread(tip.sequence).unwrap().unwrap(),
+            String::from_utf8(tip.body).unwrap(),
+        );
+        let has_replaced_key = thread.sealing_key == keys[0].get_public().sealing_key;
+        assert_eq!(has_replaced_key, text.contains("source"), "{text}");
+    }
+}

@@ -45,8 +45,9 @@ impl Inbox {
         parts[usize::from(part.index)] = Some(body.into());
         let (body, ranges) = join_parts(&parts);
         let earlier_thread_id = earlier_thread_id.flatten();
-        let thread_id = match earlier_thread_id {
-            Some(id) if self.is_thread_of_older_key(transaction, id)? => Some(id),
+        // The lookup ignores `earlier_parts`, because a forged part can leave this one none to join.
+        let thread_id = match self.find_thread_of_older_key(transaction, part.reply_key)? {
+            Some(id) if part.count > 1 => Some(id),
             _ => self.ensure_thread(transaction, part.reply_key)?,
         };
         if self.store_whole_tip(transaction, tip_id, thread_id, &body)? && ranges.contains(&None) {

@@ -45,26 +45,40 @@ impl Inbox {
         if reply_key == NO_REPLY_KEY {
             return Ok(None);
         }
-        // With `key_id`, the thief of a replaced key cannot continue its threads through the new key.
-        let digest = self.blind_digest(hash_value("qmix/thread", &(self.key_id, reply_key)));
-        let mut select =
-            transaction.prepare_cached("SELECT thread_id FROM threads WHERE digest = ?1")?;
-        if let Some(thread_id) = select.query_row([digest], |row| row.get(0)).optional()? {
-            return Ok(thread_id);
+        if let Some(thread_id) = self.find_thread(transaction, self.key_id, reply_key)? {
+            return Ok(Some(thread_id));
         }
+        let digest = self.compute_thread_digest(self.key_id, reply_key);
         let sql = "INSERT INTO threads (digest, key_id, record) VALUES (?1, ?2, ?3)";
         let values = params![digest, self.key_id, self.encode_record(&reply_key)];
         Ok(Some(transaction.prepare_cached(sql)?.insert(values)? as u64))
     }
 
-    /// Returns whether the key of `thread_id` was bound before the key of this handle.
-    pub(super) fn is_thread_of_older_key(
+    /// With `key_id`, the thief of a replaced key cannot continue its threads through the new key.
+    fn compute_thread_digest(&self, key_id: i64, reply_key: [u8; 32]) -> [u8; 32] {
+        self.blind_digest(hash_value("qmix/thread", &(key_id, reply_key)))
+    }
+
+    fn find_thread(
         &self,
         transaction: &Connection,
-        thread_id: u64,
-    ) -> rusqlite::Result<bool> {
-        let sql = "SELECT 1 FROM threads WHERE thread_id = ?1 AND key_id < ?2";
-        transaction.prepare_cached(sql)?.exists(params![thread_id, self.key_id])
+        key_id: i64,
+        reply_key: [u8; 32],
+    ) -> rusqlite::Result<Option<u64>> {
+        let digest = self.compute_thread_digest(key_id, reply_key);
+        let sql = "SELECT thread_id FROM threads WHERE digest = ?1";
+        transaction.prepare_cached(sql)?.query_row([digest], |row| row.get(0)).optional()
+    }
+
+    /// Returns the thread of `reply_key` under a key that was bound before the key of this handle.
+    pub(super) fn find_thread_of_older_key(
+        &self,
+        transaction: &Connection,
+        reply_key: [u8; 32],
+    ) -> rusqlite::Result<Option<u64>> {
+        (0..self.key_id)
+            .find_map(|key_id| self.find_thread(transaction, key_id, reply_key).transpose())
+            .transpose()
     }
 
     /// Returns the thread of tip `sequence`, or `None` if it has none or does not exist.
