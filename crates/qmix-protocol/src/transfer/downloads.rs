@@ -18,8 +18,10 @@ use crate::window::{BATCH_WINDOW, RETRY_INTERVAL, is_in_window};
 
 /// Time for which data in flight can arrive before the member fetches the object from its group.
 const FETCH_DELAY: Duration = Duration::from_millis(300);
-/// Upper bound on [`compute_unreserved_limit`], for an `admission_rate` above 12,800.
+/// Upper bound on [`compute_unreserved_limit`], for an `admission_rate` above 6,200.
 const MAX_UNRESERVED_BYTES: usize = 64 << 20;
+/// A member that lags behind a flood's burst gets the shards of this many full batch waits early.
+const UNRESERVED_WAIT_COUNT: f64 = 2.0;
 
 #[derive(Debug)]
 struct Download {
@@ -107,16 +109,16 @@ fn is_push_expected(context: &Context, retired_batch: BatchNumber, object: Objec
 /// Pushed and fetched objects each get this much, because the oldest batch may wait for a fetch.
 ///
 /// An honest peer needs them only until f+1 senders have sent their headers. The limit is its fragment
-/// of the packets that the cascade admits in `max_batch_wait_ms`, with their cover. See
-/// `journal/memory.md`.
+/// of the packets that the cascade admits in `UNRESERVED_WAIT_COUNT` times `max_batch_wait_ms`, with
+/// their cover. See `journal/memory.md`.
 fn compute_unreserved_limit(context: &Context) -> usize {
     let (config, committee) = (&context.config, context.committee());
     // `admission_rate` may change between directory versions.
     let cascade = config.directory.get_cascade(committee.cascade);
     let parameters = cascade.map_or(&config.parameters, |cascade| &cascade.parameters);
     let wait_ms = parameters.max_batch_wait_ms.max(parameters.min_batch_interval_ms);
-    let packet_count =
-        parameters.compute_peak_packet_rate(committee.layout) * f64::from(wait_ms) / 1e3;
+    let seconds = UNRESERVED_WAIT_COUNT * f64::from(wait_ms) / 1e3;
+    let packet_count = parameters.compute_peak_packet_rate(committee.layout) * seconds;
     let byte_count = (packet_count * MIXED_PACKET_BYTES as f64) as usize;
     (byte_count / (committee.fault_count() + 1)).min(MAX_UNRESERVED_BYTES)
 }

@@ -33,9 +33,9 @@ fn overflow_is_dropped_and_requested_later_while_a_known_batch_keeps_its_slot() 
 #[test]
 fn bytes_stored_for_an_unknown_size_follow_the_admission_rate() {
     const SHARD_BYTES: usize = 256 << 10;
-    let blob = build_blob(1, 3 * 192 * SHARD_BYTES, 3 * SHARD_BYTES);
+    let blob = build_blob(1, 3 * 320 * SHARD_BYTES, 3 * SHARD_BYTES);
     let fragments = [0, 1, 3].map(|holder| (holder, encode_fragment(&blob, holder)));
-    for (admission_rate, expected_mib) in [(364, 2), (942, 6), (6000, 31)] {
+    for (admission_rate, expected_mib) in [(364, 5), (942, 13), (6000, 62)] {
         let mut group = Group::new();
         group.set_admission_rate(admission_rate);
         // Only the first fragment exceeds the limit: the other two follow their attested header.
