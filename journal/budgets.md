@@ -83,5 +83,5 @@ I first blamed the two failures of `slow-links-flood` on congestion. The instrum
 passed when the other users were idle. `byzantine/flood` needs most of the machine, and its clients ran out of CPU time from the
 first second.
 
-The timed simulator has no downlink budget, and shares a link equally among its paths. It predicts 26.5 s for `fast-cheaters`,
+The timed simulator then had no downlink budget, and shared a link equally among its paths. It predicted 26.5 s for `fast-cheaters`,
 17.2 s for `slow-links-flood` and 27.9 s for `slow-links-stall`.

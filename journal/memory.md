@@ -195,6 +195,13 @@ In all ten, the median, p99 and slowest tip were the same with both limits. Real
 | No shard before f+1 headers | Rejected on paper: each early shard would cost a request after 2 s. |
 | Stop reading from a peer at the limit | Rejected on paper: its shards of an older batch would wait behind those of a later one. |
 
+### The limit was too low
+
+The ten simulations had no flood beside a lagging member. With the simulator's new link model, `worst-derived-rate.toml` took 47.7 s
+with this limit, 33.6 s with twice as much, and 33.9 s without one. One exit batch waited 22 s for its acceptance; my
+guess is that a member's dropped shards came again only as repeats, on a busy link. The limit is now doubled: 13 MiB at the stand-in's rate. By arithmetic, that adds
+27 MiB to the figures of a flood here, which were not measured again.
+
 ### The other faults
 
 Each row is one run with the new limit, 400 mailboxes and jemalloc's profiler. Its faults acted in sequence for 30 to 65 s

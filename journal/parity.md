@@ -117,3 +117,54 @@ Not measured: any of this between machines, and the cascade's peak.
 
 The kernel coalesces received datagrams up to 64 KB, but the socket of an outgoing connection had buffers of 1,472 bytes, so
 it lost the rest of such a batch. Both kinds of socket now have full buffers.
+
+## Loss on loaded links
+
+Every run above has 100 tips/s. Near the derived rate, 2% loss broke the bound with two members that only stalled. Counters showed two causes:
+
+- **The budget.** A busy link carries up to 21% of the bandwidth, and needs a tenth of that as parity. It got 0.25%, and sent the rest unprotected.
+- **Congestion.** A flood's bursts overflow a downlink. Each honest sender then discarded its estimate and sent no parity for 5 s.
+
+Single runs on 21 two-core machines with emulated links: 200 Mbit/s, 200 ms, MTU 1,500, 2% loss, 320 tips/s for 25 s. The slowest tip is from its receipt.
+
+| Change, cumulative | `stall` | `stall` and `flood` |
+|---|---|---|
+| The first rate of the next section | 33.7 s | 37.9 s |
+| A budget of a fifth of the peer's share | 24.8 s | 33.9 s |
+| The estimate outlasts congestion (on one machine, which omits the newsrooms' delay) | | 30.6 s |
+| The same flood without loss, at the second row | | 28.8 s |
+
+With packet-level round trips of 100 to 600 ms, one run each of 2faa7cb and 80a2ad9:
+
+| Scenario | Saved | Slowest, from the receipt |
+|---|---|---|
+| `lossy-at-capacity` | 76%; 100% | 38.2; 26.5 s |
+| `lossy-flood` | 55%; 99.88% | 42.5; 29.6 s |
+
+The kept estimate had a price at 6,000 tips/s under `silent`, where the machines' tunnels drop bursts. Parity took 18.8% of the bytes, and the slowest tip
+32.6 s from submission. Counting each kept burst as one loss gave 6.7% and 26.8 s. Just before it on the same machines, 2faa7cb gave 1.5% and 33.0 s.
+The run with 18.8% was on other machines. The limit on decoding now follows the share too, by arithmetic: no run had loss on a loaded 1 Gbit/s link.
+
+## The first rate
+
+A connection started at a seventh of the bandwidth, and rose only while it used half of that. Three senders thus left half of a joiner's downlink idle, at each of
+30 transfers. It now starts at the peer's peak share, on the slower of the two links. `worst-slow-links.toml`, single runs with three relays on each four-core machine:
+
+| Variant | A seventh | A third |
+|---|---|---|
+| Unchanged | 34.0 s | 30.7 s |
+| No junk shards | 32.4 s | 29.1 s |
+| An `admission_rate` of 250 | 32.4 s | 30.2 s |
+| A router queue of 25 ms, at 320 tips/s, before the changes to parity | 42.8 s | 38.3 s |
+
+## What did not close the flood's gap
+
+| Option | Outcome |
+|---|---|
+| Half the flow control window; a burst of 3.2 s; both | 30.1, 30.2 and 29.4 s against 30.6, with no gain in the median. Not kept. |
+| Send slices in order, instead of steps | Simulated: 2 s faster for batches of 16,000 packets, and 2 to 3 s slower in two of four other cases. Not kept. |
+| Derive the rate from 65% of the link, instead of 90% | The search with fixed members found 30.6 s instead of 31.7, for 28% less capacity. Not kept. |
+| End an epoch's last batch 2.25 s sooner | Rejected on paper: it shrinks that batch's anonymity set, and the sum with transmission still exceeds 30 s on 200 Mbit/s. |
+| Charge a peer more for shards that the member discards | Not built. Without junk the flood took 25.6 s instead of 30.6, so this has the most to gain. But honest shards are discarded too, when they are late or their receiver lags. |
+
+With 300 ms on every link the timers and delays alone sum to 29.5 s. Closing the gap needs fewer messages in sequence, a shorter batch wait, or a lower limit on a working link's delay.

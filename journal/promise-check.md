@@ -430,3 +430,7 @@ running source's key follows the epoch alone, and with cover a refused slot look
 | `stalled_member_is_not_asked_again` and the other users of `expect_tips_despite_member` | The same assertions, for a newsroom that has asked the member for an existing batch. A prefetch alone no longer qualifies. |
 | The simulator's link tests | As strict, with exact ticks for the new model, and two more cases. The simulated times in `docs/promises.md` predate that model. |
 | `decoding_time_of_one_peer_is_bounded`, `transfer/limits.rs`, the receipt check, `mixed_releases.py`, the waits of 5f27d0c, 2bb449a and bea81ab, the spool's tests | As strict or stricter. The first overflow test sets the rate that gives the earlier 64 MiB. |
+
+The first three findings are fixed. `forged_part_keeps_the_later_parts_in_a_thread_of_the_replaced_key` is the checker's
+reproduction with assertions, and `false_reports_on_new_connections_share_one_parity_budget` fails with a budget for each connection. The
+third has no test of its own. The last two findings remain.

@@ -50,6 +50,10 @@ The thief of the old key reads the reply key in the first part, and could then h
 new key, without the page's warning. The tip now stays in a thread of the older key, and takes along the replies of a
 thread that it leaves empty.
 
+A review then showed that the thief could forge part 1 first, so that the real later parts joined nothing and started a
+thread of the new key. A part now looks for its reply key among the threads of all older keys. The review also found that
+only the recipient's replacement added a key to the outbox's candidates. Any change in the bucket now seals the tip again.
+
 The same work found a leak: the scheduler checked a stored tip's candidates at the start of its slot, and sent nothing
 in that slot if one had closed. Now the slot carries cover. `source resume` still asks before any traffic, because a
 cover packet before the question and the tip after it would be the second packet of the table above.
@@ -60,6 +64,7 @@ cover packet before the question and the tip after it would be the second packet
   the user is asked, as for a closed mailbox. Sending them anyway could lose a saved tip to a lost or retired key.
   Entries for the new key wait until it opens, so there a version that only this source has delays the tip. Storing both
   forms would show the recipient on the disk.
+- A key's age is the order in which the inbox bound it, so an old key that is added later counts as the newer one.
 - A tip fails if a slot sees its mailbox closed without a successor. So publish `close` and `replace` in one version.
 - If no part for the old key is in the inbox, the rest is in a thread of the new key, whose reply key a thief of the old
   key may know. That takes a lost key, a deleted part, or a restart between an excluded first part and its replacement.

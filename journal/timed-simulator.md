@@ -104,3 +104,12 @@ Both misses are open.
 
 The faults of `worst-unlimited-rate` first gave 92 s on 200 Mbit/s. Junk stayed in the send queues of members whose
 flood had ended, so more than f were faulty at once. The simulator now empties those queues at the fault's end.
+
+## With the uplink's priorities and the peers' shares
+
+The model shared each link equally among its paths, and let a flooder send without limit. It now sends the oldest batch first, limits each path to its peak and mean
+share, and counts headers. `worst-slow-links` went from 34.6 to 33.4 s, where real relays took 30.5. At 6,000 tips/s under `silent` it predicts 20.3 s from the
+receipt, and three runs between machines took 18.9, 21.3 and 25.9 s. `worst-quiet`, `worst-loaded` and `worst-unlimited-rate` take 23.3, 25.2 and 40.0 s at `--scale 100`.
+
+The search's worst cases moved the faults to a new pair while the old one still lacked data, so four members were impaired. `--fixed-members` excludes that. With 300 ms
+on 1,000 Mbit/s it found 31.7 s in 10 rounds (`worst-fixed-pair.toml`), and 29.1 s at 350 tips/s with a rate of 2,565.
