@@ -433,4 +433,4 @@ running source's key follows the epoch alone, and with cover a refused slot look
 
 The first three findings are fixed. `forged_part_keeps_the_later_parts_in_a_thread_of_the_replaced_key` is the checker's
 reproduction with assertions, and `false_reports_on_new_connections_share_one_parity_budget` fails with a budget for each connection. The
-third has no test of its own. The last two findings remain.
+third has `outbox_lists_a_new_key_whether_it_is_the_recipients_or_a_neighbors`. The last two findings remain.

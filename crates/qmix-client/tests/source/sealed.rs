@@ -217,6 +217,22 @@ async fn key_change_of_a_neighbor_stops_no_long_tip_in_this_run_or_the_next() {
 }
 
 #[tokio::test]
+async fn outbox_lists_a_new_key_whether_it_is_the_recipients_or_a_neighbors() {
+    let new_key = json!(MailboxSecret::from_bytes(NEW_SECRET).get_public());
+    for index in [0, 1] {
+        let network = MockNetwork::start(&[]).await;
+        let scheduler = replace_key_during_long_tip(&network, index, true).await;
+        open_new_key(&network);
+        run_until_part(&scheduler, 5).await;
+        drop(scheduler);
+        let [file] = &network.read_outbox_files()[..] else { panic!("expected one file") };
+        let entry: serde_json::Value = serde_json::from_slice(file).unwrap();
+        let candidates = entry["sealed"]["candidates"].as_array().unwrap();
+        assert!(candidates.len() == 2 && candidates.contains(&new_key), "mailbox {index}");
+    }
+}
+
+#[tokio::test]
 async fn long_tip_changes_its_key_with_the_epoch_and_needs_no_extra_packet() {
     for is_restarted in [false, true] {
         let network = MockNetwork::start(&[]).await;
