@@ -226,7 +226,7 @@ async fn outbox_lists_a_new_key_whether_it_is_the_recipients_or_a_neighbors() {
         run_until_part(&scheduler, 5).await;
         drop(scheduler);
         let [file] = &network.read_outbox_files()[..] else { panic!("expected one file") };
-        let entry: serde_json::Value = serde_json::from_slice(file).unwrap();
+        let entry: serde_json::Value = serde_json::from_str(file).unwrap();
         let candidates = entry["sealed"]["candidates"].as_array().unwrap();
         assert!(candidates.len() == 2 && candidates.contains(&new_key), "mailbox {index}");
     }
