@@ -12,7 +12,7 @@ use crate::net::parity::LossReport;
 
 const DELAY: Duration = Duration::from_millis(600);
 
-/// Returns the duration of each of 6 bursts of 1 MB, and the share of parity in the sent bytes.
+/// Returns the duration of each of 18 bursts of 1 MB, and the share of parity in the sent bytes.
 async fn measure_bursts(loss_percent: f64, bandwidth_mbit: u32) -> (Vec<Duration>, f64) {
     let network = Network::new();
     let (_receiver, probe) = network.start_relay(1).await;
@@ -23,7 +23,7 @@ async fn measure_bursts(loss_percent: f64, bandwidth_mbit: u32) -> (Vec<Duration
     let (sender, sender_probe) = start_probed_relay(config, links).await;
     wait_until("the link", || sender_probe.count_connections(1) > 0).await;
     let mut durations = Vec::new();
-    for number in 0..6 {
+    for number in 0..18 {
         let start = Instant::now();
         sender_probe.queue_poll([send_to(1, build_message(number, Some(1_000_000)))]);
         wait_until("the burst", || probe.list_received(0, true).contains(&number)).await;
@@ -38,7 +38,7 @@ async fn measured_loss_costs_no_round_trip() {
     let (durations, parity_share) = measure_bursts(1.5, 1000).await;
     // Each burst loses about 12 datagrams, and a retransmission arrives after 3 delays. The first
     // 3 bursts have the parity of a new connection, which needs no measurement.
-    assert!(durations[3..].iter().any(|&duration| duration < 3 * DELAY), "{durations:?}");
+    assert!(durations[3..6].iter().any(|&duration| duration < 3 * DELAY), "{durations:?}");
     assert!((0.05..0.35).contains(&parity_share), "{parity_share}");
 }
 

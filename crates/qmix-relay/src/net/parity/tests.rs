@@ -144,17 +144,28 @@ fn is_parity(datagram: &[u8]) -> bool {
 }
 
 #[tokio::test]
-async fn clean_link_has_under_5_percent_of_parity_at_its_start_and_then_none() {
+async fn clean_link_has_under_5_percent_of_parity_in_its_first_7_mb_and_then_none() {
     let mut link = Link::new(1e9);
     let quiet_datagrams = Vec::from_iter((0..100).flat_map(|_| link.send_batch(50, None)));
     assert_eq!(link.take_sent().await, quiet_datagrams);
-    let quic_bytes = link.send_batches(200).concat().len() as f64;
+    let quic_bytes = link.send_batches(550).concat().len() as f64;
     let ratio = link.take_sent().await.concat().len() as f64 / quic_bytes;
     assert!((1.02..1.05).contains(&ratio), "{ratio}");
     let datagrams = [link.send_batches(30), link.send_batch(50, None)].concat();
     let sent = link.take_sent().await;
     assert_eq!(sent, datagrams);
     assert_eq!(link.receive_datagrams(sent), datagrams);
+}
+
+#[tokio::test]
+async fn new_connection_repairs_2_percent_loss_without_a_report() {
+    let mut link = Link::new(1e9);
+    let datagrams = link.send_batches(200);
+    let mut sent = link.take_sent().await;
+    sent.retain(|_| !link.rng.random_bool(0.02));
+    let received = BTreeSet::from_iter(link.receive_datagrams(sent));
+    assert_eq!(datagrams.iter().filter(|&datagram| !received.contains(datagram)).count(), 0);
+    assert!(link.session.window.lock().report.lost_count > 30);
 }
 
 #[tokio::test]
