@@ -38,3 +38,12 @@ that gain should be the AVX2 kernel (`x25519-kernel.md`); the changes were not t
 |---|---|---|---|---|
 | 70507d9, the first complete version | 64%, 63%, 53% | 24.9, 26.2, 39.4 | 34.8, 34.2, 46.2 | 87, 89, 98 |
 | 20e9a3a | 100% in each | 8.5, 9.0, 10.2 | 12.2, 12.6, 13.1 | 28, 30, 31 |
+
+## Against bd7e950
+
+The same load and kind of machine, in three alternating runs. The changes were not timed separately.
+
+| Commit | Saved | Median latency, s | Slowest, s | Relay CPU per tip, ms | Busiest member's egress per tip, KB |
+|---|---|---|---|---|---|
+| 70507d9 | 68%, 72%, 63% | 24.9, 21.9, 24.0 | 30.8, 28.9, 38.2 | 81, 75, 91 | 48, 38, 51 |
+| bd7e950, with packet format 2 | 100% in each | 8.3, 8.2, 8.6 | 11.3, 11.1, 11.2 | 21, 21, 24 | 25 in each |

@@ -157,6 +157,46 @@ A connection started at a seventh of the bandwidth, and rose only while it used 
 | An `admission_rate` of 250 | 32.4 s | 30.2 s |
 | A router queue of 25 ms, at 320 tips/s, before the changes to parity | 42.8 s | 38.3 s |
 
+### The whole link as the first rate
+
+With two members silent, a join waits only for the fragment of the previous joiner, because the other two senders had the result earlier. That fragment
+could use the whole link. The experiment multiplied the result of `compute_initial_rate` by 7, which the controller limits to the link's rate after one round.
+
+Single alternating runs of 40 s on an idle machine, which omits the newsrooms' delay. The MTU is 1,500 on 200 Mbit/s. The slowest tip is from its receipt.
+
+| Mbit/s, tips/s | Delay, ms | Loss | Faults | Router queue, ms | A third | Whole link |
+|---|---|---|---|---|---|---|
+| 200, 320 | 300 | 2% | `stall` | 500 | 30.0 s, 88% saved | 29.0 s |
+| 200, 320 | 300 | 2% | `stall`, `flood` | 500 | 30.1 s, 76% saved | 29.9 s |
+| 200, 320 | 50 to 300 | 2% | `stall`, `flood` | 500 | 27.5 s | 25.5 s |
+| 200, 320 | 50 to 300 | 2% | `stall`, `flood` | 25 | 32.6 s, 87% saved | 33.2 s, 88% saved |
+| 200, 320 | 300 | 2% | `stall`, `flood`, both runs at once | 25 | 41.7 s, 76% saved | 43.7 s, 75% saved |
+| 200, 320 | 300 | 2% | `stall`, three runs at once | 25 | 35.4 s, 78% saved | 32.8 s, 85% saved |
+| 200, 320 | 50 to 300 | None | None | 25 | 16.6 s | 17.4 s |
+| 1,000, 1,500 | 50 to 300 | None | None | 10 | 14.1 s | 10.9 s |
+| 1,000, 1,500 | 50 to 300 | None | `silent` | 10 | 17.5 s | 20.9 s |
+
+The two rows with simultaneous runs used a factor of 3. **Not kept:** it gains up to 2 s behind long queues, but was slower in four of six cases behind short ones, where
+the gap is widest. The budget allowed no run between machines, whose tunnels drop bursts. Sending only that one fragment at the link's rate might get the gain without the cost.
+
+The queues of 10 ms made parity 31 to 32% of the bytes in all four runs, without any random loss. Their overflows stay under 3% of a round, so they count as bursts.
+
+## The first parity
+
+One frame per 30 datagrams fails for about one block in six at 2% loss. The later groups' links carry almost nothing before their first batch, so they have no
+estimate yet, and that batch took 3 to 4 s longer in each of them. A new connection now assumes 2% for its first 2.8 MB. On a clean link that costs about 0.3 MB once.
+
+Runs on one machine, at 200 Mbit/s, 300 ms, MTU 1,500, 2% loss and 320 tips/s:
+
+| Faults | One frame per 30 | For 2% |
+|---|---|---|
+| `stall` | 34.3 s | 30.0 s |
+| `stall`, two runs at once | 35.8 s | 30.2, 31.3 s |
+| `stall` and `flood` | 33.1 s | 30.1 s |
+
+Before the changes under "Loss on loaded links", two runs of the last row reached 49 and 50 s. I had shortened their drain timeout to 40 s, so each ended with about
+3,300 saved tips undelivered, which the lab counts as lost. With the default timeout, every run above delivered all saved tips.
+
 ## What did not close the flood's gap
 
 | Option | Outcome |
