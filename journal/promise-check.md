@@ -434,3 +434,42 @@ running source's key follows the epoch alone, and with cover a refused slot look
 The first three findings are fixed. `forged_part_keeps_the_later_parts_in_a_thread_of_the_replaced_key` is the checker's
 reproduction with assertions, and `false_reports_on_new_connections_share_one_parity_budget` fails with a budget for each connection. The
 third has `outbox_lists_a_new_key_whether_it_is_the_recipients_or_a_neighbors`. The last two findings remain.
+
+## Check of b5c738d
+
+A checker that wrote none of the code ran the black-box check. It covers receipts, delivery, batch sizes, refusal, replies
+and the 30 s bound, at 10 tips/s. It has no long tip, key replacement or full disk, and does not check privacy.
+
+These are all the runs, with the release build (SHA-256 `d9d4c83d…`), delays of 50 to 300 ms and data on disk. At most two
+ran at once. Each saved tip and each queued reply arrived once and unaltered, and nothing else did. No batch had under
+1,000 packets. **Both simultaneous runs with cheaters missed the 30 s bound.**
+
+| Seed | Faults | Loss | Mbit/s | Exit code | Load average | Saved (after resume) | Refused | Receipt to inbox outside outages: median, max | Refused in outage windows | Replies |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 73101 | Cheaters | 1.00% | 1,000 | **2** | 21 to 237 | 4,090 (522) | 333 | 13.4 s, **49.7 s** (263 late) | 82 of 82 | 64 |
+| 73102 | Cheaters | 1.99% | 200 | **2** | 21 to 238 | 4,010 (538) | 300 | 21.0 s, **51.4 s** (501 late) | 71 of 71 | 64 |
+| 73103 | Crashes | 0 | 1,000 | 0 | 61 to 150 | 1,180 (160) | 623 | 9.4 s, 15.5 s | 145 of 145 | 57 |
+| 73102 | Cheaters | 2.00% | 200 | **2** | 41 to 168 | 4,085 (483) | 322 | 15.1 s, **36.5 s** (89 late) | 85 of 85 | 64 |
+
+The probable cause is a lack of CPU. A simulator job took 17 of the 32 cores on average despite nice 19, because it was in
+another scheduler autogroup. The first two runs shared the rest, with up to 390 runnable threads. All late tips of the first
+run, and 298 of the second, were in flight during their run's `flood`. The other 203 got receipts in the next 70 s, which
+include most of the first run's flood. The last row repeats the second once, without another run with cheaters, to test that
+cause. No run had an idle machine or the previous code, so a smaller regression is not excluded.
+
+### Review
+
+It read `80a2ad9..b5c738d`, ran no Rust test, and found no way to lose, repeat or trace a tip.
+
+| Finding, open at b5c738d | Evidence |
+|---|---|
+| The thief of a replaced key can continue its threads through the new key, with no time limit | Read. Since 0d356a8, `store_part` files any tip of two or more parts in an older key's thread with the same reply key. Before, it had to join a part in that thread. The page warns about such threads, but `docs/replies.md` and the comment on `compute_thread_digest` say that a replacement ends this. The new test's forged follow-up has one part. |
+| Parity exceeds 5% at the start of a clean connection | Computed. The first 2.8 MB get about 10% more bytes in full blocks, against 4.5% before. A block of 10 datagrams gets 3 parity frames and one of 2 gets 2, where both got none. Measured over 70 s of a new network at 0.2 tips/s and an MTU of 1,500, parity took 2.4% of all bytes between relays. |
+
+| Test | Verdict |
+|---|---|
+| `clean_link_has_under_5_percent_of_parity_in_its_first_7_mb_and_then_none` | **Weaker.** It averages over 7.0 MB instead of 2.5 MB. By computation, the previous version fails on this code, with 10%. |
+| `parity_costs_under_5_percent_on_a_clean_link` | **Weaker.** It sends 18 MB instead of 6 MB, so it allows 0.95 MB of initial parity instead of 0.32 MB. |
+| `measured_loss_costs_no_round_trip` | As strict on time, with the same three bursts. Slightly weaker on the least parity after the first 2.8 MB: about 4.5% instead of 6%. Stricter on the most. |
+| `parity_continues_on_a_loaded_link` | The same change of both bounds, but parity must last three times as long. |
+| `new_connection_repairs_2_percent_loss_without_a_report` | New. In a Python model of its seeded losses, the previous code fails with 8 missing datagrams. It also passes with 4 parity frames per 100, so it does not require the intended 8. |
