@@ -442,7 +442,7 @@ and the 30 s bound, at 10 tips/s. It has no long tip, key replacement or full di
 
 These are all the runs, with the release build (SHA-256 `d9d4c83d…`), delays of 50 to 300 ms and data on disk. At most two
 ran at once. Each saved tip and each queued reply arrived once and unaltered, and nothing else did. No batch had under
-1,000 packets. **Both simultaneous runs with cheaters missed the 30 s bound.**
+1,000 packets. **All three runs with cheaters missed the 30 s bound.**
 
 | Seed | Faults | Loss | Mbit/s | Exit code | Load average | Saved (after resume) | Refused | Receipt to inbox outside outages: median, max | Refused in outage windows | Replies |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -455,7 +455,8 @@ The probable cause is a lack of CPU. A simulator job took 17 of the 32 cores on 
 another scheduler autogroup. The first two runs shared the rest, with up to 390 runnable threads. All late tips of the first
 run, and 298 of the second, were in flight during their run's `flood`. The other 203 got receipts in the next 70 s, which
 include most of the first run's flood. The last row repeats the second once, without another run with cheaters, to test that
-cause. No run had an idle machine or the previous code, so a smaller regression is not excluded.
+cause. It still missed the bound, with under 3 idle cores during `flood`. No run had an idle machine or the previous code, so
+a regression is not excluded.
 
 ### Review
 
