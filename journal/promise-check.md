@@ -474,3 +474,16 @@ It read `80a2ad9..b5c738d`, ran no Rust test, and found no way to lose, repeat o
 | `measured_loss_costs_no_round_trip` | As strict on time, with the same three bursts. Slightly weaker on the least parity after the first 2.8 MB: about 4.5% instead of 6%. Stricter on the most. |
 | `parity_continues_on_a_loaded_link` | The same change of both bounds, but parity must last three times as long. |
 | `new_connection_repairs_2_percent_loss_without_a_report` | New. In a Python model of its seeded losses, the previous code fails with 8 missing datagrams. It also passes with 4 parity frames per 100, so it does not require the intended 8. |
+
+### Follow-up by the author
+
+The first two runs were repeated once, at the same time, with the same seeds and programs and without the simulator job. At least 16% of the cores was idle in every
+10 s. Both passed, so the cause was the lack of CPU.
+
+| Seed | Saved and delivered | Receipt to inbox outside outages: median, max |
+|---|---|---|
+| 73101 | 4,302 | 9.7 s, 17.9 s |
+| 73102 | 4,128 | 12.7 s, 24.1 s |
+
+A part now goes to an older key's thread only if that key has received a part of the same tip. The thief can still forge parts of such a tip, since the inbox cannot
+tell them from the source's. The new parity test now requires 8 frames per 100.

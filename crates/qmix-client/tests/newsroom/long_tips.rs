@@ -153,6 +153,8 @@ async fn forged_part_keeps_the_later_parts_in_a_thread_of_the_replaced_key() {
         seal(1, 1, 1, 3, "source1 "),
         seal(1, 1, 2, 3, "source2 "),
         seal(1, 2, 0, 1, "FORGED follow-up"),
+        seal(1, 3, 0, 2, "FORGED long "),
+        seal(1, 3, 1, 2, "follow-up"),
     ] {
         batches.push(entry);
         let exit_group = MockExitGroup::start(&batches).await;
@@ -160,7 +162,7 @@ async fn forged_part_keeps_the_later_parts_in_a_thread_of_the_replaced_key() {
         exit_group.run_ring_follower(&ring, inbox).await;
     }
     let tips = inbox.search_tips(&Default::default(), 9).unwrap();
-    assert_eq!(tips.len(), 3);
+    assert_eq!(tips.len(), 4);
     for tip in tips {
         let (thread, text) = (
             inbox.read_thread(tip.sequence).unwrap().unwrap(),

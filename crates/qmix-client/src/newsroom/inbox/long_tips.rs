@@ -6,7 +6,7 @@
 //! Around a key replacement, the parts of one tip are sealed to different keys of the mailbox. The
 //! tip then belongs to a thread of the oldest one, whose thief can read the reply key.
 
-use qmix_crypto::{TipId, TipPart, hash_value};
+use qmix_crypto::{Digest, TipId, TipPart, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
@@ -37,19 +37,16 @@ impl Inbox {
         {
             return Ok(false);
         }
-        let long_tip_id = hash_value("qmix/long-tip", &(tip_id, part.count, part.reply_key));
-        let long_tip_id = self.blind_digest(long_tip_id);
+        let long_tip_digest = hash_value("qmix/long-tip", &(tip_id, part.count, part.reply_key));
+        let long_tip_id = self.blind_digest(long_tip_digest);
         let (earlier_parts, earlier_thread_id) =
             self.take_parts(transaction, long_tip_id, part)?.unzip();
         let mut parts = earlier_parts.unwrap_or_else(|| vec![None; part.count.into()]);
         parts[usize::from(part.index)] = Some(body.into());
         let (body, ranges) = join_parts(&parts);
         let earlier_thread_id = earlier_thread_id.flatten();
-        // The lookup ignores `earlier_parts`, because a forged part can leave this one none to join.
-        let thread_id = match self.find_thread_of_older_key(transaction, part.reply_key)? {
-            Some(id) if part.count > 1 => Some(id),
-            _ => self.ensure_thread(transaction, part.reply_key)?,
-        };
+        let thread_id =
+            self.select_thread(transaction, long_tip_digest, part, earlier_thread_id)?;
         if self.store_whole_tip(transaction, tip_id, thread_id, &body)? && ranges.contains(&None) {
             let sql = "UPDATE tips SET long_tip_id = ?1, part_ranges = ?2 WHERE sequence = ?3";
             let values = params![long_tip_id, encode(&ranges), transaction.last_insert_rowid()];
@@ -61,6 +58,30 @@ impl Inbox {
             merge_empty_thread(transaction, earlier_id, id)?;
         }
         Ok(true)
+    }
+
+    /// Returns the thread of the oldest key that has received a part of this tip. Digests record
+    /// those keys, because a forged part can leave `part` without an incomplete tip to join.
+    fn select_thread(
+        &self,
+        transaction: &Connection,
+        long_tip_digest: Digest,
+        part: TipPart,
+        joined_thread_id: Option<u64>,
+    ) -> rusqlite::Result<Option<u64>> {
+        if part.count > 1 {
+            let hash_key = |key_id| hash_value("qmix/long-tip-key", &(long_tip_digest, key_id));
+            for key_id in 0..self.key_id {
+                if let Some(thread_id) = self.find_thread(transaction, key_id, part.reply_key)?
+                    && (joined_thread_id == Some(thread_id)
+                        || self.has_digest(transaction, hash_key(key_id))?)
+                {
+                    return Ok(Some(thread_id));
+                }
+            }
+            self.insert_digest(transaction, hash_key(self.key_id))?;
+        }
+        self.ensure_thread(transaction, part.reply_key)
     }
 
     /// Deletes the incomplete tip with `long_tip_id` and returns its parts and its thread, if it is

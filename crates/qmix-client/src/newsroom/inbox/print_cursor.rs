@@ -56,9 +56,7 @@ impl Inbox {
         for sequence in sequences {
             let [start_digest, end_digest] =
                 [false, true].map(|is_end| hash_value("qmix/printed-tip", &(sequence, is_end)));
-            let sql = "SELECT 1 FROM tip_digests WHERE digest = ?1";
-            let digest = self.blind_digest(end_digest);
-            if self.run(|connection| connection.prepare_cached(sql)?.exists([digest]))? {
+            if self.run(|connection| self.has_digest(connection, end_digest))? {
                 continue;
             }
             let insert_digest = |digest| {

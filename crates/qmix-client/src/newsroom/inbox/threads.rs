@@ -59,7 +59,7 @@ impl Inbox {
         self.blind_digest(hash_value("qmix/thread", &(key_id, reply_key)))
     }
 
-    fn find_thread(
+    pub(super) fn find_thread(
         &self,
         transaction: &Connection,
         key_id: i64,
@@ -68,17 +68,6 @@ impl Inbox {
         let digest = self.compute_thread_digest(key_id, reply_key);
         let sql = "SELECT thread_id FROM threads WHERE digest = ?1";
         transaction.prepare_cached(sql)?.query_row([digest], |row| row.get(0)).optional()
-    }
-
-    /// Returns the thread of `reply_key` under a key that was bound before the key of this handle.
-    pub(super) fn find_thread_of_older_key(
-        &self,
-        transaction: &Connection,
-        reply_key: [u8; 32],
-    ) -> rusqlite::Result<Option<u64>> {
-        (0..self.key_id)
-            .find_map(|key_id| self.find_thread(transaction, key_id, reply_key).transpose())
-            .transpose()
     }
 
     /// Returns the thread of tip `sequence`, or `None` if it has none or does not exist.

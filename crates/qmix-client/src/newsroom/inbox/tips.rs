@@ -120,6 +120,15 @@ impl Inbox {
         Ok(insert.execute([self.blind_digest(digest)])? == 1)
     }
 
+    pub(super) fn has_digest(
+        &self,
+        transaction: &Connection,
+        digest: Digest,
+    ) -> rusqlite::Result<bool> {
+        let sql = "SELECT 1 FROM tip_digests WHERE digest = ?1";
+        transaction.prepare_cached(sql)?.exists([self.blind_digest(digest)])
+    }
+
     /// Returns the first `limit` complete tips whose sequence is above `after`, oldest first.
     pub fn list_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
         let tips = self.list_marked_tips(after, limit)?;

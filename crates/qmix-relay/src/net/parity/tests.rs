@@ -162,6 +162,7 @@ async fn new_connection_repairs_2_percent_loss_without_a_report() {
     let mut link = Link::new(1e9);
     let datagrams = link.send_batches(200);
     let mut sent = link.take_sent().await;
+    assert!(sent.iter().filter(|frame| is_parity(frame)).count() >= datagrams.len() * 8 / 100);
     sent.retain(|_| !link.rng.random_bool(0.02));
     let received = BTreeSet::from_iter(link.receive_datagrams(sent));
     assert_eq!(datagrams.iter().filter(|&datagram| !received.contains(datagram)).count(), 0);
