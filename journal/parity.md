@@ -184,7 +184,8 @@ The queues of 10 ms made parity 31 to 32% of the bytes in all four runs, without
 ## The first parity
 
 One frame per 30 datagrams fails for about one block in six at 2% loss. The later groups' links carry almost nothing before their first batch, so they have no
-estimate yet, and that batch took 3 to 4 s longer in each of them. A new connection now assumes 2% for its first 2.8 MB. On a clean link that costs about 0.3 MB once.
+estimate yet, and that batch took 3 to 4 s longer in each of them. A new connection now assumes 2% for its first 2.8 MB. On a clean link that costs 0.3 MB once in
+full blocks, and about 1 MB with the short blocks of loopback's large datagrams. The 45 s of `moving-cheaters.toml` had 7.2% of parity.
 
 Runs on one machine, at 200 Mbit/s, 300 ms, MTU 1,500, 2% loss and 320 tips/s:
 
