@@ -184,16 +184,17 @@ The queues of 10 ms made parity 31 to 32% of the bytes in all four runs, without
 ## The first parity
 
 One frame per 30 datagrams fails for about one block in six at 2% loss. The later groups' links carry almost nothing before their first batch, so they have no
-estimate yet, and that batch took 3 to 4 s longer in each of them. A new connection now assumes 2% for its first 2.8 MB. On a clean link that costs 0.3 MB once in
-full blocks, and about 1 MB with the short blocks of loopback's large datagrams. The 45 s of `moving-cheaters.toml` had 7.2% of parity.
+estimate yet, and that batch took 3 to 4 s longer in each of them. A new connection now gets one frame per 12 for its first 2.8 MB. Applying the loss model with 2%
+gained as much, but gave short blocks up to 100% of parity. The fixed ratio came after the promise check of b5c738d.
 
-Runs on one machine, at 200 Mbit/s, 300 ms, MTU 1,500, 2% loss and 320 tips/s:
+Single runs on one machine. The first three rows have 200 Mbit/s, 300 ms, MTU 1,500, 2% loss and 320 tips/s.
 
-| Faults | One frame per 30 | For 2% |
-|---|---|---|
-| `stall` | 34.3 s | 30.0 s |
-| `stall`, two runs at once | 35.8 s | 30.2, 31.3 s |
-| `stall` and `flood` | 33.1 s | 30.1 s |
+| Case | One frame per 30 | The model with 2% (b5c738d) | One per 12 (chosen) |
+|---|---|---|---|
+| `stall` | 34.3 s | 30.0 s | |
+| `stall`, beside other runs | 35.8 s | 30.2, 31.3 s | 29.8 s |
+| `stall` and `flood` | 33.1 s | 30.1 s | |
+| Parity in `idle-leader.toml`, without loss | | 10.5% | 1.4% |
 
 Before the changes under "Loss on loaded links", two runs of the last row reached 49 and 50 s. I had shortened their drain timeout to 40 s, so each ended with about
 3,300 saved tips undelivered, which the lab counts as lost. With the default timeout, every run above delivered all saved tips.

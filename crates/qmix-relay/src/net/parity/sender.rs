@@ -14,7 +14,6 @@ use tokio::sync::Notify;
 use super::frame::{
     Header, PREFIX_BYTES, TagKey, build_unnumbered_frame, count_shard_bytes, pad_shard, write_shard,
 };
-use super::loss::LossEstimate;
 use super::{LossMonitor, MAX_BLOCK_BYTES, MAX_DATA_COUNT};
 use crate::net::udp::SocketLayer;
 use crate::runtime::byte_rate_limit::ByteRateLimit;
@@ -22,11 +21,9 @@ use crate::runtime::byte_rate_limit::ByteRateLimit;
 /// A block that is not full ends after this time, which a repair therefore takes at most.
 const BLOCK_DURATION: Duration = Duration::from_millis(20);
 /// The loss of a new connection is unknown, so this many bytes of its first batches of datagrams get
-/// at least the parity for `STARTUP_ESTIMATE`.
+/// one parity frame per `STARTUP_DATA_COUNT`, which a full block needs at a loss of 2%.
 const STARTUP_BYTES: usize = 2_800_000;
-/// The highest random loss of a working link, 2%.
-const STARTUP_ESTIMATE: LossEstimate =
-    LossEstimate { sent_count: 1e6, lost_count: 2e4, burst_count: 2e4 };
+const STARTUP_DATA_COUNT: usize = 12;
 
 /// The bytes of UDP payload in one transmission.
 #[derive(Clone, Copy, Default)]
@@ -41,8 +38,8 @@ struct Block {
     deadline: Instant,
     shards: Vec<Vec<u8>>,
     max_shard_bytes: usize,
-    /// Some of its datagrams count toward `STARTUP_BYTES`.
-    is_startup: bool,
+    /// The number of its datagrams that count toward `STARTUP_BYTES`.
+    startup_count: usize,
 }
 
 #[derive(Default)]
@@ -130,10 +127,8 @@ impl ParitySender {
     fn close_block_if(&self, state: &mut State, now: Instant, is_due: impl Fn(&Block) -> bool) {
         let Some(block) = state.open_block.take_if(|block| is_due(block)) else { return };
         let (data_count, frame_bytes) = (block.shards.len(), PREFIX_BYTES + block.max_shard_bytes);
-        let mut parity_count = self.monitor.get_estimate().count_parity(data_count);
-        if block.is_startup {
-            parity_count = parity_count.max(STARTUP_ESTIMATE.count_parity(data_count));
-        }
+        let parity_count = self.monitor.get_estimate().count_parity(data_count);
+        let parity_count = parity_count.max(block.startup_count / STARTUP_DATA_COUNT);
         if parity_count == 0 || !self.budget.try_charge_bytes(parity_count * frame_bytes) {
             return;
         }
@@ -210,14 +205,14 @@ impl SocketLayer for ParitySender {
                     deadline,
                     shards: Vec::new(),
                     max_shard_bytes: 0,
-                    is_startup: false,
+                    startup_count: 0,
                 }
             });
             let frames = frames.chunks(PREFIX_BYTES + shard_bytes);
             block.shards.extend(frames.map(|frame| frame[PREFIX_BYTES..].to_vec()));
             block.max_shard_bytes = block.max_shard_bytes.max(shard_bytes);
             if is_startup {
-                block.is_startup = true;
+                block.startup_count += datagram_count;
                 state.startup_bytes += transmit.contents.len();
             }
         } else {
