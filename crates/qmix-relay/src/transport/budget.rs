@@ -57,24 +57,21 @@ fn compute_rate(fraction: f64, link_rate: f64) -> f64 {
     (fraction * link_rate).max(ADJACENT_CONTROL_RATE)
 }
 
-/// Returns the limit on the bulk messages to `peer` that have the priority of a batch. A peer can
+/// Returns the limit on the bulk messages to a peer that have the priority of a batch. A peer can
 /// fetch objects that it does not need, and gets those beyond its share as repeats.
-pub fn build_priority_limit(config: &MemberConfig, peer: Peer, link_rate: f64) -> ByteRateLimit {
-    let share = LinkShare::new(&config.signer.committee, get_own_position(config), peer);
+pub fn build_priority_limit(share: LinkShare, link_rate: f64) -> ByteRateLimit {
     ByteRateLimit::new(compute_rate(share.mean_fraction, link_rate), BURST_DURATION)
 }
 
-/// Returns the bytes per second at which a new connection to `peer` starts. `path_rate` is the lower
+/// Returns the bytes per second at which a new connection to a peer starts. `path_rate` is the lower
 /// of the two members' bandwidths.
-pub fn compute_initial_rate(config: &MemberConfig, peer: Peer, path_rate: f64) -> f64 {
-    let share = LinkShare::new(&config.signer.committee, get_own_position(config), peer);
+pub fn compute_initial_rate(share: LinkShare, path_rate: f64) -> f64 {
     share.peak_fraction * path_rate
 }
 
-/// Returns the limit on the parity for `peer`, whatever loss it reports. `path_rate` is the lower of
+/// Returns the limit on the parity for a peer, whatever loss it reports. `path_rate` is the lower of
 /// the two members' bandwidths.
-pub fn build_parity_limit(config: &MemberConfig, peer: Peer, path_rate: f64) -> ByteRateLimit {
-    let share = LinkShare::new(&config.signer.committee, get_own_position(config), peer);
+pub fn build_parity_limit(share: LinkShare, path_rate: f64) -> ByteRateLimit {
     let rate = compute_rate(MAX_PARITY_FRACTION * share.mean_fraction, path_rate);
     ByteRateLimit::new(rate, BURST_DURATION)
 }

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::capacity::compute_payload_rate;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
+use qmix_protocol::link_share::LinkShare;
 use qmix_protocol::{CascadeId, GroupIndex, MemberIndex, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -117,6 +118,7 @@ impl Transport {
         let links = peers.map(|(peer, descriptor)| {
             let peer_rate = descriptor.bandwidth_mbit.map(|mbit| compute_payload_rate(mbit.get()));
             let path_rate = peer_rate.unwrap_or(f64::INFINITY).min(services.uplink.max_rate);
+            let share = LinkShare::new(&config.signer.committee, own_position, peer);
             let link = Arc::new(Link {
                 scope: scope.clone(),
                 services: services.clone(),
@@ -132,9 +134,9 @@ impl Transport {
                 released: SendQueue::new(usize::MAX),
                 backlog: Arc::new(Backlog::new(services.uplink.readiness.clone())),
                 control_limit: build_control_limit(config, peer),
-                priority_limit: build_priority_limit(config, peer, services.uplink.max_rate),
-                initial_rate: compute_initial_rate(config, peer, path_rate),
-                parity_limit: build_parity_limit(config, peer, path_rate).into(),
+                priority_limit: build_priority_limit(share, services.uplink.max_rate),
+                initial_rate: compute_initial_rate(share, path_rate),
+                parity_limit: build_parity_limit(share, path_rate).into(),
                 budget: ReceiveBudget::new(config, peer, services.uplink.max_rate),
                 reader: Mutex::default(),
                 loss: Notify::new(),

@@ -11,7 +11,7 @@ use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use super::Inbox;
-use super::threads::merge_empty_thread;
+use super::threads::{find_thread, merge_empty_thread};
 
 /// The byte range of each part in the body of an incomplete tip.
 type PartRanges = Vec<Option<(usize, usize)>>;
@@ -72,7 +72,8 @@ impl Inbox {
         if part.count > 1 {
             let hash_key = |key_id| hash_value("qmix/long-tip-key", &(long_tip_digest, key_id));
             for key_id in 0..self.key_id {
-                if let Some(thread_id) = self.find_thread(transaction, key_id, part.reply_key)?
+                let thread_digest = self.compute_thread_digest(key_id, part.reply_key);
+                if let Some(thread_id) = find_thread(transaction, thread_digest)?
                     && (joined_thread_id == Some(thread_id)
                         || self.has_digest(transaction, hash_key(key_id))?)
                 {

@@ -35,6 +35,15 @@ pub struct ThreadPosition {
     pub has_pending_reply: bool,
 }
 
+/// `digest` is a result of [`Inbox::compute_thread_digest`].
+pub(super) fn find_thread(
+    transaction: &Connection,
+    digest: [u8; 32],
+) -> rusqlite::Result<Option<u64>> {
+    let sql = "SELECT thread_id FROM threads WHERE digest = ?1";
+    transaction.prepare_cached(sql)?.query_row([digest], |row| row.get(0)).optional()
+}
+
 impl Inbox {
     /// Returns the thread of `reply_key`, which it creates if necessary.
     pub(super) fn ensure_thread(
@@ -45,29 +54,18 @@ impl Inbox {
         if reply_key == NO_REPLY_KEY {
             return Ok(None);
         }
-        if let Some(thread_id) = self.find_thread(transaction, self.key_id, reply_key)? {
+        let digest = self.compute_thread_digest(self.key_id, reply_key);
+        if let Some(thread_id) = find_thread(transaction, digest)? {
             return Ok(Some(thread_id));
         }
-        let digest = self.compute_thread_digest(self.key_id, reply_key);
         let sql = "INSERT INTO threads (digest, key_id, record) VALUES (?1, ?2, ?3)";
         let values = params![digest, self.key_id, self.encode_record(&reply_key)];
         Ok(Some(transaction.prepare_cached(sql)?.insert(values)? as u64))
     }
 
     /// With `key_id`, the thief of a replaced key cannot continue its threads through the new key.
-    fn compute_thread_digest(&self, key_id: i64, reply_key: [u8; 32]) -> [u8; 32] {
+    pub(super) fn compute_thread_digest(&self, key_id: i64, reply_key: [u8; 32]) -> [u8; 32] {
         self.blind_digest(hash_value("qmix/thread", &(key_id, reply_key)))
-    }
-
-    pub(super) fn find_thread(
-        &self,
-        transaction: &Connection,
-        key_id: i64,
-        reply_key: [u8; 32],
-    ) -> rusqlite::Result<Option<u64>> {
-        let digest = self.compute_thread_digest(key_id, reply_key);
-        let sql = "SELECT thread_id FROM threads WHERE digest = ?1";
-        transaction.prepare_cached(sql)?.query_row([digest], |row| row.get(0)).optional()
     }
 
     /// Returns the thread of tip `sequence`, or `None` if it has none or does not exist.
