@@ -134,3 +134,11 @@ def test_bucket_beyond_the_selector_ranges_is_rejected() -> None:
     assert draw_selector(63, 12) >> 26 == 63
     with pytest.raises(ValueError, match="bucket 64 is beyond the 64 selector ranges"):
         draw_selector(64, 12)
+
+
+def test_directory_with_ended_cascades_verifies() -> None:
+    secret = hash_bytes("qmix v1 identity ed25519", bytes([1] * 32))
+    key = Ed25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
+    data = (REPOSITORY / "vectors/directory-v4.bin").read_bytes()
+    directory = decode_directory(data, Authorities(bytes([1] * 32), frozenset([key]), 1))
+    assert [cascade.id for cascade in directory.cascades] == [3]

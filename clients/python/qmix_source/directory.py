@@ -8,7 +8,7 @@ from pathlib import Path
 from .encoding import Reader, hash_bytes
 from .signatures import verify_bls, verify_ed25519
 
-FILE_HEADERS = (b"QMIXDIR\x01", b"QMIXDIR\x02", b"QMIXDIR\x03")
+FILE_HEADERS = (b"QMIXDIR\x01", b"QMIXDIR\x02", b"QMIXDIR\x03", b"QMIXDIR\x04")
 FILE_HEADER_BYTES = 8
 MAX_DIRECTORY_BYTES = 16 << 20
 MAX_AUTHORITY_SET_COUNT = 101
@@ -135,13 +135,13 @@ def decode_directory(data: bytes, pinned: Authorities) -> Directory:
     network, reader = pinned.network, Reader(data)
     header = reader.read_bytes(FILE_HEADER_BYTES)
     if header not in FILE_HEADERS or reader.read_bytes(32) != network:
-        raise ValueError(f"the file is not a format 1 to 3 directory of network {network.hex()}")
+        raise ValueError(f"the file is not a format 1 to 4 directory of network {network.hex()}")
     version = reader.read_integer(8)
     cascades = reader.read_list(lambda: read_cascade(reader, network))
     _bucket_count = reader.read_integer(4)
     entries = reader.read_list(lambda: read_mailbox(reader))
     sets = []
-    if header == FILE_HEADERS[2]:
+    if header in FILE_HEADERS[2:]:
         reader.read_list(lambda: skip_named_parameters(reader))
         seal_versions = zip(entries, reader.read_bytes(reader.read_integer(4)), strict=True)
         entries = [
@@ -151,6 +151,8 @@ def decode_directory(data: bytes, pinned: Authorities) -> Directory:
         reader.read_list(lambda: skip_removed_cascade(reader))
         sets = reader.read_list(lambda: read_authority_set(reader, network))
         reader.read_list(lambda: reader.read_bytes(REPLY_CASCADE_BYTES))
+    if header == FILE_HEADERS[3]:
+        reader.read_list(lambda: skip_ended_cascade(reader))
     digest = hash_bytes("qmix/directory", data[FILE_HEADER_BYTES : reader.offset])
     read_endorsements(reader, sets or [pinned], pinned).read_signatures(
         reader, digest, "the directory"
@@ -183,6 +185,11 @@ def skip_named_parameters(reader: Reader) -> None:
 def skip_removed_cascade(reader: Reader) -> None:
     _id, _identities = reader.read_integer(4), reader.read_list(lambda: reader.read_bytes(176))
     _last_batch, _custodian = reader.read_integer(8), reader.read_integer(4)
+
+
+def skip_ended_cascade(reader: Reader) -> None:
+    _id, has_last_batch = reader.read_integer(4), reader.read_integer(1)
+    _last_batch, _ended_version = reader.read_bytes(8 * has_last_batch), reader.read_integer(8)
 
 
 def read_cascade(reader: Reader, network: bytes) -> Cascade:

@@ -107,7 +107,7 @@ fn no_mutant_of_a_reply_file_is_accepted() {
 fn generated_directories_cannot_be_signed_with_forged_identities() {
     let secret = IdentitySecret::from_seed([1; 32]);
     fuzz_type(|(network, version, cascades, bucket_count, mailboxes, extension)| {
-        let (removed_cascades, authority_sets, reply_cascades) =
+        let (removed_cascades, authority_sets, reply_cascades, ended_cascades) =
             Option::unwrap_or_default(extension);
         let directory = Directory {
             network,
@@ -118,6 +118,7 @@ fn generated_directories_cannot_be_signed_with_forged_identities() {
             removed_cascades,
             authority_sets,
             reply_cascades,
+            ended_cascades,
         };
         let has_cascades = !directory.cascades.is_empty();
         let mut signed = SignedDirectory::new(directory);

@@ -1,6 +1,7 @@
 //! The signed part of a directory file. See `docs/protocol.md`.
 //!
-//! Formats 1 and 2 lack the extension. They are read, but no longer written.
+//! Formats 1 and 2 lack the extension. They are read, but no longer written. Format 4 appends the
+//! ended cascades, and is written only if there are any, since release 0.3 cannot read it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,7 +15,7 @@ use super::{
 };
 use crate::encoding::encode;
 
-pub(super) const FORMAT_VERSION: u8 = 3;
+pub(super) const FORMAT_VERSION: u8 = 4;
 /// The bit of a seal version that holds `is_closed_by_replacement`. Release 0.2 reads it as a higher
 /// seal version of a closed key, which has no effect.
 const REPLACEMENT_FLAG: u8 = 0x80;
@@ -32,6 +33,10 @@ struct Extension {
 }
 
 impl Directory {
+    pub(super) fn get_format_version(&self) -> u8 {
+        if self.ended_cascades.is_empty() { 3 } else { FORMAT_VERSION }
+    }
+
     pub(super) fn encode_body(&self) -> Vec<u8> {
         let Self {
             network,
@@ -42,6 +47,7 @@ impl Directory {
             removed_cascades,
             authority_sets,
             reply_cascades,
+            ended_cascades,
         } = self;
         let extension = Extension {
             named_parameters: cascades.iter().map(collect_stored_values).collect(),
@@ -50,14 +56,18 @@ impl Directory {
             authority_sets: authority_sets.clone(),
             reply_cascades: reply_cascades.clone(),
         };
-        encode(&(network, version, cascades, bucket_count, mailboxes, extension))
+        let mut body = encode(&(network, version, cascades, bucket_count, mailboxes, extension));
+        if self.get_format_version() == 4 {
+            body.extend(encode(ended_cascades));
+        }
+        body
     }
 
     /// Advances `input` past the body. Also returns whether it has named values that this program lacks.
     pub(super) fn decode_body(format_version: u8, input: &mut &[u8]) -> io::Result<(Self, bool)> {
         let (network, version, cascades, bucket_count, mailboxes) =
             BorshDeserialize::deserialize(input)?;
-        let has_extension = format_version == 3;
+        let has_extension = format_version >= 3;
         let Extension {
             mut named_parameters,
             seal_versions,
@@ -65,6 +75,8 @@ impl Directory {
             authority_sets,
             reply_cascades,
         } = if has_extension { Extension::deserialize(input)? } else { Extension::default() };
+        let ended_cascades =
+            if format_version == 4 { Vec::deserialize(input)? } else { Vec::new() };
         let mut directory = Self {
             network,
             version,
@@ -74,6 +86,7 @@ impl Directory {
             removed_cascades,
             authority_sets,
             reply_cascades,
+            ended_cascades,
         };
         for (index, cascade) in directory.cascades.iter_mut().enumerate() {
             take_stored_values(
@@ -89,6 +102,7 @@ impl Directory {
         let matches_format = if has_extension {
             named_parameters.len() == directory.cascades.len()
                 && seal_versions.len() == directory.mailboxes.len()
+                && format_version == directory.get_format_version()
         } else {
             let has_closed =
                 directory.mailboxes.iter().any(|item| item.state == MailboxState::Closed);

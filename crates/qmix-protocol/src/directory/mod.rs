@@ -43,6 +43,8 @@ pub struct Directory {
     pub authority_sets: Vec<AuthoritySet>,
     /// Sources read the replies of all these cascades, and newsrooms post to the last.
     pub reply_cascades: Vec<ReplyCascade>,
+    /// The cascades whose buckets no relay serves any more.
+    pub ended_cascades: Vec<EndedCascade>,
 }
 
 /// Only `state`, `admission_rate`, the page intervals and the members' addresses and bandwidths may
@@ -65,6 +67,16 @@ pub struct RemovedCascade {
     pub exit_identities: Vec<PublicIdentity>,
     pub last_batch: BatchNumber,
     pub custodian: CascadeId,
+}
+
+/// The record from which an inbox learns that it lacks batches that it can no longer fetch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EndedCascade {
+    pub id: CascadeId,
+    /// No later batch holds a tip. `None` if the cascade was removed before it had drained.
+    pub last_batch: Option<BatchNumber>,
+    /// The first directory version in which no relay serves the cascade.
+    pub ended_version: u64,
 }
 
 #[derive(
@@ -136,6 +148,13 @@ impl Directory {
     /// Returns the entry with the newest key of the mailbox called `name`.
     pub fn get_mailbox(&self, name: &str) -> Option<&Mailbox> {
         self.mailboxes.iter().rfind(|mailbox| mailbox.name == name)
+    }
+
+    /// Iterates over the identifiers of the running, removed and ended cascades.
+    pub fn iter_cascade_ids(&self) -> impl Iterator<Item = CascadeId> {
+        (self.cascades.iter().map(|cascade| cascade.id))
+            .chain(self.removed_cascades.iter().map(|removed| removed.id))
+            .chain(self.ended_cascades.iter().map(|ended| ended.id))
     }
 
     /// Returns the number of times that the authority keys have changed.

@@ -34,7 +34,7 @@ impl SignedDirectory {
     /// Returns `directory` without signatures.
     pub fn new(directory: Directory) -> Self {
         Self {
-            format_version: FORMAT_VERSION,
+            format_version: directory.get_format_version(),
             body: directory.encode_body(),
             has_unknown_values: false,
             signatures: Signatures::new(),

@@ -203,11 +203,9 @@ impl Directory {
 
     fn validate_cascades(&self) -> Result<(), String> {
         require!(!self.cascades.is_empty(), "it has no cascade");
-        let mut ids = BTreeSet::new();
         let mut relays = BTreeMap::new();
         for cascade in &self.cascades {
             let id = cascade.id;
-            require!(ids.insert(id), "cascade {id} is listed twice");
             cascade.validate().map_err(|reason| format!("cascade {id}: {reason}"))?;
             for member in cascade.iter_members() {
                 require!(
@@ -221,11 +219,13 @@ impl Directory {
     }
 
     fn validate_removed_cascades(&self) -> Result<(), String> {
-        let mut ids: BTreeSet<_> = self.cascades.iter().map(|cascade| cascade.id).collect();
+        let mut ids = BTreeSet::new();
+        for id in self.iter_cascade_ids() {
+            require!(ids.insert(id), "cascade {id} is listed twice");
+        }
         for removed in &self.removed_cascades {
             let (id, custodian, size) =
                 (removed.id, removed.custodian, removed.exit_identities.len());
-            require!(ids.insert(id), "cascade {id} is listed twice");
             let exit_group = self.get_cascade(custodian).and_then(|cascade| cascade.groups.last());
             require!(
                 exit_group.is_some_and(|members| members.len() == size),
@@ -298,8 +298,11 @@ impl Directory {
     }
 
     fn validate_cascade_changes(&self, successor: &Directory) -> Result<(), String> {
-        let removed_ids = self.removed_cascades.iter().map(|removed| removed.id);
-        let highest_id = self.cascades.iter().map(|cascade| cascade.id).chain(removed_ids).max();
+        require!(
+            successor.ended_cascades.starts_with(&self.ended_cascades),
+            "the record of an ended cascade changed"
+        );
+        let highest_id = self.iter_cascade_ids().max();
         for cascade in &successor.cascades {
             let id = cascade.id;
             let Some(known) = self.get_cascade(id) else {

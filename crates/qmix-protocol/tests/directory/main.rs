@@ -1,6 +1,7 @@
 //! Signing and validation of the directory.
 
 mod format_3;
+mod format_4;
 
 use qmix_crypto::{Digest, IdentitySecret, MailboxPublicKey};
 use qmix_protocol::CascadeId;
