@@ -6,11 +6,13 @@ use anyhow::Result;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::directory::MailboxState;
 use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::replies::REPLY_BUCKET;
 use serde::{Deserialize, Serialize};
 
 use super::BucketStore;
 use super::archive::DEFAULT_QUOTA_BYTES;
 use super::backlog::BucketUsage;
+use super::state::Floors;
 
 const MAX_LISTED_MAILBOX_COUNT: usize = 20;
 
@@ -24,11 +26,16 @@ pub struct BucketStatus {
     pub retained_bytes: u64,
     /// The age of the oldest retained file.
     pub retained_seconds: u64,
+    /// The lowest batch of which the store keeps a page that a restored inbox could need.
+    pub oldest_retained_batch: Option<BatchNumber>,
     pub latest_batch: BatchNumber,
     /// Every mailbox has acknowledged the batches up to this one.
     pub acknowledged_batch: BatchNumber,
     /// The store lacks nothing up to this batch. It is normally up to 20 s behind `latest_batch`.
     pub complete_batch: BatchNumber,
+    /// What the store lacks or has not checked since its start, as a phrase that follows "it is".
+    /// The member has recovered only if this is `None`.
+    pub missing_data: Option<String>,
     /// The number of mailboxes that hold back the deletion of their bucket's backlog.
     pub lagging_mailbox_count: usize,
     /// Those of them with the largest backlogs.
@@ -104,6 +111,7 @@ impl BucketStore {
         if self.archive.is_none() && usage.values().any(needs_archive) {
             alarms.push("unfetched entries are archived, but relay.toml has no [archive]".into());
         }
+        let oldest_retained_batch = self.find_oldest_retained_batch(usage.keys(), &floors)?;
         let mut state = self.lock_state();
         let files = state.recent.values().filter_map(|recent| recent.output.as_ref());
         state.status = BucketStatus {
@@ -112,13 +120,31 @@ impl BucketStore {
             latest_batch,
             retained_bytes: local_bytes - backlog_bytes,
             retained_seconds: self.retained_files.get_oldest_age().as_secs(),
+            oldest_retained_batch,
             acknowledged_batch: floors.get_lowest(),
             complete_batch: state.complete_batch,
+            missing_data: None,
             lagging_mailbox_count,
             lagging_mailboxes,
             reply_expiry_seconds,
             alarms,
         };
         Ok(())
+    }
+
+    /// `buckets` are those with records in the backlog.
+    fn find_oldest_retained_batch<'a>(
+        &self,
+        buckets: impl Iterator<Item = &'a BucketIndex>,
+        floors: &Floors,
+    ) -> Result<Option<BatchNumber>> {
+        let mut batches = Vec::from_iter(self.lock_state().find_certified_batch(BatchNumber(0)));
+        batches.extend(self.retained_files.find_batch(BatchNumber(0)));
+        for &bucket in buckets.filter(|&&bucket| bucket != REPLY_BUCKET) {
+            let record = self.backlog.list_records(bucket, BatchNumber(0), 1)?.pop();
+            let batch = record.map(|record| record.range.first_batch);
+            batches.extend(batch.filter(|&batch| batch <= floors.get(bucket)));
+        }
+        Ok(batches.into_iter().min())
     }
 }

@@ -57,10 +57,17 @@ async fn lack_of_space_deletes_the_oldest_retained_data_and_nothing_unacknowledg
     *group.members[0].free_bytes.lock().unwrap() = Some(LIMITS.reserved_bytes + 100_000);
     let has_newest_file = |_: &BucketStore| list_files(&directory) == [directory.join("2.output")];
     group.wait_for_stores("the oldest file is deleted", [0], has_newest_file).await;
+    let has_oldest_batch = |batch: Option<u64>| {
+        move |store: &BucketStore| {
+            store.get_status().oldest_retained_batch == batch.map(BatchNumber)
+        }
+    };
+    group.wait_for_stores("the status has the oldest batch", [1], has_oldest_batch(Some(1))).await;
 
     *group.members[0].free_bytes.lock().unwrap() = Some(LIMITS.reserved_bytes - 1);
     let has_one_tip = |store: &BucketStore| store.get_status().stored_bytes < 4000;
     group.wait_for_stores("all retained data is deleted", [0], has_one_tip).await;
+    group.wait_for_stores("the status has no batch", [0], has_oldest_batch(None)).await;
     super::refill::stop_other_stores(&mut group).await;
     group.expect_tips(&mut group.start_newsroom(2)).await;
 }
