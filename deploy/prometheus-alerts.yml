@@ -46,7 +46,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The member does not count toward its quorum. Check its CPU, link and disk.
+          summary: The member does not sign or store everything yet. Check its CPU, link and disk.
       - alert: QmixAlarm
         expr: qmix_alarms > 0
         for: 5m

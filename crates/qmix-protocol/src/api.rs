@@ -291,6 +291,20 @@ impl EpochKeys {
     }
 }
 
+/// Data that a member must store, and is not known to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MissingData {
+    Decisions,
+    Packets,
+    ReplayFilter,
+    EpochArchives,
+    Secrets,
+    /// A kind that a later release reports.
+    #[serde(other)]
+    Other,
+}
+
 /// A member's view of itself and its group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MemberStatus {
@@ -304,6 +318,9 @@ pub struct MemberStatus {
     pub has_invalid_record: bool,
     /// The disk was old or empty, and the member does not sign everything yet.
     pub is_abstaining: bool,
+    /// What the member must still fetch or verify.
+    #[serde(default)]
+    pub missing_data: Vec<MissingData>,
     /// The first undecided batch.
     pub open_batch: BatchNumber,
     /// The leader of the open batch's current view, or of its first view during coin views.
@@ -339,4 +356,11 @@ pub struct MemberStatus {
     #[serde(skip)]
     pub epoch_keys: std::collections::BTreeMap<Epoch, std::sync::Arc<EpochKeys>>,
     pub alarms: Vec<String>,
+}
+
+impl MemberStatus {
+    /// Returns whether the member counts toward its group's quorum.
+    pub fn is_signing(&self) -> bool {
+        !self.is_recovering && !self.is_abstaining
+    }
 }

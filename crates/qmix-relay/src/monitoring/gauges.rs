@@ -16,8 +16,8 @@ const MEMBER_GAUGES: &[MemberGauge] = &[
     ("retired_batch", "The last batch that has left the group", |m| Some(m.status.retired_batch.0)),
     ("epoch", "The epoch of the open batch", |m| Some(m.status.epoch.0)),
     ("seed_generation", "The number of seedings", |m| Some(m.status.seed_generation)),
-    ("catching_up", "1 while the member does not sign everything",
-        |m| Some((m.status.is_recovering || m.status.is_abstaining).into())),
+    ("catching_up", "1 while the member does not sign or store everything",
+        |m| Some(m.find_recovery_reason().is_some().into())),
     ("refusing", "1 while the gateway refuses packets for a reason other than Inactive", |m| {
         let reason = m.status.refusal.as_ref().map(|refusal| &refusal.reason);
         Some(reason.is_some_and(|reason| *reason != RefusalReason::Inactive).into())

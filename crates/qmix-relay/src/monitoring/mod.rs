@@ -3,6 +3,7 @@
 mod gauges;
 pub(crate) mod log;
 mod machine;
+mod recovery;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -124,14 +125,11 @@ async fn get_health(State(relay): State<RelayHandle>) -> (StatusCode, String) {
     }
     for member in &members {
         let status = &member.status;
-        let phase = if status.is_recovering {
-            Some("waiting for its group to confirm the age of its disk")
-        } else if status.open_batch == BatchNumber::CEREMONY {
-            Some("the key ceremony has not finished")
-        } else {
-            status.is_abstaining.then_some("catching up after an old or empty disk")
-        };
-        let problems = phase.into_iter().chain(member.iter_alarms().map(String::as_str));
+        let phase = member.find_recovery_reason().or_else(|| {
+            let is_in_ceremony = status.open_batch == BatchNumber::CEREMONY;
+            is_in_ceremony.then(|| "the key ceremony has not finished".into())
+        });
+        let problems = phase.iter().chain(member.iter_alarms());
         reasons.extend(problems.map(|reason| format!("cascade {}: {reason}", status.cascade)));
     }
     if reasons.is_empty() {

@@ -2,7 +2,7 @@
 //!
 //! Disks fail independently, but a software defect can give every member the same invalid record.
 //! If they all discarded their state, saved tips and the layer keys would be lost. So a member does
-//! that only while 2f+1 others are signing. At least f+1 of those are honest, and they hold every key.
+//! that only while 2f+1 others are healthy. At least f+1 of those are honest, and they hold every key.
 
 use std::time::Duration;
 
@@ -13,16 +13,18 @@ use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
 use qmix_protocol::driver::RecordError;
 use tokio::time::timeout;
 
-use crate::monitoring::{MemberDetails, RelayStatus};
+use crate::monitoring::RelayStatus;
 use crate::storage::StorageError;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
-#[error("keeping the invalid records until {quorum_size} other members sign; {signing_count} do")]
+#[error(
+    "keeping the invalid records until {quorum_size} other members are healthy; {healthy_count} are"
+)]
 pub struct NoPeerQuorum {
-    signing_count: usize,
+    healthy_count: usize,
     quorum_size: usize,
 }
 
@@ -32,7 +34,7 @@ pub fn is_caused_by_invalid_state(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(StorageError::InvalidFrame { .. }))
 }
 
-/// Fails unless 2f+1 other members of the group of `position` report that they are signing.
+/// Fails unless 2f+1 other members of the group of `position` report that they have recovered.
 pub async fn check_peer_quorum(
     directory: &Directory,
     cascade: &Cascade,
@@ -43,12 +45,9 @@ pub async fn check_peer_quorum(
     let relays = cascade.groups[group_index].iter().enumerate();
     let peers = relays.filter(|&(index, _)| index != position.member.index());
     let statuses = join_all(peers.map(|(_, relay)| fetch_status(relay))).await;
-    let is_signing = |MemberDetails { status, .. }: &MemberDetails| {
-        status.cascade == cascade.id && !status.is_recovering && !status.is_abstaining
-    };
-    let signing_count =
-        statuses.iter().flatten().filter(|relay| relay.members.iter().any(is_signing)).count();
-    anyhow::ensure!(signing_count >= quorum_size, NoPeerQuorum { signing_count, quorum_size });
+    let is_healthy = |relay: &&RelayStatus| relay.find_recovery_reason(cascade.id).is_none();
+    let healthy_count = statuses.iter().flatten().filter(is_healthy).count();
+    anyhow::ensure!(healthy_count >= quorum_size, NoPeerQuorum { healthy_count, quorum_size });
     Ok(())
 }
 

@@ -259,7 +259,8 @@ impl Group<'_> {
             is_down = true;
         }
         let disk = relay.answer.ok().map(|status| &status.disk);
-        is_down |= has_kind(&problems, &[Recovering])
+        // A member that only lacks data still counts toward the quorum.
+        is_down |= relay.details.is_some_and(|details| !details.status.is_signing())
             || disk.is_some_and(|disk| disk.write_error.is_some());
         MemberReport {
             member,
@@ -326,11 +327,8 @@ impl Group<'_> {
         let group_batch = self.get_honest_lower_bound(|status| status.retired_batch);
         let lag = group_batch.0.saturating_sub(status.retired_batch.0);
         let mut problems = Vec::new();
-        if status.is_recovering {
-            let reason = "it waits for its group to confirm the age of its disk";
-            problems.push(Problem::new(Recovering, reason));
-        } else if status.is_abstaining {
-            problems.push(Problem::new(Recovering, "it is catching up after an old or empty disk"));
+        if let Some(reason) = details.find_recovery_reason() {
+            problems.push(Problem::new(Recovering, format!("it is {reason}")));
         } else if lag > MAX_LAG_BATCH_COUNT {
             problems.push(Problem::new(Behind, format!("it is {lag} batches behind its group")));
         }

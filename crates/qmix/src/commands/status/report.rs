@@ -70,7 +70,8 @@ impl ProblemKind {
             Self::NoAnswer => "Check that the relay runs and that its public port is open.",
             Self::NotRunning => "Read the relay's log, and check its directory location.",
             Self::Recovering => {
-                "Wait: it catches up by itself while the rest of its group is reachable."
+                "Wait, and take no other member down: it catches up by itself while the rest of its \
+                 group is reachable."
             }
             Self::Behind | Self::Slow => "Check the relay's CPU, link and disk.",
             Self::BelowStatedBandwidth => {

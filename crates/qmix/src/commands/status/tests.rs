@@ -1,5 +1,5 @@
 use qmix_crypto::{Digest, PublicIdentity};
-use qmix_protocol::api::{MemberStatus, Refusal, RefusalReason};
+use qmix_protocol::api::{MemberStatus, MissingData, Refusal, RefusalReason};
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor};
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::{BatchNumber, CascadeId, GroupIndex, MemberIndex, Peer};
@@ -209,4 +209,15 @@ fn cascade_is_drained_once_a_quorum_of_exit_members_has_its_last_batch() {
         report.format_text(false).contains("cascade 0 (drained)")
     };
     assert!(is_drained(5, 5) && !is_drained(4, 7) && !is_drained(7, 4));
+}
+
+#[test]
+fn member_that_lacks_data_is_recovering_and_counts_toward_the_quorum() {
+    let report = diagnose_group(|index, relay| {
+        relay.members[0].status.missing_data.extend((index < 3).then_some(MissingData::Packets));
+        true
+    });
+    assert_eq!(report.health, Health::Degraded);
+    assert_eq!(list_member_kinds(&report, 2), [Recovering]);
+    assert!(report.format_text(false).contains("fetching or verifying the packets"));
 }
