@@ -1,5 +1,6 @@
-"""A SOCKS5 proxy to loopback ports that counts a client's connections."""
+"""A SOCKS5 proxy to loopback ports that counts and cuts a client's connections."""
 
+import math
 import select
 import socket
 import socketserver
@@ -10,6 +11,7 @@ from contextlib import contextmanager, suppress
 
 class ProxyHandler(socketserver.BaseRequestHandler):
     request: socket.socket
+    server: "CountingProxy"
 
     def read_bytes(self, length: int) -> bytes:
         data = self.request.recv(length, socket.MSG_WAITALL)
@@ -38,7 +40,11 @@ class ProxyHandler(socketserver.BaseRequestHandler):
         ):
             self.request.sendall(b"\x05\x00\x00\x01" + bytes(6))
             peers = {relay: self.request, self.request: relay}
+            sent_length = 0
             while data := (sender := select.select(peers, [], [])[0][0]).recv(65536):
+                sent_length += len(data) if sender is self.request else 0
+                if sent_length > self.server.max_sent_length:
+                    return
                 peers[sender].sendall(data)
 
 
@@ -46,6 +52,8 @@ class CountingProxy(socketserver.ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = 128
     connection_count = 0
+    # A connection is cut when its client has sent more bytes.
+    max_sent_length = math.inf
 
     def verify_request(self, request: object, client_address: object) -> bool:
         self.connection_count += 1

@@ -112,7 +112,7 @@ def test_tip_of_the_tor_edition_never_leaves_with_the_plain_one(
             if is_format_2:
                 # Release 0.2 recorded the route only in the configuration of the last run.
                 entry = json.loads(entry_path.read_text()) | {"format_version": 2}
-                del entry["requires_proxy"], entry["number"]
+                del entry["requires_proxy"], entry["number"], entry["checksum"]
                 entry_path.write_text(json.dumps(entry))
                 data_directory = entry_path.parent.parent
                 (data_directory / "proxy-client.toml").replace(data_directory / "client.toml")

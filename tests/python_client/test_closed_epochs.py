@@ -52,7 +52,15 @@ def test_closed_epoch_gives_a_receipt_or_an_exclusion(short_epoch_devnet: Devnet
             "content": {"tip": {"id": tip_id.hex(), "mailbox": MAILBOX, "body": body.hex()}},
         }
         (devnet.path / f"outbox/{tip_id.hex()}.json").write_text(json.dumps(entry))
-    command = [BINARY, "source", "resume", "--json", "--config", str(devnet.config)]
+    command = [
+        BINARY,
+        "source",
+        "resume",
+        "--json",
+        "--allow-direct",
+        "--config",
+        str(devnet.config),
+    ]
     outputs = map(json.loads, subprocess.check_output(command).splitlines())
     receipts = {bytes.fromhex(output["tip_id"]): output["receipt"] for output in outputs}
     receipt = bytes.fromhex(receipts[saved.tip_id]["encoding"])

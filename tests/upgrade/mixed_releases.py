@@ -31,9 +31,9 @@ REPLY_TEXT = "reply of the old newsroom"
 
 
 @contextmanager
-def serve_page(network: Network, program: Path) -> Iterator[Callable[..., str]]:
+def serve_page(network: Network, program: Path, *options: str) -> Iterator[Callable[..., str]]:
     """Yields a function that posts its keyword arguments to api/tips, or else gets that path."""
-    command = [str(program), *format_source_command("page", "serve --no-cover").split()]
+    command = [str(program), *format_source_command("page", "serve --no-cover").split(), *options]
     with subprocess.Popen(command, cwd=network.root, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None
@@ -125,8 +125,8 @@ def check_mixed_releases(network: Network, program: Path) -> None:
         require_condition("the page is refused", lambda: "cannot be reached" in request_tips())
 
     logger.info("the new program sends the tips of both outboxes")
-    network.get_output(program, format_source_command("pending", "resume"))
-    with serve_page(network, program):
+    network.get_output(program, format_source_command("pending", "resume --allow-direct"))
+    with serve_page(network, program, "--allow-direct"):
         require_condition(
             "the long tip is complete", lambda: expected_tips[-1] in clients.fetch_inbox("early")
         )

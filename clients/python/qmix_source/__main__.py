@@ -6,8 +6,9 @@ import sys
 from pathlib import Path
 
 from . import PendingError, RefusedError, load_directory, send_tip
+from .config import DownloadError
 
-EXIT_CODES = {RefusedError: 3, PendingError: 4}
+EXIT_CODES = {DownloadError: 3, RefusedError: 3, PendingError: 4}
 BAD_INPUT_EXIT_CODE = 2
 
 

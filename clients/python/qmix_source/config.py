@@ -18,6 +18,10 @@ from .directory import MAX_DIRECTORY_BYTES, Authorities, Directory, decode_direc
 DOWNLOAD_TIMEOUT_SECONDS = 30
 
 
+class DownloadError(ValueError):
+    """No mirror serves a valid directory, and none is cached."""
+
+
 def load_directory(config_path: Path) -> Directory:
     """Returns the newer of the cached directory and the first valid one from a mirror."""
     config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
@@ -31,15 +35,16 @@ def load_directory(config_path: Path) -> Directory:
         raise ValueError(f"{config_path} lacks the key {error}") from error
     cache_path = config_path.parent / config.get("cache", config_path.with_suffix(".cache").name)
     cached = read_cache(cache_path, pinned)
-    errors = []
+    errors, is_invalid = [], False
     rng = random.SystemRandom()
     for location in sorted(locations, key=lambda item: item.startswith("relay://") * rng.random()):
         try:
             return import_directory(fetch_file(location, config_path.parent), pinned, cache_path)
         except (OSError, ValueError, http.client.HTTPException) as error:
             errors.append(f"{location}: {error}")
+            is_invalid |= "://" not in location
     if cached is None:
-        raise ValueError(errors[0])
+        raise (ValueError if is_invalid else DownloadError)(errors[0])
     warnings.warn(f"using directory version {cached.version}: {errors[0]}", stacklevel=2)
     return cached
 

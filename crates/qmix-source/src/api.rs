@@ -1,15 +1,16 @@
 //! The requests of the source's page.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use axum::extract::{FromRequestParts, Path, State};
+use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures_util::future::OptionFuture;
 use qmix_client::replies::ReplyFeed;
-use qmix_client::source::{Passphrase, Scheduler, SendError, Source, Thread};
+use qmix_client::source::{InputError, Passphrase, Scheduler, SendError, Source, Thread};
 use qmix_crypto::TipId;
 use qmix_protocol::directory::{Mailbox, MailboxState};
 use qmix_protocol::replies::RETENTION_PERIOD;
@@ -25,6 +26,23 @@ pub struct PageState {
     pub scheduler: Scheduler,
     pub reply_feed: ReplyFeed,
     pub keeps_text: bool,
+    /// Tells the page that the program has restarted.
+    pub run_id: u32,
+    /// The passphrases of new tips, until their user has written them down. They survive a reload.
+    pub new_passphrases: Mutex<Vec<NewPassphrase>>,
+}
+
+pub struct NewPassphrase {
+    tip_id: TipId,
+    mailbox: String,
+    /// `None` once the tip is discarded before any part has left.
+    passphrase: Option<Passphrase>,
+}
+
+impl PageState {
+    fn lock_passphrases(&self) -> MutexGuard<'_, Vec<NewPassphrase>> {
+        self.new_passphrases.lock().expect("no code panics under the lock")
+    }
 }
 
 pub struct ServerState {
@@ -55,6 +73,7 @@ pub fn build_router(state: Arc<ServerState>) -> Router {
         .route("/api/tips", get(get_status).post(enqueue_tip))
         .route("/api/tips/{id}", delete(cancel_tip).post(confirm_tip))
         .route("/api/passphrases", post(generate_passphrase))
+        .route("/api/passphrases/{id}", delete(forget_passphrase))
         .route("/api/replies", post(find_replies))
         .route("/api/quit", post(quit_program))
         .with_state(state)
@@ -80,6 +99,13 @@ async fn get_status(Loaded(state): Loaded) -> Json<Value> {
     status["proxy"] = state.source.get_proxy().into();
     status["keeps_text"] = state.keeps_text.into();
     status["reply_feed"] = describe_feed(&state);
+    status["run_id"] = state.run_id.into();
+    status["new_passphrases"] = (state.lock_passphrases().iter())
+        .map(|NewPassphrase { tip_id, mailbox, passphrase }| {
+            let words = passphrase.as_ref().map(Passphrase::expose_text);
+            json!({ "tip_id": tip_id, "mailbox": mailbox, "words": words })
+        })
+        .collect();
     Json(status)
 }
 
@@ -99,18 +125,34 @@ struct ThreadRequest {
 async fn enqueue_tip(
     Loaded(state): Loaded,
     Json(NewTip { mailbox, text, thread }): Json<NewTip>,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Response> {
     let passphrase =
         thread.as_ref().map(|thread| parse_passphrase(&thread.passphrase)).transpose()?;
+    let is_new_thread = thread.as_ref().is_some_and(|thread| !thread.is_follow_up);
+    let new_passphrase = passphrase.clone().filter(|_| is_new_thread);
     let network = state.source.get_directory().network;
     let thread = OptionFuture::from(
         (passphrase.zip(thread))
             .map(|(passphrase, thread)| Thread::derive(passphrase, network, thread.is_follow_up)),
     );
     // A separate task finishes the write even if the tab is closed meanwhile.
-    let enqueue = async move { state.scheduler.enqueue_text(mailbox, text, thread.await).await };
+    let enqueue = async move {
+        let tip_id = state.scheduler.enqueue_text(mailbox.clone(), text, thread.await).await?;
+        if new_passphrase.is_some() {
+            let mut passphrases = state.lock_passphrases();
+            passphrases.retain(|item| item.tip_id != tip_id);
+            passphrases.push(NewPassphrase { tip_id, mailbox, passphrase: new_passphrase });
+        }
+        Ok(tip_id)
+    };
     match tokio::spawn(enqueue).await.expect("the task does not panic") {
-        Ok(id) => Ok(Json(json!({ "tip_id": id }))),
+        Ok(id) => Ok(Json(json!({ "tip_id": id })).into_response()),
+        Err(SendError::Input(
+            error @ (InputError::RepeatedTip { number } | InputError::SavedTip { number }),
+        )) => {
+            let headers = [("qmix-repeated-tip", number.to_string())];
+            Ok((StatusCode::BAD_REQUEST, headers, error.to_string()).into_response())
+        }
         Err(error @ SendError::Input(_)) => Err((StatusCode::BAD_REQUEST, error.to_plain_text())),
         Err(error @ (SendError::Refused(_) | SendError::ProxyRequired)) => {
             Err((StatusCode::CONFLICT, error.to_plain_text()))
@@ -119,9 +161,35 @@ async fn enqueue_tip(
     }
 }
 
-async fn cancel_tip(Loaded(state): Loaded, Path(id): Path<TipId>) -> ApiResult<StatusCode> {
-    let result = state.scheduler.cancel_tip(id).await;
-    report_change(result.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?)
+#[derive(Deserialize)]
+struct SeenProgress {
+    #[serde(default)]
+    saved_part_count: usize,
+}
+
+async fn cancel_tip(
+    Loaded(state): Loaded,
+    Path(id): Path<TipId>,
+    Query(SeenProgress { saved_part_count }): Query<SeenProgress>,
+) -> ApiResult<StatusCode> {
+    match state.scheduler.cancel_remaining_parts(id, saved_part_count).await {
+        Ok(true) => {
+            let mut passphrases = state.lock_passphrases();
+            let is_void = |item: &&mut NewPassphrase| item.tip_id == id && saved_part_count == 0;
+            passphrases.iter_mut().filter(is_void).for_each(|item| item.passphrase = None);
+            Ok(StatusCode::NO_CONTENT)
+        }
+        Ok(false) => {
+            let text = "the tip, or another part of it, has left meanwhile";
+            Err((StatusCode::CONFLICT, text.into()))
+        }
+        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
+    }
+}
+
+async fn forget_passphrase(Loaded(state): Loaded, Path(id): Path<TipId>) -> StatusCode {
+    state.lock_passphrases().retain(|item| item.tip_id != id);
+    StatusCode::NO_CONTENT
 }
 
 async fn confirm_tip(
@@ -129,10 +197,7 @@ async fn confirm_tip(
     Path(id): Path<TipId>,
     Json(excluded_names): Json<Vec<String>>,
 ) -> ApiResult<StatusCode> {
-    report_change(state.scheduler.confirm_tip(id, &excluded_names))
-}
-
-fn report_change(is_changed: bool) -> ApiResult<StatusCode> {
+    let is_changed = state.scheduler.confirm_tip(id, &excluded_names);
     let build_error = || (StatusCode::CONFLICT, "the tip is no longer waiting".into());
     is_changed.then_some(StatusCode::NO_CONTENT).ok_or_else(build_error)
 }
@@ -163,14 +228,15 @@ async fn find_replies(
     Ok(Json(json!({ "feed": feed, "replies": replies })))
 }
 
-/// The durations are null if the network has no replies.
+/// `round_seconds` is null if the network has no replies.
 fn describe_feed(state: &PageState) -> Value {
-    let (status, directory) = (state.reply_feed.get_status(), state.source.get_directory());
-    let epoch_seconds = directory.get_reply_cascade().map(|item| item.parameters.epoch_seconds);
+    let status = state.reply_feed.get_status();
     json!({
+        "run_id": state.run_id,
         "round_count": status.round_count,
         "is_complete": status.is_complete,
-        "round_seconds": epoch_seconds,
+        "is_stale": status.is_stale,
+        "round_seconds": status.round_interval.map(|interval| interval.as_secs()),
         "retention_seconds": RETENTION_PERIOD.as_secs(),
     })
 }

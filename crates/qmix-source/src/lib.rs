@@ -15,6 +15,7 @@ use qmix_client::config::ClientConfig;
 use qmix_client::directory::LoadError;
 use qmix_client::files::get_parent_directory;
 use qmix_client::source::{Outbox, Source};
+use qmix_ui::errln;
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
 
 #[derive(Debug, clap::Args)]
@@ -69,14 +70,28 @@ struct ClientArguments {
     /// Keep no sealed copy of a tip in the outbox; an interrupted tip may then have to be sent again
     #[arg(long)]
     no_stored_text: bool,
+    /// Send the tips that release 0.1 or 0.2 stored without a proxy, although they may be written for one
+    #[arg(long)]
+    allow_direct: bool,
 }
 
 impl ClientArguments {
-    fn open_outbox(&self) -> anyhow::Result<Outbox> {
+    /// Binds the waiting tips to a configured proxy, before any request can fail.
+    fn open_config_and_outbox(&self) -> anyhow::Result<(ClientConfig, Outbox)> {
+        let config = self.config.load_config()?;
         let default_path = get_parent_directory(&self.config.path).join("outbox");
         let outbox = Outbox::open(self.outbox.as_ref().unwrap_or(&default_path));
-        let outbox = outbox.with_exit_status(ExitStatus::BadInput)?;
-        Ok(if self.no_stored_text { outbox.without_text() } else { outbox })
+        let mut outbox = outbox.with_exit_status(ExitStatus::BadInput)?;
+        // The run continues, since it may send those tips through the proxy.
+        if config.proxy.is_some()
+            && let Err(error) = outbox.require_proxy(config.authorities.network)
+        {
+            errln!("warning: a later run could send a waiting tip without a proxy: {error}");
+        }
+        if self.allow_direct {
+            outbox = outbox.allow_direct_route();
+        }
+        Ok((config, if self.no_stored_text { outbox.without_text() } else { outbox }))
     }
 }
 

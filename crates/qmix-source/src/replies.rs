@@ -62,7 +62,8 @@ impl RepliesArguments {
             }
         }
         write_output(&output)?;
-        if let Some(cause) = status.error {
+        if !status.is_complete {
+            let cause = status.error.as_deref().unwrap_or("the download is out of date");
             let error = anyhow!("a reply may be missing, so try again later: {cause}");
             return Err(error).with_exit_status(ExitStatus::Refused);
         }

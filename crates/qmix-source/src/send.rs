@@ -8,11 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use qmix_client::files::{is_standard_input, open_input};
+use qmix_client::files::{FileError, is_standard_input, open_input};
 use qmix_client::shutdown::wait_for_shutdown;
 use qmix_client::source::{
-    ClaimedEntry, ContentKind, InputError, Outbox, Passphrase, Saved, SendError, Source, Thread,
-    Tip, TipClaim,
+    ClaimedEntry, ContentKind, InputError, Outbox, OutboxScan, Passphrase, Saved, SendError,
+    Source, Thread, Tip, TipClaim, UnclaimedTip,
 };
 use qmix_crypto::packet::{POSTED_PACKET_BYTES, hash_posted_element};
 use qmix_crypto::{MAX_TIP_BYTES, TipId, hash_packet};
@@ -39,7 +39,7 @@ const FOLLOW_UP_WARNING: &str = "warning: the newsroom links a follow-up to your
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Exit codes: 0 saved; 2 bad input; 3 refused, nothing was posted; \
-4 posted without a receipt: run `qmix source resume`, or the same command again.")]
+4 pending, the tip may still arrive: run `qmix source resume`.")]
 pub struct SendArguments {
     #[command(flatten)]
     common: CommonArguments,
@@ -61,6 +61,10 @@ pub struct SendArguments {
 }
 
 #[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Exit codes: 0 every tip of the outbox is saved; 1 a tip cannot be resumed; \
+2 bad input; 3 the directory is unavailable; 4 a tip is still pending."
+)]
 pub struct ResumeArguments {
     #[command(flatten)]
     common: CommonArguments,
@@ -90,7 +94,7 @@ impl SendArguments {
             return Err(error).with_exit_status(ExitStatus::BadInput);
         }
         let mut tip = read_tip(&self.to, &self.file).with_exit_status(ExitStatus::BadInput)?;
-        let config = self.common.client.config.load_config()?;
+        let (config, outbox) = self.common.client.open_config_and_outbox()?;
         let mut new_passphrase = self.allow_replies.then(Passphrase::generate);
         let passphrase = if self.follow_up {
             errln!("{FOLLOW_UP_WARNING}");
@@ -104,15 +108,15 @@ impl SendArguments {
             tip = (tip.with_thread(Thread::derive(passphrase, network, self.follow_up).await))
                 .with_exit_status(ExitStatus::BadInput)?;
         }
-        let outbox = self.common.client.open_outbox()?;
         let source = open_source(&config, Some(self.common.timeout)).await?;
         let stop = create_stop_token(self.common.timeout);
         let directory = source.get_directory();
         let name = directory.match_mailbox(&self.to).map_or(&self.to, |mailbox| &mailbox.name);
-        let claim = outbox.claim_tip(tip.with_mailbox(name), directory.network)?;
-        // A user who repeats one pending tip will repeat the others, which must then still be found.
+        let claim = outbox.claim_tip(tip.with_mailbox(name), directory.network);
+        let claim = claim.context("this run has posted nothing")?;
         let is_new = matches!(claim, TipClaim::New(_));
-        let earlier_claims = if is_new { claim_entries(&source, &outbox)? } else { Vec::new() };
+        let mut earlier_claims = if is_new { claim_entries(&source, &outbox)? } else { Vec::new() };
+        earlier_claims.retain(|claim| !claim.is_saved());
         if new_passphrase.take_if(|_| !is_new).is_some() {
             errln!(
                 "this tip is already pending, so it keeps the first attempt's passphrase, if any"
@@ -122,54 +126,86 @@ impl SendArguments {
             (self.common.print_passphrase(passphrase))
                 .context("cannot print the passphrase, so the tip was not sent")?;
         }
-        let id = Some(claim.tip_id());
+        let (id, entry_path) = (Some(claim.tip_id()), claim.path().map(Path::to_owned));
         let send = async {
             let result = show_progress(source.send_claim(claim, stop.cancelled())).await;
-            self.common.print_outcome(id, ContentKind::Tip, &result);
-            if let (Some(_), Err(SendError::Input(_) | SendError::Refused(_))) =
+            let is_pending =
+                result.as_ref().is_err_and(|error| is_tip_pending(error, entry_path.as_deref()));
+            if result.is_ok() || is_pending {
+                self.common.print_outcome(id, ContentKind::Tip, result.as_ref().ok());
+            } else if let (Some(_), Err(SendError::Input(_) | SendError::Refused(_))) =
                 (&new_passphrase, &result)
             {
                 errln!("No tip was sent with that passphrase. The next attempt prints a new one.");
             }
-            if let Err(SendError::Refused(_)) = result {
+            // A run that has posted cover instead of the tip must end like one that saved the tip.
+            let mut grace_period = RESUME_GRACE_PERIOD;
+            if !source.has_posted() && result.is_err() {
                 stop.run_until_cancelled(source.wait_for_mirror()).await;
+                grace_period = Duration::ZERO;
             }
-            cancel_after(&stop, if result.is_ok() { RESUME_GRACE_PERIOD } else { Duration::ZERO });
-            result
+            cancel_after(&stop, grace_period);
+            (result, is_pending)
         };
-        let (result, outcomes) =
-            tokio::join!(send, resume_entries(&source, earlier_claims, &stop, |_| ()));
+        let resume = async |claim| source.resume_in_background(claim, stop.cancelled()).await;
+        let ((result, is_pending), outcomes) =
+            tokio::join!(send, resume_entries(earlier_claims, resume, |_| ()));
         outcomes.iter().for_each(|outcome| errln!("earlier {outcome}"));
-        result.map(drop).or_else(|error| convert_error(error, &source, &outbox))
+        result.map(drop).or_else(|error| convert_error(error, is_pending, &source, &outbox))
     }
 }
 
 impl ResumeArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self { common, not_to } = self;
-        let (config, outbox) = (common.client.config.load_config()?, common.client.open_outbox()?);
+        let (config, outbox) = common.client.open_config_and_outbox()?;
         let source = open_source(&config, Some(common.timeout)).await?;
         let stop = create_stop_token(common.timeout);
-        let mut claims = claim_entries(&source, &outbox)?;
+        let scan = outbox.scan_entries(config.authorities.network);
+        let OutboxScan { mut claims, unclaimed_tips, errors } =
+            scan.with_exit_status(ExitStatus::BadInput)?;
         claims
             .iter_mut()
             .for_each(|claim| claim.exclude_recipients(&source.get_directory(), &not_to));
         let tip_count = claims.iter().filter(|claim| claim.kind() != ContentKind::Cover).count();
+        let tip_count = tip_count + unclaimed_tips.len();
         errln!("tips to resume from {}: {tip_count}", outbox.path().display());
         let report_outcome = |outcome: &ResumeOutcome| {
-            common.print_outcome(outcome.id, outcome.kind, &outcome.result);
+            if matches!(outcome.result, Ok(_) | Err(SendError::Pending { .. })) {
+                common.print_outcome(outcome.id, outcome.kind, outcome.result.as_ref().ok());
+            }
             if outcome.result.is_err() {
                 errln!("{outcome}");
             }
         };
         let (mut pending_count, mut failed_count) = (0, 0);
-        for outcome in show_progress(resume_entries(&source, claims, &stop, report_outcome)).await {
+        for UnclaimedTip { path, kind, saved, .. } in unclaimed_tips {
+            common.print_outcome(None, kind, saved.as_ref());
+            if saved.is_none() {
+                errln!(
+                    "{} in {}: another qmix process has it",
+                    describe_kind(kind),
+                    path.display()
+                );
+                pending_count += 1;
+            }
+        }
+        for error in errors {
+            errln!("outbox: {error}");
+            match error {
+                FileError::Invalid { .. } => failed_count += 1,
+                _ => pending_count += 1,
+            }
+        }
+        let resume = async |claim| source.resume(claim, stop.cancelled()).await;
+        for outcome in show_progress(resume_entries(claims, resume, report_outcome)).await {
             match outcome.result {
                 Ok(_) => {}
                 Err(
                     SendError::Pending { .. }
                     | SendError::Refused(_)
                     | SendError::ProxyRequired
+                    | SendError::UnknownRoute
                     | SendError::Outbox(_),
                 ) => pending_count += 1,
                 Err(_) => failed_count += 1,
@@ -201,17 +237,8 @@ impl CommonArguments {
     }
 
     /// Only `--json` prints `id`, since a terminal's history would link this computer to the tip.
-    fn print_outcome(
-        &self,
-        id: Option<TipId>,
-        kind: ContentKind,
-        result: &Result<Saved, SendError>,
-    ) {
-        let saved = match result {
-            Ok(saved) => Some(saved),
-            Err(SendError::Pending { .. }) => None,
-            Err(_) => return,
-        };
+    /// `saved` is `None` for a pending tip.
+    fn print_outcome(&self, id: Option<TipId>, kind: ContentKind, saved: Option<&Saved>) {
         if self.json {
             return outln!("{}", json!({"tip_id": id, "receipt": saved.map(describe_receipt)}));
         }
@@ -252,8 +279,31 @@ fn describe_receipt(Saved { packet, receipt, .. }: &Saved) -> serde_json::Value 
     })
 }
 
-fn convert_error(error: SendError, source: &Source, outbox: &Outbox) -> anyhow::Result<()> {
+/// Returns whether the tip may still arrive after `error`. `entry_path` is `None` for an entry of
+/// another process.
+fn is_tip_pending(error: &SendError, entry_path: Option<&Path>) -> bool {
+    match error {
+        SendError::Pending { .. } => true,
+        SendError::Refused(_)
+        | SendError::ProxyRequired
+        | SendError::UnknownRoute
+        | SendError::Outbox(_) => entry_path.is_none_or(Path::exists),
+        _ => false,
+    }
+}
+
+fn convert_error(
+    error: SendError,
+    is_pending: bool,
+    source: &Source,
+    outbox: &Outbox,
+) -> anyhow::Result<()> {
     let (status, error) = match error {
+        _ if is_pending => {
+            let advice = "run `qmix source resume` later";
+            let path = outbox.path().display();
+            (ExitStatus::Pending, anyhow!("{error}. The tip stays in {path}; {advice}"))
+        }
         SendError::Input(InputError::UnknownMailbox { ref name, .. })
             if let Some(mailbox) = source.get_directory().suggest_mailbox(name) =>
         {
@@ -263,10 +313,8 @@ fn convert_error(error: SendError, source: &Source, outbox: &Outbox) -> anyhow::
         SendError::Refused(_) => {
             (ExitStatus::Refused, anyhow!("{error}. The tip was not posted; try again later"))
         }
-        SendError::Pending { .. } => {
-            let advice = "run `qmix source resume` later";
-            let path = outbox.path().display();
-            (ExitStatus::Pending, anyhow!("{error}. It stays in {path}; {advice}"))
+        SendError::ClosedRecipient => {
+            (ExitStatus::Failure, anyhow!("{error}. The tip was not delivered; send it again"))
         }
         _ => (ExitStatus::Failure, anyhow!(error)),
     };
@@ -343,12 +391,15 @@ struct ResumeOutcome {
 impl fmt::Display for ResumeOutcome {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} in {}: ", describe_kind(self.kind), self.path.display())?;
-        let Err(error) = &self.result else { return formatter.write_str("saved") };
+        let Err(error) = &self.result else {
+            return formatter.write_str("saved; run `qmix source resume` to erase its record");
+        };
         let advice = match error {
             SendError::UncertainRecipient { .. } => {
                 "; if it is not, run `qmix source resume --not-to NAME`, and otherwise delete the file"
             }
-            SendError::Expired | SendError::ClosedRecipient => "; send it again or delete the file",
+            SendError::Expired => "; delete the file to dismiss it",
+            SendError::ClosedRecipient => "; delete the file and write the tip again",
             _ => "",
         };
         write!(formatter, "{error}{advice}")
@@ -361,14 +412,13 @@ fn claim_entries(source: &Source, outbox: &Outbox) -> anyhow::Result<Vec<Claimed
 
 /// Resumes cover too, or a gateway would learn which packets are tips. It has no outcome.
 async fn resume_entries(
-    source: &Source,
     claims: Vec<ClaimedEntry>,
-    stop: &CancellationToken,
+    resume: impl AsyncFn(ClaimedEntry) -> Result<Saved, SendError>,
     report_outcome: impl Fn(&ResumeOutcome),
 ) -> Vec<ResumeOutcome> {
     let resume = async |claim: ClaimedEntry| {
         let (id, kind, path) = (claim.tip_id(), claim.kind(), claim.path().into());
-        ResumeOutcome { id, kind, path, result: source.resume(claim, stop.cancelled()).await }
+        ResumeOutcome { id, kind, path, result: resume(claim).await }
     };
     let outcomes: FuturesUnordered<_> = claims.into_iter().map(resume).collect();
     let outcomes =

@@ -65,7 +65,7 @@ fn parse_slot_interval(text: &str) -> Result<Duration, String> {
 impl ServeArguments {
     /// Fails before it serves the page if the directory cannot be loaded.
     pub async fn run(self) -> anyhow::Result<()> {
-        let (config, outbox) = (self.client.config.load_config()?, self.client.open_outbox()?);
+        let (config, outbox) = self.client.open_config_and_outbox()?;
         let source = open_source(&config, None).await?;
         let server = self.bind_server(&config, &outbox).await?;
         let page_state = self.open_page_state(source, &config, &outbox).await?;
@@ -75,7 +75,7 @@ impl ServeArguments {
     /// Serves the page at once and calls `handle_url` with its URL. Until the directory is loaded,
     /// the page shows the reason.
     pub async fn run_with_retries(self, handle_url: impl FnOnce(String)) -> anyhow::Result<()> {
-        let (config, outbox) = (self.client.config.load_config()?, self.client.open_outbox()?);
+        let (config, outbox) = self.client.open_config_and_outbox()?;
         let server = self.bind_server(&config, &outbox).await?;
         handle_url(server.get_url());
         serve_page(server, async |state| {
@@ -120,6 +120,8 @@ impl ServeArguments {
             reply_feed: ReplyFeed::start(&source, config),
             source,
             keeps_text: outbox.keeps_text(),
+            run_id: rand::random(),
+            new_passphrases: Default::default(),
         })
     }
 }

@@ -75,15 +75,31 @@ impl DirectoryLoader {
     /// The `Arc` stays the same while the version does.
     pub async fn load(&self) -> Result<LoadedDirectory, LoadError> {
         let cached_bytes = self.read_cache();
-        let outcome = self.fetch_from_mirrors(cached_bytes.as_deref()).await;
+        let outcome = self.fetch_from_mirrors(cached_bytes.as_deref(), 0).await;
         match (self.get_directory(), outcome.err()) {
             (Some(directory), warning) => Ok(LoadedDirectory { directory, warning }),
             (None, error) => Err(error.expect("a successful load stores its directory")),
         }
     }
 
-    /// Returns after the first valid file, or with the first error once every mirror has failed.
-    async fn fetch_from_mirrors(&self, cached_bytes: Option<&[u8]>) -> Result<(), LoadError> {
+    /// Asks the mirrors until one has a newer version than the known one.
+    pub async fn search_mirrors(&self) {
+        let min_version = self.get_directory().map_or(0, |known| known.version.saturating_add(1));
+        let cached_bytes = self.read_cache();
+        if let Err(error) = self.fetch_from_mirrors(cached_bytes.as_deref(), min_version).await {
+            tracing::warn!("while looking for directory version {min_version}: {error}");
+        }
+    }
+
+    /// Returns after the first valid file that brings the directory to `min_version`. Once every
+    /// mirror has been asked, it returns the first error, if there was one.
+    async fn fetch_from_mirrors(
+        &self,
+        cached_bytes: Option<&[u8]>,
+        min_version: u64,
+    ) -> Result<(), LoadError> {
+        let has_min_version =
+            || self.get_directory().is_some_and(|known| known.version >= min_version);
         let delay =
             if self.config.proxy.is_some() { PROXY_HEDGE_DELAY } else { DIRECT_HEDGE_DELAY };
         let mut locations = self.config.order_locations().into_iter();
@@ -95,11 +111,11 @@ impl DirectoryLoader {
                 downloads.push(self.fetch_file(location, cached_bytes));
             }
             match tokio::time::timeout(delay, downloads.next()).await {
-                Ok(Some(Ok(()))) => return Ok(()),
+                Ok(Some(Ok(()))) if has_min_version() => return Ok(()),
                 Ok(Some(Err(error @ LoadError::File(_)))) => return Err(error),
                 Ok(Some(Err(error))) => first_error = first_error.or(Some(error)),
-                Ok(None) => return Err(first_error.expect("there is at least one location")),
-                Err(_elapsed) => {}
+                Ok(None) => return first_error.map_or(Ok(()), Err),
+                Ok(Some(Ok(()))) | Err(_) => {}
             }
         }
     }

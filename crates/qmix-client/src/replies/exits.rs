@@ -17,11 +17,14 @@ use tokio::time::{Instant, timeout};
 
 use super::ReplyError;
 use crate::connection::Connection;
-use crate::directory::RELAY_FILE_PATH;
+use crate::directory::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
 use crate::threads::run_blocking;
 
 /// Limit on the download of about 1 MiB, which may pass through Tor.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Limit on the download of a directory version that only Byzantine members may have claimed.
+const UNCONFIRMED_VERSION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Opens a new connection for each download and each status.
 pub(super) struct ExitClient<'a> {
@@ -127,6 +130,45 @@ impl<'a> ExitClient<'a> {
         Ok(())
     }
 
+    /// Asks the members for their directory versions, and returns a successor of `known` if one of
+    /// the first 2f+1 that answer has it.
+    pub async fn fetch_newer_directory(
+        &self,
+        authorities: &Authorities,
+        known: &Directory,
+    ) -> Result<Option<Directory>, ReplyError> {
+        let request_version = |relay| async move {
+            let mut connection = Connection::open(relay, self.proxy).await.ok()?;
+            let version: u64 = connection.get_borsh(RELAY_VERSION_PATH, 1024).await.ok()?;
+            Some((version, relay))
+        };
+        let requests =
+            self.relays.iter().map(|relay| timeout(REQUEST_TIMEOUT, request_version(relay)));
+        let fault_count = self.relays.len().saturating_sub(1) / 3;
+        let mut claims: Vec<_> = FuturesUnordered::from_iter(requests)
+            .filter_map(|response| std::future::ready(response.ok().flatten()))
+            .take(2 * fault_count + 1)
+            .collect()
+            .await;
+        if claims.len() <= 2 * fault_count {
+            return Err(ReplyError::NoQuorum(self.cascade));
+        }
+        claims.sort_by_key(|&(version, _)| std::cmp::Reverse(version));
+        let confirmed_version = claims[fault_count].0;
+        for &(version, relay) in
+            claims.iter().filter(|claim| claim.0 > known.version.max(confirmed_version))
+        {
+            let download = self.download_directory(relay, authorities, known, version);
+            if let Ok(Some(directory)) = timeout(UNCONFIRMED_VERSION_TIMEOUT, download).await {
+                return Ok(Some(directory));
+            }
+        }
+        if confirmed_version <= known.version {
+            return Ok(None);
+        }
+        self.fetch_directory(authorities, known, confirmed_version).await.map(Some)
+    }
+
     /// Downloads a successor of `known` that has at least `version`.
     pub async fn fetch_directory(
         &self,
@@ -135,18 +177,25 @@ impl<'a> ExitClient<'a> {
         version: u64,
     ) -> Result<Directory, ReplyError> {
         for relay in &self.relays {
-            let download = async {
-                let mut connection = Connection::open(relay, self.proxy).await.ok()?;
-                let bytes = connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await.ok()?;
-                SignedDirectory::decode(&bytes).ok()?.verify(authorities).ok()
-            };
-            if let Ok(Some(directory)) = timeout(REQUEST_TIMEOUT, download).await
-                && directory.version >= version
-                && known.validate_successor(&directory).is_ok()
-            {
+            let download = self.download_directory(relay, authorities, known, version);
+            if let Ok(Some(directory)) = timeout(REQUEST_TIMEOUT, download).await {
                 return Ok(directory);
             }
         }
         Err(ReplyError::OutdatedDirectory(version))
+    }
+
+    async fn download_directory(
+        &self,
+        relay: &RelayDescriptor,
+        authorities: &Authorities,
+        known: &Directory,
+        min_version: u64,
+    ) -> Option<Directory> {
+        let mut connection = Connection::open(relay, self.proxy).await.ok()?;
+        let bytes = connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await.ok()?;
+        let directory = SignedDirectory::decode(&bytes).ok()?.verify(authorities).ok()?;
+        (directory.version >= min_version && known.validate_successor(&directory).is_ok())
+            .then_some(directory)
     }
 }

@@ -43,7 +43,8 @@ impl ReplyReader {
     /// Downloads all missing files. After an error, some replies may be absent from the logs.
     pub async fn download_files(&mut self) -> Result<(), ReplyError> {
         loop {
-            let (directory, mut outcome) = (self.directory.clone(), Ok(()));
+            let mut outcome = self.fetch_current_directory().await;
+            let directory = self.directory.clone();
             for cascade in directory.reply_cascades.iter().rev() {
                 outcome = outcome.and(self.download_log(cascade.id).await);
             }
@@ -51,6 +52,22 @@ impl ReplyReader {
                 return outcome;
             }
         }
+    }
+
+    /// A stale cache or mirror would hide a new reply cascade, and a cascade that has stopped names
+    /// no newer version in its batches.
+    async fn fetch_current_directory(&mut self) -> Result<(), ReplyError> {
+        let Self { config, directory, .. } = self;
+        let ids = directory.cascades.iter().map(|cascade| cascade.id);
+        let cascade = (directory.reply_cascades.last().map(|cascade| cascade.id))
+            .or_else(|| ids.max_by_key(|&id| directory.is_cascade_active(id)))
+            .ok_or(ReplyError::NoReplyCascade)?;
+        let exits = ExitClient::new(directory, cascade, config.proxy.as_deref());
+        if let Some(successor) = exits.fetch_newer_directory(&config.authorities, directory).await?
+        {
+            self.update_directory(successor.into());
+        }
+        Ok(())
     }
 
     async fn download_log(&mut self, cascade: CascadeId) -> Result<(), ReplyError> {

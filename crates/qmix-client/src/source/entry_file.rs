@@ -3,16 +3,19 @@
 use std::io;
 use std::path::Path;
 
-use qmix_crypto::Digest;
+use qmix_crypto::{Digest, hash_bytes};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::sealed::Fingerprint;
 use super::submission::Submission;
 use super::{Packet, Tip};
 use crate::files::{FileError, read_text};
 
-/// Format 3 adds `requires_proxy`, which a reader of format 2 would ignore, and `number`.
-const FORMAT_VERSION: u32 = 3;
+/// Format 3 adds `requires_proxy`, which a reader of format 2 would ignore, and `number`. Format 4
+/// adds `checksum`, `directory_version`, `is_route_unknown`, `is_unreported` and `receipt`.
+const FORMAT_VERSION: u32 = 4;
+const CHECKSUM_FIELD: &str = "checksum";
 
 #[derive(Serialize, Deserialize)]
 struct EntryFile<T> {
@@ -50,7 +53,17 @@ impl From<V1Submission> for Submission {
 
 pub(super) fn encode_entry_file(network: Digest, submission: &Submission) -> Vec<u8> {
     let file = EntryFile { format_version: FORMAT_VERSION, network, body: submission };
+    let mut file = json!(file);
+    file[CHECKSUM_FIELD] = compute_checksum(&file);
     serde_json::to_vec_pretty(&file).expect("all keys are strings")
+}
+
+/// Hashes the compact encoding of `file` with sorted keys. Later formats must keep this definition,
+/// which tells them from a damaged `format_version`.
+fn compute_checksum(file: &Value) -> Value {
+    let mut file = file.clone();
+    file.sort_all_objects();
+    json!(hash_bytes("qmix/outbox-checksum", file.to_string().as_bytes()))
 }
 
 /// Returns `None` if there is no file at `path`, or if it is for another network.
@@ -64,18 +77,37 @@ pub(super) fn read_entry_file(
         }
         result => result?,
     };
-    let build_error = |error| FileError::invalid(path, error);
-    let file: EntryFile<serde_json::Value> = serde_json::from_str(&text).map_err(build_error)?;
-    let submission: Submission = match file.format_version {
-        1 => serde_json::from_value::<V1Submission>(file.body).map_err(build_error)?.into(),
-        2..=FORMAT_VERSION => serde_json::from_value(file.body).map_err(build_error)?,
-        version => {
+    let build_error = |cause: &dyn std::fmt::Display| {
+        let reason = format!(
+            "the entry is damaged ({cause}); if it held a tip, that may or may not have arrived; \
+             delete the file to continue without it"
+        );
+        FileError::invalid(path, reason)
+    };
+    let convert_error = |error: serde_json::Error| build_error(&error);
+    let mut file: Value = serde_json::from_str(&text).map_err(convert_error)?;
+    let checksum = file.as_object_mut().and_then(|object| object.remove(CHECKSUM_FIELD));
+    if checksum.as_ref().is_some_and(|checksum| *checksum != compute_checksum(&file)) {
+        return Err(build_error(&"its checksum does not match"));
+    }
+    let EntryFile::<Value> { format_version, network: file_network, body } =
+        serde_json::from_value(file).map_err(convert_error)?;
+    let mut submission: Submission = match (format_version, checksum) {
+        (1, None) => serde_json::from_value::<V1Submission>(body).map_err(convert_error)?.into(),
+        (2..=3, None) | (FORMAT_VERSION, Some(_)) => {
+            serde_json::from_value(body).map_err(convert_error)?
+        }
+        (version, Some(_)) => {
             let reason = format!("format_version is {version}; expected 1 to {FORMAT_VERSION}");
             return Err(FileError::invalid(path, reason));
         }
+        (version, None) => return Err(build_error(&format!("format {version} needs a checksum"))),
     };
     if submission.sealed.as_ref().is_some_and(|sealed| !sealed.is_well_formed()) {
-        return Err(FileError::invalid(path, "v2_entries has the wrong length"));
+        return Err(build_error(&"v2_entries has the wrong length"));
     }
-    Ok((file.network == network).then_some(submission))
+    submission.is_route_unknown |= format_version < 3;
+    // Earlier releases also stored this for a cascade that was newer than their directory.
+    submission.is_expired &= format_version >= 4;
+    Ok((file_network == network).then_some(submission))
 }

@@ -22,7 +22,9 @@ pub enum SendError {
     #[error("the network never took the tip, so it must be sent again")]
     Excluded,
     /// The packet's epoch is no longer retained, or its cascade is no longer listed.
-    #[error("the relays can no longer say whether they took the tip, so it is not sent again")]
+    #[error(
+        "the relays can no longer say whether they took the tip, so it may have arrived and is not sent again"
+    )]
     Expired,
     /// A sealed tip does not name its recipient, so the user must rule out `names`.
     #[error("the stored tip may be for {names:?}, which closed or replaced their keys")]
@@ -34,6 +36,11 @@ pub enum SendError {
          Tor edition, or set `proxy` in client.toml"
     )]
     ProxyRequired,
+    #[error(
+        "an earlier release stored the tip, and did not record whether it was written for Tor; use \
+         Tor, or pass --allow-direct to send it without a proxy"
+    )]
+    UnknownRoute,
     #[error("outbox: {0}")]
     Outbox(#[from] FileError),
 }
@@ -44,9 +51,7 @@ impl SendError {
         use InputError::{RepliesUnsupported, RetiredMailbox};
         match self {
             Self::Refused(error) => error.to_plain_text(),
-            Self::Outbox(error) => {
-                format!("this computer cannot store the tip; check that its disk is not full ({error})")
-            }
+            Self::Outbox(error) => format!("this computer cannot store packets ({error})"),
             Self::Input(RetiredMailbox { .. }) | Self::ClosedRecipient => {
                 "the newsroom has closed or changed its key; if it is still listed, write the tip again".into()
             }
@@ -83,6 +88,8 @@ pub enum InputError {
          discard that tip first"
     )]
     RepeatedTip { number: u32 },
+    #[error("the same tip is already saved, as tip {number}, and the newsroom gets it once")]
+    SavedTip { number: u32 },
     #[error(
         "the text contains a passphrase of seven words, with which the newsroom could read your \
          answers and write as you; remove those words"
@@ -109,6 +116,8 @@ pub enum RefusalError {
     DirectoryOutdated { version: u64, required_version: u64 },
     #[error("mailbox {name:?} is new and opens with a later epoch")]
     MailboxNotOpen { name: String },
+    #[error("mailbox {name:?} has closed its key, and has no new one yet")]
+    MailboxClosed { name: String },
     #[error("the timeout expired or the command was interrupted before the packet was posted")]
     Stopped,
     #[error("the directory is older than the stored tip")]
@@ -129,6 +138,7 @@ impl RefusalError {
             Self::MailboxNotOpen { .. } => {
                 "the newsroom's key is new and opens within about a minute"
             }
+            Self::MailboxClosed { .. } => "the newsroom has closed its key and has no new one yet",
             _ => "a part of the network is out of service",
         };
         text.into()
@@ -140,6 +150,9 @@ impl RefusalError {
 
     /// Returns whether the network took a cover packet instead of the tip.
     pub(super) fn depends_on_recipient(&self) -> bool {
-        matches!(self, Self::MailboxNotOpen { .. } | Self::RecipientNotListed)
+        matches!(
+            self,
+            Self::MailboxNotOpen { .. } | Self::MailboxClosed { .. } | Self::RecipientNotListed
+        )
     }
 }

@@ -1,14 +1,19 @@
 //! The tips and packets that wait in a scheduler, and their states.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use qmix_crypto::TipId;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::submission::PostGate;
+use super::outbox_entry::EntryName;
+use super::submission::{PostGate, Submission};
 use super::{ClaimedEntry, ContentKind, OutboxEntry, Pacing, SendError};
+
+/// Each claim holds an open file, so further cover waits without one. Dropping it instead would show
+/// gateways which packets are tips.
+pub(super) const MAX_CLAIMED_UNSETTLED_COUNT: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "state", content = "reason", rename_all = "snake_case")]
@@ -27,6 +32,11 @@ pub enum TipState {
     UncertainRecipient(Vec<String>),
     /// The tip waits for [`super::Scheduler::confirm_tip`], because it may have been delivered.
     Expired,
+    /// The tip waits for [`super::Scheduler::confirm_tip`], because it may have been written for a
+    /// proxy. See [`SendError::UnknownRoute`].
+    UnknownRoute,
+    /// The tip is discarded, but a later run would send it, because its entry cannot be removed yet.
+    Undeleted(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -40,6 +50,10 @@ pub struct TipStatus {
     pub kind: ContentKind,
     /// The index of the part that is being sent, and the number of parts.
     pub progress: (usize, usize),
+    /// A packet of the current part may have been posted.
+    pub has_packet: bool,
+    /// The outbox keeps a record of the saved tip, for the command that stored it.
+    pub is_unreported: bool,
     #[serde(flatten)]
     pub state: TipState,
 }
@@ -58,6 +72,12 @@ pub struct SchedulerStatus {
     pub is_slowed: bool,
     /// The number of stored tips that this scheduler does not send, because they require a proxy.
     pub proxy_tip_count: usize,
+    /// The number of stored tips that another process is sending.
+    pub locked_tip_count: usize,
+    /// The number of saved tips whose record waits for `qmix source resume`.
+    pub unreported_tip_count: usize,
+    /// One for each entry that cannot be read or locked.
+    pub outbox_errors: Vec<String>,
     pub saved_cover_count: u64,
     /// The reason for which the latest slot was refused, if it was.
     pub refusal: Option<String>,
@@ -76,6 +96,13 @@ impl Job {
     }
 }
 
+/// A packet that waits for a retry.
+pub(super) enum UnsettledPacket {
+    Claimed(Box<Job>),
+    /// Cover whose entry is claimed again for the retry.
+    Released(EntryName),
+}
+
 pub(super) struct RunningTip {
     pub id: TipId,
     pub post_gate: PostGate,
@@ -87,11 +114,15 @@ pub(super) struct JobQueues {
     /// Tips without a packet.
     pub queued: VecDeque<Job>,
     /// Tips and cover with a packet.
-    pub unsettled: VecDeque<Job>,
+    pub unsettled: VecDeque<UnsettledPacket>,
     /// Tips that wait for the user.
     pub held: VecDeque<Job>,
     /// Tips that are in a slot.
     pub running: Vec<RunningTip>,
+    /// The entries of discarded tips, until they are removed.
+    pub discarded: Vec<(TipId, OutboxEntry)>,
+    /// The highest number that a tip has had in this run.
+    pub max_number: u32,
     pub was_last_slot_retry: bool,
     /// `None` without cover.
     pub pacing: Option<Pacing>,
@@ -105,12 +136,43 @@ impl JobQueues {
     /// Does nothing for cover, which is not listed.
     pub fn set_tip_state(&mut self, job: &Job, state: TipState) {
         let (kind, progress) = (job.claim.kind(), job.claim.submission.count_parts());
-        if let Some(status) = self.status.tips.iter_mut().find(|status| status.id == job.id) {
-            (status.state, status.progress) = (state, progress);
-        } else if kind != ContentKind::Cover {
-            let (id, number, mailbox) = (job.id, job.claim.submission.number, job.mailbox.clone());
-            self.status.tips.push(TipStatus { id, number, mailbox, kind, progress, state });
+        if kind == ContentKind::Cover {
+            return;
         }
+        let has_packet = job.claim.submission.packet.is_some();
+        if let Some(status) = self.status.tips.iter_mut().find(|status| status.id == job.id) {
+            (status.state, status.progress, status.has_packet) = (state, progress, has_packet);
+        } else {
+            let (id, mailbox) = (job.id, job.mailbox.clone());
+            let Submission { number, is_unreported, .. } = job.claim.submission;
+            self.max_number = self.max_number.max(number);
+            let status =
+                TipStatus { id, number, mailbox, kind, progress, has_packet, is_unreported, state };
+            self.status.tips.push(status);
+        }
+    }
+
+    pub fn list_released_names(&self) -> HashSet<EntryName> {
+        let get_name = |packet: &UnsettledPacket| match packet {
+            UnsettledPacket::Claimed(_) => None,
+            UnsettledPacket::Released(name) => Some(*name),
+        };
+        self.unsettled.iter().filter_map(get_name).collect()
+    }
+
+    /// Unlocks the waiting entries that another process has bound to its proxy.
+    pub fn release_proxy_jobs(&mut self) {
+        let mut keep_job = |job: &Job| {
+            let has_marker = job.claim.entry.has_proxy_marker();
+            self.status.tips.retain(|tip| !has_marker || tip.id != job.id);
+            !has_marker
+        };
+        self.queued.retain(&mut keep_job);
+        self.held.retain(&mut keep_job);
+        self.unsettled.retain(|packet| match packet {
+            UnsettledPacket::Claimed(job) => keep_job(job),
+            UnsettledPacket::Released(_) => true,
+        });
     }
 
     pub fn build_status(&self) -> SchedulerStatus {
@@ -143,12 +205,27 @@ impl JobQueues {
         }
     }
 
-    /// Returns the entry of tip `id` if it is in a slot and will now never be posted.
-    pub fn discard_running_tip(&mut self, id: TipId) -> Option<OutboxEntry> {
-        let index =
-            self.running.iter().position(|tip| tip.id == id && tip.post_gate.try_discard())?;
-        self.status.tips.retain(|tip| tip.id != id);
-        Some(self.running.remove(index).entry)
+    /// Moves the entry of tip `id` to `discarded` if it is waiting, or is in a slot and will now
+    /// never be posted. Returns whether it is there.
+    pub fn discard_tip(&mut self, id: TipId) -> bool {
+        let job = take_job(&mut self.queued, id).or_else(|| take_job(&mut self.held, id));
+        let index = self.running.iter().position(|tip| tip.id == id && tip.post_gate.try_discard());
+        let running_entry = index.map(|index| self.running.remove(index).entry);
+        let entry = job.map(|job| job.claim.entry).or(running_entry);
+        self.discarded.extend(entry.map(|entry| (id, entry)));
+        self.discarded.iter().any(|(discarded_id, _)| *discarded_id == id)
+    }
+
+    /// Records the result of removing the entry of the discarded tip `id`.
+    pub fn finish_discard(&mut self, id: TipId, error: Option<String>) {
+        let Some(index) = self.discarded.iter().position(|item| item.0 == id) else { return };
+        let Some(error) = error else {
+            self.discarded.remove(index);
+            return self.status.tips.retain(|tip| tip.id != id);
+        };
+        if let Some(tip) = self.status.tips.iter_mut().find(|tip| tip.id == id) {
+            tip.state = TipState::Undeleted(error);
+        }
     }
 
     pub fn delay_next_tip(&mut self, get_gap: impl FnOnce(&Pacing) -> Duration) {
@@ -160,6 +237,10 @@ impl JobQueues {
     pub fn add_job(&mut self, job: Job, error: Option<SendError>) {
         let has_packet = job.claim.submission.packet.is_some();
         let state = match &error {
+            Some(SendError::ProxyRequired) => {
+                return self.status.tips.retain(|tip| tip.id != job.id);
+            }
+            Some(SendError::UnknownRoute) => TipState::UnknownRoute,
             Some(SendError::Expired) => TipState::Expired,
             _ if has_packet => TipState::Pending,
             None => TipState::Queued,
@@ -173,7 +254,15 @@ impl JobQueues {
         };
         self.set_tip_state(&job, state.clone());
         match (state, error) {
-            (TipState::Pending, _) => self.unsettled.push_back(job),
+            (TipState::Pending, _)
+                if job.claim.kind() == ContentKind::Cover
+                    && self.unsettled.len() >= MAX_CLAIMED_UNSETTLED_COUNT =>
+            {
+                self.unsettled.push_back(UnsettledPacket::Released(job.claim.entry.name))
+            }
+            (TipState::Pending, _) => {
+                self.unsettled.push_back(UnsettledPacket::Claimed(job.into()))
+            }
             (_, Some(SendError::Refused(error))) if !error.depends_on_recipient() => {
                 self.queued.push_front(job)
             }

@@ -22,7 +22,8 @@ pub(super) struct Mirror {
     location: DirectoryLocation,
     /// The time for which a source waits for a URL.
     window: Duration,
-    download: Mutex<Option<JoinHandle<()>>>,
+    /// The latest download from the first mirror that answers, and the latest from all.
+    downloads: [Mutex<Option<JoinHandle<()>>>; 2],
     /// The end of the first wait for a URL, until [`Self::take_recent_load`] is called.
     load_time: Mutex<Option<Instant>>,
     /// The newest version that needs no [`Self::pad_update`].
@@ -33,9 +34,9 @@ impl Mirror {
     pub fn new(config: &ClientConfig) -> Self {
         let window = if config.proxy.is_some() { PROXIED_WINDOW } else { DIRECT_WINDOW };
         let loader = Arc::new(DirectoryLoader::new(config.clone()));
-        let (download, load_time, padded_version) = Default::default();
+        let (downloads, load_time, padded_version) = Default::default();
         let location = config.directory.clone();
-        Self { loader, location, window, download, load_time, padded_version }
+        Self { loader, location, window, downloads, load_time, padded_version }
     }
 
     /// Returns the first directory. Without a cache, the window is twice as long. A later arrival
@@ -91,12 +92,21 @@ impl Mirror {
     /// Fetches the directory into `loader`, which must have a copy. A failure is logged.
     pub async fn poll(&self) {
         let loader = self.loader.clone();
-        let fetch = async move { drop(loader.load_and_log_warning().await) };
+        self.run_download(0, async move { drop(loader.load_and_log_warning().await) }).await;
+    }
+
+    /// Like [`Self::poll`], but continues after a mirror that has the known version.
+    pub async fn poll_all(&self) {
+        let loader = self.loader.clone();
+        self.run_download(1, async move { loader.search_mirrors().await }).await;
+    }
+
+    async fn run_download(&self, index: usize, fetch: impl Future<Output = ()> + Send + 'static) {
         if matches!(self.location, DirectoryLocation::Path(_)) {
             return fetch.await;
         }
         {
-            let mut download = self.download.lock().expect("no code panics under the lock");
+            let mut download = self.downloads[index].lock().expect("no code panics under the lock");
             if download.as_ref().is_none_or(JoinHandle::is_finished) {
                 *download = Some(tokio::spawn(fetch));
             }
@@ -105,9 +115,11 @@ impl Mirror {
     }
 
     pub async fn wait_for_download(&self) {
-        let download = self.download.lock().expect("no code panics under the lock").take();
-        if let Some(download) = download {
-            download.await.ok();
+        for download in &self.downloads {
+            let download = download.lock().expect("no code panics under the lock").take();
+            if let Some(download) = download {
+                download.await.ok();
+            }
         }
     }
 }

@@ -41,6 +41,7 @@ mod jobs;
 mod mirror;
 mod network;
 mod outbox;
+mod outbox_entry;
 mod pacing;
 mod passphrase;
 mod post;
@@ -55,6 +56,7 @@ mod tip;
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use qmix_protocol::directory::Directory;
@@ -65,7 +67,7 @@ pub use clock::get_unix_minute;
 pub use epoch::VerifiedEpoch;
 pub use error::{InputError, RefusalError, SendError};
 pub use jobs::{SchedulerStatus, TipState, TipStatus};
-pub use outbox::{ClaimedEntry, Outbox, TipClaim};
+pub use outbox::{ClaimedEntry, Outbox, OutboxScan, TipClaim, UnclaimedTip};
 pub use pacing::{CoverMode, Pacing};
 pub use passphrase::{Passphrase, PassphraseError};
 pub use scheduler::Scheduler;
@@ -80,11 +82,14 @@ use crate::directory::LoadError;
 use crate::stamp::DEFAULT_HASH_COUNT;
 use mirror::Mirror;
 use network::{CascadeView, Network};
-use outbox::OutboxEntry;
+use outbox_entry::OutboxEntry;
 use submission::Submission;
 
 /// Upper bound on a gateway's response. The longest is a health answer with eight groups' keys.
 const MAX_RESPONSE_BYTES: usize = 16 << 10;
+
+/// An equal tip that is sent after this time without a receipt is a repetition.
+const FIRST_ATTEMPT_DURATION: Duration = Duration::from_secs(9);
 
 /// A client for one network. Clones share the directory and the caches of verified certificates,
 /// but never a connection.
@@ -157,6 +162,12 @@ impl Source {
         self.network.clock.get_error_minutes()
     }
 
+    /// Returns whether this source or a clone may have posted a packet. Unlike the result of a tip,
+    /// that does not depend on the recipient.
+    pub fn has_posted(&self) -> bool {
+        self.network.has_posted.load(Ordering::Relaxed)
+    }
+
     /// Waits for a directory download that continues in the background, so that it is cached.
     pub async fn wait_for_mirror(&self) {
         self.network.mirror.wait_for_download().await;
@@ -185,9 +196,8 @@ impl Source {
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
         let (packet, requires_proxy) = match claim {
-            TipClaim::New(claim) | TipClaim::Pending { claim, .. } => {
-                return self.resume(claim, stop).await;
-            }
+            TipClaim::New(claim) => return self.send_new_entry(claim, stop).await,
+            TipClaim::Pending { claim, .. } => return self.resume(claim, stop).await,
             TipClaim::Locked { packet, requires_proxy, .. } => (packet, requires_proxy),
         };
         let mut submission =
@@ -200,25 +210,91 @@ impl Source {
         })
     }
 
-    /// Sends an entry of an outbox, and removes it once it is saved or can never be delivered.
-    pub async fn resume(
+    /// Keeps the entry only if a packet of it may have been posted.
+    async fn send_new_entry(
         &self,
-        ClaimedEntry { entry, mut submission }: ClaimedEntry,
+        mut claim: ClaimedEntry,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        if submission.count_parts().1 > 1 {
-            return Err(RefusalError::LongTip.into());
-        }
-        self.bind_route(&mut submission)?;
-        // A question to the user must precede all traffic. A cover packet before it and the tip's
-        // packet after it would show an observer that a key in the recipient's bucket has changed.
-        let view = self.network.get_view();
-        submission.check_recipient(&view, view.directory.version)?;
-        let result = self.submit(&mut submission, Some(&entry), stop).await;
-        if let Err(SendError::Input(_) | SendError::Excluded) = result {
+        let entry = claim.entry.clone();
+        let mark_pending = async {
+            sleep(FIRST_ATTEMPT_DURATION).await;
+            entry.mark_pending().await;
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            result = self.continue_entry(&mut claim, true, stop) => result,
+            result = mark_pending => result,
+        };
+        if result.is_err() && claim.submission.packet.is_none() {
             entry.remove().await?;
         }
         result
+    }
+
+    /// Sends an entry of an outbox, and removes it once it is saved or can never be delivered. The
+    /// caller must report the result to the user.
+    pub async fn resume(
+        &self,
+        mut claim: ClaimedEntry,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Saved, SendError> {
+        let result = self.continue_entry(&mut claim, true, stop).await;
+        let is_repeated = claim.submission.sealed.is_some_and(|sealed| sealed.recipient.is_some());
+        match result {
+            // A directory that listed the mailbox is newer than this source's.
+            Err(SendError::Input(InputError::UnknownMailbox { .. })) => {
+                return Err(RefusalError::RecipientNotListed.into());
+            }
+            Err(SendError::Input(_) | SendError::Excluded) => claim.entry.remove().await?,
+            Err(SendError::ClosedRecipient) if is_repeated => claim.entry.remove().await?,
+            _ => {}
+        }
+        result
+    }
+
+    /// Like [`Self::resume`], for a caller that was asked to send another tip. The outbox keeps the
+    /// result until `resume` or a repetition of the entry's tip reports it.
+    pub async fn resume_in_background(
+        &self,
+        mut claim: ClaimedEntry,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Saved, SendError> {
+        claim.submission.is_unreported |= claim.submission.fingerprint.is_some();
+        self.continue_entry(&mut claim, false, stop).await
+    }
+
+    async fn continue_entry(
+        &self,
+        ClaimedEntry { entry, submission }: &mut ClaimedEntry,
+        is_reported: bool,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Saved, SendError> {
+        if let Some(saved) = submission.get_saved() {
+            if is_reported && let Err(error) = entry.remove().await {
+                tracing::warn!("the outbox was not updated: {error}");
+            }
+            return Ok(saved);
+        }
+        // A posted part is settled, like the cover that it could have been.
+        if submission.count_parts().1 > 1 && submission.packet.is_none() {
+            return Err(RefusalError::LongTip.into());
+        }
+        self.bind_route(submission)?;
+        // A question to the user must precede all traffic. A cover packet before it and the tip's
+        // packet after it would show an observer that a key in the recipient's bucket has changed.
+        let view = self.network.get_view();
+        let is_recipient_known =
+            submission.sealed.as_ref().is_some_and(|sealed| sealed.recipient.is_some());
+        match submission.check_recipient(&view, view.directory.version) {
+            // After a refusal, the health check brings a newer directory.
+            Ok(()) | Err(SendError::Refused(_)) => {}
+            Err(_) if is_recipient_known => {}
+            Err(error) => return Err(error),
+        }
+        let saved = self.submit_with(submission, Some(entry), is_reported, stop).await?;
+        // Only the packet of the last part remains after its receipt.
+        submission.packet.as_ref().map(|_| saved).ok_or(RefusalError::LongTip.into())
     }
 
     /// Posts `packet` as it is, without a health check. It is never replaced by a new packet.

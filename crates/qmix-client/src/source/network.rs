@@ -23,17 +23,32 @@ pub(super) struct Network {
     pub clock: NetworkClock,
     /// The time at which the last wait for the mirror ended. Locked during a wait.
     fetch_time: Mutex<Instant>,
+    /// The start of the last search of all mirrors.
+    search_time: std::sync::Mutex<Option<Instant>>,
     view: watch::Sender<Arc<DirectoryView>>,
     /// Whether f+1 members of one entry group have reported an overload of the same request.
     has_overload: AtomicBool,
+    /// Whether any packet, of a tip or of cover, may have been posted.
+    pub has_posted: AtomicBool,
 }
 
 impl Network {
     /// See [`Mirror::load`] for `late_timeout`.
     pub async fn load(mirror: Mirror, late_timeout: Option<Duration>) -> Result<Self, LoadError> {
         let view = watch::Sender::new(DirectoryView::new(mirror.load(late_timeout).await?));
-        let (clock, has_overload) = Default::default();
-        Ok(Self { mirror, clock, fetch_time: Mutex::new(Instant::now()), view, has_overload })
+        let (clock, search_time, has_overload, has_posted) = Default::default();
+        let fetch_time = Mutex::new(Instant::now());
+        Ok(Self { mirror, clock, fetch_time, search_time, view, has_overload, has_posted })
+    }
+
+    /// Returns `false` if it returned `true` less than `min_interval` ago.
+    pub fn try_start_search(&self, min_interval: Duration) -> bool {
+        let mut search_time = self.search_time.lock().expect("no code panics under the lock");
+        let is_due = search_time.is_none_or(|time| time.elapsed() >= min_interval);
+        if is_due {
+            *search_time = Some(Instant::now());
+        }
+        is_due
     }
 
     pub fn record_overload(&self) {
@@ -105,6 +120,14 @@ impl Source {
         self.network.refresh(Duration::ZERO).await;
         self.get_directory()
     }
+
+    /// Like [`Self::get_directory`], after asking all mirrors and waiting for their answers. A
+    /// mirror chooses how long that takes, so the caller must not post afterwards.
+    pub(crate) async fn search_directory(&self) -> Arc<Directory> {
+        self.search_newer_directory().await;
+        self.wait_for_mirror().await;
+        self.network.mirror.loader.get_directory().unwrap_or_else(|| self.get_directory())
+    }
 }
 
 /// One directory version.
@@ -164,6 +187,18 @@ impl DirectoryView {
     pub fn iter_draining_ids(&self) -> impl Iterator<Item = CascadeId> {
         let cascades = self.directory.cascades.iter();
         cascades.filter(|cascade| cascade.state == CascadeState::Draining).map(|cascade| cascade.id)
+    }
+
+    /// Returns whether this version is from before the cascade `id` was added, which it does not
+    /// list. `listing_version` is a version that lists it, or 0 if none is known.
+    pub fn precedes_cascade(&self, id: CascadeId, listing_version: u64) -> bool {
+        if listing_version > 0 {
+            return self.directory.version < listing_version;
+        }
+        // A new cascade has a higher identifier than all earlier ones.
+        let removed_ids = self.directory.removed_cascades.iter().map(|removed| removed.id);
+        let ids = self.directory.cascades.iter().map(|cascade| cascade.id);
+        ids.chain(removed_ids).all(|known_id| known_id < id)
     }
 
     /// Returns `None` if the cascade is not listed or has an invalid member key.

@@ -1,57 +1,83 @@
 //! Tips and packets without a receipt, kept on disk for later runs.
 //!
-//! An entry is `<name>.json`. While a process sends it, it holds a lock on `<name>.lock`, so two
-//! processes never replace one packet with two. That file is empty only during the first attempt of
-//! a single send. The name is random: a file system may keep the name of a deleted file, and the
+//! While a process sends an entry, it holds a lock on it, so two processes never replace one packet
+//! with two. An entry's name is random: a file system may keep the name of a deleted file, and the
 //! newsroom knows the tip's identifier.
 
-use std::fs::{self, File, TryLockError};
+use std::collections::{BTreeSet, HashSet};
+use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use filetime::FileTime;
 use qmix_crypto::{Digest, TipId};
 use qmix_protocol::directory::Directory;
-use tokio::sync::Mutex;
 
-use super::entry_file::{encode_entry_file, read_entry_file};
+use super::entry_file::read_entry_file;
+use super::outbox_entry::{
+    EntryName, LockedNames, OutboxEntry, PROXY_MARKER_EXTENSION, reset_access_time,
+    reset_file_times,
+};
 use super::sealed::Fingerprint;
 use super::submission::Submission;
-use super::{ContentKind, Packet, Tip};
-use crate::files::{
-    FileError, create_directory, get_parent_directory, is_file_at_path, replace_secret_file,
-    sync_directory,
-};
-use crate::threads::run_blocking;
+use super::{ContentKind, Packet, Saved, Tip};
+use crate::files::{FileError, create_directory, sync_directory};
 
-/// Format 2 could have a second file, with further encryptions of the tip in the first.
-const OBSOLETE_TABLE_EXTENSION: &str = "sealed";
-/// 2000-01-01, which every file system can represent.
-const FIXED_FILE_TIME: FileTime = FileTime::from_unix_time(946_684_800, 0);
+/// Each claim holds an open file, so a scan leaves further cover for the next one.
+const MAX_CLAIMED_COVER_COUNT: usize = 128;
+/// The start of the random name that a temporary file had before format 4.
+const OBSOLETE_TEMPORARY_PREFIX: &str = ".tmp";
 
-/// The bytes whose hexadecimal encoding is the stem of an entry's file names.
-pub(super) type EntryName = [u8; 16];
+type StoredEntries = Vec<(EntryName, Submission)>;
 
 /// A directory of packets and of tips that are sealed to their newsrooms.
 #[derive(Clone, Debug)]
 pub struct Outbox {
     path: PathBuf,
     keeps_text: bool,
+    allows_direct_route: bool,
+    pub(super) locked_names: LockedNames,
+}
+
+/// The entries of one network.
+#[derive(Debug, Default)]
+pub struct OutboxScan {
+    pub claims: Vec<ClaimedEntry>,
+    pub unclaimed_tips: Vec<UnclaimedTip>,
+    /// One for each entry that cannot be read or locked. Those stay on disk.
+    pub errors: Vec<FileError>,
+}
+
+#[derive(Debug)]
+pub struct UnclaimedTip {
+    pub path: PathBuf,
+    pub kind: ContentKind,
+    pub requires_proxy: bool,
+    /// The tip's receipt, if the entry is only the record of it.
+    pub saved: Option<Saved>,
 }
 
 impl Outbox {
-    /// Creates the directory, with mode 0700, if it does not exist.
+    /// Creates the directory, with mode 0700, if it does not exist. Removes the temporary files and
+    /// locks of killed processes.
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let result = create_directory(path, 0o700);
         result.map_err(|cause| FileError::Write { path: path.into(), cause })?;
-        Ok(Self { path: path.into(), keeps_text: true })
+        let locked_names = LockedNames::default();
+        let outbox =
+            Self { path: path.into(), keeps_text: true, allows_direct_route: false, locked_names };
+        outbox.remove_orphaned_files()?;
+        Ok(outbox)
     }
 
     /// Stores only packets. A later run then ends with [`super::SendError::Excluded`]
     /// if the packet's epoch closed without it.
     pub fn without_text(self) -> Self {
         Self { keeps_text: false, ..self }
+    }
+
+    /// Lets the entries of formats 1 and 2, which do not record their route, leave without a proxy.
+    pub fn allow_direct_route(self) -> Self {
+        Self { allows_direct_route: true, ..self }
     }
 
     pub fn keeps_text(&self) -> bool {
@@ -62,66 +88,130 @@ impl Outbox {
         &self.path
     }
 
-    /// Locks and returns the entries of `network` that no other process is sending. An unreadable
-    /// entry is logged and left on disk.
+    /// Returns the claims of [`Self::scan_entries`], and logs its errors.
     pub fn claim_entries(&self, network: Digest) -> Result<Vec<ClaimedEntry>, FileError> {
-        let claims =
-            self.list_entry_names()?.into_iter().map(|name| self.claim_entry(name, network));
-        claims.filter_map(Result::transpose).collect()
+        let OutboxScan { claims, errors, .. } = self.scan_entries(network)?;
+        errors.iter().for_each(|error| tracing::warn!("outbox: skipping an entry: {error}"));
+        Ok(claims)
     }
 
-    /// Looks for a pending tip with the recipient and text of `tip`. A tip whose first attempt
-    /// still runs is not pending, so concurrent equal tips stay separate. A pending tip keeps the
-    /// reply key of its first attempt, or its lack of one.
+    /// Locks the entries of `network` that no other process is sending. Omits those that this value
+    /// or a clone of it has locked already.
+    pub fn scan_entries(&self, network: Digest) -> Result<OutboxScan, FileError> {
+        self.scan_entries_with(network, &HashSet::new(), |_| true)
+    }
+
+    /// Like [`Self::scan_entries`], but omits `skipped_names` too, and locks an entry only if it
+    /// passes `is_claimable`.
+    pub(super) fn scan_entries_with(
+        &self,
+        network: Digest,
+        skipped_names: &HashSet<EntryName>,
+        is_claimable: impl Fn(&Submission) -> bool,
+    ) -> Result<OutboxScan, FileError> {
+        let (mut scan, mut cover_count) = (OutboxScan::default(), 0);
+        let mut add_entry = |name| {
+            let Some(stored) = self.read_entry(name, network)? else { return Ok(()) };
+            let is_cover = stored.kind == ContentKind::Cover;
+            if is_claimable(&stored)
+                && (!is_cover || cover_count < MAX_CLAIMED_COVER_COUNT)
+                && let Some(claim) = self.claim_entry(name, network)?
+            {
+                cover_count += usize::from(is_cover);
+                scan.claims.push(claim);
+            } else if !is_cover {
+                let Submission { kind, requires_proxy, .. } = stored;
+                let (path, saved) = (self.get_entry_path(name), stored.get_saved());
+                scan.unclaimed_tips.push(UnclaimedTip { path, kind, requires_proxy, saved });
+            }
+            Ok(())
+        };
+        let mut names = self.list_entry_names()?;
+        let locked_names = self.locked_names.lock().expect("no code panics under the lock").clone();
+        names.retain(|name| !locked_names.contains(name) && !skipped_names.contains(name));
+        let errors = names.into_iter().filter_map(|name| add_entry(name).err()).collect();
+        Ok(OutboxScan { errors, ..scan })
+    }
+
+    /// Looks for a stored tip with the recipient and text of `tip`. A tip whose first attempt has
+    /// just begun does not count, so concurrent equal tips stay separate. A stored tip keeps the
+    /// reply key of its first attempt, or its lack of one. Fails if an entry that cannot be
+    /// compared with `tip` may be a posted copy of it.
     pub fn claim_tip(&self, mut tip: Tip, network: Digest) -> Result<TipClaim, FileError> {
-        let stored_entries = self.read_entries(network)?;
+        let (stored_entries, errors) = self.read_entries(network)?;
         for (name, stored) in &stored_entries {
-            let (name, path) = (*name, self.get_entry_path(*name));
             let Some(fingerprint) = &stored.fingerprint else { continue };
             let Some(id) = fingerprint.recover_id(&tip) else { continue };
-            if let Some(mut claim) = self.claim_entry(name, network)? {
+            if let Some(mut claim) = self.claim_entry(*name, network)? {
                 tip.thread.take_if(|thread| !thread.is_follow_up);
+                if let Some(sealed) = &mut claim.submission.sealed {
+                    sealed.recipient = Some(tip.mailbox.clone());
+                }
                 // Only the sealed entry has the reply key of the first attempt's passphrase.
                 claim.submission.tip = (!fingerprint.starts_thread(&tip)).then(|| tip.with_id(id));
                 claim.submission.abandon_expired_packet();
                 return Ok(TipClaim::Pending { id, claim });
             }
-            if fs::metadata(path.with_extension("lock")).is_ok_and(|lock| lock.len() > 0) {
+            if self.is_locked_as_pending(*name) {
                 let packet = stored
                     .packet
                     .clone()
                     .filter(|_| !stored.is_expired && stored.count_parts().1 == 1);
+                let path = self.get_entry_path(*name);
                 let build_error = || FileError::invalid(&path, "another qmix process has this tip");
-                let (packet, requires_proxy) =
-                    (packet.ok_or_else(build_error)?, stored.requires_proxy);
+                let packet = packet.ok_or_else(build_error)?;
+                let requires_proxy = stored.requires_proxy || stored.is_route_unknown;
                 return Ok(TipClaim::Locked { id, packet, requires_proxy });
+            }
+        }
+        errors.into_iter().next().map_or(Ok(()), Err)?;
+        for (name, stored) in &stored_entries {
+            if stored.kind == ContentKind::Tip
+                && stored.fingerprint.is_none()
+                && stored.packet.is_some()
+                && (self.claim_entry(*name, network)?.is_some() || self.is_locked_as_pending(*name))
+            {
+                let reason = "this earlier tip is stored without its text, so it may be the same \
+                    tip; run `qmix source resume`, and send this tip afterwards only if it is another";
+                return Err(FileError::invalid(&self.get_entry_path(*name), reason));
             }
         }
         let fingerprint = self.keeps_text.then(|| Fingerprint::new(&tip));
         let number = find_max_number(&stored_entries).saturating_add(1);
-        let submission = Submission { fingerprint, number, ..Submission::from_tip(tip) };
+        let submission =
+            Submission { fingerprint, number, is_unreported: true, ..Submission::from_tip(tip) };
         Ok(TipClaim::New(ClaimedEntry { entry: self.create_entry(network, false)?, submission }))
     }
 
-    /// Makes the stored packets and sealed tips of `network` require a proxy, for an outbox whose
-    /// format did not record that.
-    pub async fn require_proxy(&self, network: Digest) -> Result<(), FileError> {
-        for ClaimedEntry { entry, submission } in self.claim_entries(network)? {
-            if submission.tip.is_none() {
-                entry.store(&Submission { requires_proxy: true, ..submission }).await?;
-            }
+    /// Durably makes the entries of `network` require a proxy, also those that cannot be read now or
+    /// that another process is sending.
+    pub fn require_proxy(&self, network: Digest) -> Result<(), FileError> {
+        let needs_marker = |name: &EntryName| {
+            self.read_entry(*name, network)
+                .map_or(true, |stored| stored.is_some_and(|stored| !stored.requires_proxy))
+        };
+        for name in self.list_entry_names()?.into_iter().filter(needs_marker) {
+            let path = self.get_entry_path(name).with_extension(PROXY_MARKER_EXTENSION);
+            let result = File::create(&path).and_then(|_| sync_directory(&self.path));
+            [&path, &self.path].into_iter().for_each(|path| reset_file_times(path));
+            result.map_err(|cause| FileError::Write { path, cause })?;
         }
         Ok(())
     }
 
-    /// Returns the readable entries of `network`, locked or not.
+    /// Returns the entries of `network`, locked or not, and an error for each unreadable one.
     pub(super) fn read_entries(
         &self,
         network: Digest,
-    ) -> Result<Vec<(EntryName, Submission)>, FileError> {
-        let read_entry =
-            |name| Some((name, read_entry_file(&self.get_entry_path(name), network).ok()??));
-        Ok(self.list_entry_names()?.into_iter().filter_map(read_entry).collect())
+    ) -> Result<(StoredEntries, Vec<FileError>), FileError> {
+        let (mut entries, mut errors) = (Vec::new(), Vec::new());
+        for name in self.list_entry_names()? {
+            match self.read_entry(name, network) {
+                Ok(stored) => entries.extend(stored.map(|stored| (name, stored))),
+                Err(error) => errors.push(error),
+            }
+        }
+        Ok((entries, errors))
     }
 
     /// With `is_pending`, [`Self::claim_tip`] recognises the entry's tip while the lock is held.
@@ -130,51 +220,96 @@ impl Outbox {
         network: Digest,
         is_pending: bool,
     ) -> Result<OutboxEntry, FileError> {
-        let name = rand::random();
-        self.lock_entry(name, network, is_pending)?
-            .ok_or_else(|| FileError::Exists { path: self.get_entry_path(name) })
+        loop {
+            // This fails only if another process has just taken the new lock file for an orphan.
+            if let Some(entry) = OutboxEntry::acquire(self, rand::random(), network, is_pending)? {
+                return Ok(entry);
+            }
+        }
     }
 
-    fn claim_entry(
+    /// Returns `None` if the entry is locked or no longer exists.
+    pub(super) fn claim_entry(
         &self,
         name: EntryName,
         network: Digest,
     ) -> Result<Option<ClaimedEntry>, FileError> {
-        let Some(entry) = self.lock_entry(name, network, true)? else { return Ok(None) };
-        let submission = read_entry_file(&entry.path, network)
-            .inspect_err(|error| tracing::warn!("outbox: skipping an entry: {error}"));
-        if let Ok(Some(_)) = submission {
-            drop(fs::remove_file(entry.path.with_extension(OBSOLETE_TABLE_EXTENSION)));
-        }
+        let Some(mut entry) = OutboxEntry::acquire(self, name, network, true)? else {
+            return Ok(None);
+        };
+        let Some(submission) = self.read_entry(name, network)? else { return Ok(None) };
+        entry.remove_obsolete_table();
         // A text that an earlier run stored is sealed, not dropped.
-        let entry = OutboxEntry { keeps_text: true, ..entry };
-        Ok(submission.ok().flatten().map(|submission| ClaimedEntry { entry, submission }))
+        entry.keeps_text = true;
+        Ok(Some(ClaimedEntry { entry, submission }))
     }
 
-    fn get_entry_path(&self, name: EntryName) -> PathBuf {
+    fn read_entry(
+        &self,
+        name: EntryName,
+        network: Digest,
+    ) -> Result<Option<Submission>, FileError> {
+        let path = self.get_entry_path(name);
+        let result = read_entry_file(&path, network);
+        reset_access_time(&path);
+        let Some(mut submission) = result? else { return Ok(None) };
+        let path = path.with_extension(PROXY_MARKER_EXTENSION);
+        submission.requires_proxy |=
+            path.try_exists().map_err(|cause| FileError::Read { path, cause })?;
+        submission.is_route_unknown &= !self.allows_direct_route && !submission.requires_proxy;
+        Ok(Some(submission))
+    }
+
+    fn is_locked_as_pending(&self, name: EntryName) -> bool {
+        let path = self.get_entry_path(name).with_extension("lock");
+        fs::metadata(path).is_ok_and(|lock| lock.len() > 0)
+    }
+
+    /// A file that cannot be removed stays for the next run.
+    fn remove_orphaned_files(&self) -> Result<(), FileError> {
+        let file_names = self.list_file_names()?;
+        let mut orphaned_names = BTreeSet::new();
+        for file_name in &file_names {
+            if file_name.starts_with(OBSOLETE_TEMPORARY_PREFIX) {
+                let path = self.path.join(file_name);
+                // The directory may hold the temporary files of other programs.
+                let is_entry = |content: Vec<u8>| {
+                    content.is_empty() || content.starts_with(b"{\n  \"format_version\"")
+                };
+                if path.is_file() && fs::read(&path).is_ok_and(is_entry) {
+                    drop(fs::remove_file(path));
+                    reset_file_times(&self.path);
+                }
+            } else if let Some((stem, _)) = file_name.split_once('.')
+                && !file_names.contains(&format!("{stem}.json"))
+            {
+                orphaned_names.extend(parse_entry_name(stem));
+            }
+        }
+        for name in orphaned_names {
+            drop(OutboxEntry::acquire(self, name, Digest::default(), true));
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_entry_path(&self, name: EntryName) -> PathBuf {
         self.path.join(format!("{}.json", hex::encode(name)))
     }
 
     fn list_entry_names(&self) -> Result<Vec<EntryName>, FileError> {
-        let paths: io::Result<Vec<_>> =
-            fs::read_dir(&self.path).and_then(|items| items.map(|item| Ok(item?.path())).collect());
-        let paths = paths.map_err(|cause| FileError::Read { path: self.path.clone(), cause })?;
-        Ok(paths.iter().filter_map(|path| parse_entry_name(path)).collect())
+        let parse_file_name = |name: &String| parse_entry_name(name.strip_suffix(".json")?);
+        Ok(self.list_file_names()?.iter().filter_map(parse_file_name).collect())
     }
 
-    /// Returns `None` if another holder has the lock.
-    fn lock_entry(
-        &self,
-        name: EntryName,
-        network: Digest,
-        is_pending: bool,
-    ) -> Result<Option<OutboxEntry>, FileError> {
-        let (path, keeps_text) = (self.get_entry_path(name), self.keeps_text);
-        let lock_path = path.with_extension("lock");
-        let lock = EntryLock::acquire(&lock_path, is_pending);
-        let lock = lock.map_err(|cause| FileError::Write { path: lock_path, cause })?;
-        let build_entry = |lock| OutboxEntry { name, network, path, keeps_text, lock };
-        Ok(lock.map(|lock| build_entry(Arc::new(Mutex::new(lock)))))
+    fn list_file_names(&self) -> Result<BTreeSet<String>, FileError> {
+        let result = fs::read_dir(&self.path).and_then(|items| {
+            items.map(|item| Ok(item?.file_name().to_string_lossy().into_owned())).collect()
+        });
+        reset_access_time(&self.path);
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
+            result => result.map_err(|cause| FileError::Read { path: self.path.clone(), cause }),
+        }
     }
 }
 
@@ -182,46 +317,8 @@ pub(super) fn find_max_number(entries: &[(EntryName, Submission)]) -> u32 {
     entries.iter().map(|(_, submission)| submission.number).max().unwrap_or(0)
 }
 
-/// Hides the time of a post or receipt, which would identify the tip's batch. This fails harmlessly
-/// in a directory of another user.
-fn reset_file_times(path: &Path) {
-    drop(filetime::set_file_times(path, FIXED_FILE_TIME, FIXED_FILE_TIME));
-}
-
-fn parse_entry_name(path: &Path) -> Option<EntryName> {
-    let name = path.file_name()?.to_str()?.strip_suffix(".json")?;
-    hex::FromHex::from_hex(name).ok()
-}
-
-/// An exclusive lock on a file, which is deleted on release.
-#[derive(Debug)]
-struct EntryLock {
-    path: PathBuf,
-    _file: File,
-}
-
-impl EntryLock {
-    fn acquire(path: &Path, is_pending: bool) -> io::Result<Option<Self>> {
-        let file = File::options().create(true).write(true).truncate(false).open(path)?;
-        match file.try_lock() {
-            // The previous holder may have deleted the file between `create` and `try_lock`.
-            Ok(()) if !is_file_at_path(&file, path)? => Ok(None),
-            Ok(()) => {
-                file.set_len(is_pending.into())?;
-                Ok(Some(Self { path: path.into(), _file: file }))
-            }
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error),
-        }
-    }
-}
-
-impl Drop for EntryLock {
-    fn drop(&mut self) {
-        // A lock file that remains is reused.
-        drop(fs::remove_file(&self.path));
-        reset_file_times(get_parent_directory(&self.path));
-    }
+fn parse_entry_name(stem: &str) -> Option<EntryName> {
+    hex::FromHex::from_hex(stem).ok()
 }
 
 /// The result of [`Outbox::claim_tip`].
@@ -248,6 +345,14 @@ impl TipClaim {
             Self::Pending { id, .. } | Self::Locked { id, .. } => *id,
         }
     }
+
+    /// Returns `None` if another process has the entry.
+    pub fn path(&self) -> Option<&Path> {
+        match self {
+            Self::New(claim) | Self::Pending { claim, .. } => Some(claim.path()),
+            Self::Locked { .. } => None,
+        }
+    }
 }
 
 /// An outbox entry with its content, which only this process may send.
@@ -271,57 +376,15 @@ impl ClaimedEntry {
         &self.entry.path
     }
 
+    /// Returns whether the entry is only the record of a saved tip.
+    pub fn is_saved(&self) -> bool {
+        self.submission.get_saved().is_some()
+    }
+
     /// Records that a sealed tip is for none of `names`. See [`super::SendError::UncertainRecipient`].
     pub fn exclude_recipients(&mut self, directory: &Directory, names: &[String]) {
         if let Some(sealed) = &mut self.submission.sealed {
             sealed.exclude_candidates(directory, names);
         }
-    }
-}
-
-/// The locked files of one entry.
-#[derive(Clone, Debug)]
-pub(super) struct OutboxEntry {
-    pub name: EntryName,
-    pub keeps_text: bool,
-    network: Digest,
-    path: PathBuf,
-    /// Each write holds the mutex, so a write whose future was cancelled precedes the next one.
-    lock: Arc<Mutex<EntryLock>>,
-}
-
-impl OutboxEntry {
-    /// Replaces the entry's file atomically and durably.
-    pub async fn store(&self, submission: &Submission) -> Result<(), FileError> {
-        let content = encode_entry_file(self.network, submission);
-        self.run_exclusively(move |path| {
-            replace_secret_file(path, &content).inspect(|()| reset_file_times(path))
-        })
-        .await
-    }
-
-    pub async fn remove(&self) -> Result<(), FileError> {
-        self.run_exclusively(|path| {
-            let remove_file = || match fs::remove_file(path) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-                _ => sync_directory(get_parent_directory(path)),
-            };
-            remove_file().map_err(|cause| FileError::Write { path: path.into(), cause })
-        })
-        .await
-    }
-
-    async fn run_exclusively(
-        &self,
-        operation: impl FnOnce(&Path) -> Result<(), FileError> + Send + 'static,
-    ) -> Result<(), FileError> {
-        let (guard, path) = (self.lock.clone().lock_owned().await, self.path.clone());
-        run_blocking(move || {
-            let _guard = guard;
-            let result = operation(&path);
-            reset_file_times(get_parent_directory(&path));
-            result
-        })
-        .await
     }
 }

@@ -18,6 +18,10 @@ use zeroize::Zeroizing;
 const WORD_COUNT: usize = 7;
 const MAX_INPUT_BYTES: usize = 1024;
 const MAX_SUGGESTION_DISTANCE: usize = 2;
+/// Admits "and", "then", "und", "et", "y" and "oraz".
+const MAX_CONJUNCTION_BYTES: usize = 4;
+/// The length of the longest word, which soft hyphens or spaces may split after every letter.
+const MAX_WORD_BYTES: usize = 9;
 
 /// No word is a prefix of another, so spaces carry no information.
 static WORDS: LazyLock<Vec<&str>> = LazyLock::new(|| {
@@ -75,21 +79,17 @@ impl Passphrase {
         }
     }
 
-    /// Returns every run of seven words in `text` that passes the checksum.
+    /// Returns every run of seven words in `text` that passes the checksum. The words may be joined
+    /// by letters of other scripts, and by one conjunction.
     pub fn find_all(text: &str) -> Vec<Self> {
         let text = normalize_text(text);
-        let tokens = split_tokens(&text);
-        let letters = Zeroizing::new(tokens.concat());
-        let mut boundaries = vec![0];
-        for token in &tokens {
-            boundaries.push(boundaries[boundaries.len() - 1] + token.len());
+        let tokens = text.split(|character: char| !character.is_ascii_alphabetic());
+        let tokens = Vec::from_iter(tokens.filter(|token| !token.is_empty()));
+        let mut matches = Vec::new();
+        for start in 0..tokens.len() {
+            collect_matches(&tokens[start..], &mut Vec::new(), None, &mut matches);
         }
-        let match_at = |&start: &usize| {
-            let words = Vec::from_iter(iter_leading_words(&letters[start..]).take(WORD_COUNT));
-            let end = start + words.iter().map(|word| word.len()).sum::<usize>();
-            boundaries.binary_search(&end).ok().and(Self::from_words(&words).ok())
-        };
-        boundaries.iter().filter_map(match_at).collect()
+        matches
     }
 
     /// Returns whether `text` may be the beginning of a passphrase whose other words will follow.
@@ -190,6 +190,36 @@ fn split_words(tokens: &[&str]) -> Option<Vec<&'static str>> {
     (words.iter().map(|word| word.len()).sum::<usize>() == letters.len()).then_some(words)
 }
 
+/// Adds the passphrases that consist of `words` and the words at the start of `tokens` to `matches`.
+/// Only one distinct token is skipped, since more would find passphrases in ordinary sentences.
+fn collect_matches<'a>(
+    tokens: &[&'a str],
+    words: &mut Vec<&'static str>,
+    conjunction: Option<&'a str>,
+    matches: &mut Vec<Passphrase>,
+) {
+    let word_count = words.len();
+    if word_count >= WORD_COUNT {
+        return matches.extend(Passphrase::from_words(words));
+    }
+    let conjunctions = tokens.first().copied().filter(|&token| {
+        word_count > 0
+            && token.len() <= MAX_CONJUNCTION_BYTES
+            && conjunction.is_none_or(|known| known == token)
+    });
+    for skipped in std::iter::once(None).chain(conjunctions.map(Some)) {
+        let tokens = &tokens[usize::from(skipped.is_some())..];
+        let split_prefix = |count| Some((count, split_words(&tokens[..count])?));
+        if let Some((count, new_words)) =
+            (1..=tokens.len().min(MAX_WORD_BYTES)).find_map(split_prefix)
+        {
+            words.extend(new_words);
+            collect_matches(&tokens[count..], words, skipped.or(conjunction), matches);
+            words.truncate(word_count);
+        }
+    }
+}
+
 fn suggest_word(token: &str) -> Option<&'static str> {
     let distances = WORDS.iter().map(|&word| (strsim::osa_distance(token, word), word));
     distances.min().filter(|&(distance, _)| distance <= MAX_SUGGESTION_DISTANCE).map(|pair| pair.1)
@@ -248,6 +278,23 @@ mod tests {
         {
             assert_eq!(Passphrase::find_all(&text), []);
         }
+    }
+
+    #[test]
+    fn passphrase_is_found_in_scripts_without_spaces_and_in_enumerations() {
+        for text in [
+            format!("我的密码是{SAMPLE}，请回复。"),
+            format!("合言葉は{}です", SAMPLE.replace(' ', "と")),
+            format!("암호는 {SAMPLE}입니다"),
+            SAMPLE.replace(' ', ", ").replace("widget", "and widget"),
+            SAMPLE.replace(' ', " und "),
+            SAMPLE.replace(" widget", " и widget"),
+            SAMPLE.replace(' ', ""),
+        ] {
+            assert_eq!(Passphrase::find_all(&text), [SAMPLE.parse().unwrap()], "{text}");
+        }
+        let sentence = "pancake of resume in uphill violet canal zebra widget";
+        assert_eq!(Passphrase::find_all(sentence), []);
     }
 
     #[test]

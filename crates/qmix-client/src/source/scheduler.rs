@@ -5,7 +5,6 @@
 //! waits for a later slot, as the next cover packet would. Packets that have no receipt at the end
 //! of their attempt share every second slot, so they neither add traffic nor block new tips.
 
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -14,26 +13,38 @@ use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use qmix_crypto::{MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
-use qmix_protocol::directory::Mailbox;
+use qmix_protocol::directory::{Mailbox, MailboxState};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::jobs::{Job, JobQueues, SchedulerStatus, TipState, take_job};
-use super::outbox::{EntryName, find_max_number};
+use super::jobs::{
+    Job, JobQueues, MAX_CLAIMED_UNSETTLED_COUNT, SchedulerStatus, TipState, UnsettledPacket,
+    take_job,
+};
+use super::outbox::find_max_number;
+use super::outbox_entry::EntryName;
 use super::sealed::{Fingerprint, SealedTip};
 use super::submission::Submission;
 use super::thread::check_replies;
 use super::{
-    ClaimedEntry, ContentKind, CoverMode, InputError, MAX_TEXT_BYTES, Outbox, Pacing, SendError,
-    Source, Thread, Tip,
+    ClaimedEntry, ContentKind, CoverMode, InputError, MAX_TEXT_BYTES, Outbox, OutboxScan, Pacing,
+    RefusalError, SendError, Source, Thread, Tip,
 };
 use crate::files::FileError;
+use crate::threads::run_blocking;
 
 /// Without cover, the mean time after which refused and unsettled tips are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(15);
-/// Each unsettled packet holds an open file. With this many, every slot retries one. Dropping cover
-/// instead would show gateways which packets are tips.
-const MAX_UNSETTLED_COUNT: usize = 64;
+/// The time between two searches of the outbox for entries that another process has left.
+const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Recognises a second copy of a tip that the scheduler lists.
+struct ListedTip {
+    id: TipId,
+    fingerprint: Fingerprint,
+    /// The identifier of its thread, if any. `None` for a tip of an earlier run.
+    thread_id: Option<Option<[u8; 32]>>,
+}
 
 /// Sends tips and cover for as long as [`Scheduler::run`] runs.
 pub struct Scheduler {
@@ -41,10 +52,8 @@ pub struct Scheduler {
     outbox: Outbox,
     cover_mode: CoverMode,
     state: Mutex<JobQueues>,
-    /// The stored tips that require a proxy, if `source` has none.
-    proxy_tip_paths: Vec<PathBuf>,
-    /// One for each tip of this run, with the identifier of its thread. Locked while a tip is added.
-    fingerprints: tokio::sync::Mutex<Vec<(Fingerprint, Option<[u8; 32]>)>>,
+    /// Locked while a tip is added.
+    fingerprints: tokio::sync::Mutex<Vec<ListedTip>>,
     tip_added: Notify,
 }
 
@@ -55,69 +64,114 @@ impl Scheduler {
         outbox: Outbox,
         cover_mode: CoverMode,
     ) -> Result<Self, FileError> {
-        let (directory, has_proxy) = (source.get_directory(), source.proxy.is_some());
-        let mut max_number = find_max_number(&outbox.read_entries(directory.network)?);
-        let (mut claims, proxy_claims): (Vec<_>, Vec<_>) = (outbox
-            .claim_entries(directory.network)?)
-        .into_iter()
-        .partition(|claim| has_proxy || !claim.submission.requires_proxy);
-        let proxy_tips =
-            proxy_claims.into_iter().filter(|claim| claim.kind() != ContentKind::Cover);
-        let proxy_tip_paths = proxy_tips.map(|claim| claim.path().into()).collect();
+        let pacing = Pacing::select(cover_mode, &source.get_directory(), source.proxy.is_some());
+        let state = Mutex::new(JobQueues { pacing, ..JobQueues::default() });
+        let (fingerprints, tip_added) = Default::default();
+        let scheduler = Self { source, outbox, cover_mode, state, fingerprints, tip_added };
+        scheduler.adopt_entries().await?;
+        Ok(scheduler)
+    }
+
+    /// Takes over the entries that no process is sending, and counts the other tips.
+    async fn adopt_entries(&self) -> Result<(), FileError> {
+        let mut fingerprints = self.fingerprints.lock().await;
+        let (network, has_proxy) =
+            (self.source.get_directory().network, self.source.proxy.is_some());
+        if !has_proxy {
+            self.lock_state().release_proxy_jobs();
+        }
+        let is_claimable = move |stored: &Submission| match stored.check_direct_route() {
+            _ if stored.get_saved().is_some() => false,
+            Err(SendError::UnknownRoute) if stored.kind != ContentKind::Cover => true,
+            result => has_proxy || result.is_ok(),
+        };
+        let (outbox, released_names) =
+            (self.outbox.clone(), self.lock_state().list_released_names());
+        let scan = move || outbox.scan_entries_with(network, &released_names, is_claimable);
+        let OutboxScan { mut claims, unclaimed_tips, errors } = run_blocking(scan).await?;
+        {
+            let status = &mut self.lock_state().status;
+            let unsaved_tips = unclaimed_tips.iter().filter(|tip| tip.saved.is_none());
+            let unsaved_count = unsaved_tips.clone().count();
+            status.proxy_tip_count =
+                unsaved_tips.filter(|tip| tip.requires_proxy && !has_proxy).count();
+            status.locked_tip_count = unsaved_count - status.proxy_tip_count;
+            status.unreported_tip_count = unclaimed_tips.len() - unsaved_count;
+            status.outbox_errors = errors.iter().map(ToString::to_string).collect();
+        }
         // Older formats have no number, and a real modification time.
         claims.sort_by_cached_key(|claim| {
             let (number, metadata) = (claim.submission.number, claim.path().metadata());
             (number == 0, number, metadata.and_then(|metadata| metadata.modified()).ok())
         });
-        let pacing = Pacing::select(cover_mode, &directory, has_proxy);
-        let state = Mutex::new(JobQueues { pacing, ..JobQueues::default() });
-        let (fingerprints, tip_added) = Default::default();
-        let scheduler =
-            Self { source, outbox, cover_mode, state, proxy_tip_paths, fingerprints, tip_added };
         for mut claim in claims {
             let ClaimedEntry { entry, submission } = &mut claim;
             let lacks_number = submission.number == 0 && submission.kind != ContentKind::Cover;
             if lacks_number {
-                max_number = max_number.saturating_add(1);
-                submission.number = max_number;
+                submission.number = self.find_next_number(&self.outbox.read_entries(network)?.0);
             }
-            if (lacks_number || submission.requires_proxy != has_proxy)
-                && let Err(error) = scheduler.source.store_submission(submission, entry).await
+            if (lacks_number || (has_proxy && !submission.requires_proxy))
+                && let Err(error) = self.source.store_submission(submission, entry).await
             {
                 tracing::warn!("{} was not updated: {error}", claim.path().display());
             }
-            scheduler.add_job(Job::new(claim));
+            let job = Job::new(claim);
+            if let Some(fingerprint) = job.claim.submission.fingerprint.clone() {
+                fingerprints.push(ListedTip { id: job.id, fingerprint, thread_id: None });
+            }
+            if job.claim.submission.packet.is_none() {
+                self.lock_state().delay_next_tip(Pacing::get_resume_delay);
+            }
+            self.add_job(job);
         }
-        Ok(scheduler)
+        Ok(())
+    }
+
+    /// Runs until it is dropped.
+    async fn watch_outbox(&self) {
+        loop {
+            sleep(SCAN_INTERVAL).await;
+            // The tip's state shows an error.
+            drop(self.remove_discarded_entries(|_| true).await);
+            if let Err(error) = self.adopt_entries().await {
+                self.lock_state().status.outbox_errors = vec![error.to_string()];
+            }
+        }
+    }
+
+    fn find_next_number(&self, stored_entries: &[(EntryName, Submission)]) -> u32 {
+        find_max_number(stored_entries).max(self.lock_state().max_number).saturating_add(1)
     }
 
     /// Seals `tip`, stores it durably and queues it. With cover, this causes no network traffic.
     /// Returns its identifier, or that of an equal tip of this run that still waits for its receipt.
-    /// Any other equal tip in the outbox is an error.
+    /// Any other equal tip in the outbox, or one that this run has saved, is an error.
     pub async fn enqueue_tip(&self, tip: Tip) -> Result<TipId, SendError> {
         let view = self.source.network.get_view();
         view.find_mailbox(&tip.mailbox)?;
         let mut fingerprints = self.fingerprints.lock().await;
         let (statuses, thread_id) =
-            (self.get_status().tips, tip.thread.as_ref().map(|item| item.id));
-        let find_unfinished_tip = |id| {
-            let status = statuses.iter().find(|status| status.id == id)?;
-            (!matches!(status.state, TipState::Saved | TipState::Failed(_))).then_some(status)
-        };
-        for (fingerprint, earlier_thread_id) in fingerprints.iter() {
-            if let Some(status) = fingerprint.recover_id(&tip).and_then(find_unfinished_tip) {
-                if *earlier_thread_id == thread_id && status.state != TipState::Expired {
-                    return Ok(status.id);
+            (self.get_status().tips, Some(tip.thread.as_ref().map(|item| item.id)));
+        for listed in fingerprints.iter().filter(|item| item.fingerprint.recover_id(&tip).is_some())
+        {
+            let Some(status) = statuses.iter().find(|item| item.id == listed.id) else { continue };
+            let number = status.number;
+            return match status.state {
+                TipState::Failed(_) => continue,
+                TipState::Saved => Err(InputError::SavedTip { number }.into()),
+                TipState::Queued | TipState::Refused(_) | TipState::Pending
+                    if listed.thread_id == thread_id =>
+                {
+                    Ok(status.id)
                 }
-                return Err(InputError::RepeatedTip { number: status.number }.into());
-            }
+                _ => Err(InputError::RepeatedTip { number }.into()),
+            };
         }
-        let stored_entries = self.outbox.read_entries(view.directory.network)?;
+        let (stored_entries, _) = self.outbox.read_entries(view.directory.network)?;
         self.check_not_stored(&tip, &stored_entries)?;
-        let numbers = statuses.iter().map(|status| status.number);
-        let number = numbers.fold(find_max_number(&stored_entries), u32::max).saturating_add(1);
+        let number = self.find_next_number(&stored_entries);
         let (id, fingerprint) = (tip.id, Fingerprint::new(&tip));
-        fingerprints.push((fingerprint.clone(), thread_id));
+        fingerprints.push(ListedTip { id, fingerprint: fingerprint.clone(), thread_id });
         let fingerprint = self.outbox.keeps_text().then_some(fingerprint);
         let mut submission = Submission { number, fingerprint, ..Submission::from_tip(tip) };
         let entry = self.outbox.create_entry(view.directory.network, true)?;
@@ -147,6 +201,9 @@ impl Scheduler {
         });
         match equal_entry {
             None => Ok(()),
+            Some((_, stored)) if stored.get_saved().is_some() => {
+                Err(InputError::SavedTip { number: stored.number }.into())
+            }
             Some((_, stored)) if stored.requires_proxy && self.source.proxy.is_none() => {
                 Err(SendError::ProxyRequired)
             }
@@ -184,39 +241,60 @@ impl Scheduler {
         })
     }
 
-    /// Discards a tip that has no unsettled packet, or waits for the user. Returns `false` if `id`
-    /// is no such tip.
+    /// Like [`Self::cancel_remaining_parts`], for a tip of which no part is saved.
     pub async fn cancel_tip(&self, id: TipId) -> Result<bool, FileError> {
-        let (running_entry, job) = {
-            let state = &mut *self.lock_state();
-            let job = take_job(&mut state.queued, id).or_else(|| take_job(&mut state.held, id));
-            (state.discard_running_tip(id), job)
-        };
-        if let Some(entry) = running_entry {
-            return entry.remove().await.map(|()| true);
-        }
-        let Some(job) = job else { return Ok(false) };
-        if let Err(error) = job.claim.entry.remove().await {
-            self.add_job(job);
-            return Err(error);
-        }
-        self.lock_state().status.tips.retain(|tip| tip.id != id);
-        Ok(true)
+        self.cancel_remaining_parts(id, 0).await
     }
 
-    /// Queues a tip in the state `Expired` again, or records that one in the state
+    /// Discards a tip that has no unsettled packet, or waits for the user. Returns `false` if `id`
+    /// is no such tip, or if it has more saved parts than the `saved_part_count` that the user has
+    /// seen. After an error, the tip is in the state `Undeleted`.
+    pub async fn cancel_remaining_parts(
+        &self,
+        id: TipId,
+        saved_part_count: usize,
+    ) -> Result<bool, FileError> {
+        {
+            let state = &mut *self.lock_state();
+            let is_seen = (state.status.tips.iter())
+                .any(|tip| tip.id == id && tip.progress.0 <= saved_part_count);
+            if !is_seen || !state.discard_tip(id) {
+                return Ok(false);
+            }
+        }
+        self.remove_discarded_entries(|discarded_id| discarded_id == id).await.map(|()| true)
+    }
+
+    async fn remove_discarded_entries(
+        &self,
+        is_selected: impl Fn(TipId) -> bool,
+    ) -> Result<(), FileError> {
+        let (discarded, mut outcome) = (self.lock_state().discarded.clone(), Ok(()));
+        for (id, entry) in discarded.into_iter().filter(|(id, _)| is_selected(*id)) {
+            let result = entry.remove().await;
+            self.lock_state().finish_discard(id, result.as_ref().err().map(ToString::to_string));
+            outcome = outcome.and(result);
+        }
+        outcome
+    }
+
+    /// Queues a tip in the state `Expired` or `UnknownRoute`, or records that one in the state
     /// `UncertainRecipient` is for none of `excluded_names`. Returns `false` if `id` does not wait.
     pub fn confirm_tip(&self, id: TipId, excluded_names: &[String]) -> bool {
         let Some(mut job) = take_job(&mut self.lock_state().held, id) else { return false };
-        job.claim.exclude_recipients(&self.source.get_directory(), excluded_names);
-        job.claim.submission.abandon_expired_packet();
+        // A confirmation answers only the question that the tip's state has asked.
+        if self.source.proxy.is_some()
+            || !std::mem::take(&mut job.claim.submission.is_route_unknown)
+        {
+            job.claim.exclude_recipients(&self.source.get_directory(), excluded_names);
+            job.claim.submission.abandon_expired_packet();
+        }
         self.add_job(job);
         true
     }
 
     pub fn get_status(&self) -> SchedulerStatus {
-        let proxy_tip_count = self.proxy_tip_paths.iter().filter(|path| path.exists()).count();
-        SchedulerStatus { proxy_tip_count, ..self.lock_state().build_status() }
+        self.lock_state().build_status()
     }
 
     /// Runs until `stop` completes.
@@ -225,22 +303,29 @@ impl Scheduler {
         let stop = stop.shared();
         let mut jobs = FuturesUnordered::new();
         let mut slot_time = self.schedule_first_slot();
+        let mut watch_outbox = Box::pin(self.watch_outbox());
         loop {
             tokio::select! {
                 () = stop.clone() => break,
                 Some(()) = jobs.next() => continue,
+                () = &mut watch_outbox => continue,
                 () = sleep_until(slot_time) => slot_time = self.schedule_slot(),
                 () = self.tip_added.notified(), if self.cover_mode == CoverMode::Off => {}
             }
             jobs.extend(self.fill_slot().into_iter().map(|job| self.run_job(job, stop.clone())));
         }
+        // The future may hold the lock of `fingerprints`.
+        drop(watch_outbox);
         jobs.count().await;
     }
 
     fn add_job(&self, job: Job) {
         let (submission, view) = (&job.claim.submission, self.source.network.get_view());
         // Only the slot's epoch shows whether sources still use a replaced key.
-        let error = submission.check_sendable().and(submission.check_recipient(&view, 0)).err();
+        let result = submission.check_sendable().and(submission.check_recipient(&view, 0));
+        let route_error =
+            submission.check_direct_route().err().filter(|_| self.source.proxy.is_none());
+        let error = route_error.or(result.err());
         self.lock_state().add_job(job, error);
         self.tip_added.notify_one();
     }
@@ -270,7 +355,14 @@ impl Scheduler {
     fn fill_slot(&self) -> Vec<Job> {
         let state = &mut *self.lock_state();
         let mut jobs: Vec<_> = match self.cover_mode {
-            CoverMode::Off => state.unsettled.drain(..).chain(state.queued.drain(..)).collect(),
+            CoverMode::Off => {
+                let retry_count = state.unsettled.len().min(MAX_CLAIMED_UNSETTLED_COUNT);
+                let retries = state.unsettled.drain(..retry_count);
+                retries
+                    .filter_map(|packet| self.claim_packet(packet))
+                    .chain(state.queued.drain(..))
+                    .collect()
+            }
             _ => self.take_next_job(state).into_iter().collect(),
         };
         jobs.iter_mut().for_each(|job| state.start_job(job));
@@ -278,17 +370,42 @@ impl Scheduler {
     }
 
     fn take_next_job(&self, state: &mut JobQueues) -> Option<Job> {
-        state.was_last_slot_retry = state.unsettled.len() >= MAX_UNSETTLED_COUNT
-            || (!state.was_last_slot_retry && !state.unsettled.is_empty());
-        if state.was_last_slot_retry {
-            return state.unsettled.pop_front();
+        if !std::mem::take(&mut state.was_last_slot_retry)
+            && let Some(job) = state.unsettled.pop_front().and_then(|item| self.claim_packet(item))
+        {
+            state.was_last_slot_retry = true;
+            return Some(job);
         }
         if !state.queued.is_empty() && state.next_tip_time <= Some(Instant::now()) {
             return state.queued.pop_front();
         }
         let entry = self.outbox.create_entry(self.source.get_directory().network, true);
-        let entry = entry.inspect_err(|error| tracing::warn!("outbox: {error}")).ok()?;
-        Some(Job::new(ClaimedEntry { entry, submission: Submission::new_cover() }))
+        let entry = entry
+            .map_err(|error| state.status.refusal = Some(SendError::from(error).to_plain_text()));
+        Some(Job::new(ClaimedEntry { entry: entry.ok()?, submission: Submission::new_cover() }))
+    }
+
+    /// Returns `None` if a released entry cannot be claimed. A later scan finds it again.
+    fn claim_packet(&self, packet: UnsettledPacket) -> Option<Job> {
+        match packet {
+            UnsettledPacket::Claimed(job) => Some(*job),
+            UnsettledPacket::Released(name) => {
+                let network = self.source.get_directory().network;
+                self.outbox.claim_entry(name, network).ok()?.map(Job::new)
+            }
+        }
+    }
+
+    /// Makes a tip wait for its newsroom's next key, which may be published after the closure.
+    fn convert_closed_key_error(&self, error: SendError) -> SendError {
+        if let SendError::Input(InputError::RetiredMailbox { name }) = &error
+            && let directory = self.source.get_directory()
+            && let Some(mailbox) = directory.mailboxes.iter().rfind(|item| item.name == *name)
+            && mailbox.state != MailboxState::Retired
+        {
+            return RefusalError::MailboxClosed { name: name.clone() }.into();
+        }
+        error
     }
 
     async fn run_job(&self, mut job: Job, stop: impl Future<Output = ()> + Unpin) {
@@ -300,6 +417,7 @@ impl Scheduler {
         };
         let stored_key = get_stored_key(submission);
         let error = self.source.submit(submission, Some(entry), stop).await.err();
+        let error = error.map(|error| self.convert_closed_key_error(error));
         let has_failed = matches!(
             error,
             Some(SendError::Input(_) | SendError::Excluded | SendError::ClosedRecipient)

@@ -23,6 +23,9 @@ pub(super) struct SealedTip {
     /// Only the process that sealed the tip knows them.
     #[serde(skip)]
     keys: Option<SealKeys>,
+    /// The name of the mailbox, if the user has repeated the tip in this process.
+    #[serde(skip)]
+    pub recipient: Option<String>,
 }
 
 /// Two keys of the recipient, which differ only around a key replacement.
@@ -54,6 +57,7 @@ impl SealedTip {
             saved_part_count,
             candidates: collect_candidates(directory, mailbox),
             keys: Some(SealKeys { stored: mailbox.sealing_key, thread: thread_key }),
+            recipient: None,
         })
     }
 
@@ -118,12 +122,16 @@ impl SealedTip {
             view.find_mailbox_at(&mailbox.name, version.max(mailbox.added_version))
                 .is_ok_and(|current| current.sealing_key == mailbox.sealing_key)
         };
-        let (open_mailboxes, closed_mailboxes): (Vec<_>, Vec<_>) =
+        let (mut open_mailboxes, mut closed_mailboxes): (Vec<_>, Vec<_>) =
             (view.directory.mailboxes.iter())
                 .filter(|mailbox| self.candidates.contains(&mailbox.sealing_key))
                 .partition(is_open);
         if open_mailboxes.len() + closed_mailboxes.len() < self.candidates.len() {
             return Err(RefusalError::RecipientNotListed.into());
+        }
+        if let Some(recipient) = &self.recipient {
+            open_mailboxes.retain(|mailbox| mailbox.name == *recipient);
+            closed_mailboxes.retain(|mailbox| mailbox.name == *recipient);
         }
         let names: Vec<_> = closed_mailboxes.iter().map(|mailbox| mailbox.name.clone()).collect();
         match (names.is_empty(), open_mailboxes.is_empty()) {

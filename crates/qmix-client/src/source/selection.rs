@@ -24,7 +24,7 @@ use crate::directory::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
 
 /// Minimum time between fetches from the mirror when relays indicate a newer version.
 const OUTDATED_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// Minimum time between fetches from the mirror when every cascade refuses for another reason.
+/// Minimum time between searches for a newer version, as when every cascade refuses for another reason.
 const REFUSED_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// While a version spreads among the relays, every cascade may be inactive for a few seconds. The
 /// retries are at least `OUTDATED_REFRESH_INTERVAL` apart.
@@ -72,10 +72,11 @@ impl Source {
                     }
                 }
                 Err(RefusalError::NoActiveCascade) => {
-                    self.network.wait_for_refresh(OUTDATED_REFRESH_INTERVAL).await;
+                    let refresh = self.network.wait_for_refresh(OUTDATED_REFRESH_INTERVAL);
+                    tokio::join!(refresh, self.search_newer_directory());
                 }
                 Err(RefusalError::Refusing { reason: RefusalReason::Overloaded, .. }) => {}
-                Err(_) => self.network.refresh(REFUSED_REFRESH_INTERVAL).await,
+                Err(_) => self.search_newer_directory().await,
             }
             if let Ok(admission) = &mut result
                 && let Err(error) = self.update_directory(&view, admission).await
@@ -86,6 +87,24 @@ impl Source {
                 return result.map(|admission| (view, admission));
             }
         }
+    }
+
+    /// Asks all mirrors, and the entry members of a few cascades, since the first mirror may be
+    /// stale. Does nothing within `REFUSED_REFRESH_INTERVAL` of the previous search.
+    pub(super) async fn search_newer_directory(&self) {
+        if !self.network.try_start_search(REFUSED_REFRESH_INTERVAL) {
+            return;
+        }
+        let view = self.network.get_view();
+        let (mut ids, mut other_ids) = view.partition_cascades();
+        for ids in [&mut ids, &mut other_ids] {
+            ids.shuffle(&mut rand::rng());
+            ids.truncate(MAX_RETRIED_CASCADE_COUNT);
+        }
+        let fetches = (ids.into_iter().chain(other_ids))
+            .map(|id| self.fetch_from_members(&view, id, view.directory.version + 1));
+        tokio::join!(self.network.mirror.poll_all(), join_all(fetches));
+        self.network.update_view();
     }
 
     /// Returns a uniformly random cascade that accepts packets, among `ids` and the draining ones.
@@ -181,9 +200,12 @@ impl Source {
 
     /// Tries to get `min_version` or a later one from the mirror, and then from the entry members.
     async fn fetch_version(&self, view: &DirectoryView, cascade: CascadeId, min_version: u64) {
-        if self.fetch_from_mirror(min_version).await {
-            return;
+        if !self.fetch_from_mirror(min_version).await {
+            self.fetch_from_members(view, cascade, min_version).await;
         }
+    }
+
+    async fn fetch_from_members(&self, view: &DirectoryView, cascade: CascadeId, min_version: u64) {
         let Some(cascade) = view.get_cascade(cascade) else { return };
         let find_holder = |member| async move {
             let mut connection = self.connect_member(cascade, member).await.ok()?;

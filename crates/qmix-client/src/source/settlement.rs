@@ -2,14 +2,16 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use qmix_protocol::api::VerifiedReceipt;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::builder::Payload;
-use super::health::{EpochEvidence, Route};
+use super::health::{Admission, EpochEvidence, Route};
 use super::network::DirectoryView;
 use super::post::Exchange;
 use super::sealed::{SealedTip, seal_entry};
@@ -17,6 +19,10 @@ use super::submission::Submission;
 use super::{
     ContentKind, OutboxEntry, Packet, RefusalError, Saved, SendError, Source, VerifiedEpoch,
 };
+
+/// A packet of an outbox is posted at a multiple of this time after the health check. The time to
+/// seal and store it depends on its content.
+const POST_DELAY_STEP: Duration = Duration::from_millis(100);
 
 /// The final answer of an entry group about a packet.
 pub(super) enum Settlement {
@@ -52,17 +58,31 @@ impl Progress {
 
 impl Source {
     /// Drives `submission` until it is settled or `stop` completes. Removes `entry` after the
-    /// receipt of the last part, and updates it otherwise.
+    /// receipt of the last part, unless it must keep that receipt, and updates it otherwise.
     pub(super) async fn submit(
         &self,
         submission: &mut Submission,
         entry: Option<&OutboxEntry>,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
+        self.submit_with(submission, entry, false, stop).await
+    }
+
+    /// With `is_reported`, `entry` never keeps the receipt. See [`Submission::is_unreported`].
+    pub(super) async fn submit_with(
+        &self,
+        submission: &mut Submission,
+        entry: Option<&OutboxEntry>,
+        is_reported: bool,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Saved, SendError> {
         self.bind_route(submission)?;
         let progress = Progress::default();
+        let direct_entry = entry.filter(|_| self.proxy.is_none());
+        let proxy_marker = OptionFuture::from(direct_entry.map(OutboxEntry::wait_for_proxy_marker));
         let result = tokio::select! {
             biased;
+            Some(()) = proxy_marker => Some(Err(SendError::ProxyRequired)),
             result = self.settle_submission(submission, entry, &progress) => Some(result),
             () = stop => None,
         };
@@ -76,6 +96,10 @@ impl Source {
         let cleanup = match (entry, &result) {
             (Some(entry), _) if has_next_part => {
                 submission.packet = None;
+                entry.store(submission).await.map_err(Into::into)
+            }
+            (Some(entry), Ok(saved)) if submission.is_unreported && !is_reported => {
+                submission.record_receipt(&saved.receipt);
                 entry.store(submission).await.map_err(Into::into)
             }
             (Some(entry), _) if result.is_ok() || submission.is_finished_cover() => {
@@ -99,17 +123,17 @@ impl Source {
         submission: &mut Submission,
         entry: &OutboxEntry,
     ) -> Result<(), SendError> {
-        self.bind_route(submission)?;
+        submission.requires_proxy |= self.proxy.is_some();
         seal_submission(&self.network.get_view(), submission, entry)?;
         Ok(entry.store(submission).await?)
     }
 
     /// Makes `submission` require a proxy if this source has one. Fails if it lacks a required one.
     pub(super) fn bind_route(&self, submission: &mut Submission) -> Result<(), SendError> {
-        if submission.requires_proxy && self.proxy.is_none() {
-            return Err(SendError::ProxyRequired);
+        if self.proxy.is_none() {
+            return submission.check_direct_route();
         }
-        submission.requires_proxy = self.proxy.is_some();
+        (submission.requires_proxy, submission.is_route_unknown) = (true, false);
         Ok(())
     }
 
@@ -134,7 +158,10 @@ impl Source {
         let mut route = Route::without_gateway();
         loop {
             if let Some(packet) = &submission.packet {
-                match self.settle_packet(packet, route, progress).await {
+                match self
+                    .settle_packet(packet, submission.directory_version, route, progress)
+                    .await
+                {
                     Settlement::Saved(receipt) => {
                         let receipt = receipt.into_inner();
                         let post_count = progress.post_count.load(Ordering::Relaxed);
@@ -152,13 +179,12 @@ impl Source {
                 }
             }
             let result = match submission.packet.clone() {
-                None => self.prepare_packet(submission, EpochEvidence::ProofOrVotes).await,
-                Some(excluded) => self.replace_packet(&excluded, submission, progress).await,
+                None => self.prepare_packet(submission, entry, EpochEvidence::ProofOrVotes).await,
+                Some(excluded) => self.replace_packet(&excluded, submission, entry, progress).await,
             };
-            let is_replacement = submission.packet.take().is_some();
-            let packet;
-            (packet, route) = result?;
-            route.is_replacement = is_replacement;
+            submission.packet = None;
+            let (packet, admission_time);
+            (packet, route, admission_time) = result?;
             if let Some(entry) = entry {
                 seal_submission(&self.network.get_view(), submission, entry)?;
             }
@@ -168,6 +194,7 @@ impl Source {
                 // A packet that a later run would not find must never be posted.
                 let result = entry.store(submission).await;
                 result.inspect_err(|_| submission.packet = None)?;
+                wait_for_post_time(admission_time).await;
             }
         }
     }
@@ -175,12 +202,24 @@ impl Source {
     async fn settle_packet(
         &self,
         packet: &Packet,
+        directory_version: u64,
         route: Route,
         progress: &Progress,
     ) -> Settlement {
-        let Some(cascade) = self.network.get_view().get_cascade(packet.cascade).cloned() else {
-            return Settlement::Expired;
+        let cascade = loop {
+            let view = self.network.get_view();
+            if let Some(cascade) = view.get_cascade(packet.cascade) {
+                break cascade.clone();
+            }
+            if !view.precedes_cascade(packet.cascade, directory_version) {
+                return Settlement::Expired;
+            }
+            progress.set_reason(format!("the directory is older than cascade {}", packet.cascade));
+            self.search_newer_directory().await;
+            sleep(self.timing.min_retry_delay).await;
+            self.network.update_view();
         };
+        self.network.has_posted.store(true, Ordering::Relaxed);
         let query = packet.build_query();
         let exchange = Exchange { source: self, cascade: &cascade, packet, query, progress };
         // No gateway takes a packet of format 1, which an outbox of an earlier release may hold.
@@ -198,40 +237,57 @@ impl Source {
         }
     }
 
+    /// Also returns the time at which the health check passed.
     async fn prepare_packet(
         &self,
         submission: &mut Submission,
+        entry: Option<&OutboxEntry>,
         mut evidence: EpochEvidence,
-    ) -> Result<(Packet, Route), SendError> {
+    ) -> Result<(Packet, Route, Instant), SendError> {
         let (mut has_posted_cover, mut retry_count) = (false, 0);
         loop {
-            let (view, admission) = match self.choose_cascade(evidence).await {
-                // The replacement of an excluded tip is retried in the same way.
-                Err(_) if has_posted_cover => {
-                    sleep(self.timing.draw_retry_delay(retry_count)).await;
-                    retry_count += 1;
-                    continue;
-                }
-                result => result?,
-            };
-            let error = match build_packet(&view, &admission.epoch, submission).await {
-                Ok(packet) if submission.post_gate.try_post() => {
-                    return Ok((packet, admission.route));
-                }
-                Ok(_) => {
-                    submission.replace_with_cover();
-                    return Ok((
-                        admission.epoch.build_packet(Payload::Cover).await?,
-                        admission.route,
-                    ));
+            let (view, Admission { epoch, mut route, .. }) =
+                match self.choose_cascade(evidence).await {
+                    // The replacement of an excluded tip is retried in the same way.
+                    Err(_) if has_posted_cover => {
+                        sleep(self.timing.draw_retry_delay(retry_count)).await;
+                        retry_count += 1;
+                        continue;
+                    }
+                    result => result?,
+                };
+            let (admission_time, version) = (Instant::now(), view.directory.version);
+            route.is_replacement = evidence == EpochEvidence::Votes;
+            let error = match build_packet(&view, &epoch, submission).await {
+                Ok(mut packet) => {
+                    if !submission.post_gate.try_post() {
+                        submission.replace_with_cover();
+                        packet = epoch.build_packet(Payload::Cover).await?;
+                    }
+                    submission.directory_version = submission.directory_version.max(version);
+                    return Ok((packet, route, admission_time));
                 }
                 Err(error) => error,
             };
             // A mirror chooses the directory version. If the traffic showed that the recipient is
             // missing, new or retired in it, the mirror would learn when the recipient was listed.
-            let cover = admission.epoch.build_packet(Payload::Cover).await?;
-            let settlement =
-                self.settle_packet(&cover, admission.route, &Progress::default()).await;
+            let cover = epoch.build_packet(Payload::Cover).await?;
+            // A later run continues this cover as it would continue the tip.
+            let cover_entry = entry.map(OutboxEntry::create_sibling).transpose()?;
+            if let Some(cover_entry) = &cover_entry {
+                let stored = Submission {
+                    packet: Some(cover.clone()),
+                    requires_proxy: self.proxy.is_some(),
+                    directory_version: version,
+                    ..Submission::new_cover()
+                };
+                cover_entry.store(&stored).await?;
+                wait_for_post_time(admission_time).await;
+            }
+            let settlement = self.settle_packet(&cover, version, route, &Progress::default()).await;
+            if let Some(cover_entry) = cover_entry {
+                cover_entry.remove().await?;
+            }
             // If the cover is excluded, the epoch was stale, and the mailbox may be open by now.
             if !matches!(settlement, Settlement::Excluded) {
                 return Err(error);
@@ -246,12 +302,14 @@ impl Source {
         &self,
         excluded: &Packet,
         submission: &mut Submission,
+        entry: Option<&OutboxEntry>,
         progress: &Progress,
-    ) -> Result<(Packet, Route), SendError> {
+    ) -> Result<(Packet, Route, Instant), SendError> {
         let mut retry_count = 0;
         loop {
-            match self.prepare_packet(submission, EpochEvidence::Votes).await {
-                Ok((new, _)) if new.cascade == excluded.cascade && new.epoch <= excluded.epoch => {}
+            match self.prepare_packet(submission, entry, EpochEvidence::Votes).await {
+                Ok((new, ..)) if new.cascade == excluded.cascade && new.epoch <= excluded.epoch => {
+                }
                 Err(SendError::Refused(error)) if !error.depends_on_recipient() => {
                     progress.set_reason(error.to_string());
                 }
@@ -261,6 +319,11 @@ impl Source {
             retry_count += 1;
         }
     }
+}
+
+async fn wait_for_post_time(admission_time: Instant) {
+    let step_count = admission_time.elapsed().div_duration_f64(POST_DELAY_STEP).floor() + 1.0;
+    sleep_until(admission_time + POST_DELAY_STEP.mul_f64(step_count)).await;
 }
 
 fn seal_submission(

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use qmix_protocol::api::{InclusionQuery, Receipt};
+use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +76,20 @@ pub(super) struct Submission {
     /// Orders and names the tips of one outbox, from 1. It is 0 for cover and in older formats.
     #[serde(default)]
     pub number: u32,
+    /// The entry is from a format that did not record `requires_proxy`, so only its user can let it
+    /// leave without a proxy.
+    #[serde(default)]
+    pub is_route_unknown: bool,
+    /// A directory version that lists the cascade of `packet`, or 0 if none is known.
+    #[serde(default)]
+    pub directory_version: u64,
+    /// A command may be repeated for this tip. So the entry keeps `receipt` and `fingerprint` until
+    /// that repetition or [`super::Source::resume`] has reported them.
+    #[serde(default)]
+    pub is_unreported: bool,
+    /// The encoded receipt of `packet`, or empty.
+    #[serde(default, with = "hex")]
+    pub receipt: Vec<u8>,
     #[serde(skip)]
     pub post_gate: PostGate,
 }
@@ -111,6 +126,26 @@ impl Submission {
     /// Erases a discarded tip. Its slot continues with cover, so that the traffic does not change.
     pub fn replace_with_cover(&mut self) {
         *self = Self { requires_proxy: self.requires_proxy, ..Self::new_cover() };
+    }
+
+    /// Reduces a tip to what a repetition of its command needs.
+    pub fn record_receipt(&mut self, receipt: &Receipt) {
+        (self.receipt, self.tip, self.sealed) = (encode(receipt), None, None);
+    }
+
+    /// Returns what [`Self::record_receipt`] has recorded.
+    pub fn get_saved(&self) -> Option<Saved> {
+        let receipt = borsh::from_slice(&self.receipt).ok()?;
+        Some(Saved { packet: self.packet.clone()?, receipt, post_count: 0 })
+    }
+
+    /// Fails if the entry must not leave without a proxy.
+    pub fn check_direct_route(&self) -> Result<(), SendError> {
+        match (self.requires_proxy, self.is_route_unknown) {
+            (true, _) => Err(SendError::ProxyRequired),
+            (false, true) => Err(SendError::UnknownRoute),
+            (false, false) => Ok(()),
+        }
     }
 
     /// Returns the number of saved parts, and of all parts.

@@ -11,11 +11,11 @@ use tokio::time::sleep;
 use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, create_tip};
 use crate::scheduler::{LONG_INTERVAL, create_scheduler};
 
-const SAMPLE_NAME: &str = "000102030405060708090a0b0c0d0e0f.json";
-const SAMPLE: &str = include_str!("samples/000102030405060708090a0b0c0d0e0f.json");
+pub const SAMPLE_NAME: &str = "000102030405060708090a0b0c0d0e0f.json";
+pub const SAMPLE: &str = include_str!("samples/000102030405060708090a0b0c0d0e0f.json");
 
 /// Sends a tip that every member censors, stops after the first post, and restores the members.
-async fn leave_pending_tip(network: &MockNetwork, outbox: &Outbox) -> (TipId, Packet) {
+pub async fn leave_pending_tip(network: &MockNetwork, outbox: &Outbox) -> (TipId, Packet) {
     network.lock_state().default_behavior = Behavior::Censor;
     let stop = async {
         network.wait_until(|state| !state.posts.is_empty()).await;
@@ -31,8 +31,8 @@ async fn leave_pending_tip(network: &MockNetwork, outbox: &Outbox) -> (TipId, Pa
     (tip.id(), packet)
 }
 
-async fn resume_only_entry(network: &MockNetwork) -> Result<Saved, SendError> {
-    let outbox = network.open_outbox();
+pub async fn resume_only_entry(network: &MockNetwork) -> Result<Saved, SendError> {
+    let outbox = network.open_outbox().allow_direct_route();
     let [entry] = outbox.claim_entries(network.directory.network).unwrap().try_into().unwrap();
     let result = network.open_source().await.resume(entry, sleep(TIMEOUT)).await;
     assert_eq!(std::fs::read_dir(outbox.path()).unwrap().count(), 0);
@@ -218,7 +218,7 @@ async fn pending_packet_of_release_0_2_is_saved_once() {
 async fn unreadable_entries_are_skipped_and_kept() {
     let network = MockNetwork::start(&[]).await;
     let outbox = network.open_outbox();
-    for text in [&SAMPLE[..100], &SAMPLE.replace("\"format_version\": 1", "\"format_version\": 4")]
+    for text in [&SAMPLE[..100], &SAMPLE.replace("\"format_version\": 1", "\"format_version\": 5")]
     {
         std::fs::write(outbox.path().join(SAMPLE_NAME), text).unwrap();
         assert!(outbox.claim_entries(network.directory.network).unwrap().is_empty());

@@ -10,7 +10,7 @@ use qmix_protocol::directory::Directory;
 
 use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, UNHEDGED, create_tip, wait_until};
 
-const SHORT_INTERVAL: CoverMode = CoverMode::Fixed(Duration::from_millis(150));
+pub const SHORT_INTERVAL: CoverMode = CoverMode::Fixed(Duration::from_millis(150));
 /// No slot occurs during a test.
 pub const LONG_INTERVAL: CoverMode = CoverMode::Fixed(Duration::from_secs(1 << 30));
 

@@ -14,7 +14,7 @@ use crate::mock::{MAILBOX, MockNetwork, TEXT, create_tip, wait_until};
 use crate::scheduler::{LONG_INTERVAL, create_scheduler, list_states};
 use crate::threads::{build_reply_directory, create_thread};
 
-fn publish_mailboxes(network: &MockNetwork, version: u64, change: impl Fn(&mut [Mailbox])) {
+pub fn publish_mailboxes(network: &MockNetwork, version: u64, change: impl Fn(&mut [Mailbox])) {
     network.publish_directory(build_directory(network, version, change));
 }
 
@@ -36,14 +36,14 @@ fn build_directory(
 }
 
 /// Queues a tip in a scheduler that never runs, and so never shuts down.
-async fn leave_sealed_tip(network: &MockNetwork) -> TipId {
+pub async fn leave_sealed_tip(network: &MockNetwork) -> TipId {
     let id =
         create_scheduler(network, LONG_INTERVAL).await.enqueue_tip(create_tip()).await.unwrap();
     network.assert_outbox_lacks(&[TEXT.as_bytes(), &id.0]);
     id
 }
 
-async fn run_until_saved(scheduler: &Scheduler) {
+pub async fn run_until_saved(scheduler: &Scheduler) {
     scheduler.run(wait_until(|| list_states(scheduler) == [TipState::Saved])).await;
 }
 
@@ -88,6 +88,8 @@ async fn entries_of_format_2_are_numbered_by_age_and_delivered() {
         assert!(tips.iter().map(|tip| (tip.number, tip.id)).eq((1..).zip(ids)));
     }
     let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    assert_eq!(list_states(&scheduler), vec![TipState::UnknownRoute; 3]);
+    assert!(ids.iter().all(|&id| scheduler.confirm_tip(id, &[])));
     scheduler.run(wait_until(|| list_states(&scheduler) == vec![TipState::Saved; 3])).await;
     assert_eq!(BTreeMap::from_iter(network.deliver_tips()), ids.map(|id| (id, TEXT.into())).into());
     assert_eq!(fs::read_dir(outbox.path()).unwrap().count(), 0);
@@ -139,11 +141,11 @@ async fn long_tip_continues_after_a_restart_with_one_packet_per_part() {
 }
 
 /// The secret of the key that [`publish_replacement`] adds.
-const NEW_SECRET: [u8; 32] = [6; 32];
+pub const NEW_SECRET: [u8; 32] = [6; 32];
 const LONG_TIP_BYTES: usize = 16_384;
 
 /// Publishes version 3, which replaces the key of the mailbox at `index`. No epoch names it yet.
-fn publish_replacement(network: &MockNetwork, index: usize, is_closed_by_replacement: bool) {
+pub fn publish_replacement(network: &MockNetwork, index: usize, is_closed_by_replacement: bool) {
     let mut directory = build_directory(network, 3, |_| ());
     directory.mailboxes.push(Mailbox {
         sealing_key: MailboxSecret::from_bytes(NEW_SECRET).get_public(),
@@ -161,7 +163,7 @@ fn publish_replacement(network: &MockNetwork, index: usize, is_closed_by_replace
     network.lock_state().max_entry_directory_version = 2;
 }
 
-fn open_new_key(network: &MockNetwork) {
+pub fn open_new_key(network: &MockNetwork) {
     network.lock_state().max_entry_directory_version = u64::MAX;
 }
 
@@ -174,7 +176,7 @@ async fn enqueue_long_tip(network: &MockNetwork) -> Scheduler {
 }
 
 /// Runs until `part_count` parts have a receipt. The next part may have a packet.
-async fn run_until_part(scheduler: &Scheduler, part_count: usize) {
+pub async fn run_until_part(scheduler: &Scheduler, part_count: usize) {
     scheduler.run(wait_until(|| scheduler.get_status().tips[0].progress.0 >= part_count)).await;
 }
 

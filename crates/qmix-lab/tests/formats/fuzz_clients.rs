@@ -101,7 +101,7 @@ async fn mutated_outbox_entry_is_resumed_or_left_on_disk() {
     let entry = serde_json::json!({
         "format_version": 1, "network": id, "content": { "tip": tip }, "packet": packet,
     });
-    let outbox = Outbox::open(&network.root.path().join("outbox")).unwrap();
+    let outbox = Outbox::open(&network.root.path().join("outbox")).unwrap().allow_direct_route();
     let path = outbox.path().join(format!("{}.json", hex::encode(tip.id().0)));
     let mut resumed_count = 0;
     for round in scale_rounds(200) {

@@ -6,13 +6,20 @@ import { fetchVerified } from "./request.js";
 const GET_TIMEOUT_MS = 3000;
 
 /** The program has refused the request, with the HTTP status in `cause`. After any other error, its outcome is unknown. */
-export class RefusalError extends Error {}
+export class RefusalError extends Error {
+  /** The number of the listed tip that a refused one repeats, or 0. */
+  repeatedTipNumber = 0;
+}
 
 export async function requestApi(method, path, body) {
   const options = { method, headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
   const signal = method === "GET" ? AbortSignal.timeout(GET_TIMEOUT_MS) : null;
   const response = await fetchVerified(`api/${path}`, { ...options, signal });
-  if (!response.ok) throw new RefusalError(await response.text(), { cause: response.status });
+  if (!response.ok) {
+    const error = new RefusalError(await response.text(), { cause: response.status });
+    error.repeatedTipNumber = Number(response.headers.get("qmix-repeated-tip"));
+    throw error;
+  }
   return response.status === 204 ? null : response.json();
 }
 

@@ -3,8 +3,8 @@
 import { describeError, RefusalError, requestApi } from "./api.js";
 import { getElement, setOptionalText, setText } from "./dom.js";
 import { chooseMailbox, findChosenMailbox, listMailboxes } from "./mailboxes.js";
-import { showPassphrase } from "./passphrases.js";
-import { addStatusListener, latestStatus, refreshStatus } from "./status.js";
+import { renderPassphrases, showPassphrase } from "./passphrases.js";
+import { addStatusListener, isStopped, latestStatus, refreshStatus } from "./status.js";
 import { formatDuration, formatNumber } from "./text.js";
 import { revealTip } from "./tips.js";
 
@@ -25,7 +25,9 @@ let followUpPassphrase = null;
 let newPassphrase = null;
 /** The form has one draft for a new tip and one for a follow-up, so that neither is sent as the other. */
 let hiddenDraft = { mailbox: "", text: "" };
-let isSubmitting = false;
+export let isSubmitting = false;
+/** @type {{ text: string, number: number } | null} The refused text in the form, with the number of the waiting tip that it repeats. */
+let repetition = null;
 /** The form is empty because its tip was accepted, so a repeated submission is no error. */
 let isAccepted = false;
 
@@ -85,8 +87,34 @@ function findFormError() {
   const byteCount = countTipBytes();
   if (!findChosenMailbox()) return [mailboxInput, "Choose a newsroom from the list."];
   if (byteCount === 0) return [textInput, "Write your tip first."];
+  const invalidIndex = textInput.value.search(/\p{Surrogate}/u);
+  if (invalidIndex >= 0) {
+    textInput.setSelectionRange(invalidIndex, invalidIndex + 1);
+    return [textInput, "The selected character is incomplete and cannot be sent. Delete it."];
+  }
   if (byteCount <= getByteLimit()) return null;
   return [textInput, `The tip has ${formatNumber(byteCount)} bytes and the limit is ${formatNumber(getByteLimit())}. Shorten it.`];
+}
+
+/** The source may have switched the drafts since `text` was submitted. */
+function clearDraft(text) {
+  if (textInput.value === text) textInput.value = "";
+  else if (hiddenDraft.text === text) hiddenDraft.text = "";
+}
+
+/** Removes a refused copy from the form once its original has left, since a later run would accept it. */
+function resolveRepetition() {
+  const tip = latestStatus.tips.find(({ number }) => number === repetition?.number);
+  if (!repetition || tip?.state !== "saved") return;
+  clearDraft(repetition.text);
+  setOptionalText("form-error", "");
+  setOptionalText("form-notice", `Your text is saved as tip ${tip.number}, so it is not sent again.`);
+  [isAccepted, repetition] = [textInput.value === "", null];
+}
+
+function describeSubmissionError(error) {
+  if (!(error instanceof RefusalError)) return NO_ANSWER_TEXT;
+  return `${error.repeatedTipNumber ? "No second copy was sent" : "The tip was not sent"}: ${describeError(error)}`;
 }
 
 async function enqueueTip() {
@@ -94,16 +122,15 @@ async function enqueueTip() {
   const isNewThread = !followUpPassphrase && usesPassphrase();
   if (followUpPassphrase) tip.thread = { passphrase: followUpPassphrase, is_follow_up: true };
   if (isNewThread) tip.thread = { passphrase: (newPassphrase ??= await requestApi("POST", "passphrases")), is_follow_up: false };
-  const showNewPassphrase = () => isNewThread && showPassphrase(tip.thread.passphrase, tip.mailbox);
+  const showNewPassphrase = (tipId) => isNewThread && showPassphrase(tip.thread.passphrase, tip.mailbox, tipId);
   const { tip_id } = await requestApi("POST", "tips", tip).catch((error) => {
-    if (!(error instanceof RefusalError)) showNewPassphrase();
+    if (!(error instanceof RefusalError)) showNewPassphrase(null);
+    else if (error.repeatedTipNumber) repetition = { text: tip.text, number: error.repeatedTipNumber };
     throw error;
   });
-  // The source may have switched the drafts meanwhile.
-  if (textInput.value === tip.text) textInput.value = "";
-  else if (hiddenDraft.text === tip.text) hiddenDraft.text = "";
-  [isAccepted, newPassphrase] = [true, null];
-  showNewPassphrase();
+  clearDraft(tip.text);
+  [isAccepted, newPassphrase, textInput.readOnly] = [true, null, false];
+  showNewPassphrase(tip_id);
   await refreshStatus();
   if (!isNewThread) revealTip(tip_id);
 }
@@ -118,24 +145,31 @@ async function submitForm(event) {
     invalidField.focus();
     return;
   }
-  isSubmitting = true;
+  [isSubmitting, textInput.readOnly] = [true, true];
   setText(getElement("form-progress"), "Encrypting…");
   try {
     await enqueueTip();
   } catch (error) {
-    setOptionalText("form-error", error instanceof RefusalError ? `The tip was not sent: ${describeError(error)}` : NO_ANSWER_TEXT);
+    setOptionalText("form-error", describeSubmissionError(error));
   }
-  isSubmitting = false;
+  [isSubmitting, textInput.readOnly] = [false, false];
   setText(getElement("form-progress"), "");
 }
 
 function handleInput() {
   [isAccepted, newPassphrase] = [false, null];
   setOptionalText("form-error", "");
+  setOptionalText("form-notice", "");
   textInput.ariaInvalid = String(countTipBytes() > getByteLimit());
   renderForm();
 }
 
 getElement("tip-form").addEventListener("input", handleInput);
 getElement("tip-form").addEventListener("submit", submitForm);
-addStatusListener(renderForm);
+addStatusListener(() => {
+  if (!isStopped && !isSubmitting) {
+    resolveRepetition();
+    renderPassphrases();
+  }
+  renderForm();
+});

@@ -2,15 +2,15 @@
 
 import { requestApi } from "./api.js";
 import { getElement, setText } from "./dom.js";
-import { hasDraft, isFollowUp, setFollowUpPassphrase } from "./form.js";
+import { hasDraft, isFollowUp, isSubmitting, setFollowUpPassphrase } from "./form.js";
 import { chooseMailbox } from "./mailboxes.js";
 import { hasVisiblePassphrase } from "./passphrases.js";
 import { closeConversation, conversation, openConversation } from "./replies.js";
 import { addStatusListener, isStarting, isStopped, latestStatus, pollStatus } from "./status.js";
-import { hasUndecidedTip, listActiveTips } from "./tips.js";
+import { hasUndecidedTip, hasUndeletedTip, listActiveTips } from "./tips.js";
 
 const viewButtons = getElement("views").querySelectorAll("button");
-const hasUnfinishedTip = () => listActiveTips().length > 0 || hasUndecidedTip();
+const hasUnfinishedTip = () => listActiveTips().length > 0 || hasUndecidedTip() || hasUndeletedTip() || latestStatus?.locked_tip_count > 0;
 
 /** `name` is "tip" or "replies". */
 function showView(name) {
@@ -55,8 +55,11 @@ function describeClosingProgram() {
     : "you may have to write your tips again.";
   if (isStarting) return "Nothing is being sent yet, so you can close the program.";
   if (isStopped) return isSending ? `The program stopped before every tip was saved, so ${outcome}` : "The program has stopped.";
+  if (isSubmitting) return "Please keep the program running until your tip is listed and saved.";
+  if (hasUndeletedTip()) return "Please keep the program running until the discarded tip is deleted, or the next run sends it.";
   if (hasUndecidedTip()) return "A tip waits for your decision above, and nothing more of it is sent until you choose.";
   if (isSending) return `Please keep the program running until every tip is saved. If it stops earlier, ${outcome}`;
+  if (latestStatus.locked_tip_count > 0) return "Please keep the program running. It continues the other copy’s tips when that one ends.";
   const advice = latestStatus.next_slot_seconds === null ? "" : " Leaving it running for a while hides what you used it for.";
   return `Nothing is being sent, so you can close the program.${advice}`;
 }

@@ -10,7 +10,7 @@ export let conversation = null;
 
 export async function openConversation() {
   const [input, button] = [getElement("passphrase", HTMLTextAreaElement), getElement("open-replies", HTMLButtonElement)];
-  const passphrase = input.value;
+  const passphrase = input.value.replace(/\p{Surrogate}/gu, " ");
   button.disabled = true;
   setText(getElement("open-progress"), "Searching on this computer. That usually takes a few seconds…");
   setOptionalText("passphrase-error", "");
@@ -36,14 +36,15 @@ export function closeConversation() {
 function describeConversation({ replies, feed }) {
   const { round_seconds, retention_seconds } = feed;
   if (isStopped) return "Cannot check for new answers until the program runs again.";
-  if (round_seconds === null) return "This tip line does not carry answers.";
   if (feed.round_count === 0) {
     return "Still downloading. That can take several minutes, and longer through Tor. Answers for you appear here by themselves.";
   }
+  if (feed.is_stale) return "Still downloading the latest answers. Answers for you appear here by themselves.";
   if (!feed.is_complete) {
     return "Could not download all answers, so one for you may be missing. Check your internet connection. " +
-      `The program tries again in ${formatDuration(round_seconds)}.`;
+      `The program tries again ${round_seconds === null ? "later" : `in ${formatDuration(round_seconds)}`}.`;
   }
+  if (round_seconds === null) return "This tip line does not carry answers.";
   return `${replies.length === 0 ? "No answer yet" : formatCount(replies.length, "answer")}. A newsroom may take days to write, ` +
     `and its answer then takes ${formatDuration(3 * round_seconds)} to appear here. ` +
     `Look again within ${formatDuration(retention_seconds)}, because older answers can expire.`;
@@ -68,8 +69,11 @@ function renderConversation() {
 async function refreshConversation() {
   const current = conversation;
   if (!current) return;
+  const { run_id, round_count, is_stale } = latestStatus.reply_feed;
+  // Until the next search, the result is from before the computer slept or the program restarted.
+  if ((is_stale && round_count >= current.feed.round_count) || run_id !== current.feed.run_id) Object.assign(current.feed, { is_stale: true, is_complete: false });
   renderConversation();
-  current.isOutdated ||= isStopped || latestStatus.reply_feed.round_count > current.feed.round_count;
+  current.isOutdated ||= isStopped || run_id !== current.feed.run_id || round_count > current.feed.round_count;
   if (isStopped || current.isRefreshing || !current.isOutdated) return;
   current.isRefreshing = true;
   // After a failure, the next poll tries again.

@@ -52,13 +52,18 @@ export async function pollStatus() {
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-function describeProblems({ refusal, is_slowed, proxy_tip_count, clock_error_minutes }) {
+function describeProblems({ refusal, is_slowed, proxy_tip_count, locked_tip_count, unreported_tip_count, outbox_errors, clock_error_minutes }) {
   const hours = Math.round(Math.abs(clock_error_minutes) / 60);
   return [
     refusal && `Tips cannot leave right now: ${refusal}.`,
     is_slowed && "The network is overloaded, so everyone sends less often. That makes a long tip or a follow-up easier to trace.",
     proxy_tip_count > 0 && `The Tor edition of the program has ${formatCount(proxy_tip_count, "unsent tip")} on this computer. ` +
       "This edition does not use Tor, so start that one to continue.",
+    locked_tip_count > 0 && `Another copy of the program has ${formatCount(locked_tip_count, "unsaved tip")}. ` +
+      "If that copy is suspended, end it, and this one continues.",
+    unreported_tip_count > 0 && `This computer keeps a record of ${formatCount(unreported_tip_count, "saved tip")} from the command line, ` +
+      "until you run “qmix source resume”.",
+    ...outbox_errors.map((error) => `A stored tip or cover packet is not being sent: ${error}.`),
     hours > 0 && `This computer’s clock is about ${formatNumber(hours)} h ${clock_error_minutes > 0 ? "ahead" : "behind"}, ` +
       "which can make you recognisable. Correct its time and time zone.",
   ].filter(Boolean).join(" ");
@@ -72,10 +77,10 @@ function renderRoute({ proxy }) {
     : "This tip leaves without Tor, so your network and the relays can see that you run this program.");
 }
 
-function renderCover({ next_slot_seconds, saved_cover_count }) {
+function renderCover({ refusal, next_slot_seconds, saved_cover_count }) {
   const hasCover = next_slot_seconds !== null;
-  setOptionalText("cover-badge", isStopped ? "" : `Cover traffic ${hasCover ? "on" : "off"}`);
-  getElement("cover-badge").classList.toggle("warning", !hasCover);
+  setOptionalText("cover-badge", isStopped ? "" : `Cover traffic ${!hasCover ? "off" : refusal ? "interrupted" : "on"}`);
+  getElement("cover-badge").classList.toggle("warning", !hasCover || Boolean(refusal));
   setText(getElement("cover-text"), hasCover ? COVER_ON_TEXT : COVER_OFF_TEXT);
   getElement("cover-figures").hidden = isStopped || !hasCover;
   const seconds = Math.ceil(next_slot_seconds ?? 0);

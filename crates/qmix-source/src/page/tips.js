@@ -2,6 +2,7 @@
 
 import { describeError, requestApi } from "./api.js";
 import { cloneTemplate, getElement, selectElement, setOptionalText, setText } from "./dom.js";
+import { closeTipPassphrase } from "./passphrases.js";
 import { addStatusListener, isStopped, latestStatus, refreshStatus } from "./status.js";
 import { formatDuration } from "./text.js";
 
@@ -22,7 +23,8 @@ const TIP_STATES = {
   },
   saved: {
     label: "Saved", style: "success",
-    explain: () => "The network has confirmed it and will deliver it once, usually within a minute. It is no longer on this computer.",
+    explain: (tip) => "The network has confirmed it and will deliver it once, usually within a minute." +
+      (tip.is_unreported ? "" : " It is no longer on this computer."),
   },
   failed: {
     label: "Not sent", style: "danger", discard: "Dismiss",
@@ -37,6 +39,16 @@ const TIP_STATES = {
     label: "Unconfirmed", style: "danger", discard: "Discard", confirm: "Send again",
     explain: () => "It is too late to find out whether this tip arrived. Sending it twice could help the newsroom to identify you.",
   },
+  unknown_route: {
+    label: "Needs a decision", style: "danger", discard: "Discard", confirm: "Continue without Tor",
+    explain: () => "Paused until you answer. An earlier version of the program stored this tip, and did not record whether you " +
+      "wrote it for Tor. If you did, start the Tor edition instead.",
+  },
+  undeleted: {
+    label: "Not deleted", style: "danger", discard: "Discard",
+    explain: (tip) => `This run sends nothing more of it, but the next one would, because its file cannot be deleted: ${tip.reason}. ` +
+      "The program keeps trying.",
+  },
   unknown: {
     label: "Unknown", style: "danger",
     explain: () => "This page cannot tell what has happened to this tip until the program runs again.",
@@ -49,11 +61,13 @@ const countUnsavedParts = ({ progress: [partIndex, partCount] }) => partCount - 
 
 export const listActiveTips = () => latestStatus?.tips.filter((tip) => isWaiting(tip) || tip.state === "pending") ?? [];
 export const hasUndecidedTip = () => latestStatus?.tips.some(({ state }) => TIP_STATES[state].confirm) ?? false;
+export const hasUndeletedTip = () => latestStatus?.tips.some(({ state }) => state === "undeleted") ?? false;
 export const revealTip = (id) => tipElements.get(id)?.scrollIntoView({ block: "nearest" });
 
 /** Estimates the time of a future packet of a tip. The next one has `slotIndex` 0. */
 function describeSlotTime(slotIndex) {
   const { next_tip_seconds, tip_interval_seconds } = latestStatus;
+  if (latestStatus.refusal) return "when the problem above is over";
   if (next_tip_seconds === null) return "within a minute";
   const seconds = next_tip_seconds + slotIndex * tip_interval_seconds;
   // The list is a live region, so its text changes rarely.
@@ -79,17 +93,34 @@ function describeTip(tip) {
   ].filter(Boolean).join(" ");
 }
 
-async function changeTip(event, method, id, body) {
+/** Returns whether the program has made the change. */
+async function changeTip(event, method, path, body) {
   // After the first click of a double click, another tip's button may be under the pointer.
-  if (event.detail > 1) return;
+  if (event.detail > 1) return false;
+  setOptionalText("discard-result", "");
   try {
-    await requestApi(method, `tips/${id}`, body);
+    await requestApi(method, `tips/${path}`, body);
     setOptionalText("tips-error", "");
     getElement("tips-heading").focus({ preventScroll: true });
+    return true;
   } catch (error) {
-    setOptionalText("tips-error", `The tip was not changed: ${describeError(error)}`);
+    setOptionalText("tips-error", `The tip was not ${method === "DELETE" ? "discarded" : "changed"}: ${describeError(error)}`);
+    return false;
+  } finally {
+    await refreshStatus();
   }
-  await refreshStatus();
+}
+
+/** The program refuses if more parts are saved than `tip` shows. */
+async function discardTip(event, { id, number, progress: [savedCount, partCount], has_packet }) {
+  if (!(await changeTip(event, "DELETE", `${id}?saved_part_count=${savedCount}`))) return;
+  const arrivals = [
+    savedCount > 0 && `The newsroom gets ${savedCount} of its ${partCount} parts, which had already left.`,
+    has_packet && `${partCount > 1 ? `Part ${savedCount + 1}` : "It"} had been sent without a confirmation, and may have arrived.`,
+  ].filter(Boolean);
+  if (arrivals.length === 0) closeTipPassphrase(id);
+  const result = arrivals.join(" ") || "Nothing of it has left. If it had a new passphrase, that gets no answer.";
+  setOptionalText("discard-result", `Tip ${number} is discarded. ${result}`);
 }
 
 function renderButton(button, label, handleClick) {
@@ -113,7 +144,7 @@ function renderTip(tip) {
   badge.className = `badge ${style}`;
   setText(selectElement(element, "p"), describeTip(tip));
   renderButton(selectElement(element, ".confirm"), confirm, (event) => changeTip(event, "POST", tip.id, tip.reason ?? []));
-  renderButton(selectElement(element, ".discard"), discard, (event) => changeTip(event, "DELETE", tip.id));
+  renderButton(selectElement(element, ".discard"), discard, (event) => discardTip(event, tip));
 }
 
 function renderTips() {

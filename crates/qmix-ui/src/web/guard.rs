@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use qmix_crypto::hash_bytes;
 
 use super::PageAddress;
+use super::connections::TokenFlag;
 
 const RESPONSE_HEADERS: [(&str, &str); 6] = [
     (
@@ -37,7 +38,10 @@ pub async fn guard_request(
     });
     let mut response = match result {
         Ok(Some(proof)) => proof.into_response(),
-        Ok(None) => next.run(request).await,
+        Ok(None) => {
+            request.extensions().get().inspect(|flag: &&TokenFlag| flag.set());
+            next.run(request).await
+        }
         Err(reason) => (StatusCode::FORBIDDEN, reason).into_response(),
     };
     for (name, value) in RESPONSE_HEADERS {

@@ -1,6 +1,7 @@
 //! The loopback web server of the source page and the inbox page.
 
 mod address;
+mod connections;
 mod guard;
 
 use std::path::Path;
@@ -10,7 +11,6 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
-use futures_util::future::try_join_all;
 
 use crate::exit::{ExitStatus, WithExitStatus};
 pub use address::PageAddress;
@@ -69,20 +69,20 @@ impl PageServer {
             router.route(path, get(([(CONTENT_TYPE, content_type)], content)))
         });
         crate::outln!("ready {}", self.get_url());
-        let serve = |listener| serve_listener(listener, router.clone());
-        Ok(try_join_all(self.listeners.into_iter().map(serve)).await.map(drop)?)
+        let attach_router =
+            |PageListener { address, socket }| (socket, guard_router(address, router.clone()));
+        connections::serve_connections(self.listeners.into_iter().map(attach_router)).await;
+        Ok(())
     }
 }
 
-/// Serves `router` and `request.js` below the token of `listener`.
-async fn serve_listener(listener: PageListener, router: Router) -> std::io::Result<()> {
-    let PageListener { address, socket } = listener;
+/// Returns `router` and `request.js` below the token of `address`.
+fn guard_router(address: PageAddress, router: Router) -> Router {
     let script =
         include_str!("request.js").replace("[/* PAGE_KEY */]", &format!("{:?}", address.key));
     let router = router.route("/request.js", get(([(CONTENT_TYPE, SCRIPT_TYPE)], script)));
     // As a fallback service, the routes are matched only after the guard has checked the token.
-    let router = Router::new()
+    Router::new()
         .fallback_service(Router::new().nest(&address.get_path_prefix(), router))
-        .layer(from_fn_with_state(address, guard::guard_request));
-    axum::serve(socket, router).await
+        .layer(from_fn_with_state(address, guard::guard_request))
 }

@@ -1,6 +1,8 @@
 //! Tips that wait in an outbox while the directory and the epochs change, on running relays.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use qmix_client::connection::Connection;
@@ -60,6 +62,9 @@ fn edit_entry(network: &Network, outbox: &str, field: &str, value: Value) {
     let path = paths.find(|path| path.extension() == Some("json".as_ref())).unwrap();
     let mut entry: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     *entry.pointer_mut(field).unwrap() = value;
+    // Format 3 has no checksum.
+    entry.as_object_mut().unwrap().remove("checksum");
+    entry["format_version"] = 3.into();
     fs::write(path, entry.to_string()).unwrap();
 }
 
@@ -150,4 +155,30 @@ fn page_follows_the_authoritys_interval_and_a_neighbors_closure_stops_no_long_ti
     // The receipt of the last part precedes its batch.
     wait_until(|| network.fetch_inbox_as_json(1).iter().any(|tip| tip["missing_part_count"] == 0));
     assert_eq!(network.fetch_inbox(1), [(1, text)]);
+}
+
+#[test]
+fn send_closes_the_mirrors_connection_at_once_for_a_recipient_that_is_not_open_yet() {
+    let network = &start_network();
+    let (operators, mirror) = (&network.operators, TcpListener::bind("127.0.0.1:0").unwrap());
+    operators.run_authority(&format!("mailbox add new {}", operators.create_newsroom(3)));
+    operators.sign_and_publish_to("slow.cache");
+    let text = fs::read_to_string(operators.get_path("authority/client.toml")).unwrap();
+    let mut config: toml::Table = text.parse().unwrap();
+    config["directory"] = format!("http://{}/", mirror.local_addr().unwrap()).into();
+    config.remove("mirrors");
+    fs::write(operators.get_path("slow.toml"), config.to_string()).unwrap();
+    fs::write(operators.get_path("tip"), "tip").unwrap();
+    let download = std::thread::spawn(move || {
+        let (mut stream, _) = mirror.accept().unwrap();
+        BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+        stream.write_all(b"HTTP/1.0 200 OK\r\n\r\n").unwrap();
+        (0..90).all(|_| {
+            std::thread::sleep(Duration::from_secs(1));
+            stream.write_all(&[0]).is_ok()
+        })
+    });
+    let output = operators.get_output("source send --config slow.toml --to new tip");
+    assert_exit_code(&output, 3, "is new");
+    assert!(!download.join().unwrap(), "the download stayed open for 90 s");
 }

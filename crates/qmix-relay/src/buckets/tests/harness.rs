@@ -250,7 +250,13 @@ impl Group {
             let limits = ServerLimits { read_timeout: TIMEOUT, ..ServerLimits::new(20_000) };
             let server = Server {
                 acceptor: PublicAcceptor::without_health(secret),
-                router: Router::new().route(&path, post(serve_request)).with_state(member.clone()),
+                router: Router::new()
+                    .route(&path, post(serve_request))
+                    .route(
+                        qmix_client::directory::RELAY_VERSION_PATH,
+                        axum::routing::get(vec![0_u8; 8]),
+                    )
+                    .with_state(member.clone()),
                 limits,
                 spool: ResponseSpool::new(std::env::temp_dir(), limits.max_unsent_memory_bytes)
                     .unwrap(),

@@ -73,7 +73,7 @@ async fn run_source() -> anyhow::Result<()> {
     match Instance::acquire(&data_directory, prefix).await? {
         Instance::First(lock) => {
             if config.proxy.is_none() {
-                migrate_proxy_outbox(&config_path).await?;
+                migrate_proxy_outbox(&config_path)?;
             }
             replace_secret_file(&config_path, content)?;
             errln!("Connecting. This program keeps its files in {}", data_directory.display());
@@ -89,10 +89,10 @@ async fn run_source() -> anyhow::Result<()> {
 
 /// In release 0.2, both editions wrote `config_path`, and no entry recorded its route. If the Tor
 /// edition ran last, the outbox's tips and open tabs must not continue without Tor.
-async fn migrate_proxy_outbox(config_path: &Path) -> anyhow::Result<()> {
+fn migrate_proxy_outbox(config_path: &Path) -> anyhow::Result<()> {
     if let Ok(ClientConfig { proxy: Some(_), authorities, .. }) = read_toml(config_path) {
         let outbox = Outbox::open(&config_path.with_file_name("outbox"))?;
-        outbox.require_proxy(authorities.network).await?;
+        outbox.require_proxy(authorities.network)?;
         drop(std::fs::remove_file(outbox.path().join(DIRECT_ADDRESS_FILE_NAME)));
     }
     Ok(())

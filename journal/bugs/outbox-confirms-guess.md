@@ -1,0 +1,10 @@
+# A seized outbox confirms a guess of a waiting tip
+
+**Found in** the project's own records. The outbox's salted hash confirms an exact guess of the recipient and text.
+
+**No fix is possible while copies are refused.** After a restart, the program must decide from the disk and a text alone
+whether that text is waiting. Whoever has the disk can run the same program on a guess. A slower hash does not stop one
+guess, and a shorter one refuses unrelated tips. A tip that arrives twice is the worse failure, so the hash stays, and
+`--no-stored-text` omits it.
+
+**Test.** `known_issue_outbox_confirms_a_guess_of_a_waiting_tip`.
