@@ -15,4 +15,5 @@ downloads.
 **Tests.** `members_of_a_cascade_that_takes_no_tips_supply_the_newer_version`,
 `second_mirror_supplies_the_newer_version_if_no_listed_member_answers`.
 
-**Other instances.** The Python client already asked the members after every refusal.
+**Other instances.** The Python client asked the members after a refusal, and now asks all mirrors too:
+`test_refusal_leads_to_the_mirror_with_a_newer_version`.

@@ -8,6 +8,9 @@ from pathlib import Path
 
 import pytest
 from qmix_source import load_directory
+from qmix_source.__main__ import send_with_any_mirror
+from qmix_source.client import NoCascadeError
+from qmix_source.directory import Directory
 
 from ..conftest import BINARY, REPOSITORY
 
@@ -82,3 +85,23 @@ def test_replaced_key_is_used_until_the_epoch_names_its_successor(tmp_path: Path
     assert list_added_versions(range(3, 5)) == [None, None]
     publish_change(authority, f"mailbox replace desk {create_key('third')}", ["signer"])
     assert list_added_versions(range(3, 7)) == [6] * 4
+
+
+def test_refusal_leads_to_the_mirror_with_a_newer_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    authority = shutil.copytree(SAMPLE, tmp_path / "authority")
+    shutil.copy(authority / "versions/1.bin", authority / "stale.bin")
+    publish_change(authority, "cascade set-rate 0 1", ["signer"])
+    text = (SAMPLE / "client.toml").read_text().replace("directory.bin", "stale.bin")
+    (authority / "source.toml").write_text(f'mirrors = ["directory.bin"]\n{text}')
+    versions = []
+
+    def refuse_tip(directory: Directory, *_: object) -> None:
+        versions.append(directory.version)
+        raise NoCascadeError
+
+    monkeypatch.setattr("qmix_source.__main__.send_tip", refuse_tip)
+    with pytest.raises(NoCascadeError):
+        send_with_any_mirror(authority / "source.toml", "desk", b"tip")
+    assert versions == [1, 2]

@@ -6,10 +6,23 @@ import sys
 from pathlib import Path
 
 from . import PendingError, RefusedError, load_directory, send_tip
+from .client import NoCascadeError, Saved
 from .config import DownloadError
 
-EXIT_CODES = {DownloadError: 3, RefusedError: 3, PendingError: 4}
+EXIT_CODES = {DownloadError: 3, NoCascadeError: 3, RefusedError: 3, PendingError: 4}
 BAD_INPUT_EXIT_CODE = 2
+
+
+def send_with_any_mirror(config_path: Path, name: str, tip: bytes) -> Saved:
+    """After a refusal, it asks all mirrors, since the first may list only removed cascades."""
+    directory = load_directory(config_path)
+    try:
+        return send_tip(directory, name, tip)
+    except NoCascadeError:
+        newest = load_directory(config_path, directory.version + 1)
+        if newest.version <= directory.version:
+            raise
+        return send_tip(newest, name, tip)
 
 
 def main() -> int:
@@ -18,7 +31,7 @@ def main() -> int:
     parser.add_argument("--to", required=True, help="the newsroom's mailbox")
     arguments = parser.parse_args()
     try:
-        saved = send_tip(load_directory(arguments.config), arguments.to, sys.stdin.buffer.read())
+        saved = send_with_any_mirror(arguments.config, arguments.to, sys.stdin.buffer.read())
     except (OSError, ValueError, RefusedError, PendingError) as error:
         print(f"error: {error}", file=sys.stderr)
         return EXIT_CODES.get(type(error), BAD_INPUT_EXIT_CODE)

@@ -28,10 +28,15 @@ from .signatures import aggregate_bls, verify_bls, verify_ed25519
 Item = TypeVar("Item")
 
 RETRY_DELAY_SECONDS = 1
+POST_DELAY_STEP_SECONDS = 0.1
 
 
 class RefusedError(Exception):
     """No packet of the tip can be delivered."""
+
+
+class NoCascadeError(RefusedError):
+    """No cascade accepts packets. Unlike other refusals, this does not depend on the recipient."""
 
 
 class PendingError(Exception):
@@ -56,7 +61,7 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
     accepts_proof = True
     while True:
         directory, offer = choose_directory_and_offer(directory, accepts_proof)
-        known_version = min(offer.directory_versions)
+        known_version, offer_time = min(offer.directory_versions), time.monotonic()
         mailbox = directory.find_mailbox_at(name, known_version)
         if (
             not mailbox
@@ -65,6 +70,7 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
         ):
             # The traffic must not show which directory versions list the recipient.
             cover = build_cover(offer)
+            wait_for_post_time(offer_time)
             with contextlib.suppress(PendingError):
                 if settle_packet(offer.cascade, offer.epoch, cover, deadline) is None:
                     accepts_proof = False
@@ -73,9 +79,15 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
                 raise ValueError(f"mailbox {name!r} is unknown or retired")
             raise RefusedError(f"mailbox {name!r} is new and opens with a later epoch")
         packet = build_packet(offer, mailbox, tip_id, tip)
+        wait_for_post_time(offer_time)
         if result := settle_packet(offer.cascade, offer.epoch, packet, deadline):
             return Saved(tip_id, offer.cascade, offer.epoch, packet, *result)
         accepts_proof = False
+
+
+def wait_for_post_time(offer_time: float) -> None:
+    """Hides the time to build a packet, which differs between a tip and cover."""
+    time.sleep((offer_time - time.monotonic()) % POST_DELAY_STEP_SECONDS)
 
 
 def shuffle_items(items: Sequence[Item]) -> list[Item]:
@@ -134,7 +146,7 @@ def choose_offer(directory: Directory, accepts_proof: bool) -> Offer:
             is_proven = accepts_proof and cascade.is_active and offer.is_proven_open
             if is_proven or votes[offer.epoch] > group.fault_count:
                 return offer
-    raise RefusedError(reason)
+    raise NoCascadeError(reason)
 
 
 def build_packet(offer: Offer, mailbox: Mailbox, tip_id: bytes, tip: bytes) -> bytes:

@@ -22,8 +22,8 @@ class DownloadError(ValueError):
     """No mirror serves a valid directory, and none is cached."""
 
 
-def load_directory(config_path: Path) -> Directory:
-    """Returns the newer of the cached directory and the first valid one from a mirror."""
+def load_directory(config_path: Path, min_version: int = 0) -> Directory:
+    """Returns the first valid directory from a mirror that has min_version, or else the newest."""
     config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
     if "proxy" in config:
         raise ValueError(f"{config_path} sets a proxy, which this client does not support")
@@ -39,13 +39,16 @@ def load_directory(config_path: Path) -> Directory:
     rng = random.SystemRandom()
     for location in sorted(locations, key=lambda item: item.startswith("relay://") * rng.random()):
         try:
-            return import_directory(fetch_file(location, config_path.parent), pinned, cache_path)
+            cached = import_directory(fetch_file(location, config_path.parent), pinned, cache_path)
+            if cached.version >= min_version:
+                return cached
         except (OSError, ValueError, http.client.HTTPException) as error:
             errors.append(f"{location}: {error}")
             is_invalid |= "://" not in location
     if cached is None:
         raise (ValueError if is_invalid else DownloadError)(errors[0])
-    warnings.warn(f"using directory version {cached.version}: {errors[0]}", stacklevel=2)
+    if errors:
+        warnings.warn(f"using directory version {cached.version}: {errors[0]}", stacklevel=2)
     return cached
 
 

@@ -10,7 +10,7 @@ use qmix_protocol::directory::{Cascade, CascadeState, Directory, ReplyCascade};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::sleep;
 
-use crate::mock::{MockNetwork, TIMEOUT, UNHEDGED, create_tip};
+use crate::mock::{Behavior, MockNetwork, TIMEOUT, UNHEDGED, create_tip};
 use crate::outbox::{leave_pending_tip, resume_only_entry};
 use crate::outbox_recovery::convert_to_format_3;
 
@@ -112,4 +112,27 @@ async fn reply_reader_learns_of_a_new_reply_cascade_without_a_batch_that_names_i
         assert!(reader.download_files().await.is_err(), "the search counts as complete");
         assert!(reader.logs.contains_key(&CascadeId(1)));
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "nobody can say whether the tip arrived")]
+async fn known_issue_pending_tip_cannot_be_settled_after_its_cascade_is_removed() {
+    let network = MockNetwork::start(&[]).await;
+    let (outbox, directory) = (network.open_outbox(), &network.directory);
+    leave_pending_tip(&network, &outbox).await;
+    let cascades = vec![copy_cascade(directory, 1)];
+    network.publish_directory(Directory { version: 2, cascades, ..directory.clone() });
+    let entry = outbox.claim_entries(directory.network).unwrap().remove(0);
+    let result = network.open_source().await.resume(entry, sleep(TIMEOUT)).await;
+    assert!(!matches!(result, Err(SendError::Expired)), "nobody can say whether the tip arrived");
+}
+
+#[tokio::test]
+#[should_panic(expected = "nobody can say whether the tip arrived")]
+async fn known_issue_gateway_offers_a_forgotten_epoch_to_a_clock_that_is_weeks_behind() {
+    let network = MockNetwork::start(&[Behavior::OfferEpoch(0)]).await;
+    // The timestamps of epoch 0 match the source's clock.
+    network.lock_state().clock_offset_minutes = 50_000;
+    let result = network.open_source().await.send(create_tip(), TIMEOUT).await;
+    assert!(!matches!(result, Err(SendError::Expired)), "nobody can say whether the tip arrived");
 }

@@ -90,9 +90,10 @@ async fn second_scheduler_sends_the_tip_once_the_first_has_ended() {
 async fn cover_continues_after_the_outbox_is_deleted() {
     let network = MockNetwork::start(&[]).await;
     let scheduler = create_scheduler(&network, SHORT_INTERVAL).await;
-    scheduler.enqueue_tip(create_tip()).await.unwrap();
     fs::remove_dir_all(network.open_outbox().path()).unwrap();
     scheduler.run(wait_until(|| scheduler.get_status().saved_cover_count >= 3)).await;
+    scheduler.enqueue_tip(create_tip()).await.unwrap();
+    fs::remove_dir_all(network.open_outbox().path()).unwrap();
     run_until_saved(&scheduler).await;
     assert_eq!(network.deliver_tips().len(), 1);
 }
