@@ -88,7 +88,19 @@ impl BucketReader {
         batches: RangeInclusive<BatchNumber>,
         buffer_bytes: usize,
     ) -> Self {
-        let deletion_quorum = group.committee.fault_count() + 1;
+        let quorum = group.committee.fault_count() + 1;
+        Self::start_with_deletion_quorum(group, members, bucket, batches, buffer_bytes, quorum)
+    }
+
+    /// Like [`Self::start`], but skips only what `deletion_quorum` of `members` have deleted.
+    pub fn start_with_deletion_quorum(
+        group: Arc<ExitGroup>,
+        members: MemberSet,
+        bucket: BucketIndex,
+        batches: RangeInclusive<BatchNumber>,
+        buffer_bytes: usize,
+        deletion_quorum: usize,
+    ) -> Self {
         let fetcher = Fetcher::new(group, bucket, members, deletion_quorum);
         Self::start_scheduler(fetcher, None, batches, buffer_bytes)
     }

@@ -18,6 +18,7 @@ use crate::runtime::scope::Scope;
 
 struct RunningStore {
     store: Arc<BucketStore>,
+    member: MemberIndex,
     scope: Scope,
 }
 
@@ -56,13 +57,16 @@ impl Custody {
         build_config: impl Fn(Arc<Committee>, MemberIndex) -> StoreConfig,
     ) -> Result<()> {
         let find_index = |id| find_store_index(directory, id, identity);
-        let ended: Vec<_> =
-            self.0.lock().extract_if(.., |&id, _| find_index(id).is_none()).collect();
+        let has_ended =
+            |&id: &_, running: &mut RunningStore| find_index(id) != Some(running.member);
+        let ended: Vec<_> = self.0.lock().extract_if(.., has_ended).collect();
         for (id, running) in ended {
             running.scope.stop().await;
-            tracing::info!(
-                "no newsroom needs cascade {id}, so cascade-{id} in data_directory can be deleted"
-            );
+            if find_index(id).is_none() {
+                tracing::info!(
+                    "no newsroom needs cascade {id}, so cascade-{id} in data_directory can be deleted"
+                );
+            }
         }
         let mut result = Ok(());
         for id in directory.removed_cascades.iter().map(|removed| removed.id) {
@@ -73,7 +77,7 @@ impl Custody {
                 Ok(store) => {
                     let scope = scope.create_child();
                     scope.spawn_task(store.clone().run());
-                    self.0.lock().insert(id, RunningStore { store, scope });
+                    self.0.lock().insert(id, RunningStore { store, member, scope });
                     tracing::info!("serving the buckets of the removed cascade {id}");
                 }
                 Err(error) => result = Err(error),

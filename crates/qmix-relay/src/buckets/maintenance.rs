@@ -12,8 +12,9 @@ use tokio::time::sleep;
 
 use super::BucketStore;
 use super::backlog::Snapshot;
-use super::outputs::OutputFile;
-use super::state::{BucketRange, Floors, RecentBatch};
+use super::outputs::{OutputFile, is_read_error};
+use super::state::{Floors, RecentBatch};
+use super::status::MEASUREMENT_TASK;
 
 /// What the database holds already.
 #[derive(Clone, Default)]
@@ -30,7 +31,7 @@ impl BucketStore {
             let outcome = self.run_blocking(|store| store.run_maintenance(previous)).await;
             self.record_outcome("bucket maintenance", outcome.map(|current| saved = current));
             let outcome = self.run_blocking(Self::update_status).await;
-            self.record_outcome("measuring the buckets", outcome);
+            self.record_outcome(MEASUREMENT_TASK, outcome);
             sleep(self.limits.maintenance_interval).await;
         }
     }
@@ -46,9 +47,10 @@ impl BucketStore {
         // floors that a crash loses in between.
         let removal_limit = if saved.is_ok() { usize::MAX } else { 1 };
         self.remove_acknowledged_batches(&floors, removal_limit)?;
+        let is_space_low = self.volume.measure_free_bytes()? < self.limits.reserved_bytes;
+        let release = self.backlog.release_free_space(is_space_low);
         let saved = saved?;
-        self.move_expired_batches(&floors)?;
-        self.backlog.release_free_space()?;
+        self.move_expired_batches(&floors).and(release)?;
         self.record_outcome("deleting entries", self.check_directory_version(&directory));
         Ok(saved)
     }
@@ -131,13 +133,15 @@ impl BucketStore {
             if is_within_max_age && byte_count <= self.limits.max_output_bytes {
                 continue;
             }
-            match recent.get_certified_output() {
+            let is_redundant = match recent.get_certified_output() {
                 Some((output, certificate)) => {
                     self.copy_to_backlog(&output, &certificate, floors)?
                 }
                 // An output without a certificate, or the reverse, may be the group's only copy.
-                None if batch > complete_batch => continue,
-                None => {}
+                None => batch <= complete_batch,
+            };
+            if !is_redundant {
+                continue;
             }
             self.remove_batch(batch, &recent)?;
             byte_count = byte_count.saturating_sub(get_size(&recent));
@@ -145,31 +149,30 @@ impl BucketStore {
         Ok(())
     }
 
+    /// Returns false if the file is still needed, because a page that the backlog lacks may be intact.
     fn copy_to_backlog(
         &self,
         output: &OutputFile,
         certificate: &BatchCertificate,
         floors: &Floors,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let batch = output.batch;
-        let list_pages = |bucket| {
-            let page_count = output.table.locate_page(bucket, 0).map_or(0, |page| page.page_count);
-            (0..page_count).map(move |page_index| (bucket, page_index))
-        };
-        let mut damaged_buckets = Vec::new();
+        let list_pages = |bucket| (0..output.count_pages(bucket)).map(move |index| (bucket, index));
+        let mut failures = Vec::new();
         let pages = (floors.iter().filter(|&(_, floor)| floor < batch))
             .flat_map(|(bucket, _)| list_pages(bucket))
             .filter_map(|(bucket, page_index)| {
                 let page = output.read_page(certificate, bucket, page_index);
-                Some((bucket, page.inspect_err(|_| damaged_buckets.push(bucket)).ok()??))
+                Some((bucket, page.map_err(|error| failures.push((bucket, error))).ok()??))
             });
         self.volume.check_writable()?;
         self.backlog.insert_pages(pages)?;
-        for bucket in damaged_buckets {
-            let range = BucketRange { bucket, first_batch: batch, last_batch: batch };
-            self.report_damage(range, "an output file");
+        let mut is_copied = true;
+        for (bucket, error) in failures {
+            let is_missing = self.report_file_damage(bucket, batch, &error)?;
+            is_copied &= !(is_missing && is_read_error(&error));
         }
-        Ok(())
+        Ok(is_copied)
     }
 
     /// Retains or deletes the file of `batch`, unless the batch has changed since `observed` was read.

@@ -8,25 +8,32 @@
 //!    an absent newsroom keeps only its own bucket's data.
 //! 3. `archive`: objects with the oldest pages of buckets whose backlog exceeds the quota.
 //!
-//! Every page carries its certificate and proof in every tier, and is checked when it is read.
+//! Every page carries its certificate and proof in every tier, and is checked when it is read, and by
+//! `verification`.
 
 mod acknowledgements;
 mod archive;
 mod backlog;
 pub(crate) mod custody;
 mod maintenance;
+mod network;
 mod outputs;
 mod read;
 mod refill;
+mod repair;
 mod replies;
 mod retention;
 mod routes;
 mod state;
 mod status;
+mod survey;
 mod sync;
 #[cfg(test)]
 mod tests;
+mod verification;
+mod version;
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -59,6 +66,8 @@ const READ_THREAD_COUNT: usize = 8;
 const ACKNOWLEDGEMENT_THREAD_COUNT: usize = 2;
 const BACKGROUND_THREAD_COUNT: usize = 4;
 const READ_SLOT_COUNT: usize = 16;
+/// A task that waits for a change of the state looks this many times per maintenance interval.
+const STATE_POLL_COUNT: u32 = 10;
 
 /// Periods and sizes of the background work.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +80,8 @@ struct Limits {
     archive_probe_interval: Duration,
     /// Period of the comparison of the archive's objects with their index.
     archive_scan_interval: Duration,
+    /// The pause between two rounds of reading stored pages.
+    verification_interval: Duration,
     /// An output file expires at this age, or earlier if the files exceed `max_output_bytes`.
     max_output_age: Duration,
     max_output_bytes: u64,
@@ -86,6 +97,7 @@ const LIMITS: Limits = Limits {
     refill_interval: Duration::from_secs(10),
     archive_probe_interval: Duration::from_secs(60),
     archive_scan_interval: Duration::from_secs(3600),
+    verification_interval: Duration::from_secs(60),
     max_output_age: Duration::from_secs(30),
     max_output_bytes: 3 << 29,
     retention: Duration::from_secs(7 * 24 * 3600),
@@ -122,6 +134,9 @@ pub struct BucketStore {
     latest_certificate: watch::Sender<Option<Arc<BatchCertificate>>>,
     /// A read waits for a batch above this one, and is answered at once otherwise.
     served_batch: watch::Sender<BatchNumber>,
+    /// The cache of [`Self::verify_signature`].
+    verified_certificates: parking_lot::Mutex<HashSet<u64>>,
+    cache_salt: u128,
     /// Separate pools, so that no kind of work waits in the queue of another.
     read_threads: ThreadPool,
     acknowledgement_threads: ThreadPool,
@@ -144,13 +159,14 @@ impl BucketStore {
         StoreConfig { path, committee, member, secret, archive, directory, volume, .. }: StoreConfig,
         limits: Limits,
     ) -> Result<Arc<Self>> {
-        let archive =
-            archive.map(|archive| Archive::open(&archive, &committee, member)).transpose()?;
+        let (path, backlog) = network::open_own_backlog(&path, &committee)?;
+        let archive = archive
+            .map(|archive| Archive::open(&archive, &path, &committee, member))
+            .transpose()?;
         let first_directory = directory.borrow().clone();
         let group = first_directory.get_bucket_group(committee.cascade);
         let relays = group.context("the directory does not list the store's cascade")?.relays;
         let outputs = OutputDirectory::open(&path.join("outputs"))?;
-        let backlog = Backlog::open(&path.join("backlog.sqlite"))?;
         let mut snapshot = backlog.load_snapshot()?;
         snapshot.acknowledgements.retain(|item| item.verify(committee.network, committee.cascade));
         let acknowledgements =
@@ -176,6 +192,8 @@ impl BucketStore {
             local_read_slots: Semaphore::new(READ_SLOT_COUNT).into(),
             archive_read_slots: Semaphore::new(READ_SLOT_COUNT).into(),
             served_batch: watch::Sender::default(),
+            verified_certificates: Default::default(),
+            cache_salt: rand::random(),
         };
         for output in store.outputs.load_files()? {
             store.insert_output(output);
@@ -185,14 +203,24 @@ impl BucketStore {
                 store.insert_certificate(certificate);
             }
         }
-        store.raise_served_batch(store.group.get_latest_batch());
+        // The floors cover a latest certificate that is damaged.
+        let stored_batch = store.group.get_latest_batch().max(store.lock_state().floors.unlisted);
+        store.raise_served_batch(stored_batch);
+        store.lock_state().require_batch(store.group.get_latest_batch());
         Ok(Arc::new(store))
     }
 
     /// Makes `output` durable. Blocks.
     pub fn store_output(&self, batch: BatchNumber, output: &Blob) -> Result<()> {
         self.volume.check_writable()?;
-        self.outputs.write_file(batch, output, |file| self.insert_output(file))
+        self.outputs.write_file(batch, output, |file| self.insert_output(file))?;
+        let mut state = self.lock_state();
+        if let Some(previous) = batch.previous().filter(|&batch| batch > state.last_output_batch) {
+            // The member has skipped a batch.
+            state.require_batch(previous);
+        }
+        state.last_output_batch = state.last_output_batch.max(batch);
+        Ok(())
     }
 
     /// Serves the batch of the verified `certificate` as soon as its output is stored. The
@@ -212,6 +240,8 @@ impl BucketStore {
             self.run_archive_probe_loop(),
             self.run_archive_scan_loop(),
             self.run_refill_loop(),
+            self.run_repair_loop(),
+            self.run_verification_loop(),
             self.run_reply_loops(),
             futures_util::future::join_all(sync_loops),
         );
@@ -248,6 +278,12 @@ impl BucketStore {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no code panics under the lock")
+    }
+
+    async fn wait_for_state(&self, condition: impl Fn(&State) -> bool) {
+        while !condition(&self.lock_state()) {
+            tokio::time::sleep(self.limits.maintenance_interval / STATE_POLL_COUNT).await;
+        }
     }
 
     fn lock_acknowledgements(&self) -> MutexGuard<'_, AcknowledgementTable> {

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
 use qmix_client::files::sync_directory;
 use qmix_crypto::BUCKET_ENTRY_BYTES;
@@ -20,6 +20,7 @@ use qmix_protocol::context::encode;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{BucketTable, Page, PageHeader};
 
+use super::version::refuse_newer_format;
 use crate::storage::create_directory;
 
 const FORMAT_VERSION: u32 = 1;
@@ -38,23 +39,24 @@ impl OutputFile {
     /// Returns `None` if the headers in the file at `path` are damaged.
     pub fn load(path: PathBuf, batch: BatchNumber) -> Result<Option<Self>> {
         let mut reader = BufReader::new(File::open(&path)?);
-        let version = u32::deserialize_reader(&mut reader).unwrap_or(FORMAT_VERSION);
-        ensure!(
-            version == FORMAT_VERSION,
-            "{} has format version {version}; this program reads version {FORMAT_VERSION}",
-            path.display()
-        );
-        match Vec::<PageHeader>::deserialize_reader(&mut reader) {
-            Ok(headers) => Ok(Some(Self {
-                batch,
-                table: BucketTable::from_headers(headers),
-                byte_count: reader.get_ref().metadata()?.len(),
-                entries_offset: reader.stream_position()?,
-                path,
-            })),
-            Err(error) if error.raw_os_error().is_some() => Err(error.into()),
-            Err(_) => Ok(None),
-        }
+        let version = decode_value(&mut reader)?.unwrap_or(FORMAT_VERSION);
+        let headers = decode_value::<Vec<PageHeader>>(&mut reader)?;
+        // The headers of an output cover every bucket number.
+        let last_bucket = headers.iter().flatten().last().map(|header| header.last_covered_bucket);
+        let headers = headers.filter(|_| last_bucket == Some(BucketIndex(u32::MAX)));
+        refuse_newer_format(&path, version, FORMAT_VERSION, headers.is_some())?;
+        let Some(headers) = headers else { return Ok(None) };
+        Ok(Some(Self {
+            batch,
+            table: BucketTable::from_headers(headers),
+            byte_count: reader.get_ref().metadata()?.len(),
+            entries_offset: reader.stream_position()?,
+            path,
+        }))
+    }
+
+    pub fn count_pages(&self, bucket: BucketIndex) -> u32 {
+        self.table.locate_page(bucket, 0).map_or(0, |page| page.page_count)
     }
 
     fn get_certificate_offset(&self) -> u64 {
@@ -97,6 +99,23 @@ impl OutputFile {
         page.check_content(bucket, self.batch, page_index)?;
         Ok(Some(page))
     }
+}
+
+/// Returns `None` if the bytes do not decode, and an error if they cannot be read.
+fn decode_value<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Option<T>> {
+    match T::deserialize_reader(reader) {
+        Err(error) if error.raw_os_error().is_some() => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
+pub fn is_file_absent(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+/// Returns whether `error` leaves open what the file contains.
+pub fn is_read_error(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(io::Error::raw_os_error).is_some() && !is_file_absent(error)
 }
 
 pub fn get_file_path(directory: &Path, batch: BatchNumber) -> PathBuf {

@@ -14,6 +14,8 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::BucketStore;
 use super::backlog::Record;
+use super::outputs::{OutputFile, is_file_absent, is_read_error};
+use super::state::BucketRange;
 
 /// Bounds the number of replies that are in memory and do not count toward the server's limits yet.
 pub(super) type ReadSlot = Option<Arc<OwnedSemaphorePermit>>;
@@ -21,6 +23,8 @@ pub(super) type ReadSlot = Option<Arc<OwnedSemaphorePermit>>;
 pub(super) enum Lookup {
     Found(Box<Page>),
     Archived(Record),
+    /// The store has the page or will fetch it again, but cannot read it now.
+    Unavailable,
     Missing,
 }
 
@@ -28,11 +32,13 @@ struct Reply {
     query: ReadQuery,
     pages: Vec<Page>,
     byte_count: usize,
+    /// The page after `pages` is [`Lookup::Unavailable`].
+    is_interrupted: bool,
 }
 
 impl Reply {
     fn new(query: ReadQuery) -> Self {
-        Self { query, pages: Vec::new(), byte_count: 0 }
+        Self { query, pages: Vec::new(), byte_count: 0, is_interrupted: false }
     }
 
     /// Returns `None` if the reply is full.
@@ -80,7 +86,9 @@ impl BucketStore {
                 continue;
             }
             let page_count = reply.pages.len();
-            for page in self.read_object(&object).await {
+            let pages = self.read_object(object).await;
+            reply.is_interrupted = pages.is_none();
+            for page in pages.into_iter().flatten() {
                 if reply.get_next_batch() == Some(page.get_batch()) {
                     reply.push_page(page);
                 }
@@ -90,7 +98,7 @@ impl BucketStore {
             }
         }
         let floor = get_floor();
-        if !reply.pages.is_empty() || query.batch > floor {
+        if !reply.pages.is_empty() || reply.is_interrupted || query.batch > floor {
             return Ok((ReadReply::Pages(reply.pages), Some(slot.into())));
         }
         let find = move |store: &Self| store.find_stored_batch(query.bucket, query.batch.next());
@@ -142,6 +150,7 @@ impl BucketStore {
             match self.find_page(reply.query.bucket, batch, reply.query.page_index)? {
                 Lookup::Found(page) => reply.push_page(*page),
                 Lookup::Archived(object) => return Ok((reply, Some(object))),
+                Lookup::Unavailable => return Ok((Reply { is_interrupted: true, ..reply }, None)),
                 Lookup::Missing => break,
             }
         }
@@ -156,28 +165,50 @@ impl BucketStore {
         page_index: u32,
     ) -> Result<Lookup> {
         let certified_output = self.lock_state().get_certified_output(batch);
-        // A damaged file is reported when it expires.
-        if let Some((output, certificate)) = certified_output
-            && let Ok(page) = output.read_page(&certificate, bucket, page_index)
-        {
-            return Ok(page.map_or(Lookup::Missing, |page| Lookup::Found(page.into())));
+        let mut absence = Lookup::Missing;
+        if let Some((output, certificate)) = certified_output {
+            match output.read_page(&certificate, bucket, page_index) {
+                Ok(page) => return Ok(page.map_or(absence, |page| Lookup::Found(page.into()))),
+                Err(error) if is_file_absent(&error) => {}
+                // A damaged file is reported when it expires.
+                Err(_) => absence = Lookup::Unavailable,
+            }
         }
-        let (record, encoding) = match self.backlog.find_page(bucket, batch, page_index)? {
-            None => {
-                let page = self.retained_files.read_page(bucket, batch, page_index);
-                return Ok(page.map_or(Lookup::Missing, |page| Lookup::Found(page.into())));
-            }
-            Some((object, None)) => return Ok(Lookup::Archived(object)),
-            Some((record, Some(encoding))) => (record, encoding),
+        let read_page = |file: &OutputFile, certificate: &BatchCertificate| {
+            file.read_page(certificate, bucket, page_index)
         };
-        match borsh::from_slice::<Page>(&encoding) {
-            Ok(page) if page.check_content(bucket, batch, page_index).is_ok() => {
-                Ok(Lookup::Found(page.into()))
-            }
-            _ => {
-                self.report_damage(record.range, "the backlog");
-                Ok(Lookup::Missing)
-            }
+        let read_retained = || self.retained_files.read_file(batch, read_page).map(Option::flatten);
+        match self.backlog.find_page(bucket, batch, page_index)? {
+            Some((record, Some(encoding))) => match decode_page(&record, &encoding) {
+                Some(page) => Ok(Lookup::Found(page.into())),
+                None if self.report_damage(record.range, "the backlog") => Ok(Lookup::Unavailable),
+                None => Ok(absence),
+            },
+            Some((object, None)) => match read_retained() {
+                Ok(Some(page)) if self.verify_signature(&page.certificate) => {
+                    Ok(Lookup::Found(page.into()))
+                }
+                _ => Ok(Lookup::Archived(object)),
+            },
+            None => match read_retained() {
+                Ok(page) => Ok(page.map_or(absence, |page| Lookup::Found(page.into()))),
+                Err(error) => {
+                    let is_pending = self.report_file_damage(bucket, batch, &error)?;
+                    Ok(if is_pending || is_read_error(&error) {
+                        Lookup::Unavailable
+                    } else {
+                        absence
+                    })
+                }
+            },
         }
     }
+}
+
+/// Returns the page of the local `record`, unless its content is damaged.
+pub(super) fn decode_page(record: &Record, encoding: &[u8]) -> Option<Page> {
+    let page: Page = borsh::from_slice(encoding).ok()?;
+    let BucketRange { bucket, first_batch, last_batch } = record.range;
+    let is_valid = page.check_content(bucket, last_batch, record.page_index).is_ok();
+    (is_valid && first_batch == last_batch).then_some(page)
 }

@@ -1,6 +1,7 @@
 //! Finds the pages that the store lacks, and fetches them from its peers as a newsroom would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use qmix_protocol::ids::BucketIndex;
 use tokio::time::{sleep, timeout};
 
 use super::BucketStore;
-use super::state::BucketRange;
+use super::state::{BucketRange, State};
 
 const CONCURRENT_BUCKET_COUNT: usize = 8;
 /// Limit on the pages of one bucket that wait for the database, which is slower than the peers.
@@ -22,26 +23,40 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Exceeds the number of pages of any bucket in one batch.
 const SCAN_RECORD_COUNT: usize = 4096;
 
-impl BucketStore {
-    pub(super) fn report_damage(&self, range: BucketRange, tier: &str) {
-        let BucketRange { bucket, first_batch, last_batch } = range;
-        if self.lock_state().damaged_ranges.insert(range) {
-            tracing::warn!(
-                "cascade {}: batches {first_batch} to {last_batch} of bucket {bucket} are \
-                 unreadable in {tier} and will be fetched from other members",
-                self.group.committee.cascade
-            );
-        }
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// Pages above the floor.
+    Delivery,
+    /// Acknowledged pages, for restored inboxes.
+    Retention,
+    /// Damaged pages of either kind.
+    Repair,
+}
 
+/// Runs all `operations`, several at a time, and returns the last error.
+pub(super) async fn run_concurrently(
+    operations: Vec<impl Future<Output = Result<()>>>,
+) -> Result<()> {
+    let results = stream::iter(operations).buffer_unordered(CONCURRENT_BUCKET_COUNT);
+    results.fold(Ok(()), |outcome, result| std::future::ready(result.and(outcome))).await
+}
+
+impl BucketStore {
     /// Starts again from the floors whenever the backlog loses its content.
     pub(super) async fn run_refill_loop(self: &Arc<Self>) {
         let mut replacements = self.backlog.watch_replacements();
         loop {
+            let rounds = async {
+                tokio::join!(self.run_refill_rounds(), self.run_retention_refill_rounds());
+            };
             tokio::select! {
                 biased;
-                _ = replacements.changed() => self.lock_state().complete_batch = BatchNumber(0),
-                () = self.run_refill_rounds() => {}
+                _ = replacements.changed() => {
+                    let mut state = self.lock_state();
+                    (state.complete_batch, state.retained_batch) = Default::default();
+                    state.survey = Default::default();
+                }
+                () = rounds => {}
             }
         }
     }
@@ -49,12 +64,15 @@ impl BucketStore {
     async fn run_refill_rounds(self: &Arc<Self>) {
         // For each bucket, the batch up to which no page is missing.
         let mut complete_batches = BTreeMap::new();
+        let is_behind =
+            |state: &State| state.complete_batch < state.required_batch.min(state.floors.unlisted);
         loop {
-            let last_batch = self.group.get_latest_batch();
-            sleep(self.limits.refill_interval).await;
+            let latest_batch = self.group.get_latest_batch();
+            let last_batch = timeout(self.limits.refill_interval, self.wait_for_state(is_behind))
+                .await
+                .map_or(latest_batch, |()| self.lock_state().required_batch);
             let outcome = self.refill_buckets(&mut complete_batches, last_batch).await;
-            self.record_outcome("refilling buckets", outcome);
-            self.record_outcome("replacing damaged pages", self.replace_damaged_pages().await);
+            self.finish_round("refilling buckets", outcome).await;
         }
     }
 
@@ -73,7 +91,9 @@ impl BucketStore {
         };
         let ranges: Vec<_> = floors.iter().filter_map(list_range).collect();
         let mut results = stream::iter(ranges)
-            .map(|range| async move { (range.bucket, self.refill_range(range).await) })
+            .map(|range| async move {
+                (range.bucket, self.refill_range(range, Purpose::Delivery).await)
+            })
             .buffer_unordered(CONCURRENT_BUCKET_COUNT);
         let mut outcome = Ok(());
         while let Some((bucket, result)) = results.next().await {
@@ -82,25 +102,100 @@ impl BucketStore {
                 Err(error) => outcome = Err(error),
             }
         }
-        outcome.map(|()| self.lock_state().complete_batch = last_batch)
+        outcome?;
+        self.raise_served_batch(last_batch);
+        let mut state = self.lock_state();
+        state.complete_batch = state.complete_batch.max(last_batch);
+        Ok(())
     }
 
-    async fn refill_range(self: &Arc<Self>, mut range: BucketRange) -> Result<()> {
-        while let Some(gap) = self.run_blocking(move |store| store.find_gap(range)).await? {
-            self.download_range(gap).await?;
+    /// Follows [`Self::run_refill_rounds`], so that a floor that rises in between hides no page.
+    async fn run_retention_refill_rounds(self: &Arc<Self>) {
+        loop {
+            self.wait_for_state(|state| state.retained_batch < state.complete_batch).await;
+            let outcome = self.refill_retained_batches().await;
+            self.finish_round("refilling retained batches", outcome).await;
+        }
+    }
+
+    async fn refill_retained_batches(self: &Arc<Self>) -> Result<()> {
+        let (first_batch, last_batch, floors) = {
+            let state = self.lock_state();
+            (state.retained_batch.next(), state.complete_batch, state.floors.listed.clone())
+        };
+        let find = move |store: &Self| store.list_unretained_spans(first_batch..=last_batch);
+        let spans = &self.run_blocking(find).await?;
+        let refill_bucket = |(bucket, floor): (BucketIndex, BatchNumber)| async move {
+            for span in spans.iter().filter(|span| *span.start() <= floor) {
+                let (first_batch, last_batch) = (*span.start(), floor.min(*span.end()));
+                let range = BucketRange { bucket, first_batch, last_batch };
+                self.refill_range(range, Purpose::Retention).await?;
+            }
+            Ok(())
+        };
+        run_concurrently((0..).map(BucketIndex).zip(floors).map(refill_bucket).collect()).await?;
+        self.lock_state().retained_batch = last_batch;
+        Ok(())
+    }
+
+    /// Returns the parts of `batches` that should be retained, but have no file.
+    fn list_unretained_spans(
+        &self,
+        batches: RangeInclusive<BatchNumber>,
+    ) -> Result<Vec<RangeInclusive<BatchNumber>>> {
+        if !self.can_retain_pages()? {
+            return Ok(Vec::new());
+        }
+        // The files are listed in the order in which they move.
+        let state = self.lock_state();
+        let recent = state.recent.keys().copied();
+        let mut stored = BTreeSet::from_iter(
+            recent.filter(|&batch| state.get_certified_output(batch).is_some()),
+        );
+        drop(state);
+        let (retained, evicted_batch) = self.retained_files.list_batches(*batches.start());
+        stored.extend(retained);
+        stored.retain(|batch| batches.contains(batch));
+        let evicted_batch = evicted_batch.max(self.backlog.get_evicted_batch()?);
+        let (mut spans, mut start) = (Vec::new(), evicted_batch.next().max(*batches.start()));
+        for batch in stored.into_iter().chain([batches.end().next()]) {
+            spans.extend(batch.previous().filter(|&end| start <= end).map(|end| start..=end));
+            start = start.max(batch.next());
+        }
+        Ok(spans)
+    }
+
+    async fn refill_range(
+        self: &Arc<Self>,
+        mut range: BucketRange,
+        purpose: Purpose,
+    ) -> Result<()> {
+        while let Some(gap) = self.run_blocking(move |store| store.find_gap(range, purpose)).await?
+        {
+            self.lock_state().require_batch(gap.last_batch);
+            self.download_range(gap, purpose).await?;
             range.first_batch = gap.last_batch.next();
         }
         Ok(())
     }
 
-    /// Returns the first consecutive batches in `range` of which a page is missing.
-    fn find_gap(&self, range: BucketRange) -> Result<Option<BucketRange>> {
+    /// Returns the first consecutive batches in `range` of which a page is missing. For a repair, only
+    /// the backlog counts.
+    pub(super) fn find_gap(
+        &self,
+        range: BucketRange,
+        purpose: Purpose,
+    ) -> Result<Option<BucketRange>> {
         let mut batch = range.first_batch;
         loop {
             // The tiers are searched in the order in which data moves.
             let state = self.lock_state();
-            batch = batch.max(state.floors.get(range.bucket).next());
-            let mut gap_end = state.find_certified_batch(batch).unwrap_or(BatchNumber(u64::MAX));
+            if purpose == Purpose::Delivery {
+                batch = batch.max(state.floors.get(range.bucket).next());
+            }
+            let file_batch =
+                state.find_certified_batch(batch).filter(|_| purpose != Purpose::Repair);
+            let mut gap_end = file_batch.unwrap_or(BatchNumber(u64::MAX));
             drop(state);
             if batch > range.last_batch {
                 return Ok(None);
@@ -128,38 +223,66 @@ impl BucketStore {
         }
     }
 
-    async fn download_range(self: &Arc<Self>, range: BucketRange) -> Result<()> {
+    /// Returns false if it skipped a page, because the peers have deleted it or the store has no space
+    /// to retain it.
+    pub(super) async fn download_range(
+        self: &Arc<Self>,
+        range: BucketRange,
+        purpose: Purpose,
+    ) -> Result<bool> {
         let BucketRange { bucket, first_batch, last_batch } = range;
-        let batches = first_batch..=last_batch;
-        let mut reader =
-            BucketReader::start(self.group.clone(), self.peers, bucket, batches, BUFFER_BYTES);
+        // If f+1 peers have deleted a page, no mailbox needs it. An inbox skips it only if 2f+1 members
+        // have, and this store is one of those.
+        let fault_count = self.group.committee.fault_count();
+        let quorum = if purpose == Purpose::Delivery { 0 } else { 2 * fault_count };
+        let mut reader = BucketReader::start_with_deletion_quorum(
+            self.group.clone(),
+            self.peers,
+            bucket,
+            first_batch..=last_batch,
+            BUFFER_BYTES,
+            quorum.max(fault_count + 1),
+        );
         let describe_stall =
             || format!("no member serves batches {first_batch} to {last_batch} of bucket {bucket}");
-        while let Some(chunk) =
-            timeout(STALL_TIMEOUT, reader.read_chunk()).await.with_context(describe_stall)?
-        {
+        let mut has_all_pages = first_batch <= last_batch;
+        loop {
+            let is_acknowledged = last_batch <= self.lock_state().floors.get(bucket);
+            if is_acknowledged && !self.run_blocking(Self::can_retain_pages).await? {
+                return Ok(false);
+            }
+            let chunk = timeout(STALL_TIMEOUT, reader.read_chunk()).await;
+            let Some(chunk) = chunk.with_context(describe_stall)? else { return Ok(has_all_pages) };
+            has_all_pages &= chunk.gaps.is_empty();
             if let Some(gap) = chunk.gaps.last()
                 && let Some(floor) = self.lock_state().floors.listed.get_mut(bucket.index())
             {
                 *floor = *gap.end().max(floor);
             }
+            let mut batches = chunk.pages.iter().map(|page| page.page().get_batch());
+            let Some(chunk_start) = batches.next() else { continue };
+            let chunk_end = batches.next_back().unwrap_or(chunk_start);
             let pages = chunk.pages.into_iter().map(move |page| (bucket, page.page().clone()));
-            self.run_blocking(|store| {
+            self.run_blocking(move |store| {
                 store.volume.check_writable()?;
-                store.backlog.insert_pages(pages)
+                if purpose == Purpose::Repair && chunk_end == last_batch {
+                    store.backlog.delete_spanning_object(range)?;
+                }
+                store.backlog.insert_pages(pages)?;
+                let (first_batch, last_batch) = (chunk_start, chunk_end);
+                store.backlog.recount_releases(BucketRange { bucket, first_batch, last_batch })
             })
             .await?;
             self.raise_served_batch(chunk.completed_batch);
         }
-        Ok(())
     }
 
-    async fn replace_damaged_pages(self: &Arc<Self>) -> Result<()> {
-        let ranges = self.lock_state().damaged_ranges.clone();
-        for range in ranges {
-            self.download_range(range).await?;
-            self.lock_state().damaged_ranges.remove(&range);
+    /// Records the `outcome` of a round of `task`, and delays the next one after a failure.
+    pub(super) async fn finish_round(&self, task: &'static str, outcome: Result<()>) {
+        let has_failed = outcome.is_err();
+        self.record_outcome(task, outcome);
+        if has_failed {
+            sleep(self.limits.refill_interval).await;
         }
-        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps acknowledged data for inboxes that are restored from a backup, while there is space.
 //!
 //! An output file is renamed instead of deleted, and acknowledged pages stay in the backlog and the
-//! archive. No mailbox depends on this data, so it is neither synced nor refilled.
+//! archive. No mailbox depends on this data, so it is not synced. `refill` restores it.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -9,12 +9,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
-use qmix_protocol::ids::BucketIndex;
-use qmix_protocol::mailbox::Page;
 use tokio::time::sleep;
 
 use super::BucketStore;
@@ -26,6 +24,8 @@ struct FileIndex {
     /// The time at which each file was retained, and its size.
     files: BTreeMap<BatchNumber, (SystemTime, u64)>,
     byte_count: u64,
+    /// The highest batch whose file was deleted since the start.
+    evicted_batch: BatchNumber,
 }
 
 impl FileIndex {
@@ -61,8 +61,11 @@ impl RetainedFiles {
         self.index.lock().byte_count
     }
 
+    /// A file with a future time counts as retained together with the next one that has none.
     fn get_oldest_file(&self) -> Option<(BatchNumber, SystemTime)> {
-        self.index.lock().files.first_key_value().map(|(&batch, &(time, _))| (batch, time))
+        let (index, now) = (self.index.lock(), SystemTime::now());
+        let time = index.files.values().map(|&(time, _)| time).find(|&time| time <= now);
+        index.files.first_key_value().map(|(&batch, _)| (batch, time.unwrap_or(now)))
     }
 
     pub fn get_oldest_age(&self) -> Duration {
@@ -74,38 +77,72 @@ impl RetainedFiles {
         self.index.lock().files.range(first_batch..).next().map(|(&batch, _)| batch)
     }
 
-    /// A damaged page counts as deleted.
-    pub fn read_page(
+    /// Returns the last retained batch below `end`.
+    pub fn find_previous_batch(&self, end: BatchNumber) -> Option<BatchNumber> {
+        self.index.lock().files.range(..end).next_back().map(|(&batch, _)| batch)
+    }
+
+    /// Returns the retained batches from `first_batch` on, and the highest evicted one.
+    pub fn list_batches(&self, first_batch: BatchNumber) -> (Vec<BatchNumber>, BatchNumber) {
+        let index = self.index.lock();
+        (index.files.range(first_batch..).map(|(&batch, _)| batch).collect(), index.evicted_batch)
+    }
+
+    /// Passes the file of `batch` and its certificate to `read`. Returns `None` if the batch is not
+    /// retained, and an error if the file is lost, damaged or unreadable.
+    pub fn read_file<T>(
         &self,
-        bucket: BucketIndex,
         batch: BatchNumber,
-        page_index: u32,
-    ) -> Option<Page> {
-        let file = OutputFile::load(get_file_path(&self.directory, batch), batch).ok()??;
-        file.read_page(&file.read_certificate().ok()?, bucket, page_index).ok()?
+        read: impl FnOnce(&OutputFile, &BatchCertificate) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let result =
+            OutputFile::load(get_file_path(&self.directory, batch), batch).and_then(|file| {
+                let file = file.context("the page headers do not decode")?;
+                let certificate = file.read_certificate()?;
+                let is_match = certificate.statement.bucket_root == Some(file.table.get_root());
+                ensure!(is_match, "the page headers do not match the certificate");
+                read(&file, &certificate)
+            });
+        match result {
+            Err(_) if self.find_batch(batch) != Some(batch) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Deletes the files that were retained up to `horizon`, and more until the rest are smaller than
-    /// the free space beyond `reserved_bytes`. Returns the time up to which data has then expired.
+    /// the free space beyond `reserved_bytes`. Returns the time up to which data has then expired, or
+    /// `None` if space is still short.
     fn evict_files(
         &self,
-        mut horizon: SystemTime,
+        horizon: SystemTime,
         volume: &dyn Volume,
         reserved_bytes: u64,
-    ) -> Result<SystemTime> {
+    ) -> Result<Option<SystemTime>> {
+        let mut expiry_time = horizon;
         loop {
             let has_space = volume.measure_free_bytes()? >= reserved_bytes + self.count_bytes();
             match self.get_oldest_file() {
                 Some((batch, time)) if time <= horizon || !has_space => {
-                    match fs::remove_file(get_file_path(&self.directory, batch)) {
-                        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                        result => result?,
-                    }
-                    self.index.lock().remove_file(batch);
-                    horizon = horizon.max(time);
+                    self.evict_file(batch)?;
+                    expiry_time = expiry_time.max(time);
                 }
-                _ => return Ok(if has_space { horizon } else { SystemTime::now() }),
+                _ => return Ok(has_space.then_some(expiry_time)),
             }
+        }
+    }
+
+    /// The index changes first, so that a concurrent read does not take the file for lost.
+    fn evict_file(&self, batch: BatchNumber) -> io::Result<()> {
+        let mut index = self.index.lock();
+        index.remove_file(batch);
+        index.evicted_batch = index.evicted_batch.max(batch);
+        drop(index);
+        let path = get_file_path(&self.directory, batch);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                self.index.lock().insert_file(batch, &path).and(Err(error))
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -137,7 +174,21 @@ impl BucketStore {
         let horizon =
             self.retained_files.evict_files(horizon, &*self.volume, self.limits.reserved_bytes)?;
         let floors = self.lock_state().floors.clone();
+        if horizon.is_none() {
+            self.backlog.delete_acknowledged_pages(&floors)?;
+        }
         self.backlog.release_records(&floors, now)?;
-        self.backlog.expire_records(&floors, horizon)
+        self.backlog.expire_records(&floors, horizon.unwrap_or(now))?;
+        let evicted_batch = self.retained_files.index.lock().evicted_batch;
+        if evicted_batch > self.backlog.get_evicted_batch()? {
+            self.backlog.save_evicted_batch(evicted_batch)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the store would keep more acknowledged pages.
+    pub(super) fn can_retain_pages(&self) -> Result<bool> {
+        let required_bytes = self.limits.reserved_bytes + self.lock_state().status.retained_bytes;
+        Ok(!self.limits.retention.is_zero() && self.volume.measure_free_bytes()? >= required_bytes)
     }
 }

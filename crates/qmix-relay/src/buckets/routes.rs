@@ -16,6 +16,7 @@ use qmix_protocol::mailbox::{Acknowledgement, CertificateQuery, MAX_WAIT_MS};
 
 use super::BucketStore;
 use super::read::ReadSlot;
+use super::replies::UNKNOWN_HEAD_STATUS;
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 
@@ -77,11 +78,20 @@ impl BucketStore {
                 Ok(encode(&reply.map_err(|error| self.hide_error("reading pages", error))?))
             }
             "sync" => Ok(encode(&self.answer_sync(&decode_request(body)?))),
+            "last-certificates" => {
+                let first_version = decode_request(body)?;
+                let list = move |store: &Self| store.list_last_certificates(first_version);
+                let reply = self.run_in_pool(&self.read_threads, list).await;
+                Ok(encode(&reply.map_err(|error| self.hide_error("reading pages", error))?))
+            }
+            "reply-status" if self.is_reply_head_unknown() => {
+                Err((UNKNOWN_HEAD_STATUS, "this relay has not copied the reply files yet".into()))
+            }
             "reply-status" => (self.get_reply_status().map(|status| encode(&status)))
                 .ok_or((StatusCode::NOT_FOUND, "this relay serves no replies yet".into())),
             "reply-expiry" => Ok(encode(&self.replies.get_expiry_claim())),
             "reply-files" => Ok(encode(&self.replies.serve_client(decode_request(body)?).await)),
-            "reply-refill" => match self.replies.serve_member(decode_request(body)?).await {
+            "reply-refill" => match self.serve_refill(decode_request(body)?).await {
                 Some(files) => Ok(encode(&files)),
                 None => Err((StatusCode::BAD_REQUEST, "the signature is invalid".into())),
             },

@@ -12,6 +12,7 @@ use qmix_protocol::replies::REPLY_BUCKET;
 
 use super::BucketStatus;
 use super::outputs::OutputFile;
+use super::survey::PeerSurvey;
 
 /// For each bucket, the batch up to which no mailbox needs its entries. A floor never decreases.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,8 +75,22 @@ pub struct State {
     pub floors: Floors,
     /// Up to this batch, every page above its bucket's floor is in some tier.
     pub complete_batch: BatchNumber,
+    /// Up to this batch, the acknowledged pages that are worth retaining are in some tier too.
+    pub retained_batch: BatchNumber,
+    /// The store may lack pages up to this batch, which no output of its member will supply.
+    pub required_batch: BatchNumber,
+    /// The highest batch whose output was stored since the start.
+    pub last_output_batch: BatchNumber,
     /// Stored pages that failed their check, and are to be fetched again.
     pub damaged_ranges: BTreeSet<BucketRange>,
+    /// Damaged pages that no mailbox needs, and that cannot be fetched again.
+    pub abandoned_ranges: BTreeSet<BucketRange>,
+    /// The peers from which the store has learned the latest batch and the last certificates.
+    pub survey: PeerSurvey,
+    /// Whether `status` is set, and the first checks of this disk and of the archive have ended.
+    pub is_measured: bool,
+    pub is_disk_verified: bool,
+    pub is_archive_verified: bool,
     /// The last error of each background task that is failing.
     pub alarms: BTreeMap<&'static str, String>,
     pub status: BucketStatus,
@@ -84,6 +99,10 @@ pub struct State {
 impl State {
     pub fn new(floors: Floors) -> Self {
         Self { floors, ..Self::default() }
+    }
+
+    pub fn require_batch(&mut self, batch: BatchNumber) {
+        self.required_batch = self.required_batch.max(batch);
     }
 
     /// Applies `update` to the entry of `batch`, and returns whether the batch can be served.

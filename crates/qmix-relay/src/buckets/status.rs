@@ -10,10 +10,12 @@ use qmix_protocol::replies::REPLY_BUCKET;
 use serde::{Deserialize, Serialize};
 
 use super::BucketStore;
-use super::archive::DEFAULT_QUOTA_BYTES;
+use super::archive::{DEFAULT_QUOTA_BYTES, OUTAGE_TASKS};
 use super::backlog::BucketUsage;
-use super::state::Floors;
+use super::state::{Floors, State};
+use super::verification::VERIFICATION_TASK;
 
+pub(super) const MEASUREMENT_TASK: &str = "measuring the buckets";
 const MAX_LISTED_MAILBOX_COUNT: usize = 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +33,8 @@ pub struct BucketStatus {
     pub latest_batch: BatchNumber,
     /// Every mailbox has acknowledged the batches up to this one.
     pub acknowledged_batch: BatchNumber,
-    /// The store lacks nothing up to this batch. It is normally up to 20 s behind `latest_batch`.
+    /// The store lacks nothing up to this batch. It is normally up to 20 s behind `latest_batch`, and 0
+    /// while stored data is unchecked or a reply file is missing.
     pub complete_batch: BatchNumber,
     /// What the store lacks or has not checked since its start, as a phrase that follows "it is".
     /// The member has recovered only if this is `None`.
@@ -40,7 +43,7 @@ pub struct BucketStatus {
     pub lagging_mailbox_count: usize,
     /// Those of them with the largest backlogs.
     pub lagging_mailboxes: Vec<LaggingMailbox>,
-    /// The time until the newest reply is 14 days old, or `None` unless reply files are loaded.
+    /// The time until the newest reply is 14 days old, or `None` while a reply file is missing.
     pub reply_expiry_seconds: Option<u64>,
     pub alarms: Vec<String>,
 }
@@ -58,10 +61,56 @@ pub struct LaggingMailbox {
 impl BucketStore {
     /// Returns a snapshot that is a few seconds old.
     pub fn get_status(&self) -> BucketStatus {
+        let has_replies = self.has_all_reply_files();
         let state = self.lock_state();
         let mut status = state.status.clone();
         status.alarms.extend(state.alarms.values().cloned());
+        (status.complete_batch, status.missing_data) =
+            self.assess_completeness(&state, has_replies);
         status
+    }
+
+    /// Returns the `complete_batch` and the `missing_data` of the status.
+    fn assess_completeness(
+        &self,
+        state: &State,
+        has_replies: bool,
+    ) -> (BatchNumber, Option<String>) {
+        if let Some(reason) = self.find_unchecked_data(state, has_replies) {
+            return (BatchNumber(0), Some(reason.into()));
+        }
+        let complete_batch = state.complete_batch.min(state.retained_batch);
+        if let Some(batch) = state.damaged_ranges.iter().map(|range| range.first_batch).min() {
+            let reason = format!("replacing damaged pages from batch {batch} on");
+            return (complete_batch.min(batch.previous().unwrap_or_default()), Some(reason));
+        }
+        // The member's own output normally follows a peer's certificate within a moment.
+        let mut awaited = state.recent.range(complete_batch.max(state.last_output_batch).next()..);
+        let is_late = awaited.next().is_some_and(|(_, recent)| {
+            recent.first_seen.elapsed() > self.limits.refill_interval / 2
+        });
+        let reason = (is_late || complete_batch < state.required_batch)
+            .then(|| format!("refilling its buckets from batch {} on", complete_batch.next()));
+        (complete_batch, reason)
+    }
+
+    /// Returns why the store cannot vouch for any batch.
+    fn find_unchecked_data(&self, state: &State, has_replies: bool) -> Option<&'static str> {
+        let has_alarm = |tasks: &[&str]| tasks.iter().any(|task| state.alarms.contains_key(task));
+        let has_objects = state.status.archived_bytes > 0;
+        let reasons = [
+            (has_alarm(&[MEASUREMENT_TASK, VERIFICATION_TASK]), "unable to check its stored pages"),
+            (!state.is_disk_verified, "checking its stored pages"),
+            (
+                has_objects && self.archive.is_none(),
+                "missing the [archive] table for its archived pages",
+            ),
+            (has_objects && has_alarm(&OUTAGE_TASKS), "unable to use its archive"),
+            (has_objects && !state.is_archive_verified, "checking its archive"),
+            (!state.survey.is_complete(self.peers), "comparing its buckets with other members"),
+            (!has_replies, "getting the reply files from other members"),
+        ];
+        reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
     }
 
     pub(super) fn update_status(&self) -> Result<()> {
@@ -112,7 +161,10 @@ impl BucketStore {
             alarms.push("unfetched entries are archived, but relay.toml has no [archive]".into());
         }
         let oldest_retained_batch = self.find_oldest_retained_batch(usage.keys(), &floors)?;
+        let has_replies = self.has_all_reply_files();
         let mut state = self.lock_state();
+        let (complete_batch, missing_data) = self.assess_completeness(&state, has_replies);
+        state.is_measured = true;
         let files = state.recent.values().filter_map(|recent| recent.output.as_ref());
         state.status = BucketStatus {
             stored_bytes: local_bytes + files.map(|file| file.byte_count).sum::<u64>(),
@@ -122,8 +174,8 @@ impl BucketStore {
             retained_seconds: self.retained_files.get_oldest_age().as_secs(),
             oldest_retained_batch,
             acknowledged_batch: floors.get_lowest(),
-            complete_batch: state.complete_batch,
-            missing_data: None,
+            complete_batch,
+            missing_data,
             lagging_mailbox_count,
             lagging_mailboxes,
             reply_expiry_seconds,

@@ -2,9 +2,13 @@
 //!
 //! Both are signed, so a Byzantine peer can only withhold them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use anyhow::{Result, ensure};
+use qmix_client::connection::ConnectionError;
+use qmix_protocol::certificate::{BatchCertificate, BatchStatement};
 use qmix_protocol::mailbox::{SyncPosition, SyncReply, SyncRequest};
 use qmix_protocol::{BatchNumber, MemberIndex};
 use tokio::time::{sleep, timeout};
@@ -14,6 +18,9 @@ use super::BucketStore;
 pub(super) const SYNC_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_ACKNOWLEDGEMENT_COUNT: usize = 8192;
 const MAX_REQUESTED_CERTIFICATE_COUNT: usize = 64;
+const MAX_LAST_CERTIFICATE_COUNT: usize = 1024;
+/// Period of [`BucketStore::copy_last_certificates`].
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(3600);
 
 impl BucketStore {
     pub(super) fn answer_sync(&self, request: &SyncRequest) -> SyncReply {
@@ -29,6 +36,7 @@ impl BucketStore {
 
     pub(super) async fn run_sync_loop(self: &Arc<Self>, peer: MemberIndex) {
         let (mut position, mut directory_version) = (SyncPosition::default(), 0);
+        let (mut replacements, mut comparison_time) = (self.backlog.watch_replacements(), None);
         loop {
             // Acknowledgements of mailboxes that the older directory lacked were discarded.
             let current_version = self.lock_acknowledgements().directory_version;
@@ -44,9 +52,70 @@ impl BucketStore {
                     Ok(())
                 };
                 self.record_outcome("synchronization", self.run_blocking(apply).await);
+                let is_replaced = replacements.borrow_and_update().has_changed();
+                comparison_time.take_if(|time: &mut Instant| {
+                    is_replaced || time.elapsed() > COMPARISON_INTERVAL
+                });
+                if comparison_time.is_none() && self.copy_last_certificates(peer).await.is_some() {
+                    comparison_time = Some(Instant::now());
+                }
             }
+            self.record_survey_attempt(peer, comparison_time.is_some());
             sleep(self.limits.maintenance_interval).await;
         }
+    }
+
+    fn record_survey_attempt(&self, peer: MemberIndex, has_answered: bool) {
+        let mut state = self.lock_state();
+        if !state.survey.is_complete(self.peers) {
+            state.require_batch(self.group.get_latest_batch());
+            state.survey.record_attempt(peer, has_answered);
+        }
+    }
+
+    pub(super) fn list_last_certificates(
+        &self,
+        first_version: u64,
+    ) -> Result<Vec<BatchCertificate>> {
+        self.backlog.list_last_certificates(first_version, MAX_LAST_CERTIFICATE_COUNT)
+    }
+
+    /// Gets the last certificate of each directory version from `peer`. They prove which batches
+    /// predate a mailbox, long after those are deleted.
+    async fn copy_last_certificates(self: &Arc<Self>, peer: MemberIndex) -> Option<()> {
+        let mut first_version = 0;
+        loop {
+            let request = self.group.post(peer, "last-certificates", &first_version);
+            let certificates: Vec<BatchCertificate> =
+                match timeout(SYNC_TIMEOUT, request).await.ok()? {
+                    // Release 0.3 lacks the operation.
+                    Err(ConnectionError::Status { status: 404, .. }) => return Some(()),
+                    response => response.ok()?,
+                };
+            let Some(last) = certificates.last() else { return Some(()) };
+            let last_version = last.statement.directory_version;
+            let merge = move |store: &Self| store.merge_last_certificates(certificates);
+            self.run_blocking(merge).await.ok()?;
+            first_version = last_version.checked_add(1).filter(|&next| next > first_version)?;
+        }
+    }
+
+    fn merge_last_certificates(&self, certificates: Vec<BatchCertificate>) -> Result<()> {
+        let mut newer = BTreeMap::new();
+        for certificate in certificates.into_iter().take(MAX_LAST_CERTIFICATE_COUNT) {
+            let BatchStatement { directory_version: version, position, .. } = certificate.statement;
+            let own = self.backlog.find_certificate_before(version.saturating_add(1))?;
+            let is_known = own.is_some_and(|own| {
+                own.statement.directory_version == version
+                    && own.statement.position.number >= position.number
+                    && self.verify_signature(&own)
+            });
+            if !is_known {
+                ensure!(self.verify_signature(&certificate), "a certificate is invalid");
+                newer.insert(version, certificate);
+            }
+        }
+        self.backlog.replace_last_certificates(&Vec::from_iter(newer.into_values()))
     }
 
     fn list_uncertified(&self) -> Vec<BatchNumber> {

@@ -114,8 +114,9 @@ pub(crate) fn build_router() -> Router<RelayHandle> {
 
 /// Answers 503 with one line for each reason for which this relay does not do its whole job.
 async fn get_health(State(relay): State<RelayHandle>) -> (StatusCode, String) {
-    let RelayStatus { disk, members, .. } = relay.get_status();
-    let mut reasons = Vec::new();
+    let status = relay.get_status();
+    let mut reasons = Vec::from_iter(status.find_custody_reason());
+    let RelayStatus { disk, members, .. } = status;
     if members.is_empty() {
         reasons.push("the relay runs no member of any cascade".into());
     }

@@ -30,7 +30,9 @@ impl MemberDetails {
             return Some("catching up after an old or empty disk".into());
         }
         let kinds = Vec::from_iter(status.missing_data.iter().map(describe_missing_data));
-        (!kinds.is_empty()).then(|| format!("fetching or verifying {}", kinds.join(", ")))
+        (!kinds.is_empty())
+            .then(|| format!("fetching or verifying {}", kinds.join(", ")))
+            .or_else(|| self.buckets.as_ref()?.missing_data.clone())
     }
 }
 
@@ -38,9 +40,16 @@ impl RelayStatus {
     /// Like [`MemberDetails::find_recovery_reason`], for this relay's member of `cascade`.
     pub fn find_recovery_reason(&self, cascade: CascadeId) -> Option<String> {
         match self.members.iter().find(|member| member.status.cascade == cascade) {
-            Some(member) => member.find_recovery_reason(),
-            None if self.removed_cascades.contains_key(&cascade) => None,
+            Some(member) => member.find_recovery_reason().or_else(|| self.find_custody_reason()),
+            None if self.removed_cascades.contains_key(&cascade) => self.find_custody_reason(),
             None => Some(format!("not running cascade {cascade}")),
         }
+    }
+
+    /// Like [`MemberDetails::find_recovery_reason`], for this relay's stores of removed cascades.
+    pub fn find_custody_reason(&self) -> Option<String> {
+        self.removed_cascades.iter().find_map(|(id, buckets)| {
+            Some(format!("{} for the removed cascade {id}", buckets.missing_data.as_ref()?))
+        })
     }
 }

@@ -158,3 +158,26 @@ fn s3_archive_is_checked_survives_a_move_and_serves_an_absent_newsroom() {
     network.assert_delivered(&[0, 1, 2]);
     wait_until(|| !(0..4).any(has_first_batch));
 }
+
+#[test]
+fn relay_starts_despite_a_refusal_that_its_archive_settings_do_not_cause() {
+    let network = Network::create(1);
+    network.operators.sign_and_publish();
+    let server = S3Server::start(network.operators.get_path("s3"));
+    fs::create_dir(server.directory.join("tips")).unwrap();
+    network.configure_archive(0, "s3://tips/qmix");
+    let create_command = || server.configure_command(network.create_relay_command(0));
+    *server.outage.refusal_code.lock().unwrap() = Some("AccessDenied");
+    assert_exit_code(&create_command().output().unwrap(), 2, "rejects the credentials");
+    // The settings have worked before the last start.
+    for code in [Some("RequestTimeTooSkewed"), Some("QuotaExceeded"), None, Some("AccessDenied")] {
+        *server.outage.refusal_code.lock().unwrap() = code;
+        network.spawn_relay(0, create_command());
+        wait_until(|| {
+            let has_alarm = network.get_status_text().contains("probing the archive failed");
+            network.get_status(0)["groups"][0]["members"][0]["disk_free_bytes"].is_u64()
+                && has_alarm == code.is_some()
+        });
+        network.stop_relay(0, Signal::TERM);
+    }
+}

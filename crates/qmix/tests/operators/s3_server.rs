@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
 use axum::extract::Request;
 use axum::http::StatusCode;
@@ -21,6 +21,8 @@ pub struct Outage {
     pub is_active: AtomicBool,
     /// The failed downloads of archived pages.
     pub download_count: AtomicUsize,
+    /// Every request gets status 403 with this error code.
+    pub refusal_code: Mutex<Option<&'static str>>,
 }
 
 pub struct S3Server {
@@ -44,6 +46,10 @@ impl S3Server {
                     request.method() == "GET" && request.uri().path().ends_with(".pages");
                 state.download_count.fetch_add(is_download.into(), SeqCst);
                 return StatusCode::SERVICE_UNAVAILABLE.into_response();
+            }
+            if let Some(code) = *state.refusal_code.lock().unwrap() {
+                let body = format!("<Error><Code>{code}</Code></Error>");
+                return (StatusCode::FORBIDDEN, body).into_response();
             }
             // Unlike S3, the library would create a missing bucket.
             if !root.join(request.uri().path().split('/').nth(1).unwrap()).exists() {

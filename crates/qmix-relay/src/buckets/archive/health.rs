@@ -1,23 +1,40 @@
 //! Finds a broken archive before a newsroom needs it.
 
-use anyhow::{Result, anyhow};
-use tokio::time::sleep;
+use std::sync::Arc;
 
-use super::READ_TASK;
-use super::location::{probe_location, summarize_error};
+use anyhow::{Result, anyhow};
+use object_store::ObjectStore;
+use tokio::time::{sleep, timeout};
+
+use super::location::{PROBE_TIMEOUT, probe_location, summarize_error};
+use super::{Archive, PROBE_TASK, READ_TASK};
 use crate::buckets::BucketStore;
+use crate::buckets::state::State;
+
+impl Archive {
+    pub(super) async fn probe_location(&self) -> Result<()> {
+        let probe = |objects: Arc<dyn ObjectStore>| async move { probe_location(&objects).await };
+        self.requests.run_request(PROBE_TIMEOUT, probe).await
+    }
+}
 
 impl BucketStore {
     pub(in crate::buckets) async fn run_archive_probe_loop(&self) {
         let Some(archive) = &self.archive else { return };
         loop {
             let probe = async {
-                probe_location(&archive.objects).await?;
+                archive.probe_location().await?;
                 self.record_outcome(READ_TASK, Ok(()));
                 archive.check_exclusive_use().await
             };
-            self.record_archive_outcome("probing the archive", probe.await);
-            sleep(self.limits.archive_probe_interval).await;
+            self.record_archive_outcome(PROBE_TASK, probe.await);
+            sleep(self.limits.refill_interval).await;
+            let has_alarm = |state: &State| {
+                state.alarms.contains_key(PROBE_TASK) || state.alarms.contains_key(READ_TASK)
+            };
+            let delay =
+                self.limits.archive_probe_interval.saturating_sub(self.limits.refill_interval);
+            timeout(delay, self.wait_for_state(has_alarm)).await.ok();
         }
     }
 

@@ -1,6 +1,8 @@
 //! The archive's configuration, and the check that its location works.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -9,11 +11,19 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
-use qmix_client::files::create_directory;
+use qmix_client::files::{create_directory, read_bytes, replace_secret_file};
+use qmix_crypto::hash_value;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 const S3_SCHEME: &str = "s3://";
-const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// In the data directory. It has the digest of the last settings that passed a probe.
+const SETTINGS_FILE_NAME: &str = "archive-settings";
+/// S3 also answers 403 for causes that pass, such as a wrong clock or a full quota.
+const REJECTION_CODES: [&str; 4] =
+    ["AccessDenied", "InvalidAccessKeyId", "NotSignedUp", "SignatureDoesNotMatch"];
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// No retry starts later than this. With the library's limit of 30 s on each attempt, a request ends
 /// well before the HTTPS handler that waits for it. Readers and background tasks have their own retries.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,12 +71,42 @@ impl ArchiveConfig {
     /// Fails if the location rejects this configuration. An outage is only logged: a group's
     /// relays may have one provider, and must be able to restart without it.
     pub async fn check_location(&self) -> Result<()> {
-        let objects = self.open_location()?;
-        match probe_location(&objects).await.with_context(|| self.describe_failure()) {
-            Err(error) if find_misconfiguration(&error).is_none() => tracing::warn!("{error:#}"),
-            result => result?,
+        self.try_location().await.map(drop)
+    }
+
+    /// Like [`Self::check_location`], but settings that have worked for the relay with `data_directory`
+    /// are not wrong, whatever the archive answers now.
+    pub async fn check_new_settings(&self, data_directory: &Path) -> Result<()> {
+        let variables =
+            std::env::vars_os().filter(|(name, _)| name.as_bytes().starts_with(b"AWS_"));
+        let variables =
+            BTreeMap::from_iter(variables.map(|(name, value)| (name.into_vec(), value.into_vec())));
+        let digest = hash_value("qmix/archive-settings", &(&self.location, variables)).0;
+        let path = data_directory.join(SETTINGS_FILE_NAME);
+        let is_known = read_bytes(&path, digest.len()).is_ok_and(|bytes| bytes == digest);
+        if !is_known
+            && self.try_location().await?
+            && crate::storage::create_directory(data_directory).is_ok()
+        {
+            replace_secret_file(&path, &digest).ok();
         }
         Ok(())
+    }
+
+    /// Returns false after an outage.
+    async fn try_location(&self) -> Result<bool> {
+        let config = self.clone();
+        let probe = async {
+            let objects = spawn_blocking(move || config.open_location()).await??;
+            anyhow::Ok(probe_location(&objects).await)
+        };
+        let outcome =
+            timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|error| Ok(Err(error.into())));
+        match outcome?.with_context(|| self.describe_failure()) {
+            Err(error) if find_misconfiguration(&error).is_none() => tracing::warn!("{error:#}"),
+            result => return result.map(|()| true),
+        }
+        Ok(false)
     }
 
     fn describe_failure(&self) -> String {
@@ -121,8 +161,7 @@ pub(super) async fn probe_location(objects: &dyn ObjectStore) -> Result<()> {
         ensure!(content? == name, "object {name} has other content than was written");
         Ok(())
     };
-    let result = tokio::time::timeout(PROBE_TIMEOUT, probe).await;
-    result.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
+    probe.await.map_err(|error| {
         let summary = summarize_error(&error);
         error.context(summary)
     })
@@ -137,6 +176,11 @@ fn find_misconfiguration(error: &anyhow::Error) -> Option<&'static str> {
     use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
     let io_error = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
     match (error.downcast_ref(), io_error.map(io::Error::kind)) {
+        (Some(PermissionDenied { source, .. }), _)
+            if !REJECTION_CODES.iter().any(|code| source.to_string().contains(code)) =>
+        {
+            None
+        }
         (Some(PermissionDenied { .. } | Unauthenticated { .. }), _) => {
             Some("the archive rejects the credentials, or they lack a permission")
         }

@@ -2,14 +2,18 @@
 //!
 //! An object holds the format version and the Borsh-encoded pages of one [`Record`].
 
+mod directory;
 mod health;
 mod location;
+mod requests;
 mod scan;
 
+use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::Error::NotFound;
 use object_store::path::Path as ObjectPath;
 use object_store::{ObjectStore, ObjectStoreExt};
 use qmix_protocol::committee::Committee;
@@ -25,17 +29,28 @@ use super::BucketStore;
 use super::backlog::Record;
 use super::read::Lookup;
 use super::state::BucketRange;
+use requests::{REQUEST_TIMEOUT, Requests};
 
 const FORMAT_VERSION: u32 = 1;
 /// The task name under which failed reads raise an alarm. The next successful probe clears it.
 const READ_TASK: &str = "reading the archive";
+const PROBE_TASK: &str = "probing the archive";
+const PRESENCE_TASK: &str = "finding the archive";
+const SCAN_TASK: &str = "checking the archive";
+/// While one of these has an alarm, the store cannot tell whether its objects exist.
+pub(super) const OUTAGE_TASKS: [&str; 4] = [READ_TASK, PROBE_TASK, PRESENCE_TASK, SCAN_TASK];
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Limits on the work for one bucket in one round, so that a flooded bucket delays no other.
 const ROUND_RECORD_COUNT: usize = 4096;
 const ROUND_OBJECT_COUNT: usize = 256;
 
+/// An object that a working archive lacks, or that has other content than was uploaded.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}")]
+struct DamagedObject(anyhow::Error);
+
 pub(super) struct Archive {
-    objects: Box<dyn ObjectStore>,
+    requests: Requests,
     /// The parent of `member_path`.
     cascade_path: ObjectPath,
     member_path: ObjectPath,
@@ -45,14 +60,15 @@ pub(super) struct Archive {
 impl Archive {
     pub fn open(
         config: &ArchiveConfig,
+        store_path: &Path,
         committee: &Committee,
         member: MemberIndex,
     ) -> Result<Self> {
-        let objects = config.open_location()?;
         let cascade_path =
             ObjectPath::from(format!("{:.16}/cascade-{}", committee.network, committee.cascade));
         let member_path = cascade_path.clone().join(format!("member-{member}"));
-        Ok(Self { objects, cascade_path, member_path, quota_bytes: config.bucket_quota_bytes })
+        let requests = Requests::new(config, member_path.as_ref(), store_path)?;
+        Ok(Self { requests, cascade_path, member_path, quota_bytes: config.bucket_quota_bytes })
     }
 
     fn get_bucket_path(&self, bucket: BucketIndex) -> ObjectPath {
@@ -62,16 +78,20 @@ impl Archive {
     /// Fails if another member of the group has objects in this location, since it could delete
     /// this member's too.
     async fn check_exclusive_use(&self) -> Result<()> {
-        let listing = self.objects.list_with_delimiter(Some(&self.cascade_path)).await?;
-        for path in listing.common_prefixes.iter().filter(|&path| *path != self.member_path) {
-            // A local directory stays listed when it is empty.
-            ensure!(
-                self.objects.list(Some(path)).try_next().await?.is_none(),
-                "the archive location also has {path}, so another relay could delete this one's \
-                 objects; pages stay on the relay's disk until it has a location of its own"
-            );
-        }
-        Ok(())
+        let (cascade_path, member_path) = (self.cascade_path.clone(), self.member_path.clone());
+        let check = |objects: Arc<dyn ObjectStore>| async move {
+            let listing = objects.list_with_delimiter(Some(&cascade_path)).await?;
+            for path in listing.common_prefixes.iter().filter(|&path| *path != member_path) {
+                // A local directory stays listed when it is empty.
+                ensure!(
+                    objects.list(Some(path)).try_next().await?.is_none(),
+                    "the archive location also has {path}, so another relay could delete this one's \
+                     objects; pages stay on the relay's disk until it has a location of its own"
+                );
+            }
+            Ok(())
+        };
+        self.requests.run_request(REQUEST_TIMEOUT, check).await
     }
 
     fn get_path(&self, object: &Record) -> ObjectPath {
@@ -80,59 +100,97 @@ impl Archive {
         self.get_bucket_path(bucket).join(name)
     }
 
+    /// Any error other than [`DamagedObject`] is an outage.
     pub async fn download_object(&self, object: &Record) -> Result<Vec<Page>> {
-        let download = self.objects.get(&self.get_path(object)).await?;
-        let size = download.meta.size;
-        ensure!(
-            size <= MAX_REPLY_BYTES as u64,
-            "the object has {size} bytes; the limit is {MAX_REPLY_BYTES}"
-        );
-        let bytes = download.bytes().await?;
-        let (version, pages): (u32, Vec<Page>) = borsh::from_slice(&bytes)?;
-        ensure!(version == FORMAT_VERSION, "format version {version} is not {FORMAT_VERSION}");
-        let BucketRange { bucket, first_batch, last_batch } = object.range;
-        let batches = first_batch.0..=last_batch.0;
-        ensure!(pages.len() == batches.clone().count(), "{} pages for {batches:?}", pages.len());
-        for (page, batch) in pages.iter().zip(batches) {
-            page.check_content(bucket, BatchNumber(batch), object.page_index)?;
+        let path = self.get_path(object);
+        let download = |objects: Arc<dyn ObjectStore>| async move {
+            let download = objects.get(&path).await?;
+            let size = download.meta.size;
+            if size > MAX_REPLY_BYTES as u64 {
+                let error = anyhow!("the object has {size} bytes; the limit is {MAX_REPLY_BYTES}");
+                bail!(DamagedObject(error));
+            }
+            Ok(download.bytes().await?)
+        };
+        match self.requests.run_request(REQUEST_TIMEOUT, download).await {
+            Ok(bytes) => Ok(decode_object(object, &bytes).map_err(DamagedObject)?),
+            Err(error) if matches!(error.downcast_ref(), Some(NotFound { .. })) => {
+                self.requests.check_presence().await?;
+                bail!(DamagedObject(error))
+            }
+            Err(error) => Err(error),
         }
-        Ok(pages)
     }
 
     async fn delete_object(&self, object: Record) -> Result<()> {
-        self.delete_path(&self.get_path(&object)).await
+        self.delete_path(self.get_path(&object)).await
     }
 
-    async fn delete_path(&self, path: &ObjectPath) -> Result<()> {
-        match self.objects.delete(path).await {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+    async fn delete_path(&self, path: ObjectPath) -> Result<()> {
+        let delete = |objects: Arc<dyn ObjectStore>| async move {
+            match objects.delete(&path).await {
+                Ok(()) | Err(NotFound { .. }) => Ok(()),
+                Err(error) => Err(error.into()),
+            }
+        };
+        self.requests.run_request(REQUEST_TIMEOUT, delete).await
     }
 }
 
+fn decode_object(object: &Record, bytes: &[u8]) -> Result<Vec<Page>> {
+    let (version, pages): (u32, Vec<Page>) = borsh::from_slice(bytes)?;
+    ensure!(version == FORMAT_VERSION, "format version {version} is not {FORMAT_VERSION}");
+    let BucketRange { bucket, first_batch, last_batch } = object.range;
+    let batches = first_batch.0..=last_batch.0;
+    ensure!(pages.len() == batches.clone().count(), "{} pages for {batches:?}", pages.len());
+    for (page, batch) in pages.iter().zip(batches) {
+        page.check_content(bucket, BatchNumber(batch), object.page_index)?;
+    }
+    Ok(pages)
+}
+
 impl BucketStore {
-    /// Returns no pages if the object is unreadable. If it is missing or invalid, it is fetched from
-    /// the peers. An outage only raises an alarm: a refill would copy the archive to this disk.
-    pub(super) async fn read_object(&self, object: &Record) -> Vec<Page> {
+    /// Returns no pages if the object is gone for good, and `None` if it cannot be read now. A damaged
+    /// one is fetched from the peers. An outage only raises an alarm: a refill would copy the archive to
+    /// this disk.
+    pub(super) async fn read_object(self: &Arc<Self>, object: Record) -> Option<Vec<Page>> {
         let pages = match &self.archive {
-            Some(archive) => archive.download_object(object).await,
-            None => Err(anyhow::anyhow!("the configuration has no archive")),
+            Some(archive) => archive.download_object(&object).await,
+            None => Err(DamagedObject(anyhow!("the configuration has no archive")).into()),
         };
-        pages.unwrap_or_else(|error| {
-            if !matches!(error.downcast_ref(), None | Some(object_store::Error::NotFound { .. })) {
-                self.record_archive_outcome(READ_TASK, Err(error));
-            } else if object.range.last_batch > self.lock_state().floors.get(object.range.bucket) {
-                self.report_damage(object.range, &format!("the archive ({error:#})"));
+        match pages {
+            Ok(pages) => Some(pages),
+            Err(error) if error.is::<DamagedObject>() => {
+                let report = move |store: &Self| store.report_object_damage(object, &error);
+                (!self.run_blocking(report).await.ok()?).then(Vec::new)
             }
-            Vec::new()
-        })
+            Err(error) => {
+                self.record_archive_outcome(READ_TASK, Err(error));
+                None
+            }
+        }
+    }
+
+    /// Returns false if the store has the pages of `object` nowhere and will not fetch them again.
+    fn report_object_damage(&self, object: Record, error: &anyhow::Error) -> Result<bool> {
+        let BucketRange { bucket, last_batch, .. } = object.range;
+        let floor = self.lock_state().floors.get(bucket);
+        // An expired object is deleted before its index entry, and the entry before its release.
+        if last_batch <= self.backlog.get_expired_batch(bucket)?.min(floor) {
+            return Ok(false);
+        }
+        let record = self.backlog.find_page(bucket, last_batch, object.page_index)?;
+        Ok(record.is_some_and(|(record, _)| {
+            record != object
+                || self.report_damage(object.range, &format!("the archive ({error:#})"))
+        }))
     }
 
     pub(super) async fn run_archive_loop(self: &Arc<Self>) {
         let Some(archive) = &self.archive else { return };
         loop {
             sleep(self.limits.maintenance_interval).await;
+            self.record_archive_outcome(PRESENCE_TASK, archive.requests.check_presence().await);
             self.record_archive_outcome("archiving", self.update_archive(archive).await);
         }
     }
@@ -225,7 +283,11 @@ impl BucketStore {
             Ok(Some(encode(&(FORMAT_VERSION, pages))))
         };
         let Some(bytes) = self.run_blocking(encode_object).await? else { return Ok(None) };
-        archive.objects.put(&archive.get_path(&object), bytes.into()).await?;
+        let path = archive.get_path(&object);
+        let upload = |objects: Arc<dyn ObjectStore>| async move {
+            Ok(objects.put(&path, bytes.into()).await?)
+        };
+        archive.requests.run_request(REQUEST_TIMEOUT, upload).await?;
         Ok(Some(object))
     }
 }

@@ -1,66 +1,199 @@
 //! Compares the archive's objects with the backlog's index. A lost backlog leaves objects without an
 //! index entry, and a relay that moved without its archive directory has entries without an object.
+//!
+//! A listing finds the objects that are missing or have the wrong size. Other damage takes a download,
+//! so each round checks the content of a part of the objects.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures_util::TryStreamExt;
-use object_store::ObjectStoreExt;
+use object_store::ObjectStore;
 use object_store::path::Path as ObjectPath;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::mailbox::MAX_REPLY_BYTES;
 use tokio::time::sleep;
 
-use super::Archive;
+use super::requests::LISTING_TIMEOUT;
+use super::{Archive, DamagedObject, SCAN_TASK};
 use crate::buckets::BucketStore;
+use crate::buckets::backlog::Record;
+use crate::buckets::refill::run_concurrently;
+use crate::buckets::verification::{FIRST_ROUND_DURATION, ROUND_DURATION, RecordCursor};
 
-/// Returns the last batch in a result of [`Archive::get_path`].
-fn parse_last_batch(path: &ObjectPath) -> Option<BatchNumber> {
-    path.filename()?.strip_suffix(".pages")?.split('-').nth(1)?.parse().ok().map(BatchNumber)
+/// The format version and the number of pages.
+const OBJECT_HEADER_BYTES: u64 = 8;
+/// Providers charge for downloads, so on average a round takes only this much from S3.
+const S3_ROUND_BYTES: i64 = 8 << 20;
+const S3_FIRST_ROUND_BYTES: i64 = 256 << 20;
+/// They also charge for requests, so a smaller object counts as this size.
+const MIN_CHARGED_BYTES: u64 = 64 << 10;
+
+/// Returns the last batch and the page index in a result of [`Archive::get_path`].
+fn parse_path(path: &ObjectPath) -> Option<(BatchNumber, u32)> {
+    let mut numbers = path.filename()?.strip_suffix(".pages")?.split('-').skip(1);
+    Some((BatchNumber(numbers.next()?.parse().ok()?), numbers.next()?.parse().ok()?))
+}
+
+struct ScanProgress {
+    last_listing: Option<Instant>,
+    cursor: RecordCursor,
+    /// The bytes that may still be downloaded from S3.
+    remaining_bytes: i64,
 }
 
 impl BucketStore {
     pub(in crate::buckets) async fn run_archive_scan_loop(self: &Arc<Self>) {
         let Some(archive) = &self.archive else { return };
+        let (cursor, remaining_bytes) = (RecordCursor::default(), S3_FIRST_ROUND_BYTES);
+        let mut progress = ScanProgress { last_listing: None, cursor, remaining_bytes };
         loop {
-            let floors: Vec<_> = self.lock_state().floors.iter().collect();
-            for (bucket, floor) in floors {
-                // `run_archive_probe_loop` raises the alarm for an unreachable archive.
-                if let Err(error) = self.scan_bucket(archive, bucket, floor).await {
-                    tracing::warn!("cannot compare the archive with its index: {error:#}");
-                    break;
-                }
+            let outcome = self.scan_archive(archive, &mut progress).await;
+            let mut delay = self.limits.refill_interval;
+            if outcome.is_ok() {
+                self.lock_state().is_archive_verified = true;
+                progress.remaining_bytes = progress.remaining_bytes.min(0) + S3_ROUND_BYTES;
+                delay = self.limits.verification_interval.min(self.limits.archive_scan_interval);
             }
-            sleep(self.limits.archive_scan_interval).await;
+            self.record_archive_outcome(SCAN_TASK, outcome);
+            sleep(delay).await;
         }
     }
 
-    /// Has missing objects above `floor` refilled, and deletes unindexed ones up to it.
-    async fn scan_bucket(
+    async fn scan_archive(
+        self: &Arc<Self>,
+        archive: &Archive,
+        progress: &mut ScanProgress,
+    ) -> Result<()> {
+        let interval = self.limits.archive_scan_interval;
+        let is_listing_due = progress.last_listing.is_none_or(|time| time.elapsed() >= interval);
+        if is_listing_due {
+            self.scan_buckets(archive).await?;
+            progress.last_listing = Some(Instant::now());
+        }
+        let count_damage = || self.lock_state().damaged_ranges.len();
+        let initial_count = count_damage();
+        self.verify_next_objects(archive, progress).await?;
+        // The whole archive may be lost.
+        if count_damage() > initial_count && !is_listing_due {
+            self.lock_state().is_archive_verified = false;
+            progress.last_listing = None;
+            self.scan_buckets(archive).await?;
+            progress.last_listing = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    async fn scan_buckets(self: &Arc<Self>, archive: &Archive) -> Result<()> {
+        let usage = self.run_blocking(|store| store.backlog.get_usage()).await?;
+        let mut buckets = BTreeSet::from_iter(usage.into_keys());
+        buckets.extend(self.lock_state().floors.iter().map(|(bucket, _)| bucket));
+        for bucket in buckets {
+            self.scan_bucket(archive, bucket).await?;
+        }
+        Ok(())
+    }
+
+    /// Has missing and truncated objects refilled, and deletes unindexed ones up to the floor.
+    async fn scan_bucket(self: &Arc<Self>, archive: &Archive, bucket: BucketIndex) -> Result<()> {
+        // An object is uploaded before it is indexed, so the later listing has each of these.
+        let list_index =
+            move |store: &Self| store.backlog.list_oldest_records(bucket, true, usize::MAX);
+        let index = self.run_blocking(list_index).await?;
+        let prefix = archive.get_bucket_path(bucket);
+        let list_sizes = |objects: Arc<dyn ObjectStore>| async move {
+            let listing = objects.list(Some(&prefix)).map_ok(|item| (item.location, item.size));
+            Ok(listing.try_collect::<BTreeMap<_, _>>().await?)
+        };
+        let mut sizes = archive.requests.run_request(LISTING_TIMEOUT, list_sizes).await?;
+        archive.requests.check_presence().await?;
+        let (mut missing, mut resized) = (Vec::new(), Vec::new());
+        for object in index {
+            match sizes.remove(&archive.get_path(&object)) {
+                None => missing.push(object),
+                Some(size) if size == OBJECT_HEADER_BYTES + object.byte_count => {}
+                Some(_) => resized.push(self.verify_object(archive, object)),
+            }
+        }
+        let report_missing = move |store: &Self| {
+            let error = anyhow!("the object is not listed");
+            missing.iter().try_for_each(|&item| store.report_object_damage(item, &error).map(drop))
+        };
+        self.run_blocking(report_missing).await?;
+        run_concurrently(resized).await?;
+        for path in sizes.into_keys() {
+            self.delete_unindexed_object(archive, bucket, path).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_unindexed_object(
         self: &Arc<Self>,
         archive: &Archive,
         bucket: BucketIndex,
-        floor: BatchNumber,
+        path: ObjectPath,
     ) -> Result<()> {
-        let listing = archive.objects.list(Some(&archive.get_bucket_path(bucket)));
-        let mut paths: BTreeSet<_> = listing.map_ok(|object| object.location).try_collect().await?;
-        let list_index =
-            move |store: &Self| store.backlog.list_oldest_records(bucket, true, usize::MAX);
-        for object in self.run_blocking(list_index).await? {
-            let path = archive.get_path(&object);
-            // The object may be newer than the listing.
-            if !paths.remove(&path)
-                && object.range.last_batch > floor
-                && let Err(object_store::Error::NotFound { .. }) = archive.objects.head(&path).await
-            {
-                self.report_damage(object.range, "the archive");
-            }
-        }
-        paths.retain(|path| parse_last_batch(path).is_some_and(|batch| batch <= floor));
-        for path in paths {
-            archive.delete_path(&path).await?;
+        let floor = self.lock_state().floors.get(bucket);
+        let key = parse_path(&path).filter(|&(batch, _)| batch <= floor);
+        let Some((batch, page_index)) = key else { return Ok(()) };
+        let find = move |store: &Self| store.backlog.find_page(bucket, batch, page_index);
+        // An object whose pages are local may be about to get its index entry.
+        let is_unused = (self.run_blocking(find).await?)
+            .is_none_or(|(record, _)| record.is_archived && archive.get_path(&record) != path);
+        if is_unused { archive.delete_path(path).await } else { Ok(()) }
+    }
+
+    async fn verify_next_objects(
+        self: &Arc<Self>,
+        archive: &Archive,
+        progress: &mut ScanProgress,
+    ) -> Result<()> {
+        let is_first = !self.lock_state().is_archive_verified;
+        let deadline =
+            Instant::now() + if is_first { FIRST_ROUND_DURATION } else { ROUND_DURATION };
+        progress.cursor.start_round(self).await?;
+        while Instant::now() < deadline
+            && (archive.requests.is_directory() || progress.remaining_bytes > 0)
+            && let objects = progress.cursor.list_records(self, true).await?
+            && !objects.is_empty()
+        {
+            let checks = objects.iter().map(|&object| self.verify_object(archive, object));
+            run_concurrently(checks.collect()).await?;
+            progress.cursor.advance_past(&objects);
+            let get_cost = |object: &Record| {
+                object.byte_count.clamp(MIN_CHARGED_BYTES, MAX_REPLY_BYTES as u64) as i64
+            };
+            progress.remaining_bytes -= objects.iter().map(get_cost).sum::<i64>();
         }
         Ok(())
+    }
+
+    async fn verify_object(self: &Arc<Self>, archive: &Archive, object: Record) -> Result<()> {
+        let is_outage =
+            |result: &Result<_>| result.as_ref().is_err_and(|error| !error.is::<DamagedObject>());
+        let mut pages = archive.download_object(&object).await;
+        if is_outage(&pages) {
+            if !archive.requests.is_directory() {
+                return pages.map(drop);
+            }
+            // A file that stays unreadable on a working disk is on a bad sector.
+            archive.probe_location().await?;
+            pages = archive.download_object(&object).await;
+            archive.probe_location().await?;
+        }
+        self.run_blocking(move |store| {
+            let error = match pages {
+                Ok(pages) if pages.iter().all(|page| store.verify_signature(&page.certificate)) => {
+                    return Ok(());
+                }
+                Ok(_) => anyhow!("a certificate is invalid"),
+                Err(error) => error,
+            };
+            store.report_object_damage(object, &error).map(drop)
+        })
+        .await
     }
 }

@@ -1,19 +1,27 @@
 //! The backlog's SQLite file, which is replaced by an empty one when it is damaged.
 
+use std::collections::BTreeSet;
+use std::ffi::c_int;
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rusqlite::{Connection, ErrorCode, ffi};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use tokio::sync::watch;
 
 use super::{FORMAT_VERSION, OPTIONAL_SCHEMA, SCHEMA};
+use crate::buckets::version::refuse_newer_format;
 
 /// The field "file format write version" of SQLite's header.
 const WRITE_VERSION_OFFSET: u64 = 18;
 const MAX_WRITE_VERSION: u8 = 2;
+/// The size that the journal keeps. It suffices to replace the pages of any object by its index entry.
+const JOURNAL_BYTES: u64 = 16 << 20;
 
 pub struct Database {
     path: PathBuf,
@@ -35,8 +43,19 @@ impl Database {
         operation: impl FnOnce(&mut Connection) -> Result<T>,
     ) -> Result<T> {
         let mut slot = self.connection.lock().expect("no code panics under the lock");
-        let connection = slot.take().map_or_else(|| self.open_connection(), Ok);
-        let result = connection.and_then(|connection| operation(slot.insert(connection)));
+        let is_new = slot.is_none();
+        let connection = slot.take().map_or_else(|| Connection::open(&self.path), Ok)?;
+        let connection = slot.insert(connection);
+        let preparation = if is_new { self.prepare_connection(connection) } else { Ok(()) };
+        let is_prepared = preparation.is_ok();
+        let result = preparation.and_then(|()| operation(connection));
+        let read_error = result.is_err().then(|| find_read_error(connection)).flatten();
+        if !is_prepared || read_error.is_some() {
+            *slot = None;
+        }
+        if let Some(error) = read_error {
+            return Err(error).with_context(|| format!("cannot read {}", self.path.display()));
+        }
         let Some(error) = result.as_ref().err().and_then(|error| error.downcast_ref()) else {
             return result;
         };
@@ -60,30 +79,48 @@ impl Database {
         result
     }
 
-    fn open_connection(&self) -> Result<Connection> {
-        let mut connection = Connection::open(&self.path)?;
+    fn prepare_connection(&self, connection: &mut Connection) -> Result<()> {
         // A rollback journal, unlike a write-ahead log, writes new pages only once. Entries are
         // ciphertext, so deleted ones are not overwritten.
-        connection.execute_batch(
-            "PRAGMA page_size = 8192; PRAGMA auto_vacuum = INCREMENTAL;
-             PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF;
-             PRAGMA recursive_triggers = ON; PRAGMA temp_store = MEMORY; PRAGMA fullfsync = ON;",
-        )?;
-        let mut version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        if version == 0 {
-            version = FORMAT_VERSION;
+        connection.execute_batch(&format!(
+            "PRAGMA page_size = 8192; PRAGMA journal_mode = PERSIST;
+             PRAGMA journal_size_limit = {JOURNAL_BYTES}; PRAGMA auto_vacuum = INCREMENTAL;
+             PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF;
+             PRAGMA recursive_triggers = ON; PRAGMA temp_store = MEMORY; PRAGMA fullfsync = ON;"
+        ))?;
+        let version: i32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        if version as u32 != FORMAT_VERSION {
+            let is_current = version != 0 && has_current_schema(connection)?;
+            refuse_newer_format(&self.path, version as u32, FORMAT_VERSION, is_current)?;
             let transaction = connection.transaction()?;
-            transaction.execute_batch(SCHEMA)?;
-            transaction.pragma_update(None, "user_version", version)?;
+            if !is_current {
+                // This fails as damage unless the database is empty.
+                transaction.execute_batch(SCHEMA)?;
+            }
+            transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
             transaction.commit()?;
         }
-        ensure!(
-            version == FORMAT_VERSION,
-            "{} has format version {version}; this program reads version {FORMAT_VERSION}",
-            self.path.display()
-        );
         connection.execute_batch(OPTIONAL_SCHEMA)?;
-        Ok(connection)
+        self.extend_journal().ok();
+        Ok(())
+    }
+
+    /// Takes the journal's space while the disk has it. A deletion needs it once the disk is full.
+    pub fn reserve_journal_space(&self) {
+        self.run_operation(|_| Ok(self.extend_journal()?)).ok();
+    }
+
+    /// No transaction may be open. SQLite ignores a journal that starts with zeros.
+    fn extend_journal(&self) -> io::Result<()> {
+        let path = append_suffix(&self.path, "-journal");
+        let mut file = fs::File::options().create(true).append(true).open(path)?;
+        let missing_bytes = JOURNAL_BYTES.saturating_sub(file.metadata()?.len());
+        if missing_bytes > 0 && fallocate(&file, FallocateFlags::empty(), 0, JOURNAL_BYTES).is_err()
+        {
+            let missing_bytes = JOURNAL_BYTES.saturating_sub(file.metadata()?.len());
+            io::copy(&mut io::repeat(0).take(missing_bytes), &mut file)?;
+        }
+        Ok(())
     }
 
     /// Returns whether the header's write version exceeds `MAX_WRITE_VERSION`. Any other `ReadOnly`
@@ -115,6 +152,55 @@ fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
     let mut path = path.to_owned();
     path.as_mut_os_string().push(suffix);
     path
+}
+
+/// Returns whether `connection` has exactly the tables, indexes and triggers of the current format.
+fn has_current_schema(connection: &Connection) -> Result<bool> {
+    let list_definitions = |connection: &Connection| -> Result<BTreeSet<String>> {
+        let mut select = connection.prepare("SELECT sql FROM sqlite_schema WHERE sql NOT NULL")?;
+        Ok(select.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    };
+    let (definitions, model) = (list_definitions(connection)?, Connection::open_in_memory()?);
+    model.execute_batch(SCHEMA)?;
+    let has_required = definitions.is_superset(&list_definitions(&model)?);
+    model.execute_batch(OPTIONAL_SCHEMA)?;
+    Ok(has_required && definitions.is_subset(&list_definitions(&model)?))
+}
+
+/// Returns the failed read that caused the last error of `connection`, if one did. SQLite reports
+/// such a read as `SQLITE_CORRUPT`. It records the `errno` of the database, but not of the journal.
+#[allow(unsafe_code)]
+fn find_read_error(connection: &Connection) -> Option<io::Error> {
+    let thread_errno = io::Error::last_os_error().raw_os_error().unwrap_or_default();
+    let mut file_errno: c_int = 0;
+    // SAFETY: The handle is open, and this opcode writes one `int` through the pointer.
+    unsafe {
+        let (opcode, output) = (ffi::SQLITE_FCNTL_LAST_ERRNO, (&raw mut file_errno).cast());
+        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), opcode, output);
+    }
+    let mut errors = [Errno::IO, Errno::NXIO, Errno::RANGE].into_iter();
+    errors.find(|error| [file_errno, thread_errno].contains(&error.raw_os_error())).map(Into::into)
+}
+
+/// Calls `run_step` with a size of at most `max_step_size` until it returns false. The size is halved
+/// whenever the disk has no space for the step's journal.
+pub fn run_in_steps(
+    max_step_size: usize,
+    mut run_step: impl FnMut(usize) -> Result<bool>,
+) -> Result<()> {
+    // An exceeded quota is a `SystemIoFailure`.
+    let is_disk_full = |error: &anyhow::Error| {
+        let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+        matches!(code, Some(ErrorCode::DiskFull | ErrorCode::SystemIoFailure))
+    };
+    let mut step_size = max_step_size;
+    loop {
+        match run_step(step_size) {
+            Ok(true) => {}
+            Err(error) if step_size > 1 && is_disk_full(&error) => step_size /= 2,
+            result => return result.map(drop),
+        }
+    }
 }
 
 /// Returns false for errors that a request's parameters or a lack of resources can cause.

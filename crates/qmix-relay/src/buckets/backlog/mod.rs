@@ -17,12 +17,12 @@ use rusqlite::{Connection, OptionalExtension, Row, params};
 use tokio::sync::watch;
 
 use super::state::{BucketRange, Floors};
-use database::Database;
+use database::{Database, run_in_steps};
 
 /// The database header's `user_version`.
 const FORMAT_VERSION: u32 = 1;
 /// Free database pages of 8 KiB that are kept for reuse. Each commit releases up to as many.
-const SPARE_PAGE_COUNT: u32 = 8192;
+const SPARE_PAGE_COUNT: usize = 8192;
 /// A row of `records` is either one page (`page`), or the index entry of an archived object.
 const SCHEMA: &str = "
     CREATE TABLE records (
@@ -47,7 +47,7 @@ const SCHEMA: &str = "
     CREATE TABLE floors (value BLOB NOT NULL);
     CREATE TABLE certificates (value BLOB NOT NULL);";
 /// Tables that a file of the current format may lack. `last_certificates` has the last batch that
-/// names each directory version.
+/// names each directory version, and `evictions` the highest batch whose retained file was deleted.
 const OPTIONAL_SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS last_certificates (
         directory_version INTEGER PRIMARY KEY, batch INTEGER NOT NULL, value BLOB NOT NULL
@@ -55,7 +55,8 @@ const OPTIONAL_SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS releases (
         bucket INTEGER, hour INTEGER, last_batch INTEGER NOT NULL, byte_count INTEGER NOT NULL,
         unix_seconds INTEGER NOT NULL, PRIMARY KEY (bucket, hour)
-    ) WITHOUT ROWID;";
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS evictions (last_batch INTEGER NOT NULL);";
 const RECORD_COLUMNS: &str =
     "bucket, first_batch, last_batch, page_index, page_count, byte_count, is_archived";
 
@@ -113,11 +114,12 @@ impl Backlog {
         self.0.replacements.subscribe()
     }
 
-    fn run_transaction(&self, operation: impl FnOnce(&Connection) -> Result<()>) -> Result<()> {
+    fn run_transaction<T>(&self, operation: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
         self.0.run_operation(|connection| {
             let transaction = connection.transaction()?;
-            operation(&transaction)?;
-            Ok(transaction.commit()?)
+            let output = operation(&transaction)?;
+            transaction.commit()?;
+            Ok(output)
         })
     }
 
@@ -141,18 +143,9 @@ impl Backlog {
             connection
                 .execute("INSERT INTO floors VALUES (?1), (?1)", [encode(&snapshot.floors)])?;
             let mut insert = connection.prepare_cached("INSERT INTO certificates VALUES (?1)")?;
-            let mut raise_last = connection.prepare_cached(
-                "INSERT INTO last_certificates VALUES (?1, ?2, ?3)
-                 ON CONFLICT DO UPDATE SET batch = ?2, value = ?3 WHERE batch < ?2",
-            )?;
             for certificate in &snapshot.certificates {
-                let (statement, value) = (&certificate.statement, encode(certificate));
-                insert.execute([&value])?;
-                raise_last.execute((
-                    statement.directory_version,
-                    statement.position.number.0,
-                    value,
-                ))?;
+                insert.execute([encode(certificate)])?;
+                raise_last_certificate(connection, certificate)?;
             }
             let mut insert =
                 connection.prepare_cached("REPLACE INTO acknowledgements VALUES (?1, ?2)")?;
@@ -176,17 +169,51 @@ impl Backlog {
         })
     }
 
-    /// Returns part of the space of deleted pages to the file system.
-    pub fn release_free_space(&self) -> Result<()> {
-        self.0.run_operation(|connection| {
-            let free_count: u32 =
-                connection.pragma_query_value(None, "freelist_count", |row| row.get(0))?;
-            let release_count = free_count.saturating_sub(SPARE_PAGE_COUNT).min(SPARE_PAGE_COUNT);
-            if release_count > 0 {
-                connection.pragma(None, "incremental_vacuum", release_count, |_| Ok(()))?;
-            }
-            Ok(())
+    /// Returns the last certificate of each of the first `limit` versions from `first_version` on.
+    pub fn list_last_certificates(
+        &self,
+        first_version: u64,
+        limit: usize,
+    ) -> Result<Vec<BatchCertificate>> {
+        let first_version = first_version.min(i64::MAX as u64);
+        let rows = format!(
+            "last_certificates WHERE directory_version >= {first_version}
+             ORDER BY directory_version LIMIT {limit}"
+        );
+        self.0.run_operation(|connection| load_values(connection, &rows))
+    }
+
+    /// Makes each of the verified `certificates` the last one of its version.
+    pub fn replace_last_certificates(&self, certificates: &[BatchCertificate]) -> Result<()> {
+        self.run_transaction(|connection| {
+            certificates.iter().try_for_each(|certificate| {
+                let delete = "DELETE FROM last_certificates WHERE directory_version = ?1";
+                connection.execute(delete, [certificate.statement.directory_version])?;
+                raise_last_certificate(connection, certificate)
+            })
         })
+    }
+
+    /// Returns part of the space of deleted pages to the file system. If `is_space_low`, no page is
+    /// kept for reuse.
+    pub fn release_free_space(&self, is_space_low: bool) -> Result<()> {
+        let free_count: usize = self.0.run_operation(|connection| {
+            Ok(connection.pragma_query_value(None, "freelist_count", |row| row.get(0))?)
+        })?;
+        let spare_count = if is_space_low { 0 } else { SPARE_PAGE_COUNT };
+        let mut remaining_count = free_count.saturating_sub(spare_count).min(SPARE_PAGE_COUNT);
+        let outcome = run_in_steps(remaining_count, |step_size| {
+            let count = step_size.min(remaining_count);
+            if count > 0 {
+                self.0.run_operation(|connection| {
+                    Ok(connection.pragma(None, "incremental_vacuum", count, |_| Ok(()))?)
+                })?;
+            }
+            remaining_count -= count;
+            Ok(remaining_count > 0)
+        });
+        self.0.reserve_journal_space();
+        outcome
     }
 
     /// Stores checked pages, each with its bucket. A page replaces any record with the same key.
@@ -250,6 +277,20 @@ impl Backlog {
         self.select_records("bucket = ?1 AND is_archived = ?2", (bucket.0, is_archived), limit)
     }
 
+    /// Returns the first `limit` records of one tier of `bucket` that follow `previous`.
+    pub fn list_records_after(
+        &self,
+        bucket: BucketIndex,
+        is_archived: bool,
+        previous: Option<Record>,
+        limit: usize,
+    ) -> Result<Vec<Record>> {
+        let (batch, page_index) =
+            previous.map_or((0, 0), |record| (record.range.last_batch.0, record.page_index));
+        let condition = "bucket = ?1 AND is_archived = ?2 AND (last_batch, page_index) > (?3, ?4)";
+        self.select_records(condition, (bucket.0, is_archived, batch, page_index), limit)
+    }
+
     fn select_records(
         &self,
         condition: &str,
@@ -265,7 +306,16 @@ impl Backlog {
     }
 
     /// Replaces the pages that each of `objects` holds by its index entry.
-    pub fn insert_objects(&self, objects: &[Record]) -> Result<()> {
+    pub fn insert_objects(&self, mut objects: &[Record]) -> Result<()> {
+        run_in_steps(objects.len(), |step_size| {
+            let (step, rest) = objects.split_at(step_size.min(objects.len()));
+            self.insert_objects_atomically(step)?;
+            objects = rest;
+            Ok(!rest.is_empty())
+        })
+    }
+
+    fn insert_objects_atomically(&self, objects: &[Record]) -> Result<()> {
         self.run_transaction(|connection| {
             let mut insert = connection
                 .prepare_cached("REPLACE INTO records VALUES (?1, ?2, ?3, ?4, ?5, ?6, 1, NULL)")?;
@@ -283,6 +333,17 @@ impl Backlog {
     pub fn delete_objects(&self, objects: &[Record]) -> Result<()> {
         self.run_transaction(|connection| {
             objects.iter().try_for_each(|object| delete_records(connection, object, true))
+        })
+    }
+
+    /// Deletes the index entry of an object that has exactly the several batches of `range`.
+    pub fn delete_spanning_object(&self, range: BucketRange) -> Result<()> {
+        self.0.run_operation(|connection| {
+            let delete = "DELETE FROM records WHERE bucket = ?1 AND last_batch = ?3
+                          AND first_batch = ?2 AND first_batch < last_batch";
+            connection
+                .execute(delete, (range.bucket.0, range.first_batch.0, range.last_batch.0))?;
+            Ok(())
         })
     }
 
@@ -304,6 +365,16 @@ impl Backlog {
             Ok(select.query_map([], read_usage)?.collect::<Result<_, _>>()?)
         })
     }
+}
+
+fn raise_last_certificate(connection: &Connection, certificate: &BatchCertificate) -> Result<()> {
+    let mut upsert = connection.prepare_cached(
+        "INSERT INTO last_certificates VALUES (?1, ?2, ?3)
+         ON CONFLICT DO UPDATE SET batch = ?2, value = ?3 WHERE batch < ?2",
+    )?;
+    let statement = &certificate.statement;
+    let row = (statement.directory_version, statement.position.number.0, encode(certificate));
+    Ok(upsert.execute(row).map(drop)?)
 }
 
 /// Deletes the records of one tier that end within the range of `object`.

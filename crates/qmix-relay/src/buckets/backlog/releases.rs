@@ -11,8 +11,11 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
 
 use super::Backlog;
-use crate::buckets::state::Floors;
+use super::database::run_in_steps;
+use crate::buckets::state::{BucketRange, Floors};
 
+/// Limit on the pages that one transaction deletes. Reads wait for it, and its journal takes space.
+const MAX_DELETION_COUNT: usize = 1024;
 const SELECT_EXPIRED_BATCH: &str =
     "SELECT coalesce(max(last_batch), 0) FROM releases WHERE bucket = ?1 AND unix_seconds = 0";
 
@@ -39,6 +42,47 @@ impl Backlog {
         })
     }
 
+    /// Updates the sizes of the releases that cover `range`, to which pages were added.
+    pub fn recount_releases(&self, range: BucketRange) -> Result<()> {
+        const PREVIOUS_BATCH: &str = "SELECT coalesce(max(last_batch), 0) FROM releases AS earlier
+             WHERE bucket = ?1 AND earlier.last_batch < releases.last_batch";
+        self.0.run_operation(|connection| {
+            let mut update = connection.prepare_cached(&format!(
+                "UPDATE releases SET byte_count = (SELECT coalesce(sum(byte_count), 0) FROM records
+                     WHERE bucket = ?1 AND last_batch <= releases.last_batch
+                     AND last_batch > ({PREVIOUS_BATCH}))
+                 WHERE bucket = ?1 AND last_batch >= ?2 AND ({PREVIOUS_BATCH}) < ?3"
+            ))?;
+            update.execute((range.bucket.0, range.first_batch.0, range.last_batch.0))?;
+            Ok(())
+        })
+    }
+
+    /// Deletes the local pages up to `floors`. Needs no free space.
+    pub fn delete_acknowledged_pages(&self, floors: &Floors) -> Result<()> {
+        self.delete_pages(floors, "?2")
+    }
+
+    /// `last_batch` is an SQL expression of the bucket (`?1`) and its floor (`?2`).
+    fn delete_pages(&self, floors: &Floors, last_batch: &str) -> Result<()> {
+        let statement = format!(
+            "DELETE FROM records WHERE rowid IN (SELECT rowid FROM records
+                 WHERE bucket = ?1 AND is_archived = 0 AND last_batch <= {last_batch} LIMIT ?3)"
+        );
+        run_in_steps(MAX_DELETION_COUNT, |mut remaining_count| {
+            self.run_transaction(|connection| {
+                let mut delete = connection.prepare_cached(&statement)?;
+                for (bucket, floor) in floors.iter() {
+                    remaining_count -= delete.execute((bucket.0, floor.0, remaining_count))?;
+                    if remaining_count == 0 {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            })
+        })
+    }
+
     /// Expires what was released up to `horizon`, and deletes its local pages. SQLite has no
     /// checksums, so `floors` bound the deletion.
     pub fn expire_records(&self, floors: &Floors, horizon: SystemTime) -> Result<()> {
@@ -46,19 +90,33 @@ impl Backlog {
             let mut expire = connection.prepare_cached(
                 "UPDATE releases SET unix_seconds = 0 WHERE unix_seconds BETWEEN 1 AND ?1",
             )?;
-            expire.execute([get_unix_seconds(horizon)])?;
-            let mut delete_pages = connection.prepare_cached(&format!(
-                "DELETE FROM records WHERE bucket = ?1 AND is_archived = 0
-                 AND last_batch <= min(?2, ({SELECT_EXPIRED_BATCH}))"
-            ))?;
-            for (bucket, floor) in floors.iter() {
-                delete_pages.execute((bucket.0, floor.0))?;
-            }
+            Ok(expire.execute([get_unix_seconds(horizon)])?)
+        })?;
+        self.delete_pages(floors, &format!("min(?2, ({SELECT_EXPIRED_BATCH}))"))?;
+        self.run_transaction(|connection| {
             let mut delete_releases = connection.prepare_cached(
                 "DELETE FROM releases WHERE unix_seconds = 0 AND NOT EXISTS (SELECT 1 FROM records
                      WHERE bucket = releases.bucket AND last_batch <= releases.last_batch)",
             )?;
             Ok(delete_releases.execute([]).map(drop)?)
+        })
+    }
+
+    /// Returns the highest batch whose retained file was deleted. It is stored twice, since a damaged
+    /// value would prevent a refill.
+    pub fn get_evicted_batch(&self) -> Result<BatchNumber> {
+        self.0.run_operation(|connection| {
+            let select = "SELECT coalesce(min(last_batch), 0) FROM evictions";
+            Ok(BatchNumber(connection.query_row(select, [], |row| row.get(0))?))
+        })
+    }
+
+    pub fn save_evicted_batch(&self, batch: BatchNumber) -> Result<()> {
+        self.run_transaction(|connection| {
+            connection.execute("DELETE FROM evictions", [])?;
+            Ok(connection
+                .execute("INSERT INTO evictions VALUES (?1), (?1)", [batch.0])
+                .map(drop)?)
         })
     }
 

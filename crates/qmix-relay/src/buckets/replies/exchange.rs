@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_client::connection::ConnectionError;
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::replies::ReplyStatus;
 use qmix_protocol::{Epoch, MemberIndex};
 use rand::seq::IteratorRandom;
 use tokio::time::timeout;
 
+use super::UNKNOWN_HEAD_STATUS;
 use super::serving::RefillRequest;
 use crate::buckets::BucketStore;
 use crate::buckets::sync::SYNC_TIMEOUT;
@@ -23,13 +25,37 @@ impl BucketStore {
             if self.replies.log.borrow().get_head().is_none() {
                 self.skip_batches_before(peer, added_version).await;
             }
-            if let Some(status) = self.query_peer(peer, "reply-status", &()).await {
+            if let Some(status) = self.query_reply_status(peer).await {
                 self.collect_share(peer, &status).await;
                 self.fetch_reply_files(peer, &status).await;
             }
             let poll_count = if candidates.borrow().is_some() { SHARE_POLL_COUNT } else { 1 };
             timeout(self.limits.maintenance_interval / poll_count, candidates.changed()).await.ok();
         }
+    }
+
+    /// Also records which file this member must have.
+    async fn query_reply_status(&self, peer: MemberIndex) -> Option<ReplyStatus> {
+        let response = timeout(SYNC_TIMEOUT, self.group.post(peer, "reply-status", &())).await;
+        let status: Option<ReplyStatus> = match response {
+            Ok(Err(ConnectionError::Status { status, .. })) if UNKNOWN_HEAD_STATUS == status => {
+                Some(ReplyStatus::default())
+            }
+            response => response.ok().and_then(Result::ok),
+        };
+        if let Some(head) = status.as_ref().and_then(|status| status.head.as_ref()) {
+            // A member that keeps up may store the newest file a moment after its peers.
+            let is_current = self.replies.survey.lock().is_complete(self.peers);
+            let epoch = head.statement.epoch;
+            let epoch = if is_current { epoch.previous() } else { Some(epoch) };
+            let epoch = epoch.filter(|&epoch| epoch >= head.statement.first_epoch);
+            let mut required_epoch = self.replies.required_epoch.lock();
+            if epoch > *required_epoch && self.group.committee.verify_certificate(head).is_some() {
+                *required_epoch = epoch;
+            }
+        }
+        self.replies.survey.lock().record_attempt(peer, status.is_some());
+        status
     }
 
     pub(super) async fn query_peer<T: BorshDeserialize>(

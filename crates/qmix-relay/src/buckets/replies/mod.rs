@@ -12,20 +12,28 @@ mod status;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use anyhow::Result;
+use axum::http::StatusCode;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use qmix_client::files::read_bytes;
 use qmix_client::replies::disk;
 use qmix_protocol::committee::Signer;
-use qmix_protocol::replies::{ReplyFile, ReplyLog, ReplyStatus};
+use qmix_protocol::replies::{MAX_FILE_BYTES, ReplyFile, ReplyLog, ReplyStatus};
 use qmix_protocol::{BatchNumber, Epoch};
+use rand::seq::SliceRandom;
 use tokio::sync::watch;
 
 use super::BucketStore;
+use super::survey::PeerSurvey;
 use crate::runtime::thread_pool::ThreadPool;
 use serving::Queues;
 use signing::Candidate;
+
+/// The answer to `reply-status` of a relay that cannot tell which file is the newest.
+pub(super) const UNKNOWN_HEAD_STATUS: StatusCode = StatusCode::TOO_EARLY;
 
 pub(super) struct Replies {
     path: PathBuf,
@@ -38,6 +46,10 @@ pub(super) struct Replies {
     candidate: watch::Sender<Option<Arc<Candidate>>>,
     /// The first epoch with replies since this process started. An empty log's lag counts from it.
     first_seen_epoch: OnceLock<Epoch>,
+    /// The peers that have reported their newest file since the start.
+    survey: Mutex<PeerSurvey>,
+    /// The epoch of a file that a peer has proved to exist.
+    required_epoch: Mutex<Option<Epoch>>,
     queues: Queues,
     /// One thread, which bounds the processor time that junk in the reply bucket can take.
     thread: ThreadPool,
@@ -54,6 +66,8 @@ impl Replies {
             local_expiry_epoch: Mutex::default(),
             candidate: watch::Sender::default(),
             first_seen_epoch: OnceLock::new(),
+            survey: Mutex::default(),
+            required_epoch: Mutex::default(),
             thread: ThreadPool::new("replies", 1)?,
         })
     }
@@ -110,6 +124,25 @@ impl BucketStore {
         };
         let outcome = self.run_in_pool(&self.replies.thread, store_files).await;
         self.record_outcome("storing reply files", outcome);
+    }
+
+    /// Compares files on the disk with the log until `deadline`, and writes those again that differ.
+    pub(super) async fn repair_reply_files(self: &Arc<Self>, deadline: Instant) -> Result<()> {
+        let repair_files = move |store: &Self| {
+            let path = &store.replies.path;
+            let mut files = Vec::from_iter(store.replies.log.borrow().iter_files(..).cloned());
+            files.shuffle(&mut rand::rng());
+            for file in files.iter().take_while(|_| Instant::now() < deadline) {
+                let file_path = disk::get_file_path(path, file);
+                if read_bytes(&file_path, MAX_FILE_BYTES).ok() != Some(file.encode()) {
+                    tracing::warn!("writing the unreadable file {} again", file_path.display());
+                    store.volume.check_writable()?;
+                    disk::write_file(path, file)?;
+                }
+            }
+            Ok(())
+        };
+        self.run_in_pool(&self.replies.thread, repair_files).await
     }
 
     /// Also deletes the expired files. Runs on the replies' thread, which is the only writer of the log.

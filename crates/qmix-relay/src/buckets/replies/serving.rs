@@ -13,6 +13,7 @@ use qmix_protocol::{Epoch, MemberIndex};
 use tokio::sync::Mutex;
 
 use super::Replies;
+use crate::buckets::BucketStore;
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 
 /// A response has one file, or else at most about this size.
@@ -53,21 +54,27 @@ impl Statement for RefillRequest {
     const DOMAIN: &'static str = "qmix/reply-refill";
 }
 
+impl BucketStore {
+    /// Returns `None` unless a relay that now serves the cascade has signed the request for this one.
+    /// In a removed cascade, that relay need not be in the committee.
+    pub(in crate::buckets) async fn serve_refill(
+        &self,
+        (request, signature): (RefillRequest, Signature),
+    ) -> Option<Vec<Arc<ReplyFile>>> {
+        let (committee, directory) = (&self.group.committee, self.directory.borrow().clone());
+        let relays = directory.get_bucket_group(committee.cascade)?.relays;
+        let identity = &relays.get(request.sender.index())?.identity;
+        let is_valid = request.receiver == self.replies.signer.index
+            && identity.verify(&committee.hash_statement(&request), &signature);
+        let queue = self.replies.queues.refills.get(request.sender.index()).filter(|_| is_valid)?;
+        Some(self.replies.serve_files(queue, request.epochs).await)
+    }
+}
+
 impl Replies {
     pub async fn serve_client(&self, epochs: EpochRange) -> Vec<Arc<ReplyFile>> {
         let Queues { range, single_epoch, .. } = &self.queues;
         self.serve_files(if epochs.0 == epochs.1 { single_epoch } else { range }, epochs).await
-    }
-
-    /// Returns `None` unless a member has signed the request for this one.
-    pub async fn serve_member(
-        &self,
-        (request, signature): (RefillRequest, Signature),
-    ) -> Option<Vec<Arc<ReplyFile>>> {
-        let is_valid = request.receiver == self.signer.index
-            && self.signer.committee.verify(request.sender, &request, &signature).is_some();
-        let queue = self.queues.refills.get(request.sender.index()).filter(|_| is_valid)?;
-        Some(self.serve_files(queue, request.epochs).await)
     }
 
     async fn serve_files(&self, queue: &Queue, epochs: EpochRange) -> Vec<Arc<ReplyFile>> {

@@ -50,6 +50,7 @@ pub const TEST_LIMITS: Limits = Limits {
     refill_interval: Duration::from_millis(200),
     archive_probe_interval: Duration::from_secs(3600),
     archive_scan_interval: Duration::from_secs(3600),
+    verification_interval: Duration::from_secs(3600),
     max_output_age: Duration::from_millis(500),
     max_output_bytes: 1 << 30,
     retention: Duration::ZERO,

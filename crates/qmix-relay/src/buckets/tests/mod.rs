@@ -1,12 +1,17 @@
 //! Seven real stores behind real HTTPS servers, read by real newsroom clients.
 
 mod archive;
+mod completeness;
 mod damaged_backlog;
+mod damaged_versions;
 mod deletion;
+mod disk_faults;
+mod disk_losses;
 mod faults;
 mod formats;
 mod harness;
 mod measurements;
+mod outages;
 mod refill;
 mod replies;
 mod requests;

@@ -59,7 +59,8 @@ impl Arguments {
                 if let Some(archive) = &file.config.archive {
                     let runtime =
                         tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                    let result = runtime.block_on(archive.check_location());
+                    let result =
+                        runtime.block_on(archive.check_new_settings(&file.config.data_directory));
                     // A write to a network file system may never return.
                     runtime.shutdown_background();
                     result.with_exit_status(ExitStatus::BadInput)?;

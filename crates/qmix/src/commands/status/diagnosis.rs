@@ -328,7 +328,7 @@ impl Group<'_> {
         let lag = group_batch.0.saturating_sub(status.retired_batch.0);
         let mut problems = Vec::new();
         if let Some(reason) = details.find_recovery_reason() {
-            problems.push(Problem::new(Recovering, format!("it is {reason}")));
+            problems.push(Problem::new(Recovering, format!("it is {}", reason.escape_debug())));
         } else if lag > MAX_LAG_BATCH_COUNT {
             problems.push(Problem::new(Behind, format!("it is {lag} batches behind its group")));
         }
@@ -348,6 +348,9 @@ impl Group<'_> {
             }),
         };
         let mut problems = Vec::from_iter(disk_reason.map(|reason| Problem::new(Disk, reason)));
+        if let Some(reason) = status.find_custody_reason() {
+            problems.push(Problem::new(Recovering, format!("it is {}", reason.escape_debug())));
+        }
         let clocks = self.clock.zip(status.unix_minute);
         if let Some(error) = clocks.and_then(|(clock, minute)| clock.describe_error(minute)) {
             problems.push(Problem::new(WrongClock, format!("its clock is {error}")));

@@ -80,6 +80,23 @@ fn member_with_a_slow_link_is_named_unless_only_two_members_say_so() {
 }
 
 #[test]
+fn member_whose_bucket_store_lacks_data_is_recovering() {
+    let report = diagnose_group(|index, relay| {
+        let store = BucketStatus { missing_data: Some("refilling".into()), ..Default::default() };
+        match index {
+            0 => relay.members[0].buckets = Some(store),
+            1 => drop(relay.removed_cascades.insert(CascadeId(9), store)),
+            _ => {}
+        }
+        assert_eq!(relay.find_recovery_reason(CascadeId(0)).is_some(), index < 2);
+        true
+    });
+    for member in 0..2 {
+        assert_eq!(list_member_kinds(&report, member), [ProblemKind::Recovering]);
+    }
+}
+
+#[test]
 fn offline_newsroom_is_a_notice_until_a_disk_fills() {
     let diagnose_with_disk = |remaining_days: u64| {
         diagnose_group(|index, relay| {

@@ -1,0 +1,98 @@
+//! What acknowledged data survives: disk losses in turn, and a clock that was ahead.
+
+use std::fs;
+use std::time::SystemTime;
+
+use qmix_protocol::BatchNumber;
+
+use super::harness::{ALL_MEMBERS, Group, TIMEOUT, build_mailbox, list_files};
+use crate::buckets::{BucketStore, LIMITS};
+
+async fn wipe_stores_in_turn(group: &mut Group, last_batch: u64) {
+    for member in ALL_MEMBERS {
+        group.stop_store(member).await;
+        fs::remove_dir_all(group.get_path(member)).unwrap();
+        group.start_store(member);
+        group.wait_until_complete(member, last_batch).await;
+    }
+}
+
+/// Returns a group that has `batch_count` acknowledged batches of 100 tips in retained files.
+async fn start_with_retained_files(batch_count: usize) -> Group {
+    let mut group = Group::prepare(1);
+    (group.limits.retention, group.limits.max_output_age) = (LIMITS.retention, TIMEOUT);
+    ALL_MEMBERS.for_each(|member| group.start_store(member));
+    (0..batch_count).for_each(|_| group.add_batch(&[(0, 100)]));
+    group.fetch_and_acknowledge(0).await;
+    group.wait_until_settled(ALL_MEMBERS).await;
+    group
+}
+
+fn set_modified_time(group: &Group, batch: u64, time: SystemTime) {
+    let path = group.get_path(0).join(format!("retained/{batch}.output"));
+    fs::File::open(path).unwrap().set_modified(time).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_inbox_gets_its_tips_after_disk_losses_in_turn() {
+    let mut group = start_with_retained_files(2).await;
+    wipe_stores_in_turn(&mut group, 2).await;
+    for member in ALL_MEMBERS {
+        group.expect_page(member, 1).await;
+    }
+    group.fetch_and_acknowledge(0).await;
+    let is_retained = |store: &BucketStore| {
+        let status = store.get_status();
+        status.retained_bytes == status.stored_bytes && status.lagging_mailbox_count == 0
+    };
+    group.wait_for_stores("the pages count as retained", ALL_MEMBERS, is_retained).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_batch_is_not_refilled_from_members_that_still_have_it() {
+    let mut group = start_with_retained_files(2).await;
+    set_modified_time(&group, 1, SystemTime::now() - LIMITS.retention * 2);
+    for _ in 0..2 {
+        group.stop_store(0).await;
+        group.start_store(0);
+        group.wait_until_complete(0, 2).await;
+        group.wait_until_settled([0]).await;
+        assert_eq!(group.get_store(0).get_status().oldest_retained_batch, Some(BatchNumber(2)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_mailbox_gets_no_gap_after_disk_losses_in_turn() {
+    let mut group = Group::start(1);
+    group.add_batch(&[]);
+    group.fetch_and_acknowledge(0).await;
+    group.wait_until_empty(ALL_MEMBERS).await;
+    group.change_client_directory(|directory| directory.mailboxes.push(build_mailbox(1, 2)));
+    group.update_store_directory();
+    group.add_batch(&[(1, 1)]);
+    group.wait_until_settled(ALL_MEMBERS).await;
+    wipe_stores_in_turn(&mut group, 2).await;
+    let chunk = group.read_to_end(&mut group.start_reader(group.connect_client(), 2)).await;
+    assert_eq!((chunk.gaps, chunk.pages.len()), (vec![], 1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_with_a_future_time_neither_blocks_expiry_nor_takes_later_files_with_it() {
+    let mut group = start_with_retained_files(4).await;
+    let directory = group.get_path(0).join("retained");
+    let now = SystemTime::now();
+    for batch in [1, 3] {
+        set_modified_time(&group, batch, now + LIMITS.retention);
+    }
+    set_modified_time(&group, 2, now - LIMITS.retention * 2);
+    group.stop_store(0).await;
+    group.start_store(0);
+    let has_two_files = |_: &BucketStore| list_files(&directory).len() == 2;
+    group.wait_for_stores("the first two files expire", [0], has_two_files).await;
+
+    *group.members[0].free_bytes.lock().unwrap() = Some(300_000);
+    let is_evicted = |_: &BucketStore| !directory.join("3.output").exists();
+    group.wait_for_stores("the third file is evicted", [0], is_evicted).await;
+    group.wait_until_settled([0]).await;
+    group.expect_page(0, 4).await;
+}

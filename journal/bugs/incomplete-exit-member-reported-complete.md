@@ -1,0 +1,28 @@
+# An exit member with a lost or damaged archive was reported as complete
+
+**Found.** A model tester of the exit group emptied or truncated each member's archive in turn, and went on when the
+member was healthy and complete. After the seventh, no saved tip arrived, and the bucket was blocked.
+
+**Cause.** An index entry counted as a stored page. Known damage lowered no status field. The archive's scan compared
+only names, and nothing read a page before its newsroom did. No check covered a stored certificate's signature.
+
+**Fix.** `BucketStatus::missing_data` names what the store lacks or has not checked, and is part of the definition of a
+recovered member, also for the stores of removed cascades. `complete_batch` stays below any damage, and is 0 until the
+first checks have ended and during an outage of an archive that has pages. The scan compares sizes, and is retried after
+10 s. A background task verifies pages, with their signatures, in the backlog, the retained files and the archive.
+Damaged ranges are refilled eight at a time, apart from the regular refill. A start or a skipped batch begins a refill
+at once.
+
+**Cost.** A member is healthy a few seconds later after a start, and up to 10 s more with a large store. The checks then
+run for at most 2 s a minute in each tier, and download at most 8 MiB a minute from S3. A start does not wait for a
+complete pass over a large store: 30 days of a quiet cascade are 1.26 TB, so each restart would take hours and be
+charged by the provider. There, damage that keeps an object's size is found when the rotation reaches it.
+
+**Tests.** `lost_objects_keep_the_store_incomplete_until_they_are_refilled`,
+`truncated_objects_are_found_without_a_reader`, `altered_objects_are_found_without_a_reader`,
+`altered_signature_in_the_backlog_is_found_without_a_reader`,
+`damaged_and_lost_retained_files_are_found_without_a_reader`, `store_that_skips_a_batch_is_incomplete_at_once`.
+
+**Other instances.** Reply files and retained batches had the same defect, and have their own entries. Reading the code
+showed two more. If the first pages of a repaired object were archived again before its last arrived, that page was
+never stored. And the scan could delete an acknowledged object between its upload and its index entry. Both are fixed.
