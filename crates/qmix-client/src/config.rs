@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use qmix_protocol::directory::{Authorities, validate_address};
 use rand::seq::SliceRandom;
-use reqwest::Url;
 use serde::{Deserialize, Serialize};
+use url::Url;
 
 use crate::files::{FileError, get_parent_directory, read_toml};
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
@@ -232,7 +232,7 @@ pub(crate) async fn connect_tls(
     Ok(stream)
 }
 
-async fn connect_socket(
+pub(crate) async fn connect_socket(
     address: &str,
     proxy: Option<&str>,
     options: ConnectOptions,
@@ -315,14 +315,37 @@ pub(crate) async fn read_response(
 }
 
 async fn read_body(
-    body: hyper::body::Incoming,
+    mut body: impl hyper::body::Body<Data = Bytes, Error = hyper::Error> + Unpin,
     max_bytes: usize,
 ) -> Result<Bytes, ConnectionError> {
-    match Limited::new(body, max_bytes).collect().await {
-        Ok(collected) => Ok(collected.to_bytes()),
-        Err(error) if error.is::<LengthLimitError>() => {
-            Err(ConnectionError::TooLarge { max_bytes })
+    let mut bytes = Vec::new();
+    // Frames are copied, since even a frame of one byte keeps a whole read buffer allocated.
+    while let Some(frame) = body.frame().await {
+        let data = frame?.into_data().unwrap_or_default();
+        if bytes.len() + data.len() > max_bytes {
+            return Err(ConnectionError::TooLarge { max_bytes });
         }
-        Err(error) => Err(ConnectionError::Http(error)),
+        bytes.extend_from_slice(&data);
+    }
+    Ok(bytes.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::{StreamExt, stream};
+    use http_body_util::StreamBody;
+    use hyper::body::Frame;
+
+    use super::*;
+
+    /// Each frame of a real connection keeps a read buffer of 8 KiB allocated.
+    #[tokio::test]
+    async fn body_retains_no_frame() {
+        let read_buffer = Arc::<[u8]>::from([7]);
+        let frames = stream::iter(0..100).map(|_| {
+            assert_eq!(Arc::strong_count(&read_buffer), 1, "an earlier frame is retained");
+            Ok(Frame::data(Bytes::from_owner(read_buffer.clone())))
+        });
+        assert_eq!(read_body(StreamBody::new(frames), 100).await.unwrap(), vec![7; 100]);
     }
 }

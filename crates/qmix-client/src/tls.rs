@@ -64,6 +64,11 @@ pub fn verify_handshake_signature(
 
 /// Returns a configuration that accepts only a server with `signing_key`.
 pub fn build_client_config(signing_key: [u8; 32]) -> ClientConfig {
+    build_relay_config(Some(signing_key))
+}
+
+/// Like [`build_client_config`], but accepts any relay if `signing_key` is `None`.
+pub(crate) fn build_relay_config(signing_key: Option<[u8; 32]>) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(get_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
@@ -82,7 +87,7 @@ pub fn get_server_name() -> ServerName<'static> {
 
 #[derive(Debug)]
 struct PinnedVerifier {
-    signing_key: [u8; 32],
+    signing_key: Option<[u8; 32]>,
 }
 
 impl ServerCertVerifier for PinnedVerifier {
@@ -94,7 +99,9 @@ impl ServerCertVerifier for PinnedVerifier {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if extract_signing_key(certificate)? != self.signing_key {
+        if let Some(signing_key) = self.signing_key
+            && extract_signing_key(certificate)? != signing_key
+        {
             return Err(CertificateError::ApplicationVerificationFailure.into());
         }
         Ok(ServerCertVerified::assertion())

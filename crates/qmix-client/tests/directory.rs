@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use axum::response::Redirect;
+use fast_socks5::server::{Socks5ServerProtocol, run_tcp_proxy};
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::directory::{DirectoryLoader, load_directory};
 use qmix_crypto::{Digest, IdentitySecret};
@@ -205,4 +206,21 @@ fn configuration_reads_the_same_in_every_encoding_and_errors_name_the_cause() {
         let error = load(text.as_bytes()).unwrap_err().to_string();
         assert!(error.contains(expected) && error.contains("client.toml"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn mirror_is_reached_through_a_proxy_without_passwords() {
+    let mirror = Mirror::start().await;
+    mirror.set_file(Some(encode_directory(1, AUTHORITY_SEED)));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = Some(listener.local_addr().unwrap().to_string());
+    tokio::spawn(async move {
+        let stream = listener.accept().await?.0;
+        let handshake = Socks5ServerProtocol::accept_no_auth(stream).await?;
+        let (protocol, _, target) = handshake.read_command().await?;
+        run_tcp_proxy(protocol, &target, Duration::from_secs(60), true).await?;
+        fast_socks5::Result::<()>::Ok(())
+    });
+    let config = ClientConfig { proxy, ..mirror.config.clone() };
+    assert_eq!(load_directory(&config).await.unwrap().directory.version, 1);
 }

@@ -35,13 +35,15 @@ pub struct Gossip {
     /// Has a directory.
     pub loader: DirectoryLoader,
     /// Anyone can upload a file, so only one is verified at a time.
-    import_lock: Arc<Mutex<()>>,
+    upload_lock: Arc<Mutex<()>>,
+    /// The same for the relay's own downloads, which no queue of uploads may delay.
+    download_lock: Arc<Mutex<()>>,
 }
 
 impl Gossip {
     /// `loader` must have loaded a directory.
     pub fn new(loader: DirectoryLoader) -> Self {
-        Self { loader, import_lock: Arc::default() }
+        Self { loader, upload_lock: Arc::default(), download_lock: Arc::default() }
     }
 
     /// Compares versions with one random relay after another.
@@ -64,7 +66,7 @@ impl Gossip {
     }
 
     /// Asks a peer for its directory whenever the epoch keys in `statuses` name a newer version. An
-    /// entry member cannot report without that version, and an honest member of its group has it.
+    /// entry member needs that version for its vote, and an honest member of its group has it.
     pub async fn fetch_missing_versions(
         self: Arc<Self>,
         mut statuses: watch::Receiver<Arc<MemberStatus>>,
@@ -86,18 +88,19 @@ impl Gossip {
     async fn exchange_files(self: Arc<Self>, peer: RelayDescriptor) -> Result<()> {
         let mut connection = Connection::open(&peer, None).await?;
         let peer_version: u64 = connection.get_borsh(RELAY_VERSION_PATH, size_of::<u64>()).await?;
-        let DirectoryFile { directory, bytes } = self.get_file();
+        let DirectoryFile { directory, bytes, .. } = self.get_file();
         if peer_version < directory.version {
             connection.post(RELAY_FILE_PATH, bytes, 0).await?;
         } else if peer_version > directory.version {
-            self.import_file(connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await?).await?;
+            let bytes = connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await?;
+            self.clone().import_file(bytes, &self.download_lock).await?;
         }
         Ok(())
     }
 
     /// Ignores a file that does not claim a newer version.
-    async fn import_file(self: Arc<Self>, bytes: Bytes) -> Result<()> {
-        let guard = self.import_lock.clone().lock_owned().await;
+    async fn import_file(self: Arc<Self>, bytes: Bytes, lock: &Arc<Mutex<()>>) -> Result<()> {
+        let guard = lock.clone().lock_owned().await;
         let own_version = self.get_file().directory.version;
         if SignedDirectory::peek_version(&bytes).is_some_and(|(_, version)| version <= own_version)
         {
@@ -125,7 +128,7 @@ pub fn build_router(gossip: Arc<Gossip>) -> Router {
     let get_version =
         async |State(gossip): State<Arc<Gossip>>| encode(&gossip.get_file().directory.version);
     let post_file = async |State(gossip): State<Arc<Gossip>>, bytes: Bytes| {
-        let result = gossip.import_file(bytes).await;
+        let result = gossip.clone().import_file(bytes, &gossip.upload_lock).await;
         result.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
     };
     Router::new()
@@ -133,4 +136,12 @@ pub fn build_router(gossip: Arc<Gossip>) -> Router {
         .route(RELAY_VERSION_PATH, get(get_version))
         .layer(DefaultBodyLimit::max(MAX_DIRECTORY_BYTES))
         .with_state(gossip)
+}
+
+#[cfg(test)]
+impl Gossip {
+    /// Occupies the queue of uploads, as a flood of them does.
+    pub(crate) async fn block_uploads(&self) -> impl Drop {
+        self.upload_lock.clone().lock_owned().await
+    }
 }

@@ -1,6 +1,7 @@
 //! Fetching, verifying and caching the directory.
 
-pub(crate) mod download;
+pub mod download;
+pub(crate) mod mirror_client;
 
 use std::fmt::Display;
 use std::sync::{Arc, Mutex};
@@ -9,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use qmix_crypto::Digest;
 use qmix_protocol::directory::{Directory, DirectoryError, MAX_DIRECTORY_BYTES, SignedDirectory};
 use tokio::sync::watch;
 
@@ -54,6 +56,8 @@ pub async fn load_directory(config: &ClientConfig) -> Result<LoadedDirectory, Lo
 pub struct DirectoryFile {
     pub directory: Arc<Directory>,
     pub bytes: Bytes,
+    /// The digest that the authorities signed.
+    pub digest: Digest,
 }
 
 /// Follows the published directory and never returns an older version than before.
@@ -187,9 +191,9 @@ impl DirectoryLoader {
         }
         let mut signed = SignedDirectory::decode(bytes)?;
         signed.remove_foreign_signatures(&self.config.authorities);
-        let bytes = signed.encode().into();
+        let (bytes, digest) = (signed.encode().into(), signed.compute_digest());
         let directory = Arc::new(signed.verify(&self.config.authorities)?);
-        Ok(DirectoryFile { directory, bytes })
+        Ok(DirectoryFile { directory, bytes, digest })
     }
 
     fn accept_file(&self, file: DirectoryFile) -> Result<(), DirectoryError> {

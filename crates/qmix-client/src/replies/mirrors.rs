@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use qmix_protocol::replies::{MAX_FILE_BYTES, ReplyFile, ReplyLog};
-use reqwest::{Client, Url};
 use tokio::time::sleep;
+use url::Url;
 
 use super::exits::{REQUEST_TIMEOUT, insert_files};
 use crate::config::{ClientConfig, DirectoryLocation, RELAY_SCHEME};
-use crate::directory::download::build_client;
+use crate::directory::mirror_client::MirrorClient;
 
 const CONCURRENT_REQUEST_COUNT: usize = 12;
 /// A mirror must deliver this many files within `REQUEST_TIMEOUT`.
@@ -21,14 +21,13 @@ pub(super) async fn fetch_from_mirrors(config: &ClientConfig, log: &mut ReplyLog
     for location in config.iter_locations() {
         if let DirectoryLocation::Url(url) = location
             && url.scheme() != RELAY_SCHEME
-            && let Ok(client) = build_client(url, config.proxy.as_deref())
         {
-            fetch_from_mirror(&client, url, log).await;
+            fetch_from_mirror(&MirrorClient::new(url, config.proxy.as_deref()), url, log).await;
         }
     }
 }
 
-async fn fetch_from_mirror(client: &Client, directory_url: &Url, log: &mut ReplyLog) {
+async fn fetch_from_mirror(client: &MirrorClient, directory_url: &Url, log: &mut ReplyLog) {
     let cascade = log.committee.cascade;
     for epochs in log.list_missing_epochs().chunks(CHUNK_FILE_COUNT) {
         let download =
@@ -44,13 +43,16 @@ async fn fetch_from_mirror(client: &Client, directory_url: &Url, log: &mut Reply
     }
 }
 
-async fn download_file(client: &Client, base_url: &Url, path: String) -> Option<Arc<ReplyFile>> {
-    let mut response = client.get(base_url.join(&path).ok()?).send().await.ok()?;
+async fn download_file(
+    client: &MirrorClient,
+    base_url: &Url,
+    path: String,
+) -> Option<Arc<ReplyFile>> {
     let mut bytes = Vec::new();
-    while bytes.len() <= MAX_FILE_BYTES
-        && let Some(chunk) = response.chunk().await.ok()?
-    {
-        bytes.extend_from_slice(&chunk);
-    }
+    let append_chunk = |chunk: &[u8]| {
+        bytes.extend_from_slice(chunk);
+        bytes.len() <= MAX_FILE_BYTES
+    };
+    client.download_file(base_url.join(&path).ok()?.as_str(), append_chunk).await.ok()?;
     ReplyFile::decode(&bytes).ok().map(Arc::new)
 }

@@ -9,6 +9,7 @@ use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::list_limits::{NamedValues, decode_authority_sets, decode_cascade_items};
 use super::{
     AuthoritySet, Cascade, Directory, Mailbox, MailboxState, Parameters, RemovedCascade,
     ReplyCascade,
@@ -23,11 +24,12 @@ const REPLACEMENT_FLAG: u8 = 0x80;
 /// The fields that format 3 appends.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Extension {
-    /// One item per cascade: its named parameters, and the bandwidths of its members.
-    named_parameters: Vec<BTreeMap<String, u32>>,
+    #[borsh(deserialize_with = "decode_cascade_items")]
+    named_parameters: Vec<NamedValues>,
     /// One item per mailbox.
     seal_versions: Vec<u8>,
     removed_cascades: Vec<RemovedCascade>,
+    #[borsh(deserialize_with = "decode_authority_sets")]
     authority_sets: Vec<AuthoritySet>,
     reply_cascades: Vec<ReplyCascade>,
 }
@@ -50,7 +52,7 @@ impl Directory {
             ended_cascades,
         } = self;
         let extension = Extension {
-            named_parameters: cascades.iter().map(collect_stored_values).collect(),
+            named_parameters: cascades.iter().map(collect_stored_values).map(NamedValues).collect(),
             seal_versions: mailboxes.iter().map(encode_seal_version).collect(),
             removed_cascades: removed_cascades.clone(),
             authority_sets: authority_sets.clone(),
@@ -65,8 +67,9 @@ impl Directory {
 
     /// Advances `input` past the body. Also returns whether it has named values that this program lacks.
     pub(super) fn decode_body(format_version: u8, input: &mut &[u8]) -> io::Result<(Self, bool)> {
-        let (network, version, cascades, bucket_count, mailboxes) =
-            BorshDeserialize::deserialize(input)?;
+        let (network, version) = BorshDeserialize::deserialize(input)?;
+        let cascades = decode_cascade_items(input)?;
+        let (bucket_count, mailboxes) = BorshDeserialize::deserialize(input)?;
         let has_extension = format_version >= 3;
         let Extension {
             mut named_parameters,
@@ -91,7 +94,7 @@ impl Directory {
         for (index, cascade) in directory.cascades.iter_mut().enumerate() {
             take_stored_values(
                 cascade,
-                named_parameters.get_mut(index).unwrap_or(&mut BTreeMap::new()),
+                &mut named_parameters.get_mut(index).unwrap_or(&mut NamedValues::default()).0,
             );
         }
         for (index, mailbox) in directory.mailboxes.iter_mut().enumerate() {
@@ -108,7 +111,7 @@ impl Directory {
                 directory.mailboxes.iter().any(|item| item.state == MailboxState::Closed);
             format_version == 1 + u8::from(has_closed)
         };
-        let has_unknown_values = named_parameters.iter().any(|values| !values.is_empty());
+        let has_unknown_values = named_parameters.iter().any(|values| !values.0.is_empty());
         matches_format.then_some((directory, has_unknown_values)).ok_or_else(|| {
             io::Error::other(format!("the content does not have format version {format_version}"))
         })

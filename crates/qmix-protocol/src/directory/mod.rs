@@ -4,6 +4,7 @@ mod authorities;
 pub mod capacity;
 mod encoding;
 mod error;
+mod list_limits;
 mod names;
 mod parameters;
 mod replies;
@@ -56,6 +57,7 @@ pub struct Cascade {
     pub state: CascadeState,
     pub parameters: Parameters,
     /// The members of each group, entry group first. A relay may serve several cascades.
+    #[borsh(deserialize_with = "list_limits::decode_groups")]
     pub groups: Vec<Vec<RelayDescriptor>>,
 }
 

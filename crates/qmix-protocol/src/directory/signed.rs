@@ -1,6 +1,7 @@
 //! The directory file and its signatures.
 
 use std::io;
+use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use qmix_crypto::{Digest, IdentitySecret, hash_bytes, hash_value};
@@ -161,26 +162,32 @@ impl SignedDirectory {
         if network != expected {
             return Err(DirectoryError::WrongNetwork { network, expected });
         }
-        self.verify_successions(pinned)?;
+        let pinned_index = self.find_pinned_index(pinned)?;
+        self.verify_successions(pinned_index..self.endorsements.len())?;
         let (signature_count, threshold) =
             (self.count_signers(pinned), self.get_signing_set(pinned).threshold);
         if signature_count < threshold {
             return Err(DirectoryError::TooFewSignatures { signature_count, threshold });
         }
+        // A relay passes its file on to clients that have pinned an earlier set. These checks come
+        // last, since anyone can write earlier sets with valid endorsements.
+        self.verify_successions(0..pinned_index)?;
         self.directory.validate()?;
         Ok(self.directory)
     }
 
-    /// Also verifies the successions before `pinned`: a relay passes its file on to clients that
-    /// have pinned an earlier set.
-    fn verify_successions(&self, pinned: &Authorities) -> Result<(), DirectoryError> {
+    /// Returns the index of `pinned` in the authority sets, or 0 if there are none.
+    fn find_pinned_index(&self, pinned: &Authorities) -> Result<usize, DirectoryError> {
         self.directory.validate_authority_sets()?;
-        let sets = &self.directory.authority_sets;
-        if !sets.is_empty() && !sets.contains(&pinned.to_set()) {
-            return Err(DirectoryError::UnknownAuthorities);
-        }
-        for (index, set) in sets[..self.endorsements.len()].iter().enumerate() {
-            let (signature_count, threshold) = (self.count_endorsers(index), set.threshold);
+        let (sets, pinned_set) = (&self.directory.authority_sets, pinned.to_set());
+        let index = sets.iter().position(|set| *set == pinned_set);
+        index.or(sets.is_empty().then_some(0)).ok_or(DirectoryError::UnknownAuthorities)
+    }
+
+    fn verify_successions(&self, indexes: Range<usize>) -> Result<(), DirectoryError> {
+        for index in indexes {
+            let (signature_count, threshold) =
+                (self.count_endorsers(index), self.directory.authority_sets[index].threshold);
             if signature_count < threshold {
                 return Err(DirectoryError::TooFewEndorsements { signature_count, threshold });
             }

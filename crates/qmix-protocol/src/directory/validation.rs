@@ -5,15 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use qmix_crypto::{LayerLayout, PublicIdentity};
 use rayon::prelude::*;
 
+use super::list_limits::{MAX_CASCADE_COUNT, MAX_GROUP_COUNT, MAX_SUCCESSION_COUNT};
 use super::{
     AuthoritySet, Cascade, Directory, DirectoryError, Mailbox, MailboxState, Parameters,
     RelayDescriptor, ReplyCascade,
 };
 
 const MAX_NAME_CHARACTERS: usize = 100;
-const MAX_GROUP_COUNT: usize = 8;
-/// Bounds the signature checks that an unsigned file can cause.
-const MAX_SUCCESSION_COUNT: usize = 100;
 const MAX_BUCKET_COUNT: u32 = 1 << 16;
 /// Upper bound on `min_batch_size`, which is the number of cover packets in every batch.
 const MAX_MIN_BATCH_SIZE: u32 = 2300;
@@ -203,6 +201,11 @@ impl Directory {
 
     fn validate_cascades(&self) -> Result<(), String> {
         require!(!self.cascades.is_empty(), "it has no cascade");
+        let count = self.cascades.len();
+        require!(
+            count <= MAX_CASCADE_COUNT,
+            "it has {count} cascades; the limit is {MAX_CASCADE_COUNT}"
+        );
         let mut relays = BTreeMap::new();
         for cascade in &self.cascades {
             let id = cascade.id;

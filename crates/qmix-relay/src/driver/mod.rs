@@ -35,7 +35,7 @@ const REQUEST_BUDGET: Duration = Duration::from_millis(1);
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(3);
 /// The member is suspended while a write fails, or while more than this waits for a slow disk.
 const MAX_PENDING_ACTION_COUNT: usize = 20_000;
-const MAX_PENDING_WRITE_BYTES: usize = 1 << 30;
+const MAX_PENDING_WRITE_BYTES: usize = 256 << 20;
 
 /// What a driver connects a state machine to.
 pub struct DriverParts {

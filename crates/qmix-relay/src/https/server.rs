@@ -40,8 +40,8 @@ pub struct ServerLimits {
     pub max_connection_count: usize,
     /// The limit for every request but the upload of a directory.
     pub max_body_bytes: usize,
-    /// The total size of the large responses that wait for their clients, and of uploads. Open
-    /// HTTP/2 streams may take half as much again.
+    /// The total size of the large responses that wait for their clients, and of large requests.
+    /// Open HTTP/2 streams may take half as much again.
     pub max_unsent_bytes: usize,
     /// Large responses beyond this total size wait in the [`ResponseSpool`]'s file.
     pub max_unsent_memory_bytes: usize,
@@ -68,8 +68,26 @@ impl ServerLimits {
             write_timeout: Duration::from_secs(30),
         }
     }
+
+    /// Lowers the limits so that clients take at most 7/16 of `memory_bytes`: a quarter for their
+    /// connections, an eighth for bodies, and a sixteenth for HTTP/2 streams.
+    pub fn fit_to_memory(self, memory_bytes: u64) -> Self {
+        let memory_bytes = memory_bytes.max(MIN_MEMORY_BYTES) as usize;
+        Self {
+            max_connection_count: (self.max_connection_count)
+                .min(memory_bytes / 4 / MAX_CONNECTION_BYTES),
+            max_unsent_bytes: self.max_unsent_bytes.min(memory_bytes / 8),
+            ..self
+        }
+    }
 }
 
+/// The least memory in the sizing table. Lower limits would not serve 4,000 newsrooms.
+const MIN_MEMORY_BYTES: u64 = 4_000_000_000;
+/// The buffers of TLS and HTTP, and one request and one response below [`MIN_CHARGED_BYTES`].
+const MAX_CONNECTION_BYTES: usize = 128 << 10;
+/// The total size of the directory files that are being uploaded or wait for their verification.
+const MAX_UPLOAD_BYTES: usize = 4 * MAX_DIRECTORY_BYTES;
 /// The smallest limit on a request's header that hyper allows.
 const MAX_HEADER_BYTES: usize = 8192;
 /// The cap on connections bounds the memory of shorter bodies. An HTTP/2 stream counts as this much.
@@ -82,6 +100,7 @@ const MAX_STREAM_COUNT: u32 = 16_384;
 struct Budgets {
     bodies: Arc<ResponseBudget>,
     streams: Arc<ResponseBudget>,
+    uploads: Arc<ResponseBudget>,
 }
 
 pub struct Server {
@@ -115,6 +134,9 @@ impl Server {
         let budgets = Budgets {
             bodies: Arc::new(ResponseBudget::new(server.limits.max_unsent_bytes)),
             streams: Arc::new(ResponseBudget::new(server.limits.max_unsent_bytes / 2)),
+            uploads: Arc::new(ResponseBudget::new(
+                server.limits.max_unsent_bytes.min(MAX_UPLOAD_BYTES),
+            )),
         };
         let serve = |stream, address, lock| {
             server.clone().serve_connection(stream, address, lock, budgets.clone())
@@ -151,7 +173,7 @@ impl Server {
             let response = self.clone().serve_request(
                 request,
                 stream_charge,
-                budgets.bodies.clone(),
+                budgets.clone(),
                 eviction.clone(),
             );
             response.inspect(move |_| drop(handler))
@@ -192,14 +214,20 @@ impl Server {
         self: Arc<Self>,
         request: Request<Incoming>,
         stream_charge: Option<Charge>,
-        budget: Arc<ResponseBudget>,
+        budgets: Budgets,
         eviction: CancellationToken,
     ) -> Result<Response, axum::Error> {
-        let charge_body = |bytes: Bytes| match bytes.len() as u64 {
+        let charge_body = |budget: &Arc<ResponseBudget>, bytes: Bytes| match bytes.len() as u64 {
             ..MIN_CHARGED_BYTES => bytes,
             _ => budget.charge_body(bytes, &eviction),
         };
-        let mut response = self.handle_request(request, charge_body).await.into_response();
+        let (max_body_bytes, request_budget) = match request.uri().path() {
+            RELAY_FILE_PATH => (MAX_DIRECTORY_BYTES, &budgets.uploads),
+            _ => (self.limits.max_body_bytes, &budgets.bodies),
+        };
+        let charge_request = |bytes| charge_body(request_budget, bytes);
+        let mut response =
+            self.handle_request(request, max_body_bytes, charge_request).await.into_response();
         // They hold a route's permits until the body is charged, but not until the client reads it.
         let _extensions = std::mem::take(response.extensions_mut());
         if stream_charge.is_none()
@@ -211,10 +239,10 @@ impl Server {
         let bytes = body.collect().await?.to_bytes();
         if bytes.len() >= MIN_SPOOLED_BYTES {
             parts.headers.insert(CONTENT_LENGTH, bytes.len().into());
-            let charges = (budget.charge_bytes(bytes.len(), 0, &eviction), stream_charge);
+            let charges = (budgets.bodies.charge_bytes(bytes.len(), 0, &eviction), stream_charge);
             return Ok(Response::from_parts(parts, self.spool.build_body(bytes, charges).await));
         }
-        let bytes = charge_body(bytes);
+        let bytes = charge_body(&budgets.bodies, bytes);
         let body = match stream_charge {
             // hyper would drop an empty body, and so its charge, while the header is still queued.
             Some(charge) if bytes.is_empty() => {
@@ -229,20 +257,12 @@ impl Server {
     async fn handle_request(
         &self,
         request: Request<Incoming>,
+        max_body_bytes: usize,
         charge_body: impl Fn(Bytes) -> Bytes,
     ) -> Result<Response, Response> {
-        let ServerLimits { max_body_bytes, read_timeout, handler_timeout, .. } = self.limits;
+        let ServerLimits { read_timeout, handler_timeout, .. } = self.limits;
         let (parts, body) = request.into_parts();
-        let is_upload = parts.uri.path() == RELAY_FILE_PATH;
-        let max_body_bytes = if is_upload { MAX_DIRECTORY_BYTES } else { max_body_bytes };
-        let body = Limited::new(body, max_body_bytes);
-        let read_body = async {
-            if is_upload || parts.version == Version::HTTP_2 {
-                read_upload(body, charge_body).await
-            } else {
-                Ok(body.collect().await?.to_bytes())
-            }
-        };
+        let read_body = read_upload(Limited::new(body, max_body_bytes), charge_body);
         let body = match timeout(read_timeout, read_body).await {
             Ok(Ok(body)) => Ok(body),
             Ok(Err(error)) if error.is::<LengthLimitError>() => Err((
@@ -267,7 +287,8 @@ impl Server {
     }
 }
 
-/// Reads a large body. Each part counts toward the memory budget from its arrival.
+/// Reads a body, each part of which counts toward the memory budget from its arrival. It copies the
+/// frames, since even a frame of one byte keeps a whole read buffer allocated.
 async fn read_upload(
     mut body: Limited<Incoming>,
     charge_body: impl Fn(Bytes) -> Bytes,

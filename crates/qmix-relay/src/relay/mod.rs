@@ -84,7 +84,9 @@ impl Relay {
             .with_context(|| format!("cannot listen on peer_listen_address {peer_address}"))?;
         let public_listener = bind_listener(public_address)
             .with_context(|| format!("cannot listen on public_listen_address {public_address}"))?;
-        let limits = ServerLimits::new(raise_file_limit()?);
+        let memory_bytes =
+            monitoring::MachineStatus::measure(0).map_or(0, |item| item.memory_bytes);
+        let limits = ServerLimits::new(raise_file_limit()?).fit_to_memory(memory_bytes);
         let spool =
             ResponseSpool::new(config.data_directory.clone(), limits.max_unsent_memory_bytes)?;
 

@@ -1,4 +1,4 @@
-//! Directory versions that an entry member needs for its reports.
+//! Directory versions that an entry member needs for its votes.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -36,4 +36,18 @@ async fn relay_asks_its_group_for_a_missing_version_until_it_arrives() {
     *probe.status.lock() = Some(MemberStatus { epoch_keys, ..MemberStatus::default() });
     wait_until("version 2", || handle.gossip.get_file().directory.version == 2).await;
     assert_eq!(holder_probe.version_failure_count.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_downloads_a_version_while_uploads_are_queued() {
+    let mut network = Network::new();
+    let (relay, _) = network.start_relay(0).await;
+    let gossip = relay.get_handle().gossip;
+    let _guard = gossip.block_uploads().await;
+    let mut holders = Vec::new();
+    network.publish_directory();
+    for index in 1..4 {
+        holders.push(network.start_relay(index).await);
+    }
+    wait_until("version 2", || gossip.get_file().directory.version == 2).await;
 }

@@ -357,3 +357,40 @@ async fn proxy_resolves_names_gets_new_credentials_and_is_never_bypassed() {
     let (result, ()) = tokio::join!(Connection::open(&relay, Some(&proxy)), close_connection);
     assert!(matches!(result, Err(ConnectionError::Proxy { .. })), "{result:?}");
 }
+
+#[tokio::test]
+async fn incomplete_http1_body_counts_toward_the_budget() {
+    let relay = start_server(ServerLimits { max_unsent_bytes: 20_000, ..ServerLimits::new(1024) });
+    let mut stream = connect_tls(&relay).await;
+    stream.write_all(b"POST / HTTP/1.1\r\ncontent-length: 65000\r\n\r\n").await.unwrap();
+    // The server may close the connection during the write.
+    stream.write_all(&vec![0; 64_000]).await.ok();
+    assert_eq!(read_until_closed(stream).await, "");
+}
+
+#[tokio::test]
+async fn incomplete_uploads_of_80_mib_close_the_oldest_connection() {
+    let read_timeout = Duration::from_secs(600);
+    let relay = start_server(ServerLimits { read_timeout, ..ServerLimits::new(1024) });
+    let header = format!("POST {RELAY_FILE_PATH} HTTP/1.1\r\ncontent-length: 16000000\r\n\r\n");
+    let mut streams = Vec::new();
+    for _ in 0..8 {
+        let mut stream = connect_tls(&relay).await;
+        stream.write_all(header.as_bytes()).await.unwrap();
+        stream.write_all(&vec![0; 10 << 20]).await.unwrap();
+        streams.push(stream);
+    }
+    assert_eq!(read_until_closed(&mut streams[0]).await, "");
+}
+
+#[test]
+fn limits_follow_the_memory_from_4_to_16_gb() {
+    let list_limits = |memory_bytes| {
+        let limits = ServerLimits::new(1 << 20).fit_to_memory(memory_bytes);
+        (limits.max_connection_count, limits.max_unsent_bytes)
+    };
+    assert_eq!(
+        [1, 4, 8, 16].map(|gigabytes| list_limits(gigabytes * 1_000_000_000)),
+        [(7629, 500_000_000), (7629, 500_000_000), (15_258, 1_000_000_000), (30_000, 1 << 30)]
+    );
+}
