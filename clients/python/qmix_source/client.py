@@ -16,6 +16,7 @@ from .directory import Cascade, Directory, Mailbox
 from .gateway import (
     MEMBER_ERRORS,
     Offer,
+    offers_newer_directory,
     read_refusal,
     request_directory,
     request_offer,
@@ -111,6 +112,13 @@ def choose_directory_and_offer(
             if not (newer := fetch_newer_directory(directory, [offer.cascade])):
                 if required_version > directory.version:
                     raise RefusedError(f"cannot fetch directory version {required_version}")
+                # A version that f+1 members offer exists, and may close the recipient's mailbox.
+                group = offer.cascade.groups[0]
+                claims = (offers_newer_directory(member, directory) for member in group.members)
+                if sum(claims) > group.fault_count:
+                    raise RefusedError(
+                        f"cannot fetch the directory after version {directory.version}"
+                    )
                 return directory, offer
         directory = newer
 

@@ -80,9 +80,17 @@ def request_body(
         return response.read(max_bytes)
 
 
+def offers_newer_directory(member: Relay, known: Directory) -> bool:
+    """Returns False also if the member does not answer."""
+    try:
+        return Reader(request_body(member, "/v1/directory/version")).read_integer(8) > known.version
+    except MEMBER_ERRORS:
+        return False
+
+
 def request_directory(member: Relay, known: Directory) -> Directory:
     """Returns the member's directory, which must be newer than known."""
-    if Reader(request_body(member, "/v1/directory/version")).read_integer(8) > known.version:
+    if offers_newer_directory(member, known):
         data = request_body(member, "/v1/directory", max_bytes=MAX_DIRECTORY_BYTES)
         directory = decode_directory(data, known.authorities)
         known.check_successor(directory)

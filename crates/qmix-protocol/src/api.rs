@@ -347,6 +347,11 @@ pub struct MemberStatus {
     /// The cascade is draining, this entry member acknowledges no further block, and every block
     /// that it acknowledged is in a closed epoch.
     pub is_drained: bool,
+    /// The open batch when the member first found itself drained. Later batches hold only cover.
+    pub drained_batch: Option<BatchNumber>,
+    /// The lowest directory version in the open epoch's keys, and the first epoch since the start of
+    /// this entry member whose keys had it.
+    pub key_version_start: Option<(u64, Epoch)>,
     /// The epoch for new packets, in the entry group.
     pub submission_epoch: Option<Epoch>,
     /// Proves that `submission_epoch` has opened.

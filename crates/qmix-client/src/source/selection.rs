@@ -184,18 +184,59 @@ impl Source {
             }
             return Err(RefusalError::DirectoryOutdated { version, required_version });
         }
-        // The gateway's claim is unsigned, so it gets little time and cannot cause a refusal.
+        // The gateway's claim is unsigned, so it gets little time and alone cannot cause a refusal.
         let Admission { gateway_directory_version: claimed_version, route, .. } = admission;
         if version < *claimed_version
             && !self.fetch_from_mirror(*claimed_version).await
             && let Some(cascade) = view.get_cascade(cascade)
-            && let Some((member, connection)) = route.gateway.take()
         {
-            route.suspects.insert(member);
-            let download = self.download_from_member(cascade, member, connection);
-            timeout(self.timing.post_hedge_delay, download).await.ok();
+            if let Some((member, connection)) = route.gateway.take() {
+                route.suspects.insert(member);
+                let download = self.download_from_member(cascade, member, connection);
+                timeout(self.timing.post_hedge_delay, download).await.ok();
+            }
+            return self.require_current_version(cascade, version).await;
         }
         Ok(())
+    }
+
+    /// Fails if f+1 members offer a successor of `version` that does not arrive in time. It exists,
+    /// and may close the recipient's mailbox.
+    async fn require_current_version(
+        &self,
+        cascade: &CascadeView,
+        version: u64,
+    ) -> Result<(), RefusalError> {
+        let is_replaced = || {
+            self.network
+                .mirror
+                .loader
+                .get_directory()
+                .is_some_and(|newest| newest.version > version)
+        };
+        let (fault_count, required_version) =
+            (cascade.entry_committee().fault_count(), version + 1);
+        let holders = if is_replaced() {
+            Vec::new()
+        } else {
+            self.list_holders(cascade, required_version).await
+        };
+        let mut failure_count = 0;
+        if holders.len() > fault_count {
+            for (member, connection) in holders {
+                if is_replaced() || failure_count > fault_count {
+                    break;
+                }
+                let download = self.download_from_member(cascade, member, connection);
+                let result = timeout(self.timing.post_hedge_delay, download).await;
+                failure_count += usize::from(result != Ok(true));
+            }
+        }
+        self.network.update_view();
+        match failure_count > fault_count {
+            true => Err(RefusalError::DirectoryOutdated { version, required_version }),
+            false => Ok(()),
+        }
     }
 
     /// Tries to get `min_version` or a later one from the mirror, and then from the entry members.
@@ -207,6 +248,21 @@ impl Source {
 
     async fn fetch_from_members(&self, view: &DirectoryView, cascade: CascadeId, min_version: u64) {
         let Some(cascade) = view.get_cascade(cascade) else { return };
+        for (member, connection) in self.list_holders(cascade, min_version).await {
+            if self.network.get_version() >= min_version {
+                break;
+            }
+            let download = self.download_from_member(cascade, member, connection);
+            timeout(self.timing.health_timeout, download).await.ok();
+        }
+    }
+
+    /// Returns the entry members that claim `min_version` or a later one, in random order.
+    async fn list_holders(
+        &self,
+        cascade: &CascadeView,
+        min_version: u64,
+    ) -> Vec<(MemberIndex, Connection)> {
         let find_holder = |member| async move {
             let mut connection = self.connect_member(cascade, member).await.ok()?;
             let version: u64 =
@@ -219,13 +275,7 @@ impl Source {
         let answers = join_all(requests).await;
         let mut holders: Vec<_> = answers.into_iter().flatten().flatten().collect();
         holders.shuffle(&mut rand::rng());
-        for (member, connection) in holders {
-            if self.network.get_version() >= min_version {
-                break;
-            }
-            let download = self.download_from_member(cascade, member, connection);
-            timeout(self.timing.health_timeout, download).await.ok();
-        }
+        holders
     }
 
     /// Returns whether the source now has `min_version` or a later one. The mirror comes first to
@@ -237,14 +287,15 @@ impl Source {
         self.network.get_version() >= min_version
     }
 
+    /// Returns whether the member's file arrived, valid or not.
     async fn download_from_member(
         &self,
         cascade: &CascadeView,
         member: MemberIndex,
         mut connection: Connection,
-    ) {
-        if let Ok(bytes) = connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await {
-            self.network.import_file(&bytes, &cascade.entry_members[member.index()]);
-        }
+    ) -> bool {
+        let result = connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await;
+        let relay = &cascade.entry_members[member.index()];
+        result.map(|bytes| self.network.import_file(&bytes, relay)).is_ok()
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use qmix_client::source::{CoverMode, Scheduler, Timing, Tip};
+use qmix_client::source::{CoverMode, RefusalError, Scheduler, SendError, Timing, Tip};
 use qmix_crypto::get_entry_bucket;
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, SignedDirectory};
@@ -43,6 +43,20 @@ async fn false_claim_of_a_newer_version_only_delays_a_tip() {
         source.send(create_tip(), TIMEOUT).await.unwrap();
         assert_eq!(source.get_directory().version, 1);
     }
+}
+
+#[tokio::test]
+async fn source_posts_nothing_while_a_version_that_most_members_have_does_not_arrive() {
+    let network = MockNetwork::start(&[]).await;
+    // Every member has the version, and no download of it ends in time.
+    network.lock_state().default_behavior = Behavior::ClaimVersion;
+    let timing = Timing { post_hedge_delay: Duration::from_millis(100), ..UNHEDGED };
+    let source = network.open_source().await.with_timing(timing);
+    let signed = network.sign_directory(network.build_extended_directory());
+    network.lock_state().served_directory = Some(signed);
+    let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, SendError::Refused(RefusalError::DirectoryOutdated { .. })), "{error}");
+    assert_eq!(network.count_distinct_packets(), 0);
 }
 
 /// Returns the number of health requests for a tip that 48 cascades refuse.

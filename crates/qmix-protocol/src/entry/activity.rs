@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use super::record::{Key, Record};
 use super::view::View;
+use crate::api::EpochKeys;
 use crate::context::Context;
 use crate::directory::CascadeState;
 use crate::ids::{Epoch, Time};
@@ -59,7 +60,7 @@ impl Activity {
         } else if let Some(active_version) = self.active_version
             && !self.stage.is_active()
             && let Some(keys) = view.epoch_keys.get(&self.epoch)
-            // A member with an older version than this one signs no report, and so cannot vote.
+            // A member with an older version than this one does not vote for an activation.
             && keys.get_min_directory_version() > active_version
         {
             self.active_version = None;
@@ -74,11 +75,21 @@ impl Activity {
         self.state == CascadeState::Active
     }
 
+    /// Returns whether the member votes to take packets in the epoch of `keys`. With an older directory
+    /// than theirs it could reverse a deactivation, so it then votes for the decided stage.
+    pub fn is_vote_active(&self, context: &Context, keys: &EpochKeys) -> bool {
+        if context.config.directory.version >= keys.get_min_directory_version() {
+            self.is_active()
+        } else {
+            self.stage == EpochStage::Active || self.stage.is_successor_active()
+        }
+    }
+
     pub fn is_draining(&self) -> bool {
         self.state == CascadeState::Draining
     }
 
-    fn is_in_service(&self) -> bool {
+    pub fn is_in_service(&self) -> bool {
         self.active_version.is_some()
     }
 

@@ -7,7 +7,7 @@ use super::activity::Activity;
 use super::view::View;
 use crate::api::EpochKeys;
 use crate::context::Context;
-use crate::directory::Directory;
+use crate::directory::{Directory, MailboxState};
 use crate::ids::Time;
 use crate::rate_limit::RateLimit;
 
@@ -23,7 +23,9 @@ const EARLY_END_DELAY_BATCH_COUNT: u32 = 2;
 const MAX_DIRECTORY_END_COUNT: u32 = 6;
 
 /// Ends epochs early until their keys name the version that added the newest mailbox key or reply
-/// cascade, since sources and newsrooms cannot use those before.
+/// cascade, since sources and newsrooms cannot use those before. Until they name the closure of a
+/// mailbox, a mirror and a gateway can conceal it from a source. No version says when a mailbox
+/// closed, so each one counts once there is such a mailbox.
 #[derive(Debug, Default)]
 struct DirectoryEnds {
     /// The directory version from which `required_version` was computed.
@@ -39,7 +41,8 @@ impl DirectoryEnds {
     fn is_end_due(&mut self, directory: &Directory, keys: &EpochKeys) -> bool {
         if mem::replace(&mut self.known_version, directory.version) != directory.version {
             let versions = (directory.mailboxes.iter().map(|mailbox| mailbox.added_version))
-                .chain(directory.reply_cascades.iter().map(|cascade| cascade.added_version));
+                .chain(directory.reply_cascades.iter().map(|cascade| cascade.added_version))
+                .chain(has_closed_mailbox(directory).then_some(directory.version));
             let version = versions.max().unwrap_or_default();
             if mem::replace(&mut self.required_version, version) != version {
                 self.end_count = 0;
@@ -49,6 +52,10 @@ impl DirectoryEnds {
             && self.end_count < MAX_DIRECTORY_END_COUNT;
         self.is_requested
     }
+}
+
+fn has_closed_mailbox(directory: &Directory) -> bool {
+    directory.mailboxes.iter().any(|mailbox| mailbox.state != MailboxState::Open)
 }
 
 /// The allowance for ending epochs early for one reason.
@@ -111,7 +118,11 @@ impl EpochTimer {
     ) -> bool {
         // A recovering member keeps requesting batches until it gets its epoch end.
         if activity.is_draining() && !view.is_batch_requested && !activity.is_deactivating() {
-            return false;
+            // With older keys, a reactivated cascade would take tips for a retired mailbox.
+            let (directory, keys) =
+                (&context.config.directory, view.epoch_keys.get(&activity.epoch));
+            return has_closed_mailbox(directory)
+                && keys.is_some_and(|keys| self.directory_ends.is_end_due(directory, keys));
         }
         self.requested_batch_count =
             view.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));

@@ -71,6 +71,10 @@ pub struct Entry {
     archive_uploader: ArchiveUploader,
     /// Members that sent a message [`TooFarAhead`] since the last decision.
     dropped_senders: MemberSet,
+    /// See [`MemberStatus::drained_batch`].
+    drained_batch: Option<BatchNumber>,
+    /// See [`MemberStatus::key_version_start`].
+    key_version_start: Option<(u64, Epoch)>,
 }
 
 /// Start, timers and inputs from the driver.
@@ -99,6 +103,8 @@ impl Entry {
             archive_downloader: ArchiveDownloader::default(),
             archive_uploader: ArchiveUploader::default(),
             dropped_senders: MemberSet::EMPTY,
+            drained_batch: None,
+            key_version_start: None,
         };
         let Self { lanes, cover_blocks, activity, .. } = &mut entry;
         restore::restore_state(context, disk, lanes, cover_blocks, activity)?;
@@ -115,6 +121,7 @@ impl Entry {
 
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         self.update_activity(context, |activity, context| activity.poll(context, view));
+        self.record_transitions(context.now, view);
         self.poll_collecting_batch(context, view);
         self.admission.poll(context, view, |lane| self.lanes.count_unbatched_packets(lane));
         let peers = view.reachable_members.intersection(context.other_members());
@@ -141,6 +148,21 @@ impl Entry {
         self.batch_timer.update_waiting(context.now, self.lanes.has_waiting_packets());
         self.archive_downloader.poll(context, view.filter, peers);
         self.archive_uploader.poll(context);
+    }
+
+    /// Records when the member drained, and when the keys reached their directory version. The
+    /// authority waits for these, which unlike the open batch and epoch do not advance meanwhile.
+    fn record_transitions(&mut self, now: Time, view: &View) {
+        if self.activity.is_in_service() || self.is_abstaining() {
+            self.drained_batch = None;
+        } else if self.activity.is_drained(now) {
+            self.drained_batch.get_or_insert(self.open.number);
+        }
+        if let Some(keys) = view.epoch_keys.get(&self.open.epoch) {
+            let version = keys.get_min_directory_version();
+            self.key_version_start.take_if(|(known_version, _)| *known_version != version);
+            self.key_version_start.get_or_insert((version, self.open.epoch));
+        }
     }
 
     /// Applies `update`, and restarts the batch wait if the member begins to take packets.
@@ -331,6 +353,8 @@ impl Entry {
         status.is_abstaining |= self.is_abstaining();
         status.is_drained =
             self.activity.is_drained(now) && !self.lanes.get_open_epoch().is_abstaining;
+        (status.drained_batch, status.key_version_start) =
+            (self.drained_batch, self.key_version_start);
         status.alarms.extend(self.admission.describe_alarm());
     }
 }
@@ -368,16 +392,13 @@ impl Entry {
             || (!admission.is_pipeline_full()
                 && (lanes.get_frozen_certificates(*open).is_some()
                     || batch_timer.is_report_due(context, &demand)));
-        // A member with an older directory than the epoch's could reverse a deactivation.
-        let keys = view.epoch_keys.get(&open.epoch).filter(|keys| {
-            is_due && context.config.directory.version >= keys.get_min_directory_version()
-        })?;
+        let keys = view.epoch_keys.get(&open.epoch).filter(|_| is_due)?;
         let certificates = match is_format_1 {
             true => self.lane_cover.poll_certificates(context, lanes, keys, *open)?,
             false => lanes.report_certificates(*open),
         };
         let is_full = interval.is_batch_full(demand.packet_count);
-        let vote = EpochVote::new(activity.is_active(), is_flagged, is_full);
+        let vote = EpochVote::new(activity.is_vote_active(context, keys), is_flagged, is_full);
         let report = EntryReport { certificates, cover: None, vote };
         batch_timer.start_wait(context.now, open.number.next());
         self.reporters.insert(context.own_index());

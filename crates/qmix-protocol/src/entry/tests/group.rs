@@ -54,7 +54,7 @@ pub struct Node {
 pub struct Decision {
     pub position: BatchPosition,
     content: EntryBatch,
-    ledger: EntryLedger,
+    pub ledger: EntryLedger,
 }
 
 pub struct Submission {
@@ -507,7 +507,7 @@ impl Group {
     /// Makes the member report as if all others had.
     pub fn force_report(&mut self, index: usize) {
         self.poll_report(index, MEMBER_COUNT - 1);
-        assert!(self.reports.contains_key(&MemberIndex(index as u8)), "its directory is too old");
+        assert!(self.reports.contains_key(&MemberIndex(index as u8)), "it signed no report");
     }
 
     fn poll_report(&mut self, index: usize, other_report_count: usize) {

@@ -1,5 +1,6 @@
 mod admission;
 mod batch_wait;
+mod directory_versions;
 mod drain;
 mod epochs;
 mod faults;
