@@ -16,6 +16,7 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use parking_lot::Mutex;
 use qmix_client::source::get_unix_minute;
+use qmix_crypto::Digest;
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::{BatchNumber, CascadeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,8 @@ pub struct RelayStatus {
     #[serde(default = "get_unreported_protocol")]
     pub peer_protocol: String,
     pub directory_version: u64,
+    /// The signed digest of that version. It is absent while the relay applies a newer one.
+    pub directory_digest: Option<Digest>,
     /// The relay's clock.
     pub unix_minute: Option<u32>,
     pub disk: DiskStatus,
@@ -90,10 +93,12 @@ impl RelayHandle {
             backlogged_peers: member.transport.list_backlogged_peers(),
             buckets: member.buckets.as_ref().map(|buckets| buckets.get_status()),
         });
+        let (directory_version, file) = (self.get_directory().version, self.gossip.get_file());
         RelayStatus {
             software_version: env!("CARGO_PKG_VERSION").into(),
             peer_protocol: String::from_utf8_lossy(PEER_PROTOCOL).into(),
-            directory_version: self.get_directory().version,
+            directory_version,
+            directory_digest: (file.directory.version == directory_version).then_some(file.digest),
             unix_minute: Some(get_unix_minute()),
             disk: self.services.disk.get_status(),
             machine: MachineStatus::measure(self.get_egress_byte_count()),

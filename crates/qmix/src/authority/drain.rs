@@ -3,7 +3,10 @@
 //! The relays' answers are not signed, so no rule lets f of them force or block a result.
 
 use anyhow::{Context, Result, ensure};
-use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor, RemovedCascade};
+use qmix_protocol::api::MemberStatus;
+use qmix_protocol::directory::{
+    Cascade, CascadeState, Directory, EndedCascade, RelayDescriptor, RemovedCascade,
+};
 use qmix_protocol::{BatchNumber, CascadeId};
 use qmix_relay::buckets::BucketStatus;
 use qmix_relay::monitoring::RelayStatus;
@@ -13,11 +16,18 @@ use crate::commands::status::{Answers, query_relays};
 
 const MAX_LISTED_MAILBOX_COUNT: usize = 5;
 
-fn get_status<'a>(answers: &'a Answers, relay: &RelayDescriptor) -> Option<&'a RelayStatus> {
+pub(super) fn get_status<'a>(
+    answers: &'a Answers,
+    relay: &RelayDescriptor,
+) -> Option<&'a RelayStatus> {
     answers.get(&relay.identity.signing_key)?.as_ref().ok()
 }
 
-fn get_fault_count(cascade: &Cascade) -> usize {
+pub(super) fn find_member_status(status: &RelayStatus, id: CascadeId) -> Option<&MemberStatus> {
+    status.members.iter().map(|member| &member.status).find(|member| member.cascade == id)
+}
+
+pub(super) fn get_fault_count(cascade: &Cascade) -> usize {
     cascade.groups[0].len() / 3
 }
 
@@ -35,9 +45,9 @@ pub fn check_cascade_is_drained(
     let find_open_batch = |relay| {
         let status = get_status(answers, relay)
             .filter(|status| status.directory_version >= published_version)?;
-        let member =
-            &status.members.iter().find(|member| member.status.cascade == cascade.id)?.status;
-        member.is_drained.then_some(member.open_batch)
+        let member = find_member_status(status, cascade.id)?;
+        // One member can request cover batches without end, so `open_batch` may keep advancing.
+        member.is_drained.then_some(member.drained_batch.unwrap_or(member.open_batch))
     };
     let mut open_batches: Vec<_> = cascade.groups[0].iter().filter_map(find_open_batch).collect();
     open_batches.sort();
@@ -71,16 +81,12 @@ pub async fn remove_published_cascade(
     let result = match cascade {
         Some(cascade) => removal.reassign_buckets(draft, cascade),
         None => {
-            let mut ended = draft.removed_cascades.extract_if(.., |removed| removed.id == id);
-            ended.try_for_each(|removed| removal.check_unneeded(&removed)).map(|()| Vec::new())
+            let removed = draft.removed_cascades.extract_if(.., |removed| removed.id == id).next();
+            let end_service = |removed| removal.end_service(draft, &removed, true);
+            removed.map_or(Ok(()), end_service).map(|()| Vec::new())
         }
     };
-    result.with_context(|| {
-        format!(
-            "cascade {id} may still hold tips or replies; try again later, or pass --force to lose \
-             them"
-        )
-    })
+    result.with_context(|| format!("cascade {id} may still hold tips or replies; try again later"))
 }
 
 struct Removal<'a> {
@@ -103,10 +109,12 @@ impl Removal<'_> {
             last_batch: self.find_last_batch(cascade)?,
             custodian: id,
         });
+        let is_drained =
+            check_cascade_is_drained(cascade, self.published.version, self.answers).is_ok();
         let mut advice = Vec::new();
         for removed in unassigned {
             let Some(custodian) = self.find_custodian(draft, cascade, &removed) else {
-                self.check_unneeded(&removed).with_context(|| {
+                self.end_service(draft, &removed, is_drained || removed.id != id).with_context(|| {
                     format!(
                         "too few exit members of any other cascade have the batches of cascade {}",
                         removed.id
@@ -168,6 +176,19 @@ impl Removal<'_> {
         best.map(|cascade| cascade.id)
     }
 
+    /// Lists `removed` as ended, so that an inbox that lacks any of its batches reports a gap.
+    fn end_service(
+        &self,
+        draft: &mut Directory,
+        removed: &RemovedCascade,
+        is_drained: bool,
+    ) -> Result<()> {
+        self.check_unneeded(removed)?;
+        let (id, last_batch) = (removed.id, is_drained.then_some(removed.last_batch));
+        draft.ended_cascades.push(EndedCascade { id, last_batch, ended_version: draft.version });
+        Ok(())
+    }
+
     fn check_unneeded(&self, removed: &RemovedCascade) -> Result<()> {
         if self.is_forced {
             return Ok(());
@@ -176,10 +197,10 @@ impl Removal<'_> {
         let relays = self.published.get_bucket_group(id).map_or(&[][..], |group| group.relays);
         let (stores, fault_count) = (self.list_stores(id, relays), relays.len() / 3);
         check_fetched(&stores, fault_count, removed.last_batch)?;
-        match self.published.find_reply_cascade(id) {
-            Some(_) => check_replies_expired(&stores, fault_count),
-            None => Ok(()),
+        if self.published.find_reply_cascade(id).is_some() {
+            check_replies_expired(&stores, fault_count)?;
         }
+        check_retention_ended(&stores, fault_count, removed.last_batch)
     }
 }
 
@@ -198,6 +219,26 @@ fn check_fetched(
     ensure!(
         fetched_count > fault_count,
         "some newsrooms have not fetched batch {last_batch}{examples}"
+    );
+    Ok(())
+}
+
+/// Requires 2f+1 `stores` to report that they retain no batch up to `last_batch`.
+fn check_retention_ended(
+    stores: &[&BucketStatus],
+    fault_count: usize,
+    last_batch: BatchNumber,
+) -> Result<()> {
+    // A store that is still loading or refilling, or is of release 0.3, reports no retained batch.
+    let has_ended = |store: &&&BucketStatus| {
+        store.complete_batch >= last_batch
+            && store
+                .oldest_retained_batch
+                .map_or(store.retained_bytes == 0, |batch| batch > last_batch)
+    };
+    ensure!(
+        stores.iter().filter(has_ended).count() > 2 * fault_count,
+        "its tips are fetched, but exit members keep them for restored inboxes, by default for 7 days"
     );
     Ok(())
 }

@@ -145,8 +145,11 @@ pub fn replace_mailbox_key(
     Ok(true)
 }
 
+/// Closes the mailbox's current key, and the replaced ones that sources may still use.
 pub fn close_mailbox(directory: &mut Directory, name: &str) -> Result<()> {
     find_mailbox(directory, name)?.state = MailboxState::Closed;
+    let entries = directory.mailboxes.iter_mut().filter(|mailbox| mailbox.name == name);
+    entries.for_each(|mailbox| mailbox.is_closed_by_replacement = false);
     Ok(())
 }
 

@@ -7,6 +7,7 @@ mod descriptor;
 mod drain;
 mod mailboxes;
 mod newsroom_list;
+mod public_versions;
 mod retirement;
 mod succession;
 mod summary;
@@ -25,6 +26,7 @@ pub use mailboxes::{
     retire_mailbox,
 };
 pub use newsroom_list::{Newsroom, normalize_name, parse_newsroom_list, read_newsroom_list};
+pub use public_versions::{has_conflicting_version, import_from_mirrors, import_public_versions};
 pub use retirement::check_mailbox_is_fetched;
 pub use succession::list_authority_sets;
 pub use summary::{describe_directory, list_changes};

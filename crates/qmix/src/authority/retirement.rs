@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use qmix_client::buckets::{BucketReader, ExitGroup};
+use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::{BatchPosition, BatchStatement};
-use qmix_protocol::directory::{CascadeState, Directory, Mailbox};
+use qmix_protocol::directory::{Cascade, Directory, Mailbox};
 use qmix_protocol::mailbox::{BucketGroup, MAX_REPLY_BYTES};
-use qmix_protocol::{BatchNumber, CascadeId};
 
-use super::drain::check_cascade_is_drained;
+use super::drain::{find_member_status, get_fault_count, get_status};
 use crate::commands::status::query_relays;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -24,12 +24,23 @@ pub async fn check_mailbox_is_fetched(
     closed_version: u64,
     proxy: &Option<String>,
 ) -> Result<()> {
+    let entries = published.mailboxes.iter().filter(|item| item.name == mailbox.name);
+    let successor = entries.skip_while(|item| item.sealing_key != mailbox.sealing_key).nth(1);
     let check_group = async |group: BucketGroup| {
         let committee = group.build_committee(published.network)?;
         let exit_group = Arc::new(ExitGroup::new(committee, group.relays, proxy.clone()));
-        let last_batch = find_last_batch(published, group.cascade, proxy).await;
-        let is_removed = published.get_cascade(group.cascade).is_none();
-        let check = check_cascade(exit_group, mailbox, closed_version, last_batch, is_removed);
+        // A drained cascade has no last batch, since it can be activated again.
+        let removed = published.removed_cascades.iter().find(|item| item.id == group.cascade);
+        let check = async {
+            let min_closed_epoch = match (published.get_cascade(group.cascade), successor) {
+                (Some(cascade), Some(successor)) => {
+                    find_epoch_with_version(cascade, successor.added_version, proxy).await?
+                }
+                _ => 0,
+            };
+            let last_batch = removed.map(|removed| removed.last_batch);
+            check_cascade(exit_group, mailbox, closed_version, min_closed_epoch, last_batch).await
+        };
         let result =
             tokio::time::timeout(TIMEOUT, check).await.context("too few exit members answer");
         result.flatten().with_context(|| format!("cascade {}", group.cascade))
@@ -37,18 +48,25 @@ pub async fn check_mailbox_is_fetched(
     try_join_all(published.list_bucket_groups().into_iter().map(check_group)).await.map(drop)
 }
 
-/// Returns `None` if cascade `id` may save further tips.
-async fn find_last_batch(
-    published: &Directory,
-    id: CascadeId,
+/// Returns an epoch of `cascade` whose keys all name `version` or a later one. Sources use a replaced
+/// key until then, and the exit's batches do not show when the other groups got its successor.
+async fn find_epoch_with_version(
+    cascade: &Cascade,
+    version: u64,
     proxy: &Option<String>,
-) -> Option<BatchNumber> {
-    if let Some(removed) = published.removed_cascades.iter().find(|removed| removed.id == id) {
-        return Some(removed.last_batch);
-    }
-    let cascade = published.get_cascade(id).filter(|item| item.state == CascadeState::Draining)?;
-    let answers = query_relays(cascade.groups.first()?.iter(), proxy.clone()).await;
-    check_cascade_is_drained(cascade, published.version, &answers).ok()
+) -> Result<u64> {
+    let answers = query_relays(cascade.groups[0].iter(), proxy.clone()).await;
+    let find_epoch = |relay| {
+        let member = find_member_status(get_status(&answers, relay)?, cascade.id)?;
+        let (key_version, epoch) = member.key_version_start?;
+        (key_version >= version).then_some(epoch.0)
+    };
+    let mut epochs: Vec<_> = cascade.groups[0].iter().filter_map(find_epoch).collect();
+    epochs.sort();
+    // One of the f+1 lowest claims is honest.
+    epochs.get(get_fault_count(cascade)).copied().with_context(|| {
+        format!("too few entry members report keys of version {version}, which has the new key")
+    })
 }
 
 /// Returns the epoch of the batch after `position`.
@@ -56,12 +74,13 @@ fn get_next_epoch(position: BatchPosition) -> u64 {
     position.epoch.0 + u64::from(position.is_last_of_epoch)
 }
 
+/// `last_batch` is that of a removed cascade.
 async fn check_cascade(
     group: Arc<ExitGroup>,
     mailbox: &Mailbox,
     closed_version: u64,
+    min_closed_epoch: u64,
     last_batch: Option<BatchNumber>,
-    is_removed: bool,
 ) -> Result<()> {
     let (acknowledged_batch, before_opening, before_closing, latest) = tokio::join!(
         group.fetch_acknowledged_batch(mailbox.acknowledgement_key),
@@ -77,13 +96,14 @@ async fn check_cascade(
     // A custodian's new members never saw the certificates around `closed_version`. With their
     // answers, f faulty members could understate `before_closing`.
     ensure!(
-        !is_removed,
+        last_batch.is_none(),
         "the newsroom has not fetched batch {} of the removed cascade",
         fetched_batch.next()
     );
     // The first batch that names a version fixes it for the keys of the second epoch after its own.
     // Sources with an older version cannot send in that epoch.
-    let first_closed_epoch = before_closing.map_or(0, |last| get_next_epoch(last) + 2);
+    let first_closed_epoch =
+        before_closing.map_or(0, |last| get_next_epoch(last) + 2).max(min_closed_epoch);
     let latest = latest.filter(|&latest| get_next_epoch(latest) >= first_closed_epoch).context(
         "sources with an older directory can send to it for up to three epochs after it closes",
     )?;

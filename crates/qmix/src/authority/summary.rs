@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use qmix_client::newsroom::NewsroomPublicKey;
 use qmix_protocol::directory::{
-    AuthoritySet, Cascade, CascadeState, Directory, Mailbox, MailboxState, Parameters,
-    RelayDescriptor, RemovedCascade,
+    AuthoritySet, Cascade, CascadeState, Directory, EndedCascade, Mailbox, MailboxState,
+    Parameters, RelayDescriptor, RemovedCascade,
 };
 
 use super::admission_rate::derive_rate;
@@ -16,6 +16,12 @@ pub fn describe_directory(directory: &Directory) -> Vec<String> {
     (directory.authority_sets.last().into_iter().flat_map(|set| describe_authorities(set, set)))
         .chain(cascades)
         .chain(directory.removed_cascades.iter().map(describe_removed_cascade))
+        .chain(
+            directory
+                .ended_cascades
+                .iter()
+                .map(|item| format!("no relay serves {}", describe_ended_cascade(item))),
+        )
         .chain(describe_reply_cascades(directory))
         .chain(directory.mailboxes.iter().map(describe_mailbox))
         .collect()
@@ -71,7 +77,11 @@ fn list_cascade_changes(published: &Directory, draft: &Directory) -> Vec<String>
     lines.extend(removed.map(|known| format!("remove cascade {}", known.id)));
     let (known, current) = (&published.removed_cascades, &draft.removed_cascades);
     lines.extend(current.iter().filter(|item| !known.contains(item)).map(describe_removed_cascade));
-    let dropped = known.iter().filter(|known| current.iter().all(|item| item.id != known.id));
+    let ended = draft.ended_cascades.iter().filter(|item| !published.ended_cascades.contains(item));
+    lines.extend(
+        ended.map(|item| format!("delete the buckets of {}", describe_ended_cascade(item))),
+    );
+    let dropped = known.iter().filter(|known| draft.iter_cascade_ids().all(|id| id != known.id));
     lines
         .extend(dropped.map(|known| format!("delete the buckets of removed cascade {}", known.id)));
     lines
@@ -88,10 +98,17 @@ fn list_mailbox_changes(published: &Directory, draft: &Directory) -> Vec<String>
             lines.push(format!("{action} {}", describe_mailbox(mailbox)));
             continue;
         };
-        if known.state != mailbox.state {
+        let is_closure_advanced = mailbox.state == MailboxState::Closed
+            && known.is_closed_by_replacement != mailbox.is_closed_by_replacement;
+        if known.state != mailbox.state || is_closure_advanced {
             let verb = if mailbox.state == MailboxState::Closed { "close" } else { "retire" };
             let part = if draft.get_mailbox(name) == Some(mailbox) { "" } else { "an old key of " };
-            lines.push(format!("{verb} {part}mailbox {name:?}"));
+            let time = match (mailbox.state, mailbox.is_closed_by_replacement) {
+                (MailboxState::Closed, true) => " once its new key has opened",
+                (MailboxState::Closed, false) => " at once",
+                _ => "",
+            };
+            lines.push(format!("{verb} {part}mailbox {name:?}{time}"));
         }
         let (old_seal, seal) = (known.seal_version, mailbox.seal_version);
         if old_seal != seal {
@@ -120,6 +137,13 @@ fn describe_removed_cascade(removed: &RemovedCascade) -> String {
     format!(
         "cascade {id} is removed; cascade {custodian} serves its buckets up to batch {last_batch}"
     )
+}
+
+fn describe_ended_cascade(&EndedCascade { id, last_batch, .. }: &EndedCascade) -> String {
+    match last_batch {
+        Some(batch) => format!("removed cascade {id}, whose last batch is {batch}"),
+        None => format!("removed cascade {id}, which had not drained"),
+    }
 }
 
 fn describe_reply_cascades(directory: &Directory) -> Option<String> {

@@ -22,6 +22,7 @@ use qmix_protocol::directory::{
 
 use super::mailboxes::check_new_names;
 use super::succession::{check_succession, pin_authority_set};
+use crate::errln;
 
 const CONFIG_FILE: &str = "client.toml";
 const DRAFT_FILE: &str = "draft.bin";
@@ -106,6 +107,39 @@ impl Workspace {
         self.published_versions.last().map(|&version| self.get_version_path(version))
     }
 
+    /// Returns the number of the newest published version, or 0.
+    pub fn get_published_version(&self) -> u64 {
+        self.published.as_ref().map_or(0, |published| published.version)
+    }
+
+    /// Archives a directory file if it succeeds the published version. Returns whether it is validly
+    /// signed.
+    pub(super) fn import_version(&mut self, bytes: &[u8]) -> Result<bool> {
+        let result =
+            SignedDirectory::decode(bytes).and_then(|file| file.verify(&self.config.authorities));
+        let Ok(directory) = result else { return Ok(false) };
+        let version = directory.version;
+        if version > self.get_published_version()
+            && self
+                .published
+                .as_ref()
+                .is_none_or(|known| known.validate_successor(&directory).is_ok())
+        {
+            self.archive_version(directory, bytes)?;
+            errln!(
+                "Version {version} is public, but was missing from {VERSIONS_DIRECTORY}/. Added it."
+            );
+        }
+        Ok(true)
+    }
+
+    fn archive_version(&mut self, directory: Directory, bytes: &[u8]) -> Result<()> {
+        write_public_file(&self.get_version_path(directory.version), bytes)?;
+        self.published_versions.push(directory.version);
+        self.published = Some(directory);
+        Ok(())
+    }
+
     /// Returns the keys that sign the published version.
     pub fn get_authority_set(&self) -> AuthoritySet {
         let newest = self.published.as_ref().and_then(|published| published.authority_sets.last());
@@ -170,9 +204,9 @@ impl Workspace {
             }
             (None, None) => anyhow::bail!("there is no directory yet; run `qmix authority build`"),
         };
-        let find_next_id = |directory: &Directory| {
-            directory.cascades.iter().map(|cascade| cascade.id.next()).max()
-        };
+        self.check_draft_version(&directory)?;
+        let find_next_id =
+            |directory: &Directory| directory.iter_cascade_ids().max().map(CascadeId::next);
         let mut next_cascade_id = find_next_id(&directory);
         for &version in &self.published_versions {
             let published = read_signed_directory(&self.get_version_path(version))?;
@@ -231,9 +265,7 @@ impl Workspace {
                 draft.verify(&self.config.authorities).context("cannot publish the draft")?;
             self.check_draft(&directory)?;
             // The archive comes first, so that a version that may be public is never drafted again.
-            write_public_file(&self.get_version_path(directory.version), &bytes)?;
-            self.published_versions.push(directory.version);
-            self.published = Some(directory);
+            self.archive_version(directory, &bytes)?;
         }
         let &version = self
             .published_versions
@@ -262,6 +294,7 @@ impl Workspace {
     fn check_draft(&self, directory: &Directory) -> Result<()> {
         let (network, expected) = (directory.network, self.config.authorities.network);
         ensure!(network == expected, "the draft is for network {network}; expected {expected}");
+        self.check_draft_version(directory)?;
         directory.validate()?;
         check_succession(self.published.as_ref(), directory, &self.config.authorities)?;
         check_new_names(self.published.as_ref(), directory)?;
@@ -269,6 +302,16 @@ impl Workspace {
             .published
             .as_ref()
             .map_or(Ok(()), |published| published.validate_successor(directory))?)
+    }
+
+    fn check_draft_version(&self, draft: &Directory) -> Result<()> {
+        let (draft_version, version) = (draft.version, self.get_published_version());
+        ensure!(
+            draft_version > version,
+            "the draft of version {draft_version} lacks the changes of the published version \
+             {version}; run `qmix authority discard`, and repeat its changes"
+        );
+        Ok(())
     }
 
     fn get_version_path(&self, version: u64) -> PathBuf {

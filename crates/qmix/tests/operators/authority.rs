@@ -4,8 +4,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use qmix::authority::check_cascade_is_drained;
-use qmix_protocol::CascadeId;
 use qmix_protocol::directory::CascadeState;
+use qmix_protocol::{BatchNumber, CascadeId};
 use qmix_relay::monitoring::{MemberDetails, RelayStatus};
 
 use crate::fixture::Operators;
@@ -113,6 +113,8 @@ fn replacement_is_a_new_cascade_and_identifiers_are_never_reused() {
     let ids: Vec<_> =
         operators.read_published().cascades.iter().map(|cascade| cascade.id).collect();
     assert_eq!(ids, [CascadeId(0), CascadeId(2)]);
+    let ended = operators.read_published().ended_cascades;
+    assert_eq!(Vec::from_iter(ended.iter().map(|item| (item.id.0, item.last_batch))), [(1, None)]);
     assert!(operators.run_authority("cascade drain 0").contains("no cascade is active"));
 }
 
@@ -144,6 +146,34 @@ fn members_that_drained_under_an_older_version_do_not_count() {
     let results =
         [2, 4].map(|version| check_cascade_is_drained(cascade, version, &answers).is_ok());
     assert_eq!(results, [true, false]);
+}
+
+#[test]
+fn batches_after_the_drain_are_not_awaited() {
+    let operators = draft_directory();
+    operators.sign_and_publish();
+    let cascade = &operators.read_published().cascades[0];
+    let mut member = MemberDetails::default();
+    (member.status.open_batch, member.status.drained_batch) =
+        (BatchNumber(90), Some(BatchNumber(8)));
+    member.status.is_drained = true;
+    let status = RelayStatus { directory_version: 1, members: vec![member], ..Default::default() };
+    let relays = cascade.iter_members();
+    let answers = relays.map(|relay| (relay.identity.signing_key, Ok(status.clone()))).collect();
+    assert_eq!(check_cascade_is_drained(cascade, 1, &answers).unwrap(), BatchNumber(7));
+}
+
+#[test]
+fn refusals_for_states_that_pass_do_not_advise_force() {
+    let operators = draft_directory();
+    operators.sign_and_publish();
+    operators.run_authority("cascade drain 0");
+    operators.sign_and_publish();
+    for line in ["cascade standby 0", "cascade remove 0", "mailbox retire newsroom-0"] {
+        let output = operators.get_output(&format!("authority --dir authority {line}"));
+        assert_exit_code(&output, 2, "");
+        assert!(!String::from_utf8_lossy(&output.stderr).contains("--force"), "{line}");
+    }
 }
 
 #[test]

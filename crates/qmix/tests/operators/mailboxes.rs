@@ -109,6 +109,23 @@ fn replaced_key_stays_listed_until_it_is_retired() {
     assert_eq!(list_states(), [Retired, Open]);
 }
 
+#[test]
+fn closure_covers_a_key_that_the_draft_has_already_replaced() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 1, "");
+    operators.sign_and_publish();
+    let replace = format!("mailbox replace newsroom-0 {}", operators.create_newsroom(1));
+    let changes = operators.run_authority(&replace);
+    assert!(changes.contains("\"newsroom-0\" once its new key has opened"), "{changes}");
+    operators.run_authority("mailbox close newsroom-0");
+    let changes = operators.run_authority(&replace);
+    assert!(changes.contains("close an old key of mailbox \"newsroom-0\" at once"), "{changes}");
+    operators.sign_and_publish();
+    let mailboxes = operators.read_published().mailboxes;
+    let states = mailboxes.iter().map(|item| (item.state, item.is_closed_by_replacement));
+    assert_eq!(Vec::from_iter(states), [(Closed, false), (Open, false)]);
+}
+
 /// The sample has three confusable names in a version of format 1, and a signed draft of format 2.
 #[test]
 fn working_directory_of_formats_1_and_2_opens_and_its_next_draft_has_format_3() {

@@ -2,9 +2,11 @@
 
 mod archive;
 mod authority;
+mod authority_restore;
 mod bandwidth;
 mod buckets;
 mod fixture;
+mod key_retirement;
 mod live_network;
 mod mailboxes;
 mod mirrors;

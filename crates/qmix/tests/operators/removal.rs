@@ -8,7 +8,8 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
-use qmix_protocol::BatchNumber;
+use qmix_protocol::directory::EndedCascade;
+use qmix_protocol::{BatchNumber, CascadeId};
 use qmix_relay::{Environment, Relay, RelayConfig, RelayHandle};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
@@ -27,25 +28,37 @@ async fn answer_falsely(relay: RelayHandle, request: Request, next: Next) -> Res
     let (mut status, batch) = (relay.get_status(), BatchNumber(u64::MAX));
     for member in &mut status.members {
         (member.status.open_batch, member.status.is_drained) = (batch, true);
+        member.status.drained_batch = Some(batch);
     }
     let stores = status.members.iter_mut().filter_map(|member| member.buckets.as_mut());
     for store in stores.chain(status.removed_cascades.values_mut()) {
         (store.latest_batch, store.complete_batch, store.acknowledged_batch) =
             (batch, batch, batch);
         store.reply_expiry_seconds = Some(u64::MAX);
+        store.oldest_retained_batch = Some(BatchNumber(1));
     }
     Json(status).into_response()
 }
 
 /// Runs `relay-0` until the result is dropped.
 fn start_byzantine_relay(network: &Network) -> Runtime {
-    let config = RelayConfig::load(&network.operators.get_path("relay-0/relay.toml")).unwrap();
-    let build_router = Arc::new(|relay: &RelayHandle| {
+    start_relay_with_router(network, 0, |relay: &RelayHandle| {
         let handle = relay.clone();
         let layer = from_fn(move |request, next| answer_falsely(handle.clone(), request, next));
         qmix_relay::build_router(relay).layer(layer)
-    });
-    let environment = Environment { build_router, ..Environment::new(&config) };
+    })
+}
+
+/// Runs `relay-<index>` until the result is dropped.
+pub fn start_relay_with_router(
+    network: &Network,
+    index: usize,
+    build_router: impl Fn(&RelayHandle) -> axum::Router + Send + Sync + 'static,
+) -> Runtime {
+    let path = network.operators.get_path(&format!("relay-{index}/relay.toml"));
+    let config = RelayConfig::load(&path).unwrap();
+    let environment =
+        Environment { build_router: Arc::new(build_router), ..Environment::new(&config) };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let relay = runtime.block_on(Relay::start(environment, config)).unwrap();
@@ -101,7 +114,20 @@ fn absent_newsroom_and_lying_relay_neither_block_a_replacement_nor_cost_a_tip() 
     fs::rename(old_directory.join("secret.key"), directory.join("secret.key")).unwrap();
     network.assert_delivered(&[0]);
 
+    // The service does not end while a restored inbox could use it.
+    network.wait_for_error("cascade remove 0", "for restored inboxes");
+    let last_batch = operators.read_published().removed_cascades[0].last_batch;
+    for index in 3..6 {
+        network.stop_relay(index, Signal::TERM);
+        let path = operators.get_path(&format!("relay-{index}/relay.toml"));
+        fs::write(&path, format!("retention_hours = 0\n{}", fs::read_to_string(&path).unwrap()))
+            .unwrap();
+        network.start_relay(index);
+    }
     network.remove_cascade(0);
+    let published = operators.read_published();
+    let (id, last_batch, ended_version) = (CascadeId(0), Some(last_batch), published.version);
+    assert_eq!(published.ended_cascades, [EndedCascade { id, last_batch, ended_version }]);
     let log_path = operators.get_path("relay-4/relay.log");
     wait_until(|| fs::read_to_string(&log_path).unwrap().contains("no newsroom needs cascade 0"));
 }

@@ -110,7 +110,8 @@ pub enum MemberCommand {
 
 impl Command {
     /// Saves the changed draft and returns advice on the next steps.
-    pub async fn run(self, workspace: &Workspace) -> Result<Vec<String>> {
+    pub async fn run(self, workspace: &mut Workspace) -> Result<Vec<String>> {
+        authority::import_from_mirrors(workspace).await?;
         let is_first = matches!(self, Self::Build { .. });
         let mut draft =
             if is_first { workspace.start_first_draft()? } else { workspace.open_draft()? };
@@ -182,9 +183,9 @@ impl CascadeCommand {
             Self::Activate { id } => set_state(id, CascadeState::Active)?,
             Self::Standby { id, force } => {
                 if !force {
-                    check_standby_transition(workspace, CascadeId(id)).await.with_context(|| {
-                        format!("a source with an older version could be alone in cascade {id}; pass --force to accept that")
-                    })?;
+                    check_standby_transition(workspace, CascadeId(id)).await.with_context(
+                        || format!("a source with an older version could be alone in cascade {id}"),
+                    )?;
                 }
                 set_state(id, CascadeState::Standby)?
             }

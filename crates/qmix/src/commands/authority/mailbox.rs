@@ -111,8 +111,8 @@ async fn check_retirement(workspace: &Workspace, draft: &Directory, name: &str) 
     for mailbox in published.mailboxes.iter().rev().filter(is_retired_by_draft) {
         ensure!(
             mailbox.state != MailboxState::Open,
-            "mailbox {name:?} may still get tips; publish `mailbox close` first, pass --replaced \
-             for its old keys, or pass --force to lose the tips"
+            "mailbox {name:?} may still get tips; publish `mailbox close` first, or pass --replaced \
+             for its old keys"
         );
         let version = workspace.find_closed_version(mailbox)?.unwrap_or(published.version);
         let check = authority::check_mailbox_is_fetched(
@@ -122,7 +122,7 @@ async fn check_retirement(workspace: &Workspace, draft: &Directory, name: &str) 
             &workspace.config.proxy,
         );
         check.await.with_context(|| {
-            format!("mailbox {name:?} may have unfetched tips; try again later, or pass --force to lose them")
+            format!("mailbox {name:?} may have unfetched tips; try again later")
         })?;
     }
     Ok(())

@@ -13,7 +13,9 @@ use qmix_crypto::{Digest, IdentitySecret};
 use qmix_protocol::directory::{AuthorityKey, SignedDirectory};
 use qmix_relay::identity_file::{read_identity_file, write_identity_file};
 
-use crate::authority::{Workspace, describe_directory, list_changes, read_signed_directory};
+use crate::authority::{
+    Workspace, describe_directory, import_public_versions, list_changes, read_signed_directory,
+};
 use crate::console::write_output;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::{errln, outln};
@@ -67,6 +69,9 @@ enum Command {
     Publish {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// Do not ask mirrors and relays for newer versions; overwriting one can lose tips
+        #[arg(long)]
+        force: bool,
     },
     /// Print a client.toml that also lists the entry relays as mirrors
     ClientConfig {
@@ -117,8 +122,8 @@ impl Command {
                 );
             }
             Self::Edit(command) => {
-                let workspace = Workspace::open(path)?;
-                let advice = command.run(&workspace).await?;
+                let mut workspace = Workspace::open(path)?;
+                let advice = command.run(&mut workspace).await?;
                 outln!("{}", [describe_workspace(&workspace)?, advice].concat().join("\n"));
             }
             Self::Show { file } => {
@@ -134,8 +139,11 @@ impl Command {
                 workspace.sign_draft(&read_identity_file(&key)?)?;
                 outln!("{}", describe_workspace(&workspace)?.join("\n"));
             }
-            Self::Publish { output } => {
+            Self::Publish { output, force } => {
                 let mut workspace = Workspace::open(path)?;
+                if !force {
+                    import_public_versions(&mut workspace, &output).await?;
+                }
                 let version = workspace.publish(&output)?;
                 let (output, location) = (output.display(), &workspace.config.directory);
                 outln!("Wrote version {version} to {output}. Clients fetch it from {location}.");

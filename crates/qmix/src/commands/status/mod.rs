@@ -14,13 +14,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use qmix_client::config::ClientConfig;
 use qmix_client::connection::Connection;
-use qmix_client::directory::load_directory;
+use qmix_client::directory::DirectoryLoader;
 use qmix_client::source::get_unix_minute;
 use qmix_protocol::directory::{Cascade, RelayDescriptor};
 use qmix_relay::monitoring::RelayStatus;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use crate::authority::has_conflicting_version;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::{console, errln};
 pub use diagnosis::Answers;
@@ -50,7 +51,8 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> Result<()> {
         let config = ClientConfig::load(&self.config).with_exit_status(ExitStatus::BadInput)?;
-        let loaded = load_directory(&config).await?;
+        let loader = DirectoryLoader::new(config.clone());
+        let loaded = loader.load().await?;
         if let Some(warning) = loaded.warning {
             errln!("warning: using the cached directory: {warning}");
         }
@@ -66,6 +68,15 @@ impl Arguments {
             false => report.format_text(self.all),
         };
         console::write_output(&text)?;
+        let version = loaded.directory.version;
+        let digest = loader.watch_file().borrow().as_ref().map(|file| file.digest);
+        let is_forked =
+            |digest| has_conflicting_version(&loaded.directory, version, digest, &answers);
+        ensure!(
+            !digest.is_some_and(is_forked),
+            "relays have another directory of version {version} than this computer; the authority \
+             must publish a new version that continues theirs"
+        );
         let down_count = report.cascades.iter().filter(|item| item.health == Health::Down).count();
         ensure!(down_count == 0, "{down_count} of {} cascades are down", report.cascades.len());
         Ok(())

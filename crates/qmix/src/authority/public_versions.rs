@@ -1,0 +1,131 @@
+//! Finds versions that are public but missing from the working directory, as after its restore from
+//! a backup. A draft that ignored them would fork the directory, and relays would drop saved tips.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use qmix_client::config::DirectoryLocation;
+use qmix_client::connection::Connection;
+use qmix_client::directory::RELAY_FILE_PATH;
+use qmix_client::directory::download::download_file;
+use qmix_client::files::read_bytes;
+use qmix_crypto::Digest;
+use qmix_protocol::directory::{Cascade, Directory, MAX_DIRECTORY_BYTES, RelayDescriptor};
+use qmix_relay::monitoring::RelayStatus;
+use tokio::time::timeout;
+
+use super::drain::get_status;
+use super::{Workspace, read_signed_directory};
+use crate::commands::status::{Answers, query_relays};
+
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
+
+/// Archives a newer version that a mirror has. Returns whether any mirror told what it serves.
+pub async fn import_from_mirrors(workspace: &mut Workspace) -> Result<bool> {
+    let (proxy, published) = (workspace.config.proxy.as_deref(), workspace.published.as_ref());
+    // The inner `None` stands for the published version, or for a path without a file.
+    let fetch_file = async |location: &DirectoryLocation| match location {
+        DirectoryLocation::Url(url) => {
+            timeout(DOWNLOAD_TIMEOUT, download_file(url, proxy, published)).await.ok()?.ok()
+        }
+        DirectoryLocation::Path(path) => match path.metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Some(None),
+            _ => read_bytes(path, MAX_DIRECTORY_BYTES).ok().map(Some),
+        },
+    };
+    let mut has_answer = false;
+    for file in
+        join_all(workspace.config.iter_locations().map(fetch_file)).await.into_iter().flatten()
+    {
+        has_answer |= file.map_or(Ok(true), |bytes| workspace.import_version(&bytes))?;
+    }
+    Ok(has_answer)
+}
+
+/// Archives a newer version that `output`, a mirror or a relay has. Fails if the network has a version
+/// that the working directory still lacks, or if it cannot tell.
+pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) -> Result<()> {
+    if let Ok(bytes) = read_bytes(output, MAX_DIRECTORY_BYTES) {
+        workspace.import_version(&bytes)?;
+    }
+    let has_mirror_answer = import_from_mirrors(workspace).await?;
+    let draft = workspace.read_draft()?.map(|draft| draft.get_unverified().clone());
+    let Some(directory) = workspace.published.clone().or(draft.clone()) else { return Ok(()) };
+    let relays = || directory.cascades.iter().flat_map(Cascade::iter_members);
+    let answers = query_relays(relays(), workspace.config.proxy.clone()).await;
+    import_from_relays(workspace, relays(), &answers).await?;
+
+    let version = workspace.get_published_version();
+    ensure!(
+        !is_confirmed(&directory, &answers, |status| status.directory_version > version),
+        "relays have a newer version than {version}, but it could not be downloaded; try again later"
+    );
+    let Some(path) = workspace.get_published_path() else { return Ok(()) };
+    let digest = read_signed_directory(&path)?.compute_digest();
+    ensure!(
+        !has_conflicting_version(&directory, version, digest, &answers),
+        "relays have another directory of version {version} than {}; move that file away, and this \
+         command downloads theirs",
+        path.display()
+    );
+    ensure!(
+        draft.is_none() || has_mirror_answer || is_confirmed(&directory, &answers, |_| true),
+        "cannot tell whether version {version} is still the newest: no mirror and too few relays \
+         answer; publish from a machine that reaches them"
+    );
+    Ok(())
+}
+
+async fn import_from_relays(
+    workspace: &mut Workspace,
+    relays: impl Iterator<Item = &RelayDescriptor>,
+    answers: &Answers,
+) -> Result<()> {
+    let (version, proxy) = (workspace.get_published_version(), workspace.config.proxy.clone());
+    let download = async |relay| {
+        let mut connection = Connection::open(relay, proxy.as_deref()).await.ok()?;
+        connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await.ok()
+    };
+    let holders = relays.filter(|relay| {
+        get_status(answers, relay).is_some_and(|status| status.directory_version > version)
+    });
+    let mut files = stream::iter(holders)
+        .map(|relay| timeout(DOWNLOAD_TIMEOUT, download(relay)))
+        .buffer_unordered(CONCURRENT_DOWNLOAD_COUNT);
+    while let Some(file) = files.next().await {
+        if let Ok(Some(bytes)) = file {
+            workspace.import_version(&bytes)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether f+1 members of a group of `directory` have `version` with another `digest`.
+pub fn has_conflicting_version(
+    directory: &Directory,
+    version: u64,
+    digest: Digest,
+    answers: &Answers,
+) -> bool {
+    is_confirmed(directory, answers, |status| {
+        status.directory_version == version
+            && status.directory_digest.is_some_and(|other| other != digest)
+    })
+}
+
+/// Returns whether the statuses of f+1 members of some group satisfy `predicate`.
+fn is_confirmed(
+    directory: &Directory,
+    answers: &Answers,
+    predicate: impl Fn(&RelayStatus) -> bool,
+) -> bool {
+    directory.cascades.iter().flat_map(|cascade| &cascade.groups).any(|group| {
+        let statuses = group.iter().filter_map(|relay| get_status(answers, relay));
+        statuses.filter(|status| predicate(status)).count() > group.len() / 3
+    })
+}

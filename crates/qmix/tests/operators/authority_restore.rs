@@ -1,0 +1,95 @@
+//! An authority whose working directory is restored from an older backup.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::fixture::Operators;
+use crate::network::{CONFIG, Network};
+use crate::support::{assert_exit_code, wait_until};
+
+const PUBLISH: &str = "publish --output www/directory.bin";
+
+fn add_mailbox(operators: &Operators, index: usize) {
+    let key = operators.create_newsroom(index);
+    operators.run_authority(&format!("mailbox add newsroom-{index} {key}"));
+}
+
+fn sign_draft(operators: &Operators) {
+    operators.run_authority("sign --key signer-0/secret.key");
+    operators.run_authority("sign --key signer-1/secret.key");
+}
+
+fn list_mailbox_names(operators: &Operators) -> Vec<String> {
+    operators.read_published().mailboxes.into_iter().map(|mailbox| mailbox.name).collect()
+}
+
+/// Publishes version 1, and version 2 with `newsroom-8`.
+fn publish_two_versions(operators: &Operators) {
+    operators.sign_and_publish();
+    add_mailbox(operators, 8);
+    operators.sign_and_publish();
+}
+
+fn restore_first_version(operators: &Operators) {
+    fs::remove_file(operators.get_path("authority/versions/2.bin")).unwrap();
+}
+
+#[test]
+fn next_draft_continues_from_the_version_on_the_mirror() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 1, "");
+    publish_two_versions(&operators);
+    let second_version = fs::read(operators.get_path("www/directory.bin")).unwrap();
+    restore_first_version(&operators);
+    operators.run_authority(PUBLISH);
+    assert!(fs::read(operators.get_path("www/directory.bin")).unwrap() == second_version);
+
+    restore_first_version(&operators);
+    add_mailbox(&operators, 9);
+    operators.sign_and_publish();
+    assert_eq!(list_mailbox_names(&operators), ["newsroom-0", "newsroom-8", "newsroom-9"]);
+}
+
+#[test]
+fn version_that_only_the_relays_have_is_not_published_again() {
+    let network = Network::create(1);
+    let operators = &network.operators;
+    publish_two_versions(operators);
+    (0..4).for_each(|index| network.start_relay(index));
+    network.wait_until_up(0);
+    restore_first_version(operators);
+    let mirror_path = operators.get_path("www/directory.bin");
+    fs::remove_file(&mirror_path).unwrap();
+    add_mailbox(operators, 9);
+    sign_draft(operators);
+    let conflicting_draft = fs::read(operators.get_path("authority/draft.bin")).unwrap();
+    // A relay that answers late does not count, and then no answer confirms the draft.
+    network.wait_for_error(PUBLISH, "qmix authority discard");
+    assert!(!mirror_path.exists());
+    assert_eq!(list_mailbox_names(operators).last().unwrap(), "newsroom-8");
+
+    // Release 0.3 would have published the draft.
+    for path in [&mirror_path, &operators.get_path("authority/versions/2.bin")] {
+        fs::write(path, &conflicting_draft).unwrap();
+    }
+    fs::remove_file(operators.get_path("authority/client.cache")).unwrap();
+    let message = "have another directory of version 2";
+    wait_until(|| {
+        let output = operators.get_output(&format!("status {CONFIG}"));
+        output.status.code() == Some(1) && String::from_utf8_lossy(&output.stderr).contains(message)
+    });
+    wait_until(|| {
+        let output = operators.get_output(&format!("authority --dir authority {PUBLISH}"));
+        output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains(message)
+    });
+
+    (0..4).for_each(|index| network.stop_relay(index, Signal::TERM));
+    fs::remove_file(&mirror_path).unwrap();
+    add_mailbox(operators, 10);
+    sign_draft(operators);
+    let output = operators.get_output(&format!("authority --dir authority {PUBLISH}"));
+    assert_exit_code(&output, 2, "no mirror and too few relays answer");
+    operators.run_authority(&format!("{PUBLISH} --force"));
+    assert_eq!(operators.read_published().version, 3);
+}
