@@ -15,10 +15,10 @@ use rayon::prelude::*;
 use super::direct_io::write_slices;
 use super::{
     PREAMBLE_BYTES, StorageError, create_directory, create_file, encode_preamble, ignore_missing,
-    strip_preamble, sync_directory,
+    strip_preamble, sync_directory, sync_file,
 };
 
-const MAGIC: &[u8; 8] = b"qmix-blb";
+pub(super) const MAGIC: &[u8; 8] = b"qmix-blb";
 const CHECKSUM_DOMAIN: &str = "qmix v1 blob index";
 const TEMPORARY_EXTENSION: &str = "tmp";
 /// The preamble, the index checksum and the chunk count.
@@ -61,7 +61,7 @@ impl BlobStore {
         let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
         let file = create_file(&temporary_path)?;
         write_slices(&file, &slices)?;
-        file.sync_data()?;
+        sync_file(&file)?;
         fs::rename(temporary_path, path)?;
         sync_directory(&self.directory)
     }
@@ -104,6 +104,11 @@ fn load_file(path: &Path) -> Result<Option<(BlobId, Option<Blob>)>, StorageError
             tracing::warn!("deleting a blob: {error}");
             fs::remove_file(path)?;
             Ok(None)
+        }
+        // The file may be readable again at the next start. Until then, the peers have copies.
+        Err(StorageError::Io(error)) => {
+            tracing::warn!("cannot read {}: {error}", path.display());
+            Ok((!id.is_loaded_at_start()).then_some((id, None)))
         }
         Err(error) => Err(error),
     }

@@ -1,6 +1,7 @@
 //! A member's durable state.
 //!
-//! Each file starts with an 8-byte magic number and a 4-byte format version. Integers are
+//! Each file starts with an 8-byte magic number, a 2-byte format version, and that version minus 1,
+//! which tells a damaged version from a newer one. Integers are
 //! little-endian, lists are Borsh, and checksums are 32 bytes of BLAKE3.
 //!
 //! - `records` (`qmix-log`): a random 8-byte marker, frames, then zeros. A frame is the marker, a
@@ -14,10 +15,12 @@ mod direct_io;
 mod disk;
 mod record_log;
 mod secrets;
+#[cfg(test)]
+pub(crate) mod sync_failures;
 mod volume;
 
-use std::fs::File;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use qmix_client::files::{self, sync_directory};
@@ -31,7 +34,10 @@ pub use volume::{LocalVolume, Volume};
 
 /// The version of every format in this module. It must grow with each new kind of record too, or an
 /// older release would treat that record as invalid and discard the state.
-const FORMAT_VERSION: u32 = 1;
+///
+/// Version 2 has the layout of version 1, and more kinds of record.
+const FORMAT_VERSION: u16 = 2;
+const BLOB_DIRECTORY_NAME: &str = "blobs";
 /// The length of the magic number and the format version with which every file starts.
 const PREAMBLE_BYTES: usize = 12;
 
@@ -39,8 +45,8 @@ const PREAMBLE_BYTES: usize = 12;
 pub enum StorageError {
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("{path} has format version {version}, and this program reads {FORMAT_VERSION}")]
-    UnsupportedVersion { path: PathBuf, version: u32 },
+    #[error("{path} has format version {version}, and this program reads up to {FORMAT_VERSION}")]
+    UnsupportedVersion { path: PathBuf, version: u16 },
     #[error("{path} is corrupt at offset {offset}")]
     Corrupt { path: PathBuf, offset: usize },
     #[error("the frame at offset {offset} of {path} passes its checksum but does not decode")]
@@ -61,6 +67,7 @@ impl MemberStorage {
     /// its peers as it does with an empty disk.
     pub fn open(directory: &Path) -> Result<(Self, DiskState), StorageError> {
         create_directory(directory)?;
+        check_versions(directory)?;
         match Self::load(directory) {
             Err(error @ StorageError::Corrupt { .. }) => {
                 tracing::error!(
@@ -86,14 +93,38 @@ impl MemberStorage {
         let (secrets, content): (_, Secrets) = SecretsFile::open(directory)?;
         let records_copy = records.get_records().clone();
         let mut state = DiskState { records: records_copy, secrets: content, ..Default::default() };
-        let blobs = BlobStore::open(&directory.join("blobs"), &mut state)?;
+        let blobs = BlobStore::open(&directory.join(BLOB_DIRECTORY_NAME), &mut state)?;
         sync_directory(directory)?;
         Ok((Self { records, secrets, blobs }, state))
     }
 }
 
+/// Fails if any file is from a newer release, before another file is discarded or changed.
+fn check_versions(directory: &Path) -> Result<(), StorageError> {
+    let mut files = vec![
+        (directory.join(record_log::FILE_NAME), record_log::MAGIC),
+        (directory.join(secrets::FILE_NAME), secrets::MAGIC),
+    ];
+    for entry in
+        ignore_missing(fs::read_dir(directory.join(BLOB_DIRECTORY_NAME)))?.into_iter().flatten()
+    {
+        files.push((entry?.path(), blobs::MAGIC));
+    }
+    for (path, magic) in files {
+        let mut preamble = [0; PREAMBLE_BYTES];
+        // Loading the file handles every other error.
+        if File::open(&path).and_then(|mut file| file.read_exact(&mut preamble)).is_ok()
+            && let Err(error @ StorageError::UnsupportedVersion { .. }) =
+                strip_preamble(&preamble, magic, &path)
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
 fn encode_preamble(magic: &[u8; 8]) -> Vec<u8> {
-    [&magic[..], &FORMAT_VERSION.to_le_bytes()].concat()
+    [&magic[..], &FORMAT_VERSION.to_le_bytes(), &(FORMAT_VERSION - 1).to_le_bytes()].concat()
 }
 
 /// Returns the bytes after the preamble.
@@ -102,13 +133,26 @@ fn strip_preamble<'a>(
     magic: &[u8; 8],
     path: &Path,
 ) -> Result<&'a [u8], StorageError> {
-    match bytes.strip_prefix(magic).and_then(|rest| rest.split_first_chunk()) {
-        Some((version, rest)) => match u32::from_le_bytes(*version) {
-            FORMAT_VERSION => Ok(rest),
-            version => Err(StorageError::UnsupportedVersion { path: path.into(), version }),
-        },
-        None => Err(StorageError::Corrupt { path: path.into(), offset: 0 }),
+    let build_error = || StorageError::Corrupt { path: path.into(), offset: 0 };
+    let (version, rest) =
+        bytes.strip_prefix(magic).and_then(<[u8]>::split_first_chunk).ok_or_else(build_error)?;
+    let (check, rest) = rest.split_first_chunk().ok_or_else(build_error)?;
+    let version = u16::from_le_bytes(*version);
+    if version.checked_sub(1) != Some(u16::from_le_bytes(*check)) {
+        Err(build_error())
+    } else if version > FORMAT_VERSION {
+        Err(StorageError::UnsupportedVersion { path: path.into(), version })
+    } else {
+        Ok(rest)
     }
+}
+
+/// Makes the content of `file` durable. After an error, what was written since the last sync may be
+/// lost although a later sync succeeds.
+fn sync_file(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    sync_failures::inject_failure(file)?;
+    file.sync_data()
 }
 
 /// Durably creates `directory` and its missing parents, with mode 0700.

@@ -16,11 +16,11 @@ use qmix_protocol::driver::RecordKey;
 
 use super::{
     PREAMBLE_BYTES, StorageError, create_file, encode_preamble, ignore_missing, strip_preamble,
-    sync_directory,
+    sync_directory, sync_file,
 };
 
-const MAGIC: &[u8; 8] = b"qmix-log";
-const FILE_NAME: &str = "records";
+pub(super) const MAGIC: &[u8; 8] = b"qmix-log";
+pub(super) const FILE_NAME: &str = "records";
 const TEMPORARY_FILE_NAME: &str = "records.tmp";
 const CORRUPT_FILE_NAME: &str = "records.corrupt";
 const CHECKSUM_DOMAIN: &str = "qmix v1 record frame";
@@ -48,6 +48,7 @@ struct LogFile {
     marker: Marker,
     end_offset: u64,
     allocated_bytes: u64,
+    has_current_version: bool,
 }
 
 impl RecordLog {
@@ -88,6 +89,10 @@ impl RecordLog {
     /// Applies `changes` atomically and durably. After an error, call it again with the same
     /// `changes`: it rewrites the whole frame, as a failed sync may have dropped dirty pages.
     pub fn append_changes(&mut self, changes: &[RecordChange]) -> io::Result<()> {
+        // An earlier release must refuse the log before it holds a new kind of record.
+        if !self.file.has_current_version {
+            self.compact_log()?;
+        }
         if !self.is_directory_synced {
             sync_directory(&self.directory)?;
             self.is_directory_synced = true;
@@ -120,7 +125,13 @@ impl LogFile {
         let file = create_file(&temporary_path)?;
         file.write_all_at(&header, 0)?;
         let end_offset = header.len() as u64;
-        let mut log = Self { file, marker, end_offset, allocated_bytes: end_offset };
+        let mut log = Self {
+            file,
+            marker,
+            end_offset,
+            allocated_bytes: end_offset,
+            has_current_version: true,
+        };
         let changes = records.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
         log.append_frame(&changes.collect::<Vec<_>>())?;
         fs::rename(temporary_path, directory.join(FILE_NAME))?;
@@ -161,7 +172,14 @@ impl LogFile {
         file.write_all_at(&bytes[last_frame_offset..end_offset], last_frame_offset as u64)?;
         file.sync_all()?;
         let allocated_bytes = if is_torn { end_offset } else { bytes.len() } as u64;
-        Ok(Self { file, marker: *marker, end_offset: end_offset as u64, allocated_bytes })
+        let has_current_version = bytes.starts_with(&encode_preamble(MAGIC));
+        Ok(Self {
+            file,
+            marker: *marker,
+            end_offset: end_offset as u64,
+            allocated_bytes,
+            has_current_version,
+        })
     }
 
     fn append_frame(&mut self, changes: &[RecordChange]) -> io::Result<()> {
@@ -174,7 +192,7 @@ impl LogFile {
             frame.resize((allocated_bytes - self.end_offset) as usize, 0);
         }
         self.file.write_all_at(&frame, self.end_offset)?;
-        self.file.sync_data()?;
+        sync_file(&self.file)?;
         (self.end_offset, self.allocated_bytes) = (end_offset, allocated_bytes);
         Ok(())
     }

@@ -10,10 +10,11 @@ use zeroize::Zeroizing;
 
 use super::{
     PREAMBLE_BYTES, StorageError, create_file, encode_preamble, ignore_missing, strip_preamble,
-    sync_directory,
+    sync_directory, sync_file,
 };
 
-const MAGIC: &[u8; 8] = b"qmix-sec";
+pub(super) const MAGIC: &[u8; 8] = b"qmix-sec";
+pub(super) const FILE_NAME: &str = "secrets";
 const CHECKSUM_DOMAIN: &str = "qmix v1 secrets file";
 
 /// Old content keeps a name until it is overwritten, so a crash cannot leave it in free blocks.
@@ -28,7 +29,7 @@ impl SecretsFile {
     fn new(directory: &Path) -> Self {
         Self {
             directory: directory.into(),
-            current_path: directory.join("secrets"),
+            current_path: directory.join(FILE_NAME),
             new_path: directory.join("secrets.new"),
             old_path: directory.join("secrets.old"),
         }
@@ -64,7 +65,7 @@ impl SecretsFile {
         file.write_all(&encode_preamble(MAGIC))?;
         file.write_all(&hash_bytes(CHECKSUM_DOMAIN, &secrets.0).0)?;
         file.write_all(&secrets.0)?;
-        file.sync_all()?;
+        sync_file(&file)?;
         ignore_missing(fs::rename(&self.current_path, &self.old_path))?;
         fs::rename(&self.new_path, &self.current_path)?;
         sync_directory(&self.directory)?;

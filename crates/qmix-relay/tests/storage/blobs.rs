@@ -45,8 +45,7 @@ fn corrupt_truncated_and_partial_blobs_are_deleted_at_load() {
     let path = list_files(&blob_directory).remove(0);
     let bytes = fs::read(&path).unwrap();
     fs::write(path.with_extension("tmp"), &bytes).unwrap();
-    // Offsets 8 to 11 hold the format version.
-    for offset in (0..8).chain(12..bytes.len()) {
+    for offset in 0..bytes.len() {
         let mut corrupt = bytes.clone();
         corrupt[offset] ^= 0x80;
         for content in [&corrupt[..], &bytes[..offset]] {
@@ -79,4 +78,21 @@ fn reader_spans_chunks_and_detects_corruption() {
     fs::write(path, bytes).unwrap();
     assert_eq!(read(ARCHIVE_ID, 0, 28), Ok(Vec::from_iter(0..28)));
     assert_eq!(read(ARCHIVE_ID, 28, 1), Err(ErrorKind::InvalidData));
+}
+
+#[test]
+fn unreadable_blob_is_kept_and_does_not_block_the_start() {
+    let directory = TempDir::new().unwrap();
+    let (storage, _) = MemberStorage::open(directory.path()).unwrap();
+    for id in [INPUT_ID, ARCHIVE_ID] {
+        storage.blobs.store_blob(id, &build_blob(9, 4)).unwrap();
+    }
+    let paths = list_files(&directory.path().join("blobs"));
+    // Reading a directory fails for every user.
+    for path in &paths {
+        fs::remove_file(path).and_then(|()| fs::create_dir(path)).unwrap();
+    }
+    let state = load_state(directory.path());
+    assert_eq!((state.blobs.len(), state.unloaded_blobs), (0, [ARCHIVE_ID].into()));
+    assert_eq!(list_files(&directory.path().join("blobs")), paths);
 }

@@ -7,7 +7,7 @@ use qmix_protocol::driver::Secrets;
 use qmix_relay::storage::{MemberStorage, StorageError};
 use tempfile::TempDir;
 
-use crate::{build_change, list_keys, load_state, read_log};
+use crate::{NEWER_VERSION, build_change, list_keys, load_state, read_log};
 
 /// Writes two frames, and returns the log after each.
 fn write_two_frames(directory: &TempDir) -> [Vec<u8>; 2] {
@@ -55,10 +55,10 @@ fn corrupt_synced_frame_gives_an_empty_state_and_keeps_the_file() {
 fn newer_format_is_refused_and_left_unchanged() {
     let directory = TempDir::new().unwrap();
     let [_, mut log] = write_two_frames(&directory);
-    log[8] = 2;
+    log[8..12].copy_from_slice(&NEWER_VERSION);
     fs::write(directory.path().join("records"), &log).unwrap();
     let error = MemberStorage::open(directory.path()).err().unwrap();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 2, .. }), "{error}");
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 3, .. }), "{error}");
     assert_eq!(read_log(directory.path()), log);
 }
 
