@@ -218,9 +218,9 @@ pub enum InclusionResponse {
     Included(BlsSignature),
     /// A signature on [`ExcludedStatement`].
     Excluded(Signature),
-    /// The epoch is not closed at this member, and no decided batch holds the packet yet.
+    /// The member cannot tell yet: the epoch is not closed, or it is still fetching the hashes.
     Pending,
-    /// The member does not hold the epoch's hashes.
+    /// The epoch's hashes have expired, or the group has lost them.
     Unknown,
 }
 

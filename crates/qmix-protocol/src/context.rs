@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
-use rand::SeedableRng;
+use qmix_crypto::hash_bytes;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use zeroize::Zeroizing;
 
 use crate::committee::{Committee, Signer};
 pub use crate::config::MemberConfig;
@@ -190,6 +192,13 @@ impl Context {
             self.deadline = self.deadline.min(deadline);
         }
         deadline <= self.now
+    }
+
+    /// Mixes `entropy` into the key of `rng`, so that an earlier memory image does not predict it.
+    pub fn add_entropy(&mut self, entropy: &[u8]) {
+        let key = Zeroizing::new(self.rng.random::<[u8; 32]>());
+        let input = Zeroizing::new([&key[..], entropy].concat());
+        self.rng = ChaCha20Rng::from_seed(hash_bytes("qmix/member-entropy", &input).0);
     }
 
     /// Makes the next poll due at once.

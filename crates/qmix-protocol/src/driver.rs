@@ -56,6 +56,8 @@ pub enum Input {
     Directory(Arc<Directory>),
     /// Whether free disk space is too low to admit packets.
     DiskLow(bool),
+    /// Secret random bytes from the operating system.
+    Entropy(Secrets),
 }
 
 /// Records and secrets become durable in order. The driver executes `Send`, `Respond`,
@@ -126,7 +128,7 @@ pub struct RecordKey {
     pub key: Vec<u8>,
 }
 
-/// The content of the secrets file.
+/// Secret bytes, such as the content of the secrets file.
 #[derive(Clone, Default)]
 pub struct Secrets(pub Zeroizing<Vec<u8>>);
 

@@ -221,26 +221,55 @@ impl OpenEpoch {
 pub struct EpochHashes {
     pub open: BTreeMap<Epoch, OpenEpoch>,
     pub archived: BTreeSet<Epoch>,
+    /// The archives whose last read failed. They stay on the disk until a copy replaces them.
+    pub unreadable: BTreeSet<Epoch>,
+    /// The epochs whose archives too few members hold for a download.
+    pub lost: BTreeSet<Epoch>,
+    /// All earlier epochs have expired.
+    pub first_retained_epoch: Epoch,
 }
 
 impl EpochHashes {
-    /// Returns the newest epoch below `upper_bound` that is among the last `retained_count` closed
-    /// ones, and whose hashes are neither in memory nor archived.
-    pub fn find_missing_epoch(&self, upper_bound: Epoch, retained_count: u32) -> Option<Epoch> {
-        let newest = *self.open.last_key_value()?.0;
-        let epochs = newest.0.saturating_sub(retained_count.into())..newest.min(upper_bound).0;
-        (epochs.rev().map(Epoch))
-            .find(|epoch| !self.archived.contains(epoch) && !self.open.contains_key(epoch))
+    /// Iterates, newest first, over the retained epochs below `upper_bound` whose last batch is retired
+    /// and whose hashes are neither all in memory nor archived.
+    pub fn iter_missing_epochs(
+        &self,
+        upper_bound: Epoch,
+        retired_batch: BatchNumber,
+    ) -> impl Iterator<Item = Epoch> {
+        let newest = self.open.keys().next_back().copied().unwrap_or_default();
+        let is_missing = move |open: &OpenEpoch| {
+            open.last_batch.is_some_and(|batch| batch <= retired_batch) && !open.is_complete()
+        };
+        (self.first_retained_epoch.0..newest.min(upper_bound).0).rev().map(Epoch).filter(
+            move |epoch| {
+                !self.archived.contains(epoch) && self.open.get(epoch).is_none_or(is_missing)
+            },
+        )
+    }
+
+    /// Returns whether `epoch` is closed, and the member has no file or list of it.
+    pub fn is_absent(&self, epoch: Epoch) -> bool {
+        self.open.first_key_value().is_some_and(|(&oldest, _)| epoch < oldest)
+            && !self.archived.contains(&epoch)
+            && !self.unreadable.contains(&epoch)
+    }
+
+    /// Records the result of reading an archive, unless it has expired meanwhile.
+    pub fn set_readable(&mut self, epoch: Epoch, is_readable: bool) {
+        if self.archived.remove(&epoch) | self.unreadable.remove(&epoch) {
+            if is_readable { &mut self.archived } else { &mut self.unreadable }.insert(epoch);
+        }
     }
 
     pub fn find(&self, epoch: Epoch, packet_hash: &Digest) -> Lookup {
         let Some(open) = self.open.get(&epoch) else {
             return if self.archived.contains(&epoch) {
                 Lookup::Archived
-            } else if self.open.last_key_value().is_none_or(|(&newest, _)| epoch > newest) {
-                Lookup::Pending
-            } else {
+            } else if epoch < self.first_retained_epoch || self.lost.contains(&epoch) {
                 Lookup::Unknown
+            } else {
+                Lookup::Pending
             };
         };
         let lists = open.filter.0.read().expect(LOCK_INVARIANT);

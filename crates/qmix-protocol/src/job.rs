@@ -10,7 +10,7 @@ use crate::blob::{Blob, BlobId, Manifest};
 use crate::fragment::Fragment;
 use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, RequestId};
 use crate::ledger::block::VerifiedBlock;
-use crate::message::entry::ArchiveResponse;
+use crate::message::repair::CopyResponse;
 use crate::message::transfer::{Header, ObjectId};
 
 /// Read access to stored blobs, as the concatenation of their chunks.
@@ -61,16 +61,13 @@ pub enum JobOutput {
     Mixing(MixingOutput),
     Entry(EntryOutput),
     Transfer(TransferOutput),
+    Repair(RepairOutput),
 }
 
 #[derive(derive_more::Debug)]
 pub enum EntryOutput {
     /// The result for each block that the owner of `lane` sent; `None` if it is invalid.
-    Verified {
-        epoch: Epoch,
-        lane: MemberIndex,
-        blocks: Vec<Option<VerifiedBlock>>,
-    },
+    Verified { epoch: Epoch, lane: MemberIndex, blocks: Vec<Option<VerifiedBlock>> },
     LaneCover {
         batch: BatchNumber,
         #[debug(skip)]
@@ -79,11 +76,22 @@ pub enum EntryOutput {
     Inclusion {
         id: RequestId,
         response: InclusionResponse,
+        /// The epoch whose archive could not be read.
+        unreadable_epoch: Option<Epoch>,
     },
+}
+
+#[derive(Debug)]
+pub enum RepairOutput {
     ArchiveRead {
         member: MemberIndex,
         epoch: Epoch,
-        response: ArchiveResponse,
+        response: CopyResponse,
+    },
+    /// `byte_count` is `None` unless the whole archive is readable and intact.
+    ArchiveVerified {
+        epoch: Epoch,
+        byte_count: Option<u64>,
     },
 }
 

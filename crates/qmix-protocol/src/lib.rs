@@ -34,6 +34,7 @@ pub mod message;
 // Services for the stages.
 pub mod health;
 pub mod keys;
+pub mod repair;
 pub mod transfer;
 
 // The stages, which a batch passes in the order entry, agreement, mixing, handoff.

@@ -13,7 +13,7 @@ use qmix_protocol::driver::StateMachine;
 use qmix_protocol::entry::{
     self, Block, BlockCertificate, BlockHeader, LaneTip, MAX_BLOCK_PACKET_COUNT,
 };
-use qmix_protocol::message::entry::ArchiveRequest;
+use qmix_protocol::repair::{self, CopyId, CopyRequest};
 use qmix_protocol::transfer::{self, ObjectId, Part};
 use qmix_protocol::window::MAX_SLICE_COUNT;
 use qmix_protocol::{
@@ -129,10 +129,10 @@ impl Flood {
     /// Requests a part of a past epoch's archive, and claims to have frozen reports far ahead.
     fn send_entry_messages(adversary: &mut Adversary, status: &MemberStatus) {
         let epoch = Epoch(status.epoch.0.saturating_sub(adversary.rng.random_range(1..=2)));
-        let request = ArchiveRequest::Chunk { index: 0 };
+        let (id, request) = (CopyId::Archive(epoch), CopyRequest::Chunk { index: 0 });
         let frozen_batch = BatchNumber(status.open_batch.0 + FALSE_FROZEN_BATCH_COUNT);
         for peer in adversary.list_group_peers() {
-            adversary.send_message(peer, entry::Message::FetchArchive { epoch, request });
+            adversary.send_message(peer, repair::Message::Request { id, request });
             adversary.send_message(peer, entry::Message::Frozen(frozen_batch));
         }
     }

@@ -34,8 +34,8 @@ impl Class {
         match message {
             Message::Recovery(_) | Message::Resynchronize => Self::Recovery,
             Message::Agreement(message) => Self::from_agreement_message(message),
-            Message::Entry(_) if message.is_bulk() => Self::EntryData,
-            Message::Entry(_) => Self::EntryControl,
+            Message::Entry(_) | Message::Repair(_) if message.is_bulk() => Self::EntryData,
+            Message::Entry(_) | Message::Repair(_) => Self::EntryControl,
             Message::Keys(_) | Message::Opening(_) => Self::Keys,
             Message::Attestation(_) => Self::Attestation,
             Message::Transfer(_) if message.is_bulk() => Self::TransferData,

@@ -140,9 +140,11 @@ impl Agreement {
 
     /// Returns whether the member votes in the open batch and has not reported for it.
     pub fn can_report(&self) -> bool {
-        !self.is_abstaining()
-            && !self.has_pending_decision()
-            && !self.round.reports.contains_key(&self.own_index)
+        !self.is_abstaining() && !self.has_pending_decision() && !self.has_reported()
+    }
+
+    pub fn has_reported(&self) -> bool {
+        self.round.reports.contains_key(&self.own_index)
     }
 
     /// Logs, signs and broadcasts the member's report.

@@ -17,8 +17,8 @@ pub struct Parameters {
     pub epoch_packet_count: u32,
     /// Layers are reseeded after this many epochs.
     pub reseed_epoch_count: u32,
-    /// Entry members keep the packet hashes of this many closed epochs. These should span more than
-    /// 3 hours, even if they end early: a cheating gateway can offer an epoch for that long after it
+    /// Entry members keep the packet hashes for this many epochs and epoch durations. That should be
+    /// more than 3 hours: a cheating gateway can offer an epoch for that long after it
     /// closes, and a packet for an epoch that is no longer retained stays pending for ever.
     /// [`Self::validate`] does not check this, since test networks have epochs of a few seconds.
     pub retained_epoch_count: u32,

@@ -32,6 +32,11 @@ impl DecidedBatches {
         self.0.pop_front_if(|batch| batch.position.number < next_batch)
     }
 
+    /// Returns the first batch whose packets [`Self::pop_input`] has not returned.
+    pub fn find_first_incomplete(&self) -> Option<BatchNumber> {
+        self.0.iter().find(|batch| !batch.is_popped).map(|batch| batch.position.number)
+    }
+
     /// Returns the packets of the next batch once all of them are fsynced. Each buffer holds whole
     /// packets.
     pub fn pop_input(

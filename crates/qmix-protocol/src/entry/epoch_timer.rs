@@ -12,7 +12,7 @@ use crate::ids::Time;
 use crate::rate_limit::RateLimit;
 
 /// Recovering members and deactivations may each end this many epochs early at once, and one more per
-/// epoch duration. Without a limit, they could use up `retained_epoch_count` within hours.
+/// epoch duration. Each epoch costs key certificates, an archive and a reply file.
 const EARLY_END_BURST: u32 = 4;
 /// A recovering member abstains for this many batches. It cannot use an epoch that opens sooner, so
 /// ending the epoch before they are decided would only use up the rate limit.
@@ -76,6 +76,18 @@ impl EarlyEnds {
         }
         self.is_reserved
     }
+
+    /// Counts an epoch that has ended early, even beyond the allowance. The debt is at most one burst.
+    fn charge_end(&mut self, context: &Context, epoch_opened_at: Time) {
+        let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
+        if !self.is_reserved && context.now < epoch_opened_at + epoch_duration {
+            self.limit.try_consume(
+                context.now,
+                epoch_duration,
+                epoch_duration * 2 * EARLY_END_BURST,
+            );
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -101,7 +113,7 @@ impl EpochTimer {
             self.directory_ends.end_count += u32::from(is_directory_end);
             // Byzantine members could otherwise use the allowance of one member after another.
             if !mem::take(&mut self.deactivation_ends.is_reserved) && !is_directory_end {
-                self.recovery_ends.try_reserve(context, self.opened_at);
+                self.recovery_ends.charge_end(context, self.opened_at);
             }
             self.recovery_ends.is_reserved = false;
             self.opened_at = context.now;

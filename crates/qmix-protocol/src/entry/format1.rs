@@ -6,6 +6,7 @@
 //! own lane once the batch is open, and reports when they are certified.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use qmix_crypto::format1::wrap_packets;
@@ -20,9 +21,34 @@ use crate::blob::{Blob, BlobId};
 use crate::certificate::BatchPosition;
 use crate::context::Context;
 use crate::driver::{Action, Job, Work};
-use crate::ids::BatchNumber;
+use crate::ids::{BatchNumber, MemberIndex, Time};
 use crate::ledger::cover::RevealedCover;
+use crate::rate_limit::RateLimit;
 use crate::transfer::ObjectId;
+
+/// A lane may be this far ahead of its rate.
+const MAX_LANE_BURST: Duration = Duration::from_secs(5);
+
+/// The rate limit of each lane. Admission control does not apply, because it can close a lane until
+/// a batch is decided, and no batch is decided without the lanes' cover.
+#[derive(Debug, Default)]
+pub(super) struct LaneLimits(BTreeMap<MemberIndex, RateLimit>);
+
+impl LaneLimits {
+    /// A lane gets its share of `admission_rate`, and at least one batch's cover per second.
+    pub fn compute_packet_cost(context: &Context) -> Duration {
+        let (config, committee) = (&context.config, context.committee());
+        let cascade = config.directory.get_cascade(committee.cascade);
+        let parameters = cascade.map_or(&config.parameters, |cascade| &cascade.parameters);
+        let rate = parameters.admission_rate as usize / committee.quorum_size();
+        Duration::from_secs(1) / rate.max(count_cover_packets(context)).max(1) as u32
+    }
+
+    /// Returns whether the member may acknowledge a block of `cost` now, and if so counts it.
+    pub fn try_admit_block(&mut self, now: Time, lane: MemberIndex, cost: Duration) -> bool {
+        self.0.entry(lane).or_default().try_consume(now, cost, MAX_LANE_BURST)
+    }
+}
 
 /// The cover that the member puts into its own lane.
 #[derive(Debug, Default)]
@@ -71,10 +97,14 @@ impl LaneCover {
 }
 
 /// The f+1 honest reports of a batch together exceed `min_batch_size` by 5%.
+fn count_cover_packets(context: &Context) -> usize {
+    (context.config.parameters.min_batch_size as usize * 21)
+        .div_ceil(20 * (context.committee().fault_count() + 1))
+}
+
 fn start_build(context: &mut Context, keys: &EpochKeys, open: BatchPosition) {
     let (committee, config) = (context.committee(), &context.config);
-    let packet_count = (config.parameters.min_batch_size as usize * 21)
-        .div_ceil(20 * (committee.fault_count() + 1));
+    let packet_count = count_cover_packets(context);
     let bucket_count = config.directory.bucket_count.max(1);
     let (seal_context, envelopes) =
         (committee.get_seal_context(open.epoch), keys.list_envelope_keys(committee));

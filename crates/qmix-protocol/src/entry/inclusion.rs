@@ -34,7 +34,9 @@ impl InclusionQueries {
                 let signer = context.signer().clone();
                 return context.run_job(Job::BACKGROUND, Work::default(), move |reader| {
                     let response = sign_inclusion(&signer, reader, query, lookup);
-                    JobOutput::Inclusion { id, response }.into()
+                    let unreadable_epoch = response.is_none().then_some(query.epoch);
+                    let response = response.unwrap_or(InclusionResponse::Pending);
+                    JobOutput::Inclusion { id, response, unreadable_epoch }.into()
                 });
             }
         };
@@ -52,19 +54,19 @@ impl InclusionQueries {
     }
 }
 
+/// Returns `None` if the epoch's archive is unreadable.
 fn sign_inclusion(
     signer: &Signer,
     reader: &dyn BlobReader,
     query: InclusionQuery,
     lookup: Lookup,
-) -> InclusionResponse {
+) -> Option<InclusionResponse> {
     let is_included = match lookup {
-        Lookup::Archived => search_archive(reader, query.epoch, &query.packet_hash).ok(),
-        _ => Some(lookup == Lookup::Included),
+        Lookup::Archived => search_archive(reader, query.epoch, &query.packet_hash).ok()?,
+        _ => lookup == Lookup::Included,
     };
-    match is_included {
-        Some(true) => InclusionResponse::Included(signer.sign_bls(&IncludedStatement(query))),
-        Some(false) => InclusionResponse::Excluded(signer.sign(&ExcludedStatement(query))),
-        None => InclusionResponse::Unknown,
-    }
+    Some(match is_included {
+        true => InclusionResponse::Included(signer.sign_bls(&IncludedStatement(query))),
+        false => InclusionResponse::Excluded(signer.sign(&ExcludedStatement(query))),
+    })
 }

@@ -6,7 +6,6 @@
 
 mod activity;
 mod admission;
-mod archive;
 mod batch_timer;
 mod batches;
 mod epoch_timer;
@@ -16,6 +15,7 @@ mod lanes;
 pub mod opening;
 mod record;
 mod restore;
+mod retention;
 mod submission_policy;
 #[cfg(test)]
 mod tests;
@@ -25,7 +25,7 @@ use bytes::Bytes;
 
 pub use crate::job::EntryOutput as JobOutput;
 pub use crate::ledger::entry::{EntryBatch, EntryLedger, EntryReport, EpochStage, EpochVote};
-pub use crate::message::entry::{ArchiveRequest, ArchiveResponse, Message};
+pub use crate::message::entry::Message;
 pub use lanes::{
     Block, BlockCertificate, BlockHeader, LaneRange, LaneTip, MAX_BLOCK_PACKET_COUNT,
     MAX_UNBATCHED_BLOCK_COUNT,
@@ -34,13 +34,13 @@ pub use view::View;
 
 use self::activity::Activity;
 use self::admission::Admission;
-use self::archive::{ArchiveDownloader, ArchiveUploader};
 use self::batch_timer::{BatchTimer, Demand};
 use self::batches::{DecidedBatch, DecidedBatches};
 use self::epoch_timer::EpochTimer;
-use self::format1::{CoverBlocks, LaneCover};
+use self::format1::{CoverBlocks, LaneCover, LaneLimits};
 use self::inclusion::InclusionQueries;
 use self::lanes::{Lanes, Phase, respond_to_submit};
+use self::retention::Retention;
 use self::submission_policy::SubmissionPolicy;
 use crate::api::{MemberStatus, Request};
 use crate::blob::{Blob, BlobId};
@@ -51,6 +51,19 @@ use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet, Time};
 use crate::report::{Report, ReportBody};
 use crate::transfer::ObjectId;
 use crate::window::TooFarAhead;
+
+/// The batches that an entry member needs to recover, also while no batch is delivered.
+const RECOVERY_BATCH_COUNT: u64 = 6;
+
+/// Returns whether a recovering member asks for `open_batch`, and can use it. During an outage, more
+/// batches would only queue ahead of the next tips.
+fn is_requested_batch_useful(view: &View, open_batch: BatchNumber, lanes: &Lanes) -> bool {
+    let is_entry_recovering = view.is_epoch_end_requested || lanes.get_open_epoch().is_abstaining;
+    let max_undelivered_count = if is_entry_recovering { RECOVERY_BATCH_COUNT } else { 1 };
+    view.is_batch_requested
+        && (view.unavailable.is_none()
+            || open_batch.0 <= view.delivered_batch.0.saturating_add(max_undelivered_count))
+}
 
 #[derive(Debug)]
 pub struct Entry {
@@ -67,14 +80,15 @@ pub struct Entry {
     epoch_timer: EpochTimer,
     batches: DecidedBatches,
     inclusion_queries: InclusionQueries,
-    archive_downloader: ArchiveDownloader,
-    archive_uploader: ArchiveUploader,
+    retention: Retention,
+    format_1_limits: LaneLimits,
     /// Members that sent a message [`TooFarAhead`] since the last decision.
     dropped_senders: MemberSet,
     /// See [`MemberStatus::drained_batch`].
     drained_batch: Option<BatchNumber>,
     /// See [`MemberStatus::key_version_start`].
     key_version_start: Option<(u64, Epoch)>,
+    has_polled: bool,
 }
 
 /// Start, timers and inputs from the driver.
@@ -100,14 +114,15 @@ impl Entry {
             epoch_timer: EpochTimer::new(context.now),
             batches: DecidedBatches::default(),
             inclusion_queries: InclusionQueries::default(),
-            archive_downloader: ArchiveDownloader::default(),
-            archive_uploader: ArchiveUploader::default(),
+            retention: Retention::new(context, ledger.epoch),
+            format_1_limits: LaneLimits::default(),
             dropped_senders: MemberSet::EMPTY,
             drained_batch: None,
             key_version_start: None,
+            has_polled: false,
         };
-        let Self { lanes, cover_blocks, activity, .. } = &mut entry;
-        restore::restore_state(context, disk, lanes, cover_blocks, activity)?;
+        let Self { lanes, cover_blocks, activity, retention, .. } = &mut entry;
+        restore::restore_state(context, disk, lanes, cover_blocks, activity, retention)?;
         entry.lanes.handle_batch_opened(context, entry.open, ledger.first_batch);
         entry.install_checkpoint(context, next_batch, ledger);
         Ok(entry)
@@ -120,6 +135,9 @@ impl Entry {
     }
 
     pub fn poll(&mut self, context: &mut Context, view: &View) {
+        if !std::mem::replace(&mut self.has_polled, true) {
+            restore::delete_unclaimed_blocks(context, &mut self.lanes);
+        }
         self.update_activity(context, |activity, context| activity.poll(context, view));
         self.record_transitions(context.now, view);
         self.poll_collecting_batch(context, view);
@@ -130,7 +148,12 @@ impl Entry {
                 lanes.set_format(context, keys.get_packet_format());
             }
             lanes.poll_received_blocks(context);
-            if self.activity.is_epoch_active(lanes.epoch) || lanes.is_format_1() {
+            if lanes.is_format_1() {
+                let (now, packet_cost) = (context.now, LaneLimits::compute_packet_cost(context));
+                lanes.poll_blocks(context, peers, &self.lanes.freezes, |lane, count| {
+                    self.format_1_limits.try_admit_block(now, lane, packet_cost * count as u32)
+                });
+            } else if self.activity.is_epoch_active(lanes.epoch) {
                 lanes.poll_blocks(context, peers, &self.lanes.freezes, |lane, count| {
                     self.admission.try_admit_block(lane, count)
                 });
@@ -146,8 +169,12 @@ impl Entry {
             self.lanes.get_or_create_epoch(context, self.open.epoch).forward_certificates(context);
         }
         self.batch_timer.update_waiting(context.now, self.lanes.has_waiting_packets());
-        self.archive_downloader.poll(context, view.filter, peers);
-        self.archive_uploader.poll(context);
+    }
+
+    /// Returns the first epoch whose packet hashes the member must keep. `peer_epoch` is that of an
+    /// honest peer.
+    pub fn poll_retention(&mut self, context: &mut Context, peer_epoch: Epoch) -> Epoch {
+        self.retention.poll(context, self.open.epoch, peer_epoch)
     }
 
     /// Records when the member drained, and when the keys reached their directory version. The
@@ -232,12 +259,6 @@ impl Entry {
             Message::Frozen(batch) => {
                 self.lanes.freezes.handle_announcement(from, batch, self.open.number)
             }
-            Message::FetchArchive { epoch, request } => {
-                self.archive_uploader.handle_request(from, epoch, request);
-            }
-            Message::FetchedArchive { epoch, response } => {
-                self.archive_downloader.handle_response(context, from, epoch, response);
-            }
         }
         Ok(())
     }
@@ -266,10 +287,7 @@ impl Entry {
                     self.lane_cover.enqueue_packets(context, &mut self.lanes, self.open, packets);
                 }
             }
-            JobOutput::ArchiveRead { member, epoch, response } => {
-                self.archive_uploader.send_response(context, member, epoch, response);
-            }
-            JobOutput::Inclusion { id, response } => {
+            JobOutput::Inclusion { id, response, .. } => {
                 self.inclusion_queries.handle_signed_response(context, id, response);
             }
         }
@@ -278,6 +296,19 @@ impl Entry {
     /// Lists the lane and cover blocks that a valid report names and the member lacks.
     pub fn list_missing(&self) -> Vec<ObjectId> {
         self.lanes.iter_missing().chain(self.cover_blocks.iter_missing()).collect()
+    }
+
+    /// Returns whether the certified chain fixes the digest of the block at `height`.
+    pub fn is_block_certified(&self, epoch: Epoch, lane: MemberIndex, height: u64) -> bool {
+        let lane = self.lanes.get_lane(epoch, lane);
+        lane.is_some_and(|lane| lane.get_certified_digest(height).is_some())
+    }
+
+    /// Returns whether the member lacks a block of its own lane, or of a decided batch before
+    /// `next_batch`.
+    pub fn is_missing_packets(&self, next_batch: BatchNumber) -> bool {
+        self.batches.find_first_incomplete().is_some_and(|batch| batch < next_batch)
+            || self.lanes.epochs.values().any(|lanes| lanes.is_own_block_lost())
     }
 
     pub fn get_object(&self, id: ObjectId) -> Option<Blob> {
@@ -295,9 +326,10 @@ impl Entry {
     /// Keeps a fetched block only if it matches its certified hash.
     pub fn handle_object(&mut self, context: &mut Context, id: ObjectId, blob: Blob) {
         match id {
-            ObjectId::Block { epoch, lane, .. } => {
+            ObjectId::Block { epoch, lane, height } => {
                 if let Some(lane) = self.lanes.get_lane_mut(epoch, lane)
                     && let Some(block) = Block::from_blob(&blob)
+                    && block.header.height == height
                 {
                     lane.handle_fetched_block(context, block);
                 }
@@ -376,6 +408,7 @@ impl Entry {
         let is_flagged = !activity.stage.is_ending()
             && view.epoch_keys.contains_key(&open.epoch.next())
             && (is_format_1 || self.epoch_timer.is_end_due(context, view, activity, packet_count));
+        let is_requested = is_requested_batch_useful(view, open.number, lanes);
         let interval = admission.interval;
         let demand = Demand {
             stage: activity.stage,
@@ -385,7 +418,7 @@ impl Entry {
             is_activating: activity.is_activating(),
             is_required: activity.stage.is_ending()
                 || is_flagged
-                || (view.is_batch_requested && !admission.is_congested()),
+                || (is_requested && !admission.is_congested()),
         };
         let is_due = other_report_count > context.committee().fault_count()
             || (is_format_1 && (is_flagged || activity.stage.is_ending()))

@@ -16,6 +16,7 @@ pub(super) enum Key {
     Cover(CoverSlot),
     ActiveVersion,
     Frozen(BatchNumber),
+    Retention,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -30,6 +31,8 @@ pub(super) enum Record {
     ActiveVersion(u64),
     /// The member's reports up to this batch name these certificates.
     Frozen(Vec<BlockCertificate>),
+    /// The open epoch at regular times, oldest first.
+    Retention(Vec<Epoch>),
 }
 
 impl Key {

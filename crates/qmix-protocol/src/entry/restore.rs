@@ -4,6 +4,7 @@ use super::activity::Activity;
 use super::format1::CoverBlocks;
 use super::lanes::{Block, Lanes, Phase};
 use super::record::{Key, Record};
+use super::retention::Retention;
 use crate::blob::BlobId;
 use crate::context::Context;
 use crate::driver::{Action, DiskState, RecordError, Table};
@@ -14,6 +15,7 @@ pub(super) fn restore_state(
     lanes: &mut Lanes,
     cover_blocks: &mut CoverBlocks,
     activity: &mut Activity,
+    retention: &mut Retention,
 ) -> Result<(), RecordError> {
     for item in disk.decode_table::<Key, Record>(Table::Entry)? {
         match item {
@@ -33,6 +35,7 @@ pub(super) fn restore_state(
             (Key::Frozen(batch), Record::Frozen(certificates)) => {
                 lanes.freezes.insert(batch, certificates)
             }
+            (Key::Retention, Record::Retention(samples)) => retention.restore_samples(samples),
             (key, _) => {
                 let source = std::io::Error::other(format!("{key:?} has a value of another kind"));
                 return Err(RecordError { table: Table::Entry, source });
@@ -42,7 +45,8 @@ pub(super) fn restore_state(
     for (&id, blob) in &disk.blobs {
         let is_retained = match (id, blob.chunks.as_slice()) {
             (BlobId::Block { .. }, _) => Block::from_blob(blob).is_some_and(|block| {
-                lanes.get_or_create_epoch(context, block.header.epoch).restore_block(block)
+                block.header.to_blob_id() == id
+                    && lanes.get_or_create_epoch(context, block.header.epoch).restore_block(block)
             }),
             (BlobId::Cover { .. }, [ciphertext]) => {
                 cover_blocks.restore_block(id, ciphertext.clone());
@@ -60,4 +64,12 @@ pub(super) fn restore_state(
         }
     }
     Ok(())
+}
+
+/// Deletes the blocks that neither a lane record nor a replayed decision covers. No peer has seen such
+/// a block of the member's own lane, and another gateway sends its block again.
+pub(super) fn delete_unclaimed_blocks(context: &mut Context, lanes: &mut Lanes) {
+    for lane in lanes.iter_epochs_mut().flat_map(|epoch| &mut epoch.lanes) {
+        lane.delete_blocks_above_head(context);
+    }
 }

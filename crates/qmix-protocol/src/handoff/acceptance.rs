@@ -101,6 +101,19 @@ impl Acceptor {
         self.batches.get(&batch)?.get_data()
     }
 
+    /// Returns the digest that a certificate gives the upstream output of `batch`.
+    pub fn get_input_digest(&self, batch: BatchNumber) -> Option<Digest> {
+        Some(self.batches.get(&batch)?.get_expected()?.digest)
+    }
+
+    /// Returns whether the input of an accepted batch before `next_batch` is not durable.
+    pub fn is_missing_packets(&self, next_batch: BatchNumber) -> bool {
+        self.batches.range(..next_batch).any(|(_, incoming)| {
+            incoming.certificate.is_some()
+                && (incoming.get_data().is_none() || incoming.pending_store_count > 0)
+        })
+    }
+
     /// Takes an upstream batch certificate. Returns false if it is forged or undersized.
     pub fn handle_offer(
         &mut self,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 pub use crate::message::heartbeat::{CascadeHealth, Heartbeat, OwnState};
 
+use crate::committee::select_honest_lower_bound;
 use crate::context::Context;
 use crate::ids::{GroupIndex, MemberSet, Peer, Time};
 
@@ -52,6 +53,17 @@ impl Health {
             peer.group == group && !heartbeat.is_isolated && predicate(&heartbeat.state)
         });
         peers.map(|(peer, _)| peer.member).collect()
+    }
+
+    /// Returns a value that an honest member of this group has reached.
+    pub fn find_honest_lower_bound<T: Ord + Default>(
+        &self,
+        context: &Context,
+        get_value: fn(&OwnState) -> T,
+    ) -> T {
+        let heartbeats = self.iter_heartbeats(context, context.own_group());
+        let values = heartbeats.map(|heartbeat| get_value(&heartbeat.state));
+        select_honest_lower_bound(context.committee().fault_count(), values)
     }
 
     pub fn cascade(&self) -> &CascadeHealth {

@@ -135,6 +135,9 @@ impl Keys {
                 is_authentic = self.certificates.insert(context, *certificate, self.first_epoch);
             }
             _ if from.group != context.own_group() => {}
+            // A confirmation promises storage until the seeding is decided, and a member that loses its
+            // disk counts as faulty for that long only while the seeding is due.
+            Message::Dealing(_) if !self.ledger.is_seeding_due(&context.config.parameters) => {}
             Message::Dealing(dealing) => {
                 self.dealer.handle_dealing(context, &mut self.secrets, member, &dealing)
             }
@@ -288,6 +291,11 @@ impl Keys {
     /// Returns the certified keys of the whole cascade. Empty outside the entry group.
     pub fn epoch_keys(&self) -> &BTreeMap<Epoch, Arc<EpochKeys>> {
         &self.certificates.cascade_keys
+    }
+
+    /// Returns whether the member lacks a seed of a decided seeding.
+    pub fn is_missing_secrets(&self) -> bool {
+        self.is_missing_secrets
     }
 
     pub fn update_status(&self, status: &mut MemberStatus) {

@@ -7,11 +7,11 @@ use super::running::{RunningMember, build_entry_view};
 use crate::blob::BlobId;
 use crate::context::Context;
 use crate::driver::{Action, Input, JobOutput};
-use crate::handoff;
 use crate::ids::Peer;
 use crate::message::Message;
 use crate::report::Report;
 use crate::window::RETRY_INTERVAL;
+use crate::{entry, handoff};
 
 /// A resynchronization resends blocks and certificates, so a peer gets at most one in this time.
 const RESYNCHRONIZATION_INTERVAL: Duration = Duration::from_millis(500);
@@ -76,7 +76,13 @@ impl RunningMember {
                 }
             }
             (Input::JobFinished(JobOutput::Entry(output)), Some(entry)) => {
+                if let entry::JobOutput::Inclusion { unreadable_epoch: Some(epoch), .. } = output {
+                    self.mixer.history.hashes.set_readable(epoch, false);
+                }
                 entry.handle_job(context, output)
+            }
+            (Input::JobFinished(JobOutput::Repair(output)), _) => {
+                self.repair.handle_job(context, &mut self.mixer.history.hashes, output)
             }
             _ => {}
         }
@@ -120,6 +126,7 @@ impl RunningMember {
                 let proof = self.agreement.get_latest_proof();
                 self.watermarks.handle_message(context, from.member, message, proof);
             }
+            Message::Repair(message) => self.repair.handle_message(context, from.member, message),
             Message::Opening(signed) => self.opening.handle_signature(context, from.member, signed),
             Message::Attestation(message) => {
                 self.mixer.handle_attestation(context, from.member, message)

@@ -1,5 +1,6 @@
 //! One member of one group: the state machine that the relay and the simulator drive.
 
+mod completeness;
 mod dispatch;
 mod objects;
 mod running;
@@ -54,8 +55,7 @@ impl Member {
         let Some(first_voting_batch) = check.poll(context) else { return };
         let phase = std::mem::replace(&mut self.phase, Phase::Failed(String::new()));
         let Phase::Recovering { check, disk } = phase else { unreachable!("matched above") };
-        let watermarks = check.into_watermarks();
-        self.phase = match RunningMember::new(context, &disk, watermarks, first_voting_batch) {
+        self.phase = match RunningMember::new(context, &disk, *check, first_voting_batch) {
             Ok(running) => Phase::Running(Box::new(running)),
             Err(error) => {
                 context.actions.clear();
@@ -72,7 +72,7 @@ const NOT_READY: Refusal =
 fn refuse_request(request: &Request) -> Response {
     match request {
         Request::Submit { .. } => Response::Submit(SubmitResponse::Refused(NOT_READY)),
-        Request::QueryInclusion(_) => Response::Inclusion(InclusionResponse::Unknown),
+        Request::QueryInclusion(_) => Response::Inclusion(InclusionResponse::Pending),
     }
 }
 
@@ -82,6 +82,7 @@ impl StateMachine for Member {
         context.now = now;
         match (&mut self.phase, input) {
             (_, Input::Directory(directory)) => context.config.directory = directory,
+            (_, Input::Entropy(entropy)) => context.add_entropy(&entropy.0),
             (_, Input::DiskLow(is_disk_low)) => self.is_disk_low = is_disk_low,
             (Phase::Running(running), input) => running.handle_input(context, input),
             (

@@ -1,12 +1,13 @@
 //! Connects the transfers to the modules that need and keep their objects.
 
 use super::running::RunningMember;
-use crate::blob::Blob;
+use crate::blob::{Blob, Manifest};
 use crate::context::Context;
 use crate::entry::Entry;
 use crate::handoff::Acceptor;
 use crate::ids::{BatchNumber, Peer};
 use crate::mixing::Mixer;
+use crate::repair::Authentication;
 use crate::transfer::{self, Missing, ObjectId, Part};
 use crate::window::is_output_retained;
 
@@ -83,6 +84,44 @@ impl RunningMember {
         self.acceptor.list_missing(&mut missing);
         self.mixer.list_missing(context, &mut missing);
         self.transfers.poll(context, &missing);
+        self.poll_repair(context, &missing);
+    }
+
+    /// Returns `None` unless the member knows the certified digest of `object`.
+    fn find_authentication(&self, object: ObjectId) -> Option<Authentication> {
+        let digest = match object {
+            ObjectId::Block { epoch, lane, height } => {
+                let is_certified = self.entry.as_ref()?.is_block_certified(epoch, lane, height);
+                // The header and the packets.
+                return is_certified.then_some(Authentication::Content { chunk_count: 2 });
+            }
+            ObjectId::Cover { digest, .. } => Manifest(vec![digest]).compute_digest(),
+            ObjectId::Batch(batch, Part::Input) => self.acceptor.get_input_digest(batch)?,
+            ObjectId::Batch(batch, Part::Hashes) => {
+                self.certifier.get_certificate(batch)?.statement.hashes_digest
+            }
+            // The bucket store refills outputs, and the member recomputes steps.
+            ObjectId::Batch(_, Part::Output | Part::Step { .. } | Part::Handoff) => return None,
+        };
+        Some(Authentication::Digest(digest))
+    }
+
+    fn poll_repair(&mut self, context: &mut Context, missing: &[Missing]) {
+        self.repair.poll_reads(context, &self.mixer.history.hashes, |object| {
+            get_object(self.entry.as_ref(), &self.acceptor, &self.mixer, object)
+        });
+        let objects = (missing.iter().filter(|item| item.needs_fetch))
+            .map(|item| (item.object, self.find_authentication(item.object)))
+            .collect();
+        let peers = self.health.select_members(context.own_group(), |_| true);
+        let (hashes, retired_batch) =
+            (&mut self.mixer.history.hashes, self.certifier.retired_batch());
+        if let Some((object, blob)) =
+            self.repair.poll_download(context, peers, &objects, hashes, retired_batch)
+        {
+            self.handle_object(context, object, blob);
+            context.request_poll();
+        }
     }
 
     /// Drops the fragments that no member needs once `retired_batch` is retired.

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use super::completeness::RequiredBatches;
 use super::watchdog::Watchdog;
 use crate::agreement::{self, Agreement};
-use crate::api::MemberStatus;
+use crate::api::{MemberStatus, RefusalReason};
 use crate::context::Context;
 use crate::driver::{DiskState, RecordError, Table};
 use crate::entry::opening::EpochOpening;
@@ -19,7 +20,8 @@ use crate::message::Message;
 use crate::mixing::Mixer;
 use crate::peer_blocklist::PeerBlocklist;
 use crate::rate_limit::RateLimit;
-use crate::recovery::Watermarks;
+use crate::recovery::{RecoveryCheck, Watermarks};
+use crate::repair::Repair;
 use crate::report::{Report, ReportBody, Value};
 use crate::transfer::Transfers;
 use crate::window::RETRY_INTERVAL;
@@ -38,6 +40,8 @@ pub struct RunningMember {
     pub mixer: Mixer,
     pub certifier: Certifier,
     pub transfers: Transfers,
+    pub repair: Repair,
+    pub required_batches: RequiredBatches,
     pub health: Health,
     /// The peers whose handoff messages are ignored.
     pub peer_blocklist: PeerBlocklist,
@@ -46,6 +50,7 @@ pub struct RunningMember {
     pub next_retry: Time,
     pub resynchronization_requests: BTreeSet<Peer>,
     pub resynchronization_limits: BTreeMap<Peer, RateLimit>,
+    pub first_voting_batch: BatchNumber,
     /// The member signs everything once this batch is open.
     first_signing_batch: BatchNumber,
     has_coin_signer: Option<bool>,
@@ -77,7 +82,7 @@ impl RunningMember {
     pub fn new(
         context: &mut Context,
         disk: &DiskState,
-        watermarks: Watermarks,
+        check: RecoveryCheck,
         first_voting_batch: BatchNumber,
     ) -> Result<Self, RecordError> {
         let certifier = Certifier::new(context, disk)?;
@@ -99,7 +104,8 @@ impl RunningMember {
             BatchNumber(first_voting_batch.0.saturating_add(ACCEPTANCE_WINDOW))
         };
         let mut member = Self {
-            watermarks,
+            required_batches: RequiredBatches::new(check.get_highest_open_batch()),
+            watermarks: check.into_watermarks(),
             agreement: Agreement::new(context, disk, next_batch, schedule, first_voting_batch)?,
             keys: Keys::new(context, disk, &ledger.keys)?,
             entry: is_entry
@@ -110,6 +116,7 @@ impl RunningMember {
             mixer: Mixer::new(disk),
             certifier,
             transfers: Transfers::default(),
+            repair: Repair::new(disk),
             health: Health::default(),
             peer_blocklist: PeerBlocklist::default(),
             catch_up: CatchUp::default(),
@@ -117,6 +124,7 @@ impl RunningMember {
             next_retry: context.now + RETRY_INTERVAL,
             resynchronization_requests: BTreeSet::new(),
             resynchronization_limits: BTreeMap::new(),
+            first_voting_batch,
             first_signing_batch,
             has_coin_signer: None,
             ledger,
@@ -216,6 +224,7 @@ impl RunningMember {
             is_abstaining: self.is_abstaining(),
             is_disk_low,
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
+            first_retained_epoch: self.mixer.history.hashes.first_retained_epoch,
         };
         self.health.poll(context, state);
         let ahead = (self.health)
@@ -232,6 +241,9 @@ impl RunningMember {
             if let Some(epoch) = entry.get_opening_epoch() {
                 self.opening.poll(context, epoch);
             }
+            let epoch =
+                self.health.find_honest_lower_bound(context, |state| state.first_retained_epoch);
+            self.mixer.history.hashes.first_retained_epoch = entry.poll_retention(context, epoch);
         }
         self.submit_report(context);
         self.agreement.poll(context);
@@ -244,6 +256,7 @@ impl RunningMember {
         if let Some(checkpoint) = self.certifier.find_next_checkpoint(context) {
             self.advance_checkpoint(context, checkpoint);
         }
+        self.update_required_batches(context);
         self.watermarks.stamp_actions(context, self.ledger.next_batch);
         // Each module may have enabled one that was polled before it.
         if !context.actions.is_empty() {
@@ -251,13 +264,27 @@ impl RunningMember {
         }
     }
 
+    fn update_required_batches(&mut self, context: &Context) {
+        let retired_batch =
+            self.health.find_honest_lower_bound(context, |state| state.retired_batch);
+        // Batch 0 counts as retired before it is decided.
+        let open_batch = match retired_batch {
+            BatchNumber::CEREMONY => self.ledger.next_batch,
+            _ => self.ledger.next_batch.max(BatchNumber(retired_batch.0.saturating_add(1))),
+        };
+        self.required_batches.update(context.now, open_batch, self.is_abstaining());
+    }
+
     /// A stuck batch may rest on what more than f members said while they cheated, so the members
     /// send, attest and sign everything again.
     fn poll_watchdog(&mut self, context: &mut Context) {
         let oldest_batch = self.certifier.retired_batch().next();
+        let no_quorum = RefusalReason::NoQuorum { group: context.own_group() };
+        let has_reports = self.agreement.report_count() > context.committee().fault_count()
+            || self.agreement.has_reported()
+                && self.health.cascade().unavailable == Some(no_quorum);
         let has_started = self.mixer.is_announced(oldest_batch)
-            || oldest_batch == self.ledger.next_batch
-                && self.agreement.report_count() > context.committee().fault_count();
+            || oldest_batch == self.ledger.next_batch && has_reports;
         if self.watchdog.poll(context, has_started.then_some(oldest_batch)) {
             context.broadcast(Message::Resynchronize);
             self.transfers.resend_headers(context);
@@ -317,6 +344,7 @@ impl RunningMember {
 
     pub fn update_status(&self, context: &Context, now: Time, status: &mut MemberStatus) {
         status.is_abstaining = self.is_abstaining();
+        status.missing_data = self.list_missing_data(context);
         status.open_batch = self.ledger.next_batch;
         status.leader = self.agreement.get_leader();
         status.epoch = self.ledger.epoch;

@@ -1,9 +1,8 @@
 //! Messages between the members of the entry group.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qmix_crypto::{BlsSignature, Chunk, Signature};
+use qmix_crypto::{BlsSignature, Signature};
 
-use crate::blob::Manifest;
 use crate::ids::{BatchNumber, Epoch};
 use crate::ledger::block::{Block, BlockCertificate, BlockHeader};
 
@@ -12,56 +11,22 @@ pub enum Message {
     /// A block of the sender's lane.
     Block(Block),
     /// A signature on the [`BlockHeader`] at `height` of the receiver's lane.
-    AcknowledgeBlock {
-        epoch: Epoch,
-        height: u64,
-        signature: Signature,
-    },
+    AcknowledgeBlock { epoch: Epoch, height: u64, signature: Signature },
     /// Requests receipt shares for a certified block of the sender's lane and for `ancestors`,
     /// which descend from its parent.
-    RequestReceipts {
-        certificate: BlockCertificate,
-        ancestors: Vec<BlockHeader>,
-    },
+    RequestReceipts { certificate: BlockCertificate, ancestors: Vec<BlockHeader> },
     /// A certificate of another member's lane that came too late for the sender's report.
     Certificate(BlockCertificate),
     /// A signature on the receipt statement for `height` of the receiver's lane.
-    ReceiptShare {
-        epoch: Epoch,
-        height: u64,
-        signature: BlsSignature,
-    },
-    /// Requests a part of the packet hashes of a closed epoch.
-    FetchArchive {
-        epoch: Epoch,
-        request: ArchiveRequest,
-    },
-    FetchedArchive {
-        epoch: Epoch,
-        response: ArchiveResponse,
-    },
+    ReceiptShare { epoch: Epoch, height: u64, signature: BlsSignature },
     /// The sender has fixed the certificates of its reports up to this batch.
     Frozen(BatchNumber),
 }
 
 impl Message {
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Block(_) | Self::FetchedArchive { .. })
+        matches!(self, Self::Block(_))
     }
-}
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub enum ArchiveRequest {
-    Manifest,
-    Chunk { index: u32 },
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum ArchiveResponse {
-    Manifest(Manifest),
-    Chunk(Chunk),
-    /// The sender lacks the archive, or cannot read it.
-    Unavailable,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

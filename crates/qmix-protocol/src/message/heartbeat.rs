@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::api::RefusalReason;
-use crate::ids::BatchNumber;
+use crate::ids::{BatchNumber, Epoch};
 
 /// What a member states about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,6 +14,8 @@ pub struct OwnState {
     pub is_disk_low: bool,
     /// The batches that its group has accepted and it has not decided.
     pub undecided_batch_count: u8,
+    /// In the entry group, the packet hashes of all earlier epochs have expired.
+    pub first_retained_epoch: Epoch,
 }
 
 /// What a member concludes about its own group and all later ones.

@@ -1,6 +1,7 @@
 //! Messages of the key ceremony, of reseeding and of key recovery.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_crypto::{BlsSignature, CoinPublicKey, LayerPublicKey, LayerSeed};
@@ -45,9 +46,17 @@ pub enum KeysCertificate {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct KeyVote<K, S> {
     /// Indexed by layer: the keys that the member derived itself.
+    #[borsh(deserialize_with = "deserialize_keys")]
     pub keys: Vec<Option<K>>,
     /// Present once f+1 holders agree on each of the other keys.
     pub signature: Option<(S, BlsSignature)>,
+}
+
+/// Bounds the length before it decodes, since a `None` takes 1 byte here and a whole key in memory.
+fn deserialize_keys<K: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<Option<K>>> {
+    let length =
+        LayerIndex::try_from(u32::deserialize_reader(reader)?).map_err(io::Error::other)?;
+    (0..length).map(|_| Option::deserialize_reader(reader)).collect()
 }
 
 /// The sender's secrets of the layers that the receiver holds too.

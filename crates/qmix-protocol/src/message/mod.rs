@@ -8,6 +8,7 @@ pub mod heartbeat;
 pub mod keys;
 pub mod queue;
 pub mod recovery;
+pub mod repair;
 pub mod transfer;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,6 +32,7 @@ pub enum Message {
     Heartbeat(heartbeat::Heartbeat),
     /// Asks the receiver to resend: the sender may have dropped its messages, as it does at start.
     Resynchronize,
+    Repair(repair::Message),
 }
 
 impl Message {
@@ -44,7 +46,7 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Entry(message) => message.is_bulk(),
-            _ => self.get_shard_object().is_some(),
+            _ => self.get_shard_object().is_some() || self.is_copy_response(),
         }
     }
 
@@ -57,15 +59,15 @@ impl Message {
         }
     }
 
-    /// Returns whether this is a repeated shard or a part of an archive. A faulty peer can request
+    /// Returns whether this is a repeated shard or a part of a whole copy. A faulty peer can request
     /// any number of those, so they yield to the messages for other peers.
     pub fn is_repeat(&self) -> bool {
         matches!(self, Self::Transfer(transfer::Message::Shard { is_repeat: true, .. }))
-            || self.is_archive_response()
+            || self.is_copy_response()
     }
 
-    fn is_archive_response(&self) -> bool {
-        matches!(self, Self::Entry(entry::Message::FetchedArchive { .. }))
+    fn is_copy_response(&self) -> bool {
+        matches!(self, Self::Repair(repair::Message::Response { .. }))
     }
 }
 

@@ -25,7 +25,7 @@ pub struct QueuedMessage {
 pub struct MessageQueue {
     items: BTreeMap<(Option<ObjectId>, Position), QueuedMessage>,
     /// It follows all `items`. An honest peer awaits one at a time, so a later one replaces it.
-    archive_response: Option<QueuedMessage>,
+    copy_response: Option<QueuedMessage>,
     pushed_count: u64,
 }
 
@@ -33,8 +33,8 @@ impl MessageQueue {
     /// Drops a repeat while an equal one or a first send of its object waits. So the queue holds one
     /// copy of a fragment, however often the peer requests it.
     pub fn push_message(&mut self, queued: QueuedMessage) {
-        if queued.message.is_archive_response() {
-            self.archive_response = Some(queued);
+        if queued.message.is_copy_response() {
+            self.copy_response = Some(queued);
             return;
         }
         let object = queued.message.get_shard_object();
@@ -53,11 +53,11 @@ impl MessageQueue {
     }
 
     pub fn get_first(&mut self) -> Option<&mut QueuedMessage> {
-        self.items.values_mut().next().or(self.archive_response.as_mut())
+        self.items.values_mut().next().or(self.copy_response.as_mut())
     }
 
     pub fn pop_first(&mut self) -> Option<QueuedMessage> {
-        self.items.pop_first().map(|(_, queued)| queued).or_else(|| self.archive_response.take())
+        self.items.pop_first().map(|(_, queued)| queued).or_else(|| self.copy_response.take())
     }
 
     pub fn remove_shards(&mut self, object: ObjectId) -> Vec<QueuedMessage> {

@@ -119,6 +119,17 @@ impl History {
         missing.take(FETCH_WINDOW).collect()
     }
 
+    /// Returns whether a kept hash list of a batch before `next_batch` is not durable.
+    pub fn is_missing_lists(&self, next_batch: BatchNumber) -> bool {
+        let mut unarchived =
+            self.hashes.open.iter().filter(|item| !self.hashes.archived.contains(item.0));
+        unarchived.any(|(_, open)| {
+            let end = open.last_batch.map_or(next_batch, |batch| batch.next().min(next_batch));
+            (open.first_batch.0..end.0)
+                .any(|batch| !self.durable_lists.contains(&BatchNumber(batch)))
+        })
+    }
+
     pub fn handle_blob_stored(&mut self, id: BlobId) {
         match id {
             BlobId::Hashes { batch } if self.lists.contains_key(&batch) => {
@@ -126,6 +137,8 @@ impl History {
             }
             BlobId::EpochHashes { epoch } => {
                 self.archiving.remove(&epoch);
+                self.hashes.unreadable.remove(&epoch);
+                self.hashes.lost.remove(&epoch);
                 self.hashes.archived.insert(epoch);
             }
             _ => {}
@@ -147,6 +160,7 @@ impl History {
             }
             if is_entry
                 && open.is_complete()
+                && epoch >= self.hashes.first_retained_epoch
                 && !self.hashes.archived.contains(&epoch)
                 && self.archiving.insert(epoch)
             {
@@ -156,7 +170,9 @@ impl History {
                 });
             }
             let close_time = *self.close_times.entry(epoch).or_insert(context.now);
+            // A downloaded archive replaces an incomplete filter.
             is_entry
+                && (open.is_complete() || !self.hashes.archived.contains(&epoch))
                 && (self.archiving.contains(&epoch)
                     || !context.is_due(close_time + CLOSED_EPOCH_RETENTION))
         });
@@ -172,9 +188,11 @@ impl History {
             self.durable_lists.remove(&batch);
             context.actions.push(Action::DeleteBlob(BlobId::Hashes { batch }));
         }
-        let retained_count = context.config.parameters.retained_epoch_count as usize;
-        while self.hashes.archived.len() > retained_count
-            && let Some(epoch) = self.hashes.archived.pop_first()
+        let EpochHashes { archived, unreadable, lost, first_retained_epoch, .. } = &mut self.hashes;
+        let expired = ..*first_retained_epoch;
+        lost.extract_if(expired, |_| true).for_each(drop);
+        for epoch in
+            [archived, unreadable].into_iter().flat_map(|set| set.extract_if(expired, |_| true))
         {
             context.actions.push(Action::DeleteBlob(BlobId::EpochHashes { epoch }));
         }

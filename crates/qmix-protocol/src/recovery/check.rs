@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
+use super::watermarks::LOG_INDEX_GAP;
 use super::{Message, Watermarks};
 use crate::agreement::{CommitProof, read_latest_proof};
 use crate::context::Context;
@@ -11,9 +12,6 @@ use crate::driver::{DiskState, RecordError};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Time};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
-/// Each start advances the log index by this much, past any watermark that a Byzantine peer withheld
-/// and could otherwise present at a later start.
-const LOG_INDEX_GAP: u64 = 1 << 36;
 
 #[derive(Debug)]
 pub struct RecoveryCheck {
@@ -89,10 +87,16 @@ impl RecoveryCheck {
             if self.highest_log_index > record.log_index {
                 let first_unsigned_batch = self.highest_open_batch.next().next();
                 record.first_voting_batch = record.first_voting_batch.max(first_unsigned_batch);
+                // Half a gap stays below the first watermark of any other disk that starts later.
+                record.log_index = self.highest_log_index + LOG_INDEX_GAP / 2;
             }
-            record.log_index = self.highest_log_index + LOG_INDEX_GAP;
         }
         Some(self.watermarks.record.first_voting_batch)
+    }
+
+    /// Returns the highest open batch that the disk or a reply proves.
+    pub fn get_highest_open_batch(&self) -> BatchNumber {
+        self.highest_open_batch
     }
 
     /// # Panics

@@ -1,6 +1,6 @@
 //! Detects at start whether the disk is older than something that the member signed.
 //!
-//! Every write to the disk increments a log index, which the member signs and sends to its group as
+//! Every write of a member that votes increments a log index, which the member signs and sends to its group as
 //! a watermark. At start, the member asks for its own highest watermark. One that exceeds the stored
 //! log index proves that the disk is stale. `docs/agreement.md` gives the argument and its limit.
 

@@ -11,7 +11,10 @@ use crate::context::Context;
 use crate::driver::{Action, DiskState, RecordError, Table};
 use crate::ids::{BatchNumber, MemberIndex};
 
-/// Takes 2^27 starts to reach, and leaves room for every later increment.
+/// The first watermark after a start advances the log index by this much, past any watermark that a
+/// Byzantine peer withheld and could otherwise present at a later start.
+pub(super) const LOG_INDEX_GAP: u64 = 1 << 36;
+/// Takes 2^26 starts to reach, and leaves room for every later increment.
 const MAX_LOG_INDEX: u64 = 1 << 63;
 
 /// The only record of the recovery table.
@@ -27,6 +30,8 @@ pub(super) struct Record {
 pub struct Watermarks {
     pub(super) record: Record,
     latest_own: Option<SignedWatermark>,
+    /// `record` has been written since the start.
+    is_stored: bool,
 }
 
 impl Watermarks {
@@ -37,7 +42,7 @@ impl Watermarks {
             let message = format!("log_index {} exceeds {MAX_LOG_INDEX}", record.log_index);
             return Err(RecordError { table: Table::Recovery, source: io::Error::other(message) });
         }
-        Ok(Self { record, latest_own: None })
+        Ok(Self { record, latest_own: None, is_stored: false })
     }
 
     /// `latest_proof` is the agreement's proof of the highest batch.
@@ -77,6 +82,9 @@ impl Watermarks {
     /// If the queued actions write to the disk, increments the log index in the same atomic write,
     /// and sends the new watermark ahead of every message that waits for that write. The first
     /// call always writes, so that the result of the recovery check is durable before any send.
+    ///
+    /// Before `first_voting_batch` the member signs nothing that could conflict, and sends no
+    /// watermark. Its previous disk thus stays current, and may return.
     pub fn stamp_actions(&mut self, context: &mut Context, open_batch: BatchNumber) {
         let is_write = |action: &Action| {
             matches!(
@@ -84,18 +92,22 @@ impl Watermarks {
                 Action::PutRecord { .. } | Action::DeleteRecord(_) | Action::WriteSecrets(_)
             )
         };
-        let first_write_index = match self.latest_own {
-            Some(_) => context.actions.iter().position(is_write),
-            None => Some(0),
+        let first_write_index = match std::mem::replace(&mut self.is_stored, true) {
+            true => context.actions.iter().position(is_write),
+            false => Some(0),
         };
         let Some(first_write_index) = first_write_index else { return };
         let later_actions = context.actions.split_off(first_write_index);
-        self.record.log_index += 1;
+        if open_batch >= self.record.first_voting_batch {
+            self.record.log_index += if self.latest_own.is_some() { 1 } else { LOG_INDEX_GAP };
+            let watermark = Watermark { open_batch, log_index: self.record.log_index };
+            let signature = context.signer().sign(&watermark);
+            self.latest_own = Some(SignedWatermark { watermark, signature });
+        }
         context.put_record(Table::Recovery, &(), &self.record);
-        let watermark = Watermark { open_batch, log_index: self.record.log_index };
-        let signed = SignedWatermark { watermark, signature: context.signer().sign(&watermark) };
-        self.latest_own = Some(signed);
-        context.broadcast(Message::Watermark(signed));
+        if let Some(signed) = self.latest_own {
+            context.broadcast(Message::Watermark(signed));
+        }
         context.actions.extend(later_actions);
     }
 }

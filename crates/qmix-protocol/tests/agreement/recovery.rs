@@ -101,3 +101,14 @@ fn a_second_start_keeps_the_abstention_and_ignores_a_withheld_watermark() {
     let replies = [(known, Some(build_proof(6))), (withheld, None)];
     assert_eq!(start_member(&mut wiped_disk, replies).first_voting_batch, 4);
 }
+
+#[test]
+fn state_of_the_random_generator_does_not_predict_it_after_new_entropy() {
+    let generate_bytes = |seed, entropy| {
+        let mut context = Context::new(get_config(), [seed; 32], Time::default());
+        context.add_entropy(&[entropy; 32]);
+        rand::Rng::random::<[u8; 32]>(&mut context.rng)
+    };
+    assert_ne!(generate_bytes(0, 0), generate_bytes(0, 1));
+    assert_ne!(generate_bytes(0, 0), generate_bytes(1, 0));
+}

@@ -1,3 +1,6 @@
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use qmix_crypto::{LayerPublicKey, LayerSeed};
 use qmix_protocol::Epoch;
 use qmix_protocol::keys::{EpochSeed, Message, SecretsFile};
@@ -127,4 +130,42 @@ fn dealing_of_an_earlier_generation_is_invalid() {
     harness.run_ceremony();
     assert!(harness.build_report(0).unwrap().keys.dealing.is_some(), "a reseed is due");
     assert!(!harness.is_report_valid(0, &ceremony_report));
+}
+
+#[test]
+fn dealing_is_not_confirmed_before_its_reseed_is_due() {
+    // Both harnesses have the same identities, and the reseed is due at once only in the first.
+    let (mut early_harness, mut harness) = (Harness::new(1, 1), Harness::new(1, 144));
+    let dealings = Rc::new(RefCell::new(Vec::new()));
+    let recorded_dealings = dealings.clone();
+    early_harness.interceptor = Box::new(move |from, to, message| {
+        if from == 0 && matches!(message, Message::Dealing(dealing) if dealing.generation == 1) {
+            recorded_dealings.borrow_mut().push((to, message.clone()));
+        }
+        true
+    });
+    early_harness.run_ceremony();
+    assert!(!dealings.borrow().is_empty());
+
+    harness.run_ceremony();
+    let dealer = harness.nodes[0].context.own_position();
+    for (to, message) in dealings.take() {
+        let node = &mut harness.nodes[to];
+        node.keys.handle_message(&mut node.context, dealer, message);
+    }
+    harness.interceptor = Box::new(|_, _, message| {
+        assert!(!matches!(message, Message::Confirmation { .. }), "{message:?}");
+        true
+    });
+    harness.run();
+}
+
+#[test]
+fn vote_with_more_keys_than_any_group_has_layers_does_not_decode() {
+    let encode_vote = |key_count| {
+        let vote = qmix_protocol::keys::KeyVote { keys: vec![None; key_count], signature: None };
+        borsh::to_vec(&Message::CoinVote(Box::new(vote))).unwrap()
+    };
+    assert!(borsh::from_slice::<Message>(&encode_vote(LAYER_COUNT)).is_ok());
+    assert!(borsh::from_slice::<Message>(&encode_vote(256)).is_err());
 }

@@ -5,14 +5,18 @@ pub(crate) mod invalid_state;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{Cascade, Directory};
+use qmix_protocol::driver::Secrets;
 use qmix_protocol::member::Member;
 use qmix_protocol::{CascadeId, GroupIndex, Input, MemberIndex, Peer, Time};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +32,8 @@ use crate::services::Services;
 use crate::storage::MemberStorage;
 use crate::supervisor::invalid_state::{check_peer_quorum, is_caused_by_invalid_state};
 use crate::transport::{Transport, list_members};
+
+const ENTROPY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Supervisor {
     pub scope: Scope,
@@ -203,6 +209,7 @@ impl Supervisor {
             scope.spawn_task(buckets.clone().run());
         }
         let inputs = Arc::new(InputQueue::default());
+        scope.spawn_task(supply_entropy(inputs.clone()));
         let transport = Transport::start(scope, &services, &inputs, cascade, &config);
         let parts = DriverParts {
             scope: scope.clone(),
@@ -253,6 +260,18 @@ impl Supervisor {
     pub async fn stop_members(&mut self) {
         for member in self.members.send_replace(BTreeMap::new()).values() {
             member.scope.stop().await;
+        }
+    }
+}
+
+/// Lets a member's random generator recover from a leak of its state.
+async fn supply_entropy(inputs: Arc<InputQueue>) {
+    loop {
+        sleep(ENTROPY_INTERVAL).await;
+        let mut entropy = Secrets(vec![0; 32].into());
+        match OsRng.try_fill_bytes(&mut entropy.0) {
+            Ok(()) => inputs.push_local(Input::Entropy(entropy)),
+            Err(error) => tracing::warn!("cannot read random bytes: {error}"),
         }
     }
 }

@@ -14,7 +14,7 @@ use qmix_protocol::driver::{
 use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch, Input, mixing};
 
 use super::fixture::{Network, build_message, get_peer, stop_relay, wait_until};
-use crate::storage::MemberStorage;
+use crate::storage::{MemberStorage, sync_failures};
 
 const BLOB_ID: BlobId = BlobId::Input { batch: BatchNumber(1) };
 
@@ -202,4 +202,44 @@ async fn request_gets_its_response_or_a_default_at_shutdown() {
     for query in [unanswered, start_query()] {
         assert!(matches!(query.await.unwrap(), Response::Inclusion(InclusionResponse::Pending)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_sync_delays_effects_and_loses_nothing() {
+    let write_secrets = Action::WriteSecrets(Secrets(vec![9; 32].into()));
+    for (write, expected_counts) in
+        [(put_record(1), [1, 0, 0]), (write_secrets, [0, 32, 0]), (store_blob(1), [0, 0, 1])]
+    {
+        let network = Network::new();
+        let directory = network.build_config(0).data_directory;
+        sync_failures::set_failing(&directory, false);
+        let [(relay, probe), _peer] = network.start_pair().await;
+        let is_blob = matches!(write, Action::StoreBlob { .. });
+        let is_confirmed = || {
+            let stored_count = probe.count_inputs(|input| matches!(input, Input::BlobStored(_)));
+            stored_count + probe.events.lock().len() > 0
+        };
+        sync_failures::set_failing(&directory, true);
+        probe.queue_poll([write].into_iter().chain((!is_blob).then(|| emit_event(1))));
+        let handle = relay.get_handle();
+        wait_until("the error", || handle.get_status().disk.write_error.is_some()).await;
+        assert!(!is_confirmed());
+
+        sync_failures::set_failing(&directory, false);
+        wait_until("the confirmation", is_confirmed).await;
+        stop_relay(relay).await;
+        let state = load_state(&network);
+        assert_eq!(
+            [state.records.len(), state.secrets.0.len(), state.blobs.len()],
+            expected_counts
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_member_gets_new_entropy() {
+    let network = Network::new();
+    let [(_relay, probe), _peer] = network.start_pair().await;
+    let is_random = |input: &Input| matches!(input, Input::Entropy(bytes) if *bytes.0 != [0; 32]);
+    wait_until("the entropy", || probe.count_inputs(is_random) > 0).await;
 }

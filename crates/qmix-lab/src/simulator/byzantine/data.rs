@@ -3,9 +3,9 @@
 use qmix_crypto::{Chunk, Digest};
 use qmix_protocol::committee::{Certificate, MultiSignature, Statement};
 use qmix_protocol::driver::StateMachine;
-use qmix_protocol::entry::{self, ArchiveResponse};
+use qmix_protocol::repair::{CopyId, CopyResponse};
 use qmix_protocol::transfer::{self, Header, ObjectId, Part};
-use qmix_protocol::{Action, Epoch, MemberSet, Peer, Time, handoff};
+use qmix_protocol::{Action, MemberSet, Peer, Time, entry, handoff};
 use rand::Rng;
 
 use super::{Behavior, ByzantineMember};
@@ -62,14 +62,15 @@ impl ByzantineMember {
     }
 
     /// Colluding members serve the same false chunk, under the true manifest in every other epoch.
-    pub(super) fn rewrite_archive(&self, epoch: Epoch, response: &mut ArchiveResponse) {
+    pub(super) fn rewrite_copy(&self, id: CopyId, response: &mut CopyResponse) {
         let false_chunk = Chunk::new(vec![0; size_of::<Digest>()].into());
         match response {
             _ if !self.has_behavior(Behavior::TamperWithData) => {}
-            ArchiveResponse::Manifest(manifest) if epoch.0.is_multiple_of(2) => {
+            CopyResponse::Manifest(manifest) if !matches!(id, CopyId::Archive(epoch) if epoch.0 % 2 == 1) =>
+            {
                 manifest.0 = vec![false_chunk.digest()];
             }
-            ArchiveResponse::Chunk(chunk) => *chunk = false_chunk,
+            CopyResponse::Chunk(chunk) => *chunk = false_chunk,
             _ => {}
         }
     }

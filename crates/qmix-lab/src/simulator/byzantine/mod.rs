@@ -11,7 +11,7 @@ use qmix_protocol::api::{ExcludedStatement, InclusionResponse, MemberStatus, Req
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::driver::{DiskState, RecordError, RequestId, StateMachine};
 use qmix_protocol::member::Member;
-use qmix_protocol::{Action, Input, MemberSet, Message, Peer, Time, entry, recovery};
+use qmix_protocol::{Action, Input, MemberSet, Message, Peer, Time, entry, recovery, repair};
 use rand::{Rng, SeedableRng};
 use strum::VariantArray;
 
@@ -181,8 +181,8 @@ impl ByzantineMember {
             Message::Transfer(original) if self.has_behavior(Behavior::TamperWithData) => {
                 return vec![forge_fragment(original).map_or(message, Message::from)];
             }
-            Message::Entry(entry::Message::FetchedArchive { epoch, response }) => {
-                self.rewrite_archive(*epoch, response)
+            Message::Repair(repair::Message::Response { id, response }) => {
+                self.rewrite_copy(*id, response)
             }
             Message::Entry(message)
                 if self.has_behavior(Behavior::ForkLane) && self.targets.contains(to.member) =>
@@ -198,6 +198,7 @@ impl ByzantineMember {
             Message::Entry(entry::Message::Frozen(batch)) => batch.0 += 3,
             Message::Heartbeat(heartbeat) => {
                 heartbeat.state.retired_batch.0 += 3;
+                heartbeat.state.first_retained_epoch.0 += 3;
                 heartbeat.state.is_abstaining = self.targets.len() > 5;
                 heartbeat.state.undecided_batch_count = self.rng.random();
                 heartbeat.cascade.delivered_batch.0 += 3;

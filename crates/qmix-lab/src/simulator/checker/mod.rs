@@ -182,12 +182,14 @@ impl Checker {
         let last_batch = self.deliveries.check_progress(nodes)?;
         for node in nodes.iter().filter(|node| node.is_honest() && !node.is_stopped) {
             let is_current = node.get_status(now).is_some_and(|status| {
-                !status.is_recovering && !status.is_abstaining && status.retired_batch >= last_batch
+                status.is_signing()
+                    && status.missing_data.is_empty()
+                    && status.retired_batch >= last_batch
             });
             if !is_current {
                 let name = format_peer(node.peer);
                 return Err(format!(
-                    "member {name} abstains or has not retired batch {last_batch}"
+                    "member {name} abstains, lacks data or has not retired batch {last_batch}"
                 ));
             }
         }

@@ -72,12 +72,16 @@ impl EpochLanes {
         self.format == Some(PacketFormat::V1)
     }
 
-    /// Returns false for a block that the member has not signed or seen certified. No peer has seen
-    /// such a block of its own lane, and another gateway sends its block again.
+    /// Keeps a block that no lane record names too, since a decision may cover it.
     pub fn restore_block(&mut self, block: Block) -> bool {
-        self.lanes.get_mut(block.header.lane.index()).is_some_and(|lane| {
-            block.header.height <= lane.get_head().height && lane.restore_block(block)
-        })
+        self.lanes.get_mut(block.header.lane.index()).is_some_and(|lane| lane.restore_block(block))
+    }
+
+    /// Returns whether the gateway lacks one of its uncertified blocks, which stalls its lane.
+    pub fn is_own_block_lost(&self) -> bool {
+        let lane = &self.lanes[self.own_index.index()];
+        let mut heights = lane.get_certified_tip().height + 1..=lane.acknowledged.height;
+        self.is_acknowledging() && heights.any(|height| lane.is_vacant(height))
     }
 
     pub fn advance_phase(&mut self, phase: Phase) {
@@ -298,7 +302,7 @@ impl EpochLanes {
 
         for owner in context.other_members().iter() {
             let lane = &mut self.lanes[owner.index()];
-            let mut try_admit = |count| is_format_1 || try_admit(owner, count);
+            let mut try_admit = |count| try_admit(owner, count);
             while let Some(header) =
                 lane.acknowledge_next_block(context, last_batch, max_block_count, &mut try_admit)
             {

@@ -142,7 +142,7 @@ impl Lane {
     }
 
     /// Returns the digest that the certified chain has at `height`, if it is known.
-    fn get_certified_digest(&self, height: u64) -> Option<Digest> {
+    pub fn get_certified_digest(&self, height: u64) -> Option<Digest> {
         let child = height.checked_add(1).and_then(|height| self.headers.get(&height));
         (child.map(|header| header.parent))
             .or_else(|| self.headers.get(&height).map(BlockHeader::compute_digest))
@@ -387,6 +387,10 @@ impl Lane {
         self.retired_height = self.retired_height.max(height);
         self.complete_height = self.complete_height.max(height);
         self.advance_complete_height();
+    }
+
+    pub fn delete_blocks_above_head(&mut self, context: &mut Context) {
+        delete_blocks(context, self.blocks.split_off(&(self.get_head().height + 1)));
     }
 
     /// Deletes all blocks and the record.

@@ -89,3 +89,28 @@ fn early_epoch_ends_are_rate_limited() {
     group.run_for_ms(120_000);
     assert_eq!(group.get_open_position().epoch, Epoch(4));
 }
+
+#[test]
+fn requests_to_one_member_after_another_do_not_multiply_early_ends() {
+    let mut group = Group::new(6, build_parameters());
+    let epoch_seconds = u64::from(build_parameters().epoch_seconds);
+    let (mut early_end_count, mut opening_seconds) = (0, 0);
+    // Only the epoch timers run, with one batch every 5 s.
+    for seconds in (0..20 * epoch_seconds).step_by(5) {
+        group.nodes.iter_mut().for_each(|node| node.context.now.0 = Duration::from_secs(seconds));
+        let is_requested = |index| seconds >= index as u64 * epoch_seconds / MEMBER_COUNT as u64;
+        let votes = Vec::from_iter(
+            (0..MEMBER_COUNT).map(|index| group.is_epoch_end_due(index, is_requested(index))),
+        );
+        // Once the allowances have different phases, f cheaters add their votes to any other.
+        let is_end = seconds >= epoch_seconds && votes.contains(&true);
+        if is_end {
+            let duration = seconds - std::mem::replace(&mut opening_seconds, seconds);
+            early_end_count += u32::from(duration < epoch_seconds && seconds >= 10 * epoch_seconds);
+        }
+        for node in &mut group.nodes {
+            node.entry.epoch_timer.handle_batch_opened(&node.context, is_end);
+        }
+    }
+    assert!(early_end_count <= 11, "{early_end_count} epochs ended early in 10 epoch durations");
+}

@@ -103,3 +103,14 @@ fn group_takes_no_tip_and_signs_no_receipt_before_format_2() {
     let saved = group.submit_new_packet(0);
     group.run_until(|group| group.is_saved(saved));
 }
+
+#[test]
+fn lane_of_format_1_keeps_to_its_rate() {
+    let mut group = build_group(5);
+    group.set_admission_rate(0..MEMBER_COUNT, 30);
+    group.paused_reporters = MemberSet::all(MEMBER_COUNT);
+    (0..4 * crate::entry::MAX_BLOCK_PACKET_COUNT).for_each(|_| _ = enqueue_packet(&mut group, 0));
+    group.run_for_ms(5_000);
+    let lane = group.nodes[1].entry.lanes.get_lane(Epoch(0), MemberIndex(0)).unwrap();
+    assert_eq!(lane.acknowledged.height, 1);
+}

@@ -249,6 +249,13 @@ impl Group {
         status
     }
 
+    /// Returns whether the member asks to end the epoch, after a peer has or has not requested that.
+    pub fn is_epoch_end_due(&mut self, index: usize, is_requested: bool) -> bool {
+        let view = View { is_epoch_end_requested: is_requested, ..build_view!(self) };
+        let Node { context, entry, .. } = &mut self.nodes[index];
+        entry.epoch_timer.is_end_due(context, &view, &entry.activity, 0)
+    }
+
     /// Gives the members at `indices` a directory in which the cascade has `state`.
     pub fn set_cascade_state(&mut self, indices: Range<usize>, state: CascadeState) {
         self.published = (self.published.0 + u64::from(self.published.1 != state), state);
