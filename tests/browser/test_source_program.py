@@ -38,14 +38,18 @@ def create_program(devnet: Devnet, home: Path, proxy_port: int | None = None) ->
 
 @contextmanager
 def run_program(
-    program: Path, home: Path, *arguments: str
+    program: Path, home: Path, *arguments: str, **variables: str
 ) -> Iterator[tuple[subprocess.Popen[str], str]]:
     """Yields the process, and the arguments with which it has started the browser."""
     script, pipe = home / "browser", home / "browser-arguments"
     if not pipe.exists():
         os.mkfifo(pipe)
         script.write_text(f'echo "$@" > {pipe}\n')
-    environment = {"HOME": str(home), "BROWSER": f"/bin/sh {script} %s"}
+    environment = {
+        "HOME": str(home),
+        "BROWSER": f"/bin/sh {script} %s",
+        "TMPDIR": str(home),
+    } | variables
     with subprocess.Popen(
         [program, *arguments], env=environment, stderr=subprocess.PIPE, text=True
     ) as process:
@@ -149,6 +153,16 @@ def test_first_start_without_a_mirror_shows_a_page_that_continues(
             expect(page.locator("#tip-form")).to_be_visible()
             expect(page.locator("#mailbox-hint")).to_contain_text("4,000 newsrooms")
             mirror.shutdown()
+
+
+def test_page_opens_if_the_home_directory_takes_no_file(
+    page: Page, devnet: Devnet, tmp_path: Path
+) -> None:
+    program = create_program(devnet, tmp_path)
+    # Not even root can create a file in a directory that does not exist.
+    variables = {"HOME": str(tmp_path / "missing"), "XDG_DATA_HOME": str(tmp_path / "data")}
+    with run_program(program, tmp_path, "--no-cover", **variables) as (_, file_url):
+        open_page(page, file_url)
 
 
 def test_program_without_a_configuration_says_so(page: Page, tmp_path: Path) -> None:

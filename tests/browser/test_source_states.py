@@ -1,5 +1,6 @@
 """What the source's page says after discards, reloads, restarts and a sleep of the computer."""
 
+import json
 import socket
 import subprocess
 from pathlib import Path
@@ -191,3 +192,19 @@ def test_conversation_is_searched_again_after_a_restart_that_the_page_did_not_se
         start_server("source", "serve", "--config", config, "--cover-interval", LONG_INTERVAL)
         page.evaluate("releaseRequests()")
         expect(summary).to_contain_text("one for you may be missing")
+
+
+def test_failed_long_tip_is_shown_as_partly_sent(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    with run_source_until_killed(page, "--config", devnet.config, "--outbox", tmp_path):
+        send_from_page(page, "newsroom-6", "a" * 5000)
+    # Format 3 has no checksum. The tip is then for a key that no mailbox has any more.
+    (path,) = tmp_path.glob("*.json")
+    entry = json.loads(path.read_text()) | {"format_version": 3}
+    del entry["checksum"]
+    entry["sealed"] |= {"candidates": [], "saved_part_count": 1}
+    path.write_text(json.dumps(entry))
+    start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL)
+    expect(page.locator("#tips .badge")).to_have_text("Partly sent")
+    expect(page.locator("#tips p")).to_contain_text("gets the first 1 of its 4 parts")

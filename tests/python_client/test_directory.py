@@ -105,3 +105,12 @@ def test_refusal_leads_to_the_mirror_with_a_newer_version(
     with pytest.raises(NoCascadeError):
         send_with_any_mirror(authority / "source.toml", "desk", b"tip")
     assert versions == [1, 2]
+
+
+@pytest.mark.parametrize("template", ["{config}\n{line}", "socks_{line}\n{config}"])
+def test_misplaced_or_misspelled_proxy_is_refused(template: str, tmp_path: Path) -> None:
+    path = shutil.copytree(SAMPLE, tmp_path / "authority") / "client.toml"
+    shutil.copy(path.with_name("versions") / "1.bin", path.with_name("directory.bin"))
+    path.write_text(template.format(config=path.read_text(), line='proxy = "127.0.0.1:9050"'))
+    with pytest.raises(ValueError, match="unknown key"):
+        load_directory(path)

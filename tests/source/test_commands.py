@@ -9,7 +9,10 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import partial
+from http.server import HTTPServer, SimpleHTTPRequestHandler
 from pathlib import Path
+from threading import Thread
 from urllib.parse import urlsplit
 from urllib.request import Request, urlopen
 
@@ -130,3 +133,30 @@ def test_python_client_without_a_mirror_or_cache_is_refused(client: Client) -> N
         command = [sys.executable, "-m", "qmix_source", f"--config={config}", "--to=newsroom-0"]
         result = subprocess.run(command, input=b"tip", cwd=REPOSITORY / "clients/python")
     assert result.returncode == EXIT_REFUSED
+
+
+def test_truncated_directory_of_a_mirror_is_a_refusal(client: Client) -> None:
+    content = (client.devnet.path / "directory.bin").read_bytes()
+    (client.path / "directory.bin").write_bytes(content[:100])
+    handler = partial(SimpleHTTPRequestHandler, directory=client.path)
+    with HTTPServer(("127.0.0.1", 0), handler) as mirror:
+        Thread(target=mirror.serve_forever, daemon=True).start()
+        url, config = f"http://127.0.0.1:{mirror.server_port}/", client.path / "client.toml"
+        text = client.devnet.config.read_text()
+        config.write_text(text.replace("directory.bin", f"{url}directory.bin"))
+        command = [BINARY, "source", "send", f"--config={config}", "--to=newsroom-0"]
+        result = subprocess.run(command, input=b"tip")
+        mirror.shutdown()
+    assert result.returncode == EXIT_REFUSED
+
+
+def test_no_file_of_the_outbox_shows_when_a_tip_was_written(client: Client) -> None:
+    for text in ("first", "second"):
+        client.leave_waiting_tip("newsroom-2203", text)
+    states = [path.stat() for path in (client.path / "outbox").iterdir()]
+    assert {(state.st_atime, state.st_mtime) for state in states} == {(946_684_800,) * 2}
+
+
+def test_unknown_name_after_not_to_is_bad_input(client: Client) -> None:
+    assert client.run_command("resume --not-to NEWSROOM-1").returncode == 0
+    assert "no mailbox" in client.run_command("resume --not-to nobody").stderr

@@ -16,6 +16,8 @@ from .connection import HTTPConnection, HTTPSConnection
 from .directory import MAX_DIRECTORY_BYTES, Authorities, Directory, decode_directory
 
 DOWNLOAD_TIMEOUT_SECONDS = 30
+CONFIG_KEYS = {"directory", "mirrors", "cache", "poll_seconds", "authorities"}
+AUTHORITY_KEYS = {"network", "keys", "threshold"}
 
 
 class DownloadError(ValueError):
@@ -33,6 +35,9 @@ def load_directory(config_path: Path, min_version: int = 0) -> Directory:
         pinned = Authorities(bytes.fromhex(table["network"]), keys, table["threshold"])
     except KeyError as error:
         raise ValueError(f"{config_path} lacks the key {error}") from error
+    # A misspelled or misplaced `proxy` must not lead to direct connections.
+    if unknown_keys := (config.keys() - CONFIG_KEYS) | (table.keys() - AUTHORITY_KEYS):
+        raise ValueError(f"{config_path} has the unknown key {min(unknown_keys)!r}")
     cache_path = config_path.parent / config.get("cache", config_path.with_suffix(".cache").name)
     cached = read_cache(cache_path, pinned)
     errors, is_invalid = [], False

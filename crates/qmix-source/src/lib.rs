@@ -11,8 +11,7 @@ pub mod serve;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use qmix_client::config::ClientConfig;
-use qmix_client::directory::LoadError;
+use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::files::get_parent_directory;
 use qmix_client::source::{Outbox, Source};
 use qmix_ui::errln;
@@ -101,8 +100,7 @@ async fn open_source(config: &ClientConfig, timeout: Option<Duration>) -> anyhow
         Some(timeout) => Source::open_in_fixed_time(config, timeout).await,
         None => Source::open(config).await,
     };
-    match result {
-        result @ Err(LoadError::Download { .. }) => result.with_exit_status(ExitStatus::Refused),
-        result => result.with_exit_status(ExitStatus::BadInput),
-    }
+    // A mirror's invalid file, as during an upload, is no mistake of the user.
+    let is_url = matches!(config.directory, DirectoryLocation::Url(_));
+    result.with_exit_status(if is_url { ExitStatus::Refused } else { ExitStatus::BadInput })
 }

@@ -133,9 +133,7 @@ impl SendArguments {
                 result.as_ref().is_err_and(|error| is_tip_pending(error, entry_path.as_deref()));
             if result.is_ok() || is_pending {
                 self.common.print_outcome(id, ContentKind::Tip, result.as_ref().ok());
-            } else if let (Some(_), Err(SendError::Input(_) | SendError::Refused(_))) =
-                (&new_passphrase, &result)
-            {
+            } else if new_passphrase.is_some() && !matches!(result, Err(SendError::Expired)) {
                 errln!("No tip was sent with that passphrase. The next attempt prints a new one.");
             }
             // A run that has posted cover instead of the tip must end like one that saved the tip.
@@ -164,9 +162,14 @@ impl ResumeArguments {
         let scan = outbox.scan_entries(config.authorities.network);
         let OutboxScan { mut claims, unclaimed_tips, errors } =
             scan.with_exit_status(ExitStatus::BadInput)?;
-        claims
-            .iter_mut()
-            .for_each(|claim| claim.exclude_recipients(&source.get_directory(), &not_to));
+        let directory = source.get_directory();
+        let match_name = |name: String| match directory.match_mailbox(&name) {
+            Some(mailbox) => Ok(mailbox.name.clone()),
+            None => Err(anyhow!("--not-to: the directory has no mailbox {name:?}")),
+        };
+        let not_to: anyhow::Result<Vec<_>> = not_to.into_iter().map(match_name).collect();
+        let not_to = not_to.with_exit_status(ExitStatus::BadInput)?;
+        claims.iter_mut().for_each(|claim| claim.exclude_recipients(&directory, &not_to));
         let tip_count = claims.iter().filter(|claim| claim.kind() != ContentKind::Cover).count();
         let tip_count = tip_count + unclaimed_tips.len();
         errln!("tips to resume from {}: {tip_count}", outbox.path().display());

@@ -100,7 +100,10 @@ impl ServeArguments {
     ) -> anyhow::Result<PageServer> {
         let name =
             if config.proxy.is_some() { "proxy-page.toml" } else { DIRECT_ADDRESS_FILE_NAME };
-        PageServer::bind(&self.page, &outbox.path().join(name)).await
+        let path = outbox.path().join(name);
+        let server = PageServer::bind(&self.page, &path).await;
+        outbox.hide_file_times(&path);
+        server
     }
 
     async fn open_page_state(

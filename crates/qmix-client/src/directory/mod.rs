@@ -167,6 +167,11 @@ impl DirectoryLoader {
         self.get_directory()
     }
 
+    /// Returns whether a later process would find the newest copy in the cache.
+    pub(crate) fn has_cache(&self) -> bool {
+        self.read_cache().is_some()
+    }
+
     /// Returns the newest copy in memory.
     pub fn get_directory(&self) -> Option<Arc<Directory>> {
         self.newest.borrow().as_ref().map(|file| file.directory.clone())

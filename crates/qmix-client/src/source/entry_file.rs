@@ -13,7 +13,8 @@ use super::{Packet, Tip};
 use crate::files::{FileError, read_text};
 
 /// Format 3 adds `requires_proxy`, which a reader of format 2 would ignore, and `number`. Format 4
-/// adds `checksum`, `directory_version`, `is_route_unknown`, `is_unreported` and `receipt`.
+/// adds `checksum`, `directory_version`, `final_progress`, `is_route_unknown`, `is_unreported` and
+/// `receipt`.
 const FORMAT_VERSION: u32 = 4;
 const CHECKSUM_FIELD: &str = "checksum";
 

@@ -21,6 +21,11 @@ pub enum SendError {
     /// The packet will never be delivered, and the tip's text is not available for a new one.
     #[error("the network never took the tip, so it must be sent again")]
     Excluded,
+    #[error(
+        "the newsroom gets the first {saved_count} of the tip's {part_count} parts, and the others \
+         cannot be sent"
+    )]
+    PartlySent { saved_count: usize, part_count: usize },
     /// The packet's epoch is no longer retained, or its cascade is no longer listed.
     #[error(
         "the relays can no longer say whether they took the tip, so it may have arrived and is not sent again"

@@ -57,9 +57,14 @@ impl Mirror {
         let directory =
             result.map_err(|_| build_error(format!("no answer within {limit:?}")))??;
         if late_timeout.is_some() && start_time.elapsed() > window {
+            let advice = if self.loader.has_cache() {
+                "the directory is cached now, so run the command again later"
+            } else {
+                "set `cache` in client.toml to a writable file, and run the command twice"
+            };
             return Err(build_error(format!(
                 "it took over {window:?}, which would let the mirror choose when the tip is posted; \
-                 the directory is cached now, so run the command again later"
+                 {advice}"
             )));
         }
         sleep_until(start_time + window).await;

@@ -246,7 +246,9 @@ impl Source {
             Err(SendError::Input(InputError::UnknownMailbox { .. })) => {
                 return Err(RefusalError::RecipientNotListed.into());
             }
-            Err(SendError::Input(_) | SendError::Excluded) => claim.entry.remove().await?,
+            Err(SendError::Input(_) | SendError::Excluded | SendError::PartlySent { .. }) => {
+                claim.entry.remove().await?
+            }
             Err(SendError::ClosedRecipient) if is_repeated => claim.entry.remove().await?,
             _ => {}
         }
@@ -278,6 +280,7 @@ impl Source {
         }
         // A posted part is settled, like the cover that it could have been.
         if submission.count_parts().1 > 1 && submission.packet.is_none() {
+            submission.check_sendable()?;
             return Err(RefusalError::LongTip.into());
         }
         self.bind_route(submission)?;

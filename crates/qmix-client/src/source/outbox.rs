@@ -88,6 +88,11 @@ impl Outbox {
         &self.path
     }
 
+    /// Gives the outbox, and the file at `path` that its caller keeps in it, the fixed times.
+    pub fn hide_file_times(&self, path: &Path) {
+        [path, &self.path].into_iter().for_each(reset_file_times);
+    }
+
     /// Returns the claims of [`Self::scan_entries`], and logs its errors.
     pub fn claim_entries(&self, network: Digest) -> Result<Vec<ClaimedEntry>, FileError> {
         let OutboxScan { claims, errors, .. } = self.scan_entries(network)?;
@@ -193,7 +198,7 @@ impl Outbox {
         for name in self.list_entry_names()?.into_iter().filter(needs_marker) {
             let path = self.get_entry_path(name).with_extension(PROXY_MARKER_EXTENSION);
             let result = File::create(&path).and_then(|_| sync_directory(&self.path));
-            [&path, &self.path].into_iter().for_each(|path| reset_file_times(path));
+            self.hide_file_times(&path);
             result.map_err(|cause| FileError::Write { path, cause })?;
         }
         Ok(())

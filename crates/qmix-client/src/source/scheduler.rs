@@ -429,7 +429,7 @@ impl Scheduler {
         if (has_failed || is_resealed) && submission.post_gate.try_post() {
             // The entry stays without its tip, so that the failure is reported after a restart too.
             if has_failed {
-                (submission.tip, submission.sealed, submission.fingerprint) = (None, None, None);
+                submission.erase_tip();
             }
             if let Err(error) = entry.store(submission).await {
                 tracing::warn!("outbox: {error}");

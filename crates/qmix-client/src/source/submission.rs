@@ -90,6 +90,9 @@ pub(super) struct Submission {
     /// The encoded receipt of `packet`, or empty.
     #[serde(default, with = "hex")]
     pub receipt: Vec<u8>,
+    /// The last result of [`Self::count_parts`], once a failure has erased the tip.
+    #[serde(default)]
+    pub final_progress: Option<(usize, usize)>,
     #[serde(skip)]
     pub post_gate: PostGate,
 }
@@ -150,7 +153,13 @@ impl Submission {
 
     /// Returns the number of saved parts, and of all parts.
     pub fn count_parts(&self) -> (usize, usize) {
-        self.sealed.as_ref().map_or((0, 1), SealedTip::count_parts)
+        self.sealed.as_ref().map(SealedTip::count_parts).or(self.final_progress).unwrap_or((0, 1))
+    }
+
+    /// Keeps only what is needed to report the failure of the tip, also in a later run.
+    pub fn erase_tip(&mut self) {
+        self.final_progress = Some(self.count_parts());
+        (self.tip, self.sealed, self.fingerprint) = (None, None, None);
     }
 
     /// Returns whether this is cover without a packet that must be settled.
@@ -172,7 +181,10 @@ impl Submission {
         }
         let has_content = self.packet.is_some() || self.tip.is_some() || self.sealed.is_some();
         if !has_content && self.kind != ContentKind::Cover {
-            return Err(SendError::Excluded);
+            return Err(match self.count_parts() {
+                (0, _) => SendError::Excluded,
+                (saved_count, part_count) => SendError::PartlySent { saved_count, part_count },
+            });
         }
         Ok(())
     }

@@ -21,7 +21,14 @@ pub fn find_entry_path(network: &MockNetwork) -> PathBuf {
 pub fn convert_to_format_3(network: &MockNetwork, is_expired: bool) {
     let path = find_entry_path(network);
     let mut entry: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    for field in ["checksum", "directory_version", "is_route_unknown", "is_unreported", "receipt"] {
+    for field in [
+        "checksum",
+        "directory_version",
+        "final_progress",
+        "is_route_unknown",
+        "is_unreported",
+        "receipt",
+    ] {
         entry.as_object_mut().unwrap().remove(field);
     }
     (entry["format_version"], entry["is_expired"]) = (3.into(), is_expired.into());

@@ -10,12 +10,12 @@ use qmix_protocol::directory::MailboxState;
 use tokio::time::sleep;
 
 use crate::mock::{Behavior, MAILBOX, MockNetwork, TIMEOUT, UNHEDGED, create_tip, wait_until};
-use crate::outbox::leave_pending_tip;
+use crate::outbox::{leave_pending_tip, resume_only_entry};
 use crate::outbox_recovery::find_entry_path;
 use crate::scheduler::{LONG_INTERVAL, SHORT_INTERVAL, create_scheduler, list_states};
 use crate::sealed::{
     NEW_SECRET, leave_sealed_tip, open_new_key, publish_mailboxes, publish_replacement,
-    run_until_saved,
+    run_until_part, run_until_saved,
 };
 use crate::threads::create_thread;
 
@@ -204,4 +204,24 @@ async fn known_issue_stored_tip_does_not_survive_its_newsrooms_key_replacement()
         || matches!(list_states(&scheduler)[..], [TipState::Saved | TipState::Failed(_)]);
     scheduler.run(wait_until(is_final)).await;
     assert!(list_states(&scheduler) == [TipState::Saved], "the tip must be written again");
+}
+
+#[tokio::test]
+async fn long_tip_that_fails_keeps_the_count_of_its_saved_parts() {
+    let network = MockNetwork::start(&[]).await;
+    let mut scheduler = create_scheduler(&network, CoverMode::Off).await;
+    scheduler.enqueue_text(MAILBOX.into(), "a".repeat(16_000), None).await.unwrap();
+    run_until_part(&scheduler, 1).await;
+    publish_mailboxes(&network, 2, |mailboxes| mailboxes[0].state = MailboxState::Retired);
+    network.lock_state().directory_version = 2;
+    let has_failed = || matches!(list_states(&scheduler)[..], [TipState::Failed(_)]);
+    scheduler.run(wait_until(has_failed)).await;
+    for _ in 0..2 {
+        assert_eq!(scheduler.get_status().tips[0].progress.0, network.deliver_tips().len());
+        drop(scheduler);
+        scheduler = create_scheduler(&network, CoverMode::Off).await;
+    }
+    drop(scheduler);
+    let result = resume_only_entry(&network).await;
+    assert!(result.is_err_and(|error| error.to_string().contains("the newsroom gets the first")));
 }

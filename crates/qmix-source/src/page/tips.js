@@ -30,6 +30,12 @@ const TIP_STATES = {
     label: "Not sent", style: "danger", discard: "Dismiss",
     explain: (tip) => `This tip will not be delivered: ${tip.reason}.`,
   },
+  partly_sent: {
+    label: "Partly sent", style: "danger", discard: "Dismiss",
+    explain: ({ progress: [savedCount, partCount] }) => `The newsroom gets the first ${savedCount} of its ${partCount} parts, ` +
+      "which cannot be taken back. It has since closed or changed its key, so the others are not sent. If it is still listed, " +
+      "you can send the rest of the text as a new tip.",
+  },
   uncertain_recipient: {
     label: "Needs a decision", style: "danger", discard: "Discard", confirm: "I chose another, send it",
     explain: (tip) => `Paused until you answer. ${tip.reason.join(" and ")} closed or changed its key, and for your safety ` +
@@ -82,7 +88,7 @@ function describeWait(tip) {
 function describeTip(tip) {
   const [partIndex, partCount] = tip.progress;
   const explanation = TIP_STATES[tip.state].explain(tip);
-  if (partCount === 1 || tip.state === "saved") return explanation;
+  if (partCount === 1 || tip.state === "saved" || tip.state === "partly_sent") return explanation;
   // The active tips take the slots in rotation.
   const [activeTips, unsavedCount] = [listActiveTips(), countUnsavedParts(tip)];
   const slotCount = activeTips.reduce((sum, other) => sum + Math.min(countUnsavedParts(other), unsavedCount), 0);
@@ -147,9 +153,14 @@ function renderTip(tip) {
   renderButton(selectElement(element, ".discard"), discard, (event) => discardTip(event, tip));
 }
 
+function getShownState({ state, progress: [savedCount] }) {
+  if (isStopped && state !== "saved") return "unknown";
+  return state === "failed" && savedCount > 0 ? "partly_sent" : state;
+}
+
 function renderTips() {
   const tips = latestStatus?.tips ?? [];
-  for (const tip of tips) renderTip(isStopped && tip.state !== "saved" ? { ...tip, state: "unknown" } : tip);
+  for (const tip of tips) renderTip({ ...tip, state: getShownState(tip) });
   for (const [id, element] of tipElements) {
     if (tips.some((tip) => tip.id === id)) continue;
     element.remove();

@@ -1,8 +1,8 @@
 //! Showing a page in the user's default browser.
 
+use std::io::Write;
 use std::time::Duration;
 
-use anyhow::Context;
 use qmix_ui::errln;
 
 /// Time that a browser has to start and to read a temporary file.
@@ -33,12 +33,17 @@ pub async fn show_error(error: &anyhow::Error) {
 
 /// Opens `html` from a temporary file that only this user can read.
 async fn open_document(html: &str) -> anyhow::Result<()> {
-    // Ubuntu's confined browsers can read neither /tmp nor hidden files.
-    let home_directory = dirs::home_dir().context("this user has no home directory")?;
-    let file =
-        tempfile::Builder::new().prefix("tmp").suffix(".html").tempfile_in(home_directory)?;
-    let path = file.into_temp_path();
-    std::fs::write(&path, format!(r#"<!doctype html><meta charset="utf-8">{html}"#))?;
+    let write_file = |directory| -> std::io::Result<_> {
+        let mut file =
+            tempfile::Builder::new().prefix("tmp").suffix(".html").tempfile_in(directory)?;
+        write!(file, r#"<!doctype html><meta charset="utf-8">{html}"#)?;
+        Ok(file.into_temp_path())
+    };
+    // Ubuntu's confined browsers can read neither /tmp nor hidden files, so the others are only for
+    // a home directory that is full.
+    let mut directories = dirs::home_dir().into_iter().chain(dirs::runtime_dir());
+    let path = directories.find_map(|directory| write_file(directory).ok());
+    let path = path.map_or_else(|| write_file(std::env::temp_dir()), Ok)?;
     start_browser(path.display().to_string()).await?;
     tokio::time::sleep(BROWSER_START_TIMEOUT).await;
     Ok(())

@@ -75,7 +75,10 @@ async fn run_source() -> anyhow::Result<()> {
             if config.proxy.is_none() {
                 migrate_proxy_outbox(&config_path)?;
             }
-            replace_secret_file(&config_path, content)?;
+            // A full disk must not keep the user from discarding a tip or reading an answer.
+            if !std::fs::read(&config_path).is_ok_and(|stored| stored == content) {
+                replace_secret_file(&config_path, content)?;
+            }
             errln!("Connecting. This program keeps its files in {}", data_directory.display());
             serve_page(arguments, &lock).await
         }
@@ -114,7 +117,9 @@ async fn serve_page(arguments: ServeArguments, lock: &InstanceLock) -> anyhow::R
     let open_page = async {
         if let Ok(url) = receiver.await {
             let url: String = url;
-            lock.publish_url(&url)?;
+            if let Err(error) = lock.publish_url(&url) {
+                errln!("A second start of this program will not find its page: {error}");
+            }
             browser::open_page(&url).await;
         }
         std::future::pending().await
