@@ -1,6 +1,7 @@
 //! Scenarios in virtual time, where the machine's load has no effect.
 
 mod admission;
+mod worst_cases;
 
 use qmix_lab::report::Report;
 use qmix_lab::scenario::{FaultKind, Scenario};

@@ -18,6 +18,8 @@ pub use path::Bottleneck;
 use path::Path;
 use socket::EmulatedSocket;
 
+const DEFAULT_QUEUE_MS: u32 = 500;
+
 /// The links of one relay. The default changes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -26,6 +28,8 @@ pub struct LinkSettings {
     pub jitter_ms: u32,
     /// Cap on the relay's traffic with all other relays, in each direction.
     pub bandwidth_mbit: Option<NonZeroU32>,
+    /// The cap drops the datagrams that would wait longer in its queue. The default is 500.
+    pub queue_ms: Option<u32>,
     /// The largest IP packet. A larger one is dropped, as on a path that does not fragment.
     pub mtu: Option<u16>,
     /// The share of datagrams that are lost, in each direction of each connection.
@@ -54,7 +58,8 @@ pub struct Emulator {
 
 impl Emulator {
     pub fn new(settings: LinkSettings) -> Self {
-        let build_bottleneck = || Arc::new(Bottleneck::new(settings.bandwidth_mbit));
+        let max_delay = Duration::from_millis(settings.queue_ms.unwrap_or(DEFAULT_QUEUE_MS).into());
+        let build_bottleneck = || Arc::new(Bottleneck::new(settings.bandwidth_mbit, max_delay));
         let (uplink, downlink) = (build_bottleneck(), build_bottleneck());
         Self { settings, uplink, downlink, filter: Arc::new(|_| true) }
     }

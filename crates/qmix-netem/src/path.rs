@@ -15,8 +15,6 @@ use crate::loss::RandomLoss;
 /// The headers of IP and UDP.
 const IPV4_HEADER_BYTES: usize = 28;
 const IPV6_HEADER_BYTES: usize = 48;
-/// A bottleneck drops the datagrams that would wait longer in its queue.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 
 /// A link of limited rate behind a FIFO queue.
 pub struct Bottleneck {
@@ -24,12 +22,19 @@ pub struct Bottleneck {
     rate_mbit: Option<NonZeroU32>,
     /// Replaces `rate_mbit` unless it is 0.
     override_mbit: AtomicU32,
+    /// The datagrams that would wait longer in the queue are dropped.
+    max_queue_delay: Duration,
     busy_until: Mutex<Instant>,
 }
 
 impl Bottleneck {
-    pub(crate) fn new(rate_mbit: Option<NonZeroU32>) -> Self {
-        Self { rate_mbit, override_mbit: 0.into(), busy_until: Mutex::new(Instant::now()) }
+    pub(crate) fn new(rate_mbit: Option<NonZeroU32>, max_queue_delay: Duration) -> Self {
+        Self {
+            rate_mbit,
+            override_mbit: 0.into(),
+            max_queue_delay,
+            busy_until: Mutex::new(Instant::now()),
+        }
     }
 
     /// `None` restores the rate of the link's settings.
@@ -46,7 +51,7 @@ impl Bottleneck {
         let Some(rate_mbit) = self.get_rate_mbit() else { return Some(now) };
         let cost = Duration::from_micros(8 * byte_count as u64) / rate_mbit.get();
         let mut busy_until = self.busy_until.lock();
-        (*busy_until <= now + MAX_QUEUE_DELAY).then(|| {
+        (*busy_until <= now + self.max_queue_delay).then(|| {
             *busy_until = now.max(*busy_until) + cost;
             *busy_until
         })

@@ -15,3 +15,15 @@ pub struct MemberConfig {
     pub parameters: Parameters,
     pub directory: Arc<Directory>,
 }
+
+impl MemberConfig {
+    /// Returns the packets per second that one lane may take under `directory`.
+    pub fn compute_lane_rate(&self, directory: &Directory) -> f64 {
+        let committee = &self.signer.committee;
+        let rate = (directory.get_cascade(committee.cascade))
+            .map_or(self.parameters.admission_rate, |item| {
+                item.compute_admitted_rate(committee.layout)
+            });
+        f64::from(rate) / committee.quorum_size() as f64
+    }
+}

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_util::StreamExt;
+use futures_util::future::{join_all, select_ok};
 use futures_util::stream::FuturesUnordered;
-use qmix_protocol::api::{Health, RefusalReason};
+use qmix_protocol::api::{Health, Refusal, RefusalReason};
 use qmix_protocol::packet_format::PacketFormat;
 use qmix_protocol::{Epoch, MemberIndex, MemberSet};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::failures::{Failures, HealthFailure};
 use super::network::CascadeView;
 use super::{MAX_RESPONSE_BYTES, RefusalError, Source, VerifiedEpoch};
 use crate::connection::{ConnectOptions, Connection, ConnectionError, format_health_path};
@@ -82,31 +85,9 @@ struct Offer {
     connection: Connection,
 }
 
-#[derive(Debug, thiserror::Error)]
-enum HealthFailure {
-    #[error(transparent)]
-    Refused(RefusalReason),
-    #[error(transparent)]
-    Connection(#[from] ConnectionError),
-    #[error("the epoch keys lack a valid certificate")]
-    InvalidKeys,
-    #[error("the epoch keys are for packet format 1")]
-    OutdatedFormat,
-}
-
-impl HealthFailure {
-    fn get_reason(&self) -> Option<RefusalReason> {
-        match self {
-            Self::Refused(reason) => Some(reason.clone()),
-            Self::Connection(ConnectionError::Overloaded { .. }) => Some(RefusalReason::Overloaded),
-            _ => None,
-        }
-    }
-}
-
 impl Source {
-    /// Asks entry members in random order until there is `evidence` for an epoch, or until f+1 of
-    /// them have refused or failed.
+    /// Asks entry members in random order until there is `evidence` for an epoch, or until their
+    /// failures rule the cascade out.
     pub(super) async fn check_health(
         &self,
         cascade: &CascadeView,
@@ -144,7 +125,7 @@ impl Source {
         let mut unqueried_members = members.iter().copied();
         let mut requests = FuturesUnordered::new();
         let mut votes = BTreeMap::<Epoch, usize>::new();
-        let (mut failures, mut proven_minutes) = (Vec::new(), Vec::new());
+        let (mut failures, mut proven_minutes) = (Failures::new(cascade), Vec::new());
         let (mut awaited, mut suspects) = (MemberSet::EMPTY, MemberSet::EMPTY);
         let mut hedge_time = start_time + self.timing.health_hedge_delay;
         let mut new_request_count =
@@ -158,21 +139,24 @@ impl Source {
                 requests.push(async move { (member, request.await) });
             }
             let (member, result) = tokio::select! {
-                biased;
-                answer = requests.next() => {
-                    answer.ok_or(RefusalError::EpochDisputed { cascade: cascade.id })?
-                }
-                () = sleep_until(start_time + self.timing.health_timeout) => break,
-                () = sleep_until(hedge_time) => {
-                    // A member that was asked later may be honest, and each suspect cancels a hedged post.
-                    overdue = awaited;
-                    suspects = suspects.union(awaited.intersection(first_members));
-                    // f+1 members include an honest one. Asking more would only add to an overload.
-                    hedge_time = start_time + self.timing.health_timeout;
-                    new_request_count = fault_count - failures.len();
-                    continue;
-                }
-            };
+                           biased;
+                           answer = requests.next() => match answer {
+                               Some(answer) => answer,
+                               None if failures.includes_honest_member(|_| true) => break,
+                               None => return Err(RefusalError::EpochDisputed { cascade: cascade.id }),
+                           },
+                           () = sleep_until(start_time + self.timing.health_timeout) => break,
+                           () = sleep_until(hedge_time) => {
+                               // A member that was asked later may be honest, and each suspect cancels a hedged post.
+                               overdue = awaited;
+                               suspects = suspects.union(awaited.intersection(first_members));
+                               // f+1 members include an honest one. Asking more would only add to an overload.
+                               hedge_time = start_time + self.timing.health_timeout;
+                               new_request_count =
+            fault_count.saturating_sub(failures.count_cascade_failures()).max(1);
+                               continue;
+                           }
+                       };
             awaited.remove(member);
             match result {
                 Ok(Offer {
@@ -187,7 +171,9 @@ impl Source {
                     let vote_count = votes.entry(epoch.epoch).or_default();
                     *vote_count += 1;
                     if *vote_count > fault_count
-                        || (is_proven_open && evidence == EpochEvidence::ProofOrVotes)
+                        || (is_proven_open
+                            && evidence == EpochEvidence::ProofOrVotes
+                            && !failures.has_outage_claim())
                     {
                         self.network.clock.adjust_time(&proven_minutes, fault_count);
                         let gateway = Some((member, connection));
@@ -205,32 +191,70 @@ impl Source {
                     }
                     let expected_count = *vote_count + awaited.difference(overdue).len();
                     new_request_count = (fault_count + 1).saturating_sub(expected_count);
+                    // The cascade is not overloaded, and the awaited members may be silent.
+                    hedge_time = hedge_time.min(Instant::now() + self.timing.health_hedge_delay);
                 }
                 Err(failure) => {
                     suspects.insert(member);
-                    let is_conclusive = overload_policy == OverloadPolicy::TrustOneMember
-                        && failure.get_reason() == Some(RefusalReason::Overloaded);
-                    failures.push(failure);
-                    if is_conclusive || failures.len() > fault_count {
+                    let is_trusted =
+                        overload_policy == OverloadPolicy::TrustOneMember && failure.is_overload();
+                    failures.add_failure(member, failure);
+                    if is_trusted || failures.is_conclusive() {
                         break;
                     }
                     new_request_count = 1;
                 }
             }
         }
-        let reasons = failures.iter().filter_map(HealthFailure::get_reason);
-        if reasons.filter(|reason| *reason == RefusalReason::Overloaded).count() > fault_count {
+        if failures.includes_honest_member(HealthFailure::is_authenticated_overload) {
             self.network.record_overload();
+        } else if failures.includes_honest_member(HealthFailure::is_overload) {
+            let members = failures.select_members(HealthFailure::is_overload);
+            self.network.overload_claim.send_replace(Some((cascade.id, members)));
         }
-        Err(summarize_failures(cascade, &failures))
+        Err(failures.build_error())
     }
 
-    /// Like [`Self::check_health`] with `Votes`, but gives up if one random member refuses or is slow,
-    /// because a draining cascade stays listed for days after it has closed.
+    /// Asks the members that have last refused a handshake again, on authenticated connections, and
+    /// records an overload if f+1 of them report one.
+    pub(super) async fn verify_overload_claim(&self) {
+        let Some((id, members)) = self.network.overload_claim.send_replace(None) else { return };
+        let view = self.network.get_view();
+        let Some(cascade) = view.get_cascade(id) else { return };
+        let request_report = |member| async move {
+            request_health(&mut self.connect_member(cascade, member).await?, cascade, false).await
+        };
+        let requests = members
+            .iter()
+            .map(|member| timeout(self.timing.health_timeout, request_report(member)));
+        let overload_count = (join_all(requests).await.into_iter().flatten().flatten())
+            .filter(|health| {
+                matches!(
+                    health,
+                    Health::Refusing(Refusal { reason: RefusalReason::Overloaded, .. })
+                )
+            })
+            .count();
+        if overload_count > cascade.entry_committee().fault_count() {
+            self.network.record_overload();
+        }
+    }
+
+    /// Like [`Self::check_health`] with `Votes`, but gives up if f+1 random members refuse or are slow.
+    /// It then remembers that, because a draining cascade stays listed for days after it has closed.
     pub(super) async fn check_draining_health(&self, cascade: &CascadeView) -> Option<Admission> {
-        let member = shuffle_members(cascade.entry_committee().members()).pop()?;
-        let request = self.request_offer(cascade, member, false);
-        timeout(self.timing.health_hedge_delay, request).await.ok()?.ok()?;
+        if cascade.is_closed.load(Ordering::Relaxed) {
+            return None;
+        }
+        let committee = cascade.entry_committee();
+        let members = shuffle_members(committee.members());
+        let requests = (members[..=committee.fault_count()].iter())
+            .map(|&member| Box::pin(self.request_offer(cascade, member, false)));
+        if !matches!(timeout(self.timing.health_hedge_delay, select_ok(requests)).await, Ok(Ok(_)))
+        {
+            cascade.is_closed.store(true, Ordering::Relaxed);
+            return None;
+        }
         self.check_health(cascade, EpochEvidence::Votes).await.ok()
     }
 
@@ -281,23 +305,4 @@ pub(super) fn shuffle_members(members: MemberSet) -> Vec<MemberIndex> {
     let mut members: Vec<_> = members.iter().collect();
     members.shuffle(&mut rand::rng());
     members
-}
-
-/// Prefers the most frequently stated reason to a connection error.
-fn summarize_failures(cascade: &CascadeView, failures: &[HealthFailure]) -> RefusalError {
-    let fault_count = cascade.entry_committee().fault_count();
-    let is_outdated = |failure: &&HealthFailure| matches!(failure, HealthFailure::OutdatedFormat);
-    if failures.iter().filter(is_outdated).count() > fault_count {
-        return RefusalError::RelaysOutdated { cascade: cascade.id };
-    }
-    let reasons = failures.iter().filter_map(HealthFailure::get_reason);
-    match reasons.clone().max_by_key(|reason| reasons.clone().filter(|item| item == reason).count())
-    {
-        Some(reason) => RefusalError::Refusing { cascade: cascade.id, reason },
-        None => RefusalError::Unreachable {
-            cascade: cascade.id,
-            fault_count,
-            cause: failures.last().map_or("no answer in time".into(), ToString::to_string),
-        },
-    }
 }

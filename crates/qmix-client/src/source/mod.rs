@@ -35,6 +35,7 @@ mod clock;
 mod entry_file;
 mod epoch;
 mod error;
+mod failures;
 mod health;
 mod inclusion;
 mod jobs;

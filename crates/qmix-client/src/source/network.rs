@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use qmix_protocol::CascadeId;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::directory::{CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor};
+use qmix_protocol::{CascadeId, MemberSet};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -30,15 +30,26 @@ pub(super) struct Network {
     has_overload: AtomicBool,
     /// Whether any packet, of a tip or of cover, may have been posted.
     pub has_posted: AtomicBool,
+    /// The f+1 members that have last reported an overload, if not all of them were authenticated.
+    pub overload_claim: watch::Sender<Option<(CascadeId, MemberSet)>>,
 }
 
 impl Network {
     /// See [`Mirror::load`] for `late_timeout`.
     pub async fn load(mirror: Mirror, late_timeout: Option<Duration>) -> Result<Self, LoadError> {
         let view = watch::Sender::new(DirectoryView::new(mirror.load(late_timeout).await?));
-        let (clock, search_time, has_overload, has_posted) = Default::default();
+        let (clock, search_time, has_overload, has_posted, overload_claim) = Default::default();
         let fetch_time = Mutex::new(Instant::now());
-        Ok(Self { mirror, clock, fetch_time, search_time, view, has_overload, has_posted })
+        Ok(Self {
+            mirror,
+            clock,
+            fetch_time,
+            search_time,
+            view,
+            has_overload,
+            has_posted,
+            overload_claim,
+        })
     }
 
     /// Returns `false` if it returned `true` less than `min_interval` ago.
@@ -212,6 +223,7 @@ impl DirectoryView {
                 committees: cascade.build_committees(self.directory.network).ok()?,
                 retained_epoch_count: cascade.parameters.retained_epoch_count,
                 cache: VerificationCache::default(),
+                is_closed: AtomicBool::default(),
             }))
         };
         self.cascades[index].get_or_init(build_view).as_ref()
@@ -224,6 +236,8 @@ pub(super) struct CascadeView {
     pub committees: Vec<Arc<Committee>>,
     pub retained_epoch_count: u32,
     pub cache: VerificationCache,
+    /// The cascade is draining, and f+1 of its members have made no offer.
+    pub is_closed: AtomicBool,
 }
 
 impl CascadeView {

@@ -18,6 +18,7 @@ const RECOVERY_FACTOR: f64 = 0.75;
 /// The random part of the gap between two packets of tips is the sum of this many exponential delays.
 const GAP_TERM_COUNT: u32 = 3;
 const RESUME_SLOT_COUNT: u32 = 10;
+const MIN_DIRECTORY_RESUME_DELAY: Duration = Duration::from_secs(20);
 const MAX_RESUME_DELAY: Duration = Duration::from_secs(30);
 
 /// Whether a scheduler sends cover, and how often.
@@ -34,8 +35,10 @@ pub enum CoverMode {
 pub struct Pacing {
     /// The mean time between two slots without an overload.
     base_interval: Duration,
-    /// The longest time for which a saved packet waits for its batch.
-    batch_wait: Duration,
+    /// The interval on which the gap between tips is based. A proxy's shorter one does not lower it.
+    tip_delay_unit: Duration,
+    batch_interval: Duration,
+    min_resume_delay: Duration,
     overload_factor: f64,
 }
 
@@ -45,7 +48,11 @@ impl Pacing {
             if has_proxy { parameters.proxy_page_interval_ms } else { parameters.page_interval_ms };
         Self {
             base_interval: Duration::from_millis(interval_ms.into()),
-            batch_wait: Duration::from_millis(parameters.max_batch_wait_ms.into()),
+            tip_delay_unit: Duration::from_millis(
+                interval_ms.max(parameters.page_interval_ms).into(),
+            ),
+            batch_interval: parameters.get_batch_wait().max(parameters.get_min_batch_interval()),
+            min_resume_delay: MIN_DIRECTORY_RESUME_DELAY,
             overload_factor: 1.0,
         }
     }
@@ -60,7 +67,12 @@ impl Pacing {
         match mode {
             CoverMode::Off => None,
             CoverMode::Directory => Some(pacing),
-            CoverMode::Fixed(base_interval) => Some(Self { base_interval, ..pacing }),
+            CoverMode::Fixed(interval) => Some(Self {
+                base_interval: interval,
+                tip_delay_unit: interval,
+                min_resume_delay: Duration::ZERO,
+                ..pacing
+            }),
         }
     }
 
@@ -100,11 +112,11 @@ impl Pacing {
 
     /// Returns the time after a start in which the user can still discard an earlier run's tip.
     pub(super) fn get_resume_delay(&self) -> Duration {
-        (self.base_interval * RESUME_SLOT_COUNT).min(MAX_RESUME_DELAY)
+        (self.base_interval * RESUME_SLOT_COUNT).clamp(self.min_resume_delay, MAX_RESUME_DELAY)
     }
 
     pub(super) fn get_min_tip_gap(&self) -> Duration {
-        self.batch_wait.min(2 * self.base_interval)
+        self.batch_interval.min(2 * self.tip_delay_unit)
     }
 }
 
@@ -114,7 +126,8 @@ mod tests {
 
     #[test]
     fn overload_doubles_the_interval_up_to_its_limit_and_recovery_restores_it() {
-        let base = Pacing::new(&Parameters::default(), false);
+        let base =
+            Pacing::new(&Parameters { page_interval_ms: 2000, ..Parameters::default() }, false);
         let (mut pacing, mut seconds) = (base, Vec::new());
         for _ in 0..7 {
             pacing = base.adjust_for_overload(&pacing, true);

@@ -341,6 +341,10 @@ impl Scheduler {
 
     fn schedule_slot(&self) -> Instant {
         let (directory, has_proxy) = (self.source.get_directory(), self.source.proxy.is_some());
+        if self.cover_mode != CoverMode::Off {
+            let source = self.source.clone();
+            tokio::spawn(async move { source.verify_overload_claim().await });
+        }
         let was_overloaded = self.source.network.take_overload();
         let state = &mut *self.lock_state();
         state.pacing = (Pacing::select(self.cover_mode, &directory, has_proxy).zip(state.pacing))

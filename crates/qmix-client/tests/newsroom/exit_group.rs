@@ -172,7 +172,7 @@ impl MockExitGroup {
                 loop {
                     let (stream, _) = listener.accept().await.unwrap();
                     stream.set_nodelay(true).unwrap();
-                    server.spawn_connection(stream);
+                    server.spawn_connection(stream, false);
                 }
             });
         }

@@ -9,6 +9,7 @@ mod mock;
 mod outbox;
 mod outbox_recovery;
 mod proxy;
+mod refusals;
 mod reply_benchmark;
 mod scheduler;
 mod sealed;

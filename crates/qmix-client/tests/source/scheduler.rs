@@ -191,7 +191,7 @@ async fn posted_tip_is_pending_and_cannot_be_discarded() {
 async fn interval_follows_a_new_directory_version() {
     let network = MockNetwork::start(&[]).await;
     let scheduler = create_scheduler(&network, CoverMode::Directory).await;
-    assert_eq!(scheduler.get_status().slot_interval_seconds, Some(2.0));
+    assert_eq!(scheduler.get_status().slot_interval_seconds, Some(1.25));
     let mut directory = Directory { version: 2, ..network.directory.clone() };
     directory.cascades[0].parameters.page_interval_ms = 500;
     network.lock_state().served_directory = Some(network.sign_directory(directory));

@@ -1,7 +1,7 @@
 //! Alters, drops and injects packets, and attests and sends the result.
 
 use qmix_crypto::hash_packet;
-use qmix_crypto::packet::{BODY_BYTES, POSTED_PACKET_BYTES, sign_packet};
+use qmix_crypto::packet::POSTED_PACKET_BYTES;
 use qmix_protocol::api::Request;
 use qmix_protocol::{Input, Message, Peer, entry};
 use rand::Rng;
@@ -16,19 +16,12 @@ pub(super) struct Tamper;
 
 impl Attack for Tamper {
     fn intercept_input(&mut self, adversary: &mut Adversary, mut input: Input) -> Option<Input> {
-        if let Input::Request {
-            request: Request::Submit { epoch, packet, packet_hash, .. }, ..
-        } = &mut input
+        if let Input::Request { request: Request::Submit { packet, packet_hash, .. }, .. } =
+            &mut input
             && adversary.rng.random_bool(ALTERED_SUBMISSION_FRACTION)
         {
-            // An invalid packet would stop the member's lane until the epoch ends, also after the
-            // fault's duration. So the altered body gets a new signature.
-            let body = alter_bytes(
-                packet.last_chunk::<BODY_BYTES>()?,
-                adversary.rng.random::<u16>().into(),
-            );
-            let context = adversary.signer().committee.get_seal_context(*epoch);
-            *packet = sign_packet(&mut adversary.rng, &context, &body).into();
+            // The invalid packet stops the member's lane, also after the fault's duration.
+            *packet = alter_bytes(packet, adversary.rng.random::<u16>().into());
             *packet_hash = hash_packet(packet);
             adversary.count_action();
         }

@@ -218,6 +218,8 @@ impl Scenario {
     pub fn parse(text: &str) -> Result<Self> {
         let mut scenario = Self { text: text.into(), ..toml::from_str(text)? };
         scenario.validate()?;
+        // A scenario may measure a rate above the derived one.
+        scenario.parameters.rate_override = 1;
         let table: toml::Table = toml::from_str(text)?;
         if table.get("parameters").and_then(|table| table.get("admission_rate")).is_none() {
             scenario.parameters.admission_rate = scenario.derive_admission_rate()?;

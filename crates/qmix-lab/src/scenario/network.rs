@@ -23,6 +23,8 @@ pub struct Network {
     pub bandwidth_mbit: Option<NonZeroU32>,
     /// The `bandwidth_mbit` in each relay's configuration, if it differs from the cap.
     declared_bandwidth_mbit: Option<NonZeroU32>,
+    /// The length of the queue in front of each cap. The default is 500. The simulator ignores it.
+    queue_ms: Option<u32>,
     /// The largest IP packet between relays, in bytes.
     mtu: Option<u16>,
     /// The share of datagrams that are lost, each way.
@@ -69,6 +71,7 @@ impl Network {
             delay_ms: self.delay_ms,
             jitter_ms: self.jitter_ms,
             bandwidth_mbit: self.bandwidth_mbit,
+            queue_ms: self.queue_ms,
             mtu: self.mtu,
             loss_percent: self.loss_percent,
             loss_burst_count: self.loss_burst_count,

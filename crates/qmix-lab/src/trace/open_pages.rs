@@ -24,8 +24,12 @@ const GOAL_FRACTION: f64 = 0.75;
 /// The share of the gateways that cheat.
 const BYZANTINE_FRACTION: f64 = 2.0 / 7.0;
 /// The tip is written after this many intervals, and its parts leave within `SLOT_COUNT`.
-const START_SLOT_COUNT: f64 = 20.0;
-const SLOT_COUNT: usize = 400;
+const START_SLOT_COUNT: f64 = 40.0;
+const SLOT_COUNT: usize = 1000;
+/// A batch ends up to one link delay before or after its time.
+const MAX_LINK_SECONDS: f64 = 0.3;
+/// The mean of the exponential time in which Tor builds a circuit. It is an assumption.
+const CIRCUIT_SECONDS: f64 = 1.5;
 const GAP_SAMPLE_COUNT: usize = 100_000;
 
 #[derive(Debug, clap::Args)]
@@ -38,6 +42,8 @@ pub struct Arguments {
     parts: u8,
     #[arg(long, default_value_t = Parameters::default().page_interval_ms)]
     page_interval_ms: u32,
+    #[arg(long, default_value_t = Parameters::default().proxy_page_interval_ms)]
+    proxy_page_interval_ms: u32,
     #[arg(long, default_value = "400")]
     trials: NonZeroUsize,
     #[arg(long, default_value_t = 1)]
@@ -58,6 +64,27 @@ enum Case {
     ControlWithoutGap,
     /// Slots form a Poisson process with a mean interval of 120 s.
     ControlWithRareSlots,
+    /// Each connection first builds a circuit.
+    ProxyWithHonestGateways,
+    ProxyWithSilentGateways,
+    ProxyWithCensoringGateways,
+    /// A full batch starts after `min_batch_interval_ms`.
+    ControlWithShortBatches,
+}
+
+impl Case {
+    fn is_control(self) -> bool {
+        use Case::*;
+        matches!(self, ControlWithoutGap | ControlWithRareSlots | ControlWithShortBatches)
+    }
+
+    fn has_proxy(self) -> bool {
+        use Case::*;
+        matches!(
+            self,
+            ProxyWithHonestGateways | ProxyWithSilentGateways | ProxyWithCensoringGateways
+        )
+    }
 }
 
 #[derive(Serialize)]
@@ -87,8 +114,9 @@ struct Packet {
 /// Prints the table, and returns whether the defaults meet the goal and the controls miss it.
 pub fn run_command(arguments: Arguments) -> Result<bool> {
     use Case::*;
+    let Arguments { page_interval_ms, proxy_page_interval_ms, .. } = arguments;
     let parameters =
-        Parameters { page_interval_ms: arguments.page_interval_ms, ..Parameters::default() };
+        Parameters { page_interval_ms, proxy_page_interval_ms, ..Parameters::default() };
     parameters.validate().map_err(anyhow::Error::msg)?;
     let cases = [
         HonestGateways,
@@ -96,6 +124,10 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
         CensoringGateways,
         ControlWithoutGap,
         ControlWithRareSlots,
+        ProxyWithHonestGateways,
+        ProxyWithSilentGateways,
+        ProxyWithCensoringGateways,
+        ControlWithShortBatches,
     ];
     let rows = cases.map(|case| Model::new(case, &parameters).estimate_row(&arguments));
     println!(
@@ -108,10 +140,7 @@ pub fn run_command(arguments: Arguments) -> Result<bool> {
         );
     }
     let goal = GOAL_FRACTION * arguments.pages.get() as f64;
-    let passed = rows.iter().all(|row| {
-        (row.mean_candidate_count < goal)
-            == matches!(row.case, ControlWithoutGap | ControlWithRareSlots)
-    });
+    let passed = rows.iter().all(|row| (row.mean_candidate_count < goal) == row.case.is_control());
     println!("{}", if passed { "PASSED" } else { "FAILED" });
     if let Some(path) = &arguments.report {
         write_json(path, &Report { passed, rows: rows.into() })?;
@@ -129,20 +158,28 @@ struct Model {
 
 impl Model {
     fn new(case: Case, parameters: &Parameters) -> Self {
-        let (pacing, rng) = (Pacing::new(parameters, false), &mut ChaCha8Rng::seed_from_u64(0));
+        let (pacing, rng) =
+            (Pacing::new(parameters, case.has_proxy()), &mut ChaCha8Rng::seed_from_u64(0));
         let mut gaps = match case {
             Case::ControlWithoutGap | Case::ControlWithRareSlots => vec![0.0],
             _ => (0..GAP_SAMPLE_COUNT).map(|_| pacing.draw_tip_gap(rng).as_secs_f64()).collect(),
         };
         gaps.sort_by(f64::total_cmp);
-        Self { case, pacing, batch_seconds: f64::from(parameters.max_batch_wait_ms) / 1000.0, gaps }
+        // No load makes the entry group's batches shorter.
+        let batch_seconds = match case {
+            Case::ControlWithShortBatches => f64::from(parameters.min_batch_interval_ms) / 1e3,
+            _ => parameters.get_min_batch_interval().as_secs_f64(),
+        };
+        Self { case, pacing, batch_seconds, gaps }
     }
 
     fn estimate_row(&self, arguments: &Arguments) -> Row {
         let run_trial = |trial: usize| {
             let rng = &mut ChaCha8Rng::seed_from_u64(arguments.seed);
             rng.set_stream(trial as u64);
-            let pages = Vec::from_iter((0..arguments.pages.get()).map(|_| self.draw_page(rng)));
+            let end_times = self.draw_batch_end_times(rng);
+            let pages =
+                Vec::from_iter((0..arguments.pages.get()).map(|_| self.draw_page(&end_times, rng)));
             let batches = self.draw_part_batches(&pages[0], arguments.parts, rng);
             let likelihoods =
                 Vec::from_iter(pages.iter().map(|page| self.compute_likelihood(page, &batches)));
@@ -170,23 +207,47 @@ impl Model {
         }
     }
 
-    fn draw_page(&self, rng: &mut ChaCha8Rng) -> Vec<Packet> {
+    fn draw_batch_end_times(&self, rng: &mut ChaCha8Rng) -> Vec<f64> {
+        let batch_count =
+            (SLOT_COUNT as f64 * self.get_mean_interval() / self.batch_seconds) as u32;
+        let draw_end_time = |batch| {
+            f64::from(batch) * self.batch_seconds
+                + rng.random_range(-MAX_LINK_SECONDS..MAX_LINK_SECONDS)
+        };
+        (1..=2 * batch_count).map(draw_end_time).collect()
+    }
+
+    /// Returns the time until a new connection can start, and its round trip.
+    fn draw_connection(&self, rng: &mut ChaCha8Rng) -> (f64, f64) {
+        match self.case.has_proxy() {
+            true => (CIRCUIT_SECONDS * rng.sample::<f64, _>(Exp1), rng.random_range(0.3..1.5)),
+            false => (0.0, rng.random_range(0.1..2.0 * MAX_LINK_SECONDS)),
+        }
+    }
+
+    fn draw_page(&self, batch_end_times: &[f64], rng: &mut ChaCha8Rng) -> Vec<Packet> {
+        let timing = if self.case.has_proxy() { Timing::PROXIED } else { Timing::DIRECT };
         let mut slot_time = self.get_mean_interval() * rng.random::<f64>();
         let draw_packet = |_| {
             slot_time += match self.case {
                 Case::ControlWithRareSlots => self.get_mean_interval() * rng.sample::<f64, _>(Exp1),
                 _ => self.pacing.draw_slot_delay(rng).as_secs_f64(),
             };
-            let round_trip = rng.random_range(0.1..0.6);
+            let (setup_time, round_trip) = self.draw_connection(rng);
             let byzantine_delay = match self.case {
-                Case::SilentGateways => Timing::DIRECT.health_hedge_delay.as_secs_f64(),
-                Case::CensoringGateways => Timing::DIRECT.hedge_budget.as_secs_f64(),
+                Case::SilentGateways | Case::ProxyWithSilentGateways => {
+                    timing.health_hedge_delay.as_secs_f64()
+                }
+                Case::CensoringGateways | Case::ProxyWithCensoringGateways => {
+                    timing.hedge_budget.as_secs_f64()
+                }
                 _ => 0.0,
             };
             let delay = if rng.random_bool(BYZANTINE_FRACTION) { byzantine_delay } else { 0.0 };
             // The connection takes two round trips, and the lane's certificate up to one and a half.
-            let saved_time = slot_time + delay + 2.5 * round_trip + rng.random_range(0.2..0.9);
-            let batch = (saved_time / self.batch_seconds) as u64;
+            let saved_time =
+                slot_time + delay + setup_time + 2.5 * round_trip + rng.random_range(0.2..0.9);
+            let batch = batch_end_times.partition_point(|&time| time <= saved_time) as u64;
             Packet { slot_time, receipt_time: saved_time + round_trip / 2.0, batch }
         };
         (0..SLOT_COUNT).map(draw_packet).collect()

@@ -4,18 +4,21 @@
 use qmix_crypto::LayerLayout;
 use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
-use super::Parameters;
+use super::{Cascade, Parameters};
 
 /// The fraction of a link's bandwidth that remains after Ethernet, IP, UDP and QUIC headers, at an
 /// MTU of 1,500.
 pub const PAYLOAD_FRACTION: f64 = 0.93;
 /// The lowest bandwidth of a member. On slower links, two stalling members make batches late.
 pub const MIN_BANDWIDTH_MBIT: u32 = 200;
-/// The part of the slowest link, less its reserve, that all lanes and the cover may take together.
-const MAX_UTILIZATION: f64 = 0.9;
-/// The reserve, in multiples of a quiet cascade's cover rate. On slow links each batch takes seconds
-/// to send, which leaves no time for a queue.
-const RESERVED_COVER_MULTIPLE: f64 = 2.5;
+/// The part of the slowest link, less its reserve, that all lanes may take together. A batch crosses
+/// about 30 links in sequence, so its transfers must take much less than the batch interval.
+const MAX_UTILIZATION: f64 = 0.35;
+/// The reserve, in multiples of the cover's rate.
+const RESERVED_COVER_MULTIPLE: f64 = 2.4;
+/// More bandwidth raises the rate no further. It gives groups of 7 the rate of the sizing table's
+/// machine, above which processors and single paths limit a cascade.
+const MAX_USABLE_BANDWIDTH_MBIT: u32 = 1600;
 /// A batch is full, and waits no longer, once its lanes have this multiple of its cover.
 pub(crate) const FULL_BATCH_COVER_MULTIPLE: f64 = 2.0;
 
@@ -55,14 +58,15 @@ impl PacketWork {
 }
 
 impl Parameters {
-    /// Returns the packets per second, cover included, while every lane takes its limit.
+    /// Returns an upper bound on the packets per second, cover included, while every lane takes its
+    /// limit.
     pub fn compute_peak_packet_rate(&self, layout: LayerLayout) -> f64 {
         let quorum_size = 2 * layout.fault_count() + 1;
         let lane_rate =
             f64::from(self.admission_rate) * layout.member_count() as f64 / quorum_size as f64;
         let cover_count = f64::from(self.min_batch_size);
         let batch_seconds = (FULL_BATCH_COVER_MULTIPLE * cover_count / lane_rate)
-            .min(f64::from(self.max_batch_wait_ms) / 1e3)
+            .min(self.get_batch_wait().as_secs_f64())
             .max(f64::from(self.min_batch_interval_ms.max(1)) / 1e3);
         lane_rate + cover_count / batch_seconds
     }
@@ -70,16 +74,26 @@ impl Parameters {
     /// Returns the highest `admission_rate` that links of `bandwidth_mbit` carry in time while f
     /// lanes flood. It is 0 if the cover alone exceeds the usable capacity.
     pub fn derive_admission_rate(&self, layout: LayerLayout, bandwidth_mbit: u32) -> u32 {
-        let capacity = PacketWork::new(layout).compute_link_capacity(bandwidth_mbit);
-        let max_wait_ms = self.max_batch_wait_ms.max(self.min_batch_interval_ms).max(1);
-        let quiet_cover_rate = 1e3 * f64::from(self.min_batch_size) / f64::from(max_wait_ms);
-        let max_rate = MAX_UTILIZATION * (capacity - RESERVED_COVER_MULTIPLE * quiet_cover_rate);
-        let is_carried = |admission_rate| {
-            let parameters = Self { admission_rate, ..self.clone() };
-            parameters.compute_peak_packet_rate(layout) <= max_rate
-        };
-        let bits = (0..u32::BITS).rev().map(|bit| 1 << bit);
-        bits.fold(0, |rate, bit| if is_carried(rate | bit) { rate | bit } else { rate })
+        let capacity = PacketWork::new(layout)
+            .compute_link_capacity(bandwidth_mbit.min(MAX_USABLE_BANDWIDTH_MBIT));
+        let cover_rate =
+            f64::from(self.min_batch_size) / self.get_min_batch_interval().as_secs_f64();
+        let quorum_fraction = (2 * layout.fault_count() + 1) as f64 / layout.member_count() as f64;
+        (MAX_UTILIZATION * (capacity - RESERVED_COVER_MULTIPLE * cover_rate) * quorum_fraction)
+            as u32
+    }
+}
+
+impl Cascade {
+    /// Returns the rate that the entry members apply: `admission_rate`, or the derived rate of the
+    /// lowest stated bandwidth if that is lower. An earlier release has derived a higher one.
+    /// `admission_rate` applies with `rate_override`, and if the cover alone exceeds that link.
+    pub fn compute_admitted_rate(&self, layout: LayerLayout) -> u32 {
+        let min_bandwidth_mbit = self.iter_members().filter_map(|relay| relay.bandwidth_mbit).min();
+        min_bandwidth_mbit
+            .map(|mbit| self.parameters.derive_admission_rate(layout, mbit.get()))
+            .filter(|&rate| rate > 0 && self.parameters.rate_override == 0)
+            .map_or(self.parameters.admission_rate, |rate| rate.min(self.parameters.admission_rate))
     }
 }
 
@@ -92,6 +106,6 @@ mod tests {
         let (parameters, layout) = (Parameters::default(), LayerLayout::new(2).unwrap());
         let rates = [50, MIN_BANDWIDTH_MBIT, 400, 1000, 2500]
             .map(|mbit| parameters.derive_admission_rate(layout, mbit) / 10 * 10);
-        assert_eq!(rates, [0, 360, 940, 3540, 10_040]);
+        assert_eq!(rates, [0, 160, 500, 1510, 2520]);
     }
 }

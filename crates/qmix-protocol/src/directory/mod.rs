@@ -48,8 +48,8 @@ pub struct Directory {
     pub ended_cascades: Vec<EndedCascade>,
 }
 
-/// Only `state`, `admission_rate`, the page intervals and the members' addresses and bandwidths may
-/// change between directory versions.
+/// Only `state`, `admission_rate` with its override, the page intervals and the members' addresses and
+/// bandwidths may change between directory versions.
 /// To replace a member, the authority adds a cascade with the new membership and drains the old one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cascade {

@@ -1,5 +1,7 @@
 //! Protocol parameters of a cascade.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +24,9 @@ pub struct Parameters {
     /// closes, and a packet for an epoch that is no longer retained stays pending for ever.
     /// [`Self::validate`] does not check this, since test networks have epochs of a few seconds.
     pub retained_epoch_count: u32,
-    /// Time for which packets wait for a batch when there are few.
+    /// Maximum time between two batches while a later group lags. See [`Self::get_batch_wait`].
     pub max_batch_wait_ms: u32,
-    /// Minimum time between two reports of an entry member.
+    /// Minimum time between two reports of an entry member. See [`Self::get_min_batch_interval`].
     pub min_batch_interval_ms: u32,
     /// Cap on the packets of one lane that are not in a batch yet.
     pub max_lane_backlog: u32,
@@ -34,8 +36,12 @@ pub struct Parameters {
     /// directory versions.
     #[borsh(skip)]
     pub admission_rate: u32,
-    /// Time between two packets of an open source page. Below `max_batch_wait_ms`, a page is in
-    /// nearly every batch. It may change between directory versions.
+    /// With 1, `admission_rate` applies even above the derived rate. It may change between directory
+    /// versions.
+    #[borsh(skip)]
+    pub rate_override: u32,
+    /// Time between two packets of an open source page. At the default, a page is in nearly every
+    /// batch. It may change between directory versions.
     #[borsh(skip)]
     pub page_interval_ms: u32,
     /// Like `page_interval_ms`, for a page that connects through a proxy.
@@ -60,8 +66,9 @@ impl Default for Parameters {
             max_lane_backlog: 30_000,
             max_undelivered_packet_count: 500_000,
             admission_rate: 2500,
-            page_interval_ms: 2000,
-            proxy_page_interval_ms: 15_000,
+            rate_override: 0,
+            page_interval_ms: 1250,
+            proxy_page_interval_ms: 800,
             layer_order: 2,
         }
     }
@@ -70,12 +77,31 @@ impl Default for Parameters {
 impl Parameters {
     /// Upper bound on `page_interval_ms` and `proxy_page_interval_ms`, also during an overload.
     pub const MAX_PAGE_INTERVAL_MS: u32 = 120_000;
+    /// The time between two batches at every load. A longer one breaks the delivery bound, and with a
+    /// shorter one, open pages miss batches. It is no parameter, since those of a cascade never change.
+    pub const BATCH_INTERVAL: Duration = Duration::from_millis(3500);
+
+    /// Returns the time for which packets wait for a batch that is not full.
+    pub fn get_batch_wait(&self) -> Duration {
+        Duration::from_millis(self.max_batch_wait_ms.into()).min(Self::BATCH_INTERVAL)
+    }
+
+    /// Returns the minimum time between two batches. It is below [`Self::BATCH_INTERVAL`] only if
+    /// `max_batch_wait_ms` is, as in test networks.
+    pub fn get_min_batch_interval(&self) -> Duration {
+        let interval = Duration::from_millis(self.min_batch_interval_ms.max(1).into());
+        match self.get_batch_wait() {
+            Self::BATCH_INTERVAL => interval.max(Self::BATCH_INTERVAL),
+            _ => interval,
+        }
+    }
 
     /// Returns the `#[borsh(skip)]` fields, which a directory file stores by name. A parameter that
     /// is added here needs no new format.
     pub fn list_named_fields(&mut self) -> impl Iterator<Item = (&'static str, &mut u32)> {
         [
             ("admission_rate", &mut self.admission_rate),
+            ("rate_override", &mut self.rate_override),
             ("page_interval_ms", &mut self.page_interval_ms),
             ("proxy_page_interval_ms", &mut self.proxy_page_interval_ms),
             ("layer_order", &mut self.layer_order),

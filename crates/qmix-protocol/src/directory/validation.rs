@@ -318,6 +318,7 @@ impl Directory {
                 cascade.parameters;
             let expected = Parameters {
                 admission_rate,
+                rate_override: cascade.parameters.rate_override,
                 page_interval_ms,
                 proxy_page_interval_ms,
                 ..known.parameters.clone()

@@ -43,7 +43,7 @@ pub(super) struct BatchTimer {
 }
 
 fn get_max_wait(context: &Context) -> Duration {
-    Duration::from_millis(context.config.parameters.max_batch_wait_ms.into())
+    context.config.parameters.get_batch_wait()
 }
 
 impl BatchTimer {

@@ -138,7 +138,9 @@ impl EpochTimer {
         }
         self.requested_batch_count =
             view.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));
-        let is_end_useful = self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT);
+        // With at most f stopped lanes, the others admit the whole rate.
+        let is_end_useful = self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT)
+            || view.stopped_lane_count > context.committee().fault_count();
         let (parameters, keys) = (&context.config.parameters, view.epoch_keys.get(&activity.epoch));
         (activity.is_deactivating() && self.deactivation_ends.try_reserve(context, self.opened_at))
             || keys

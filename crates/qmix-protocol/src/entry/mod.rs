@@ -134,6 +134,11 @@ impl Entry {
         self.lanes.get_open_epoch().is_abstaining
     }
 
+    /// Returns whether the member's own lane takes packets only in a new epoch.
+    pub fn is_lane_stopped(&self) -> bool {
+        self.admission.progress.is_lane_stopped
+    }
+
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         if !std::mem::replace(&mut self.has_polled, true) {
             restore::delete_unclaimed_blocks(context, &mut self.lanes);
@@ -141,7 +146,13 @@ impl Entry {
         self.update_activity(context, |activity, context| activity.poll(context, view));
         self.record_transitions(context.now, view);
         self.poll_collecting_batch(context, view);
-        self.admission.poll(context, view, |lane| self.lanes.count_unbatched_packets(lane));
+        self.admission.poll(context, view, self.lanes.has_waiting_packets(), |lane| {
+            self.lanes.count_unbatched_packets(lane)
+        });
+        let own_height = self.lanes.get_open_epoch().find_awaiting_height();
+        self.admission
+            .progress
+            .poll_lane(context, own_height.map(|height| (self.open.epoch, height)));
         let peers = view.reachable_members.intersection(context.other_members());
         for lanes in self.lanes.epochs.values_mut() {
             if let Some(keys) = view.epoch_keys.get(&lanes.epoch) {
@@ -528,6 +539,11 @@ impl Entry {
     /// Returns the packets of the next decided batch once all of them are fsynced.
     pub fn pop_input(&mut self) -> Option<(BatchNumber, Vec<Bytes>)> {
         self.batches.pop_input(&self.lanes, &self.cover_blocks)
+    }
+
+    /// The group has certified the outputs of all batches below `batch`.
+    pub fn set_first_unmixed_batch(&mut self, batch: BatchNumber) {
+        self.admission.set_first_unmixed_batch(batch);
     }
 
     /// Deletes the data of every batch up to `batch`.

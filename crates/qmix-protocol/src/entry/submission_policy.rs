@@ -51,11 +51,13 @@ impl SubmissionPolicy<'_> {
         };
         let has_keys_of_format_2 = (view.epoch_keys.get(&epoch))
             .is_some_and(|keys| keys.get_packet_format() != PacketFormat::V1);
+        let is_lane_stopped =
+            self.admission.progress.is_lane_stopped && epoch == self.lanes.open_epoch;
         if !is_active && self.activity.is_draining() {
             Some(RefusalReason::Inactive)
         } else if view.unavailable.is_some() {
             view.unavailable.clone()
-        } else if !is_ready || !has_keys_of_format_2 {
+        } else if !is_ready || !has_keys_of_format_2 || is_lane_stopped {
             Some(RefusalReason::NotReady)
         } else if !is_active {
             // The reasons above tell the authority that a standby cascade cannot be activated yet.

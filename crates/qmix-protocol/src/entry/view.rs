@@ -22,4 +22,6 @@ pub struct View<'a> {
     pub undecided_batch_count: u8,
     /// Another entry member is recovering, and needs a new epoch.
     pub is_epoch_end_requested: bool,
+    /// The members whose lanes take packets only in a new epoch, including this one.
+    pub stopped_lane_count: usize,
 }

@@ -84,7 +84,7 @@ impl Certifier {
         self.certificates.range(self.retired_batch().next()..).map(|(_, item)| &item.statement)
     }
 
-    fn find_first_uncertified_batch(&self) -> BatchNumber {
+    pub fn find_first_uncertified_batch(&self) -> BatchNumber {
         let mut batch = self.retired_batch().next();
         while self.certificates.contains_key(&batch) {
             batch = batch.next();

@@ -12,7 +12,8 @@ impl Health {
         if group == context.own_group() && self.is_starting(context.now) {
             return None;
         }
-        let states = self.iter_heartbeats(context, group).map(|heartbeat| &heartbeat.state);
+        let heartbeats = self.iter_heartbeats(context, group).filter(|item| !item.lacks_senders);
+        let states = heartbeats.map(|heartbeat| &heartbeat.state);
         let signers = states.filter(|state| !state.is_abstaining);
         if signers.clone().count() < committee.quorum_size() {
             Some(RefusalReason::NoQuorum { group })

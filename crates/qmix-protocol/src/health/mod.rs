@@ -66,6 +66,11 @@ impl Health {
         select_honest_lower_bound(context.committee().fault_count(), values)
     }
 
+    pub fn count_stopped_lanes(&self, context: &Context) -> usize {
+        let heartbeats = self.iter_heartbeats(context, context.own_group());
+        heartbeats.filter(|heartbeat| heartbeat.state.is_lane_stopped).count()
+    }
+
     pub fn cascade(&self) -> &CascadeHealth {
         &self.own.cascade
     }
@@ -88,13 +93,16 @@ impl Health {
         }
         self.first_poll_time.get_or_insert(context.now);
         self.peers.retain(|_, (time, _)| context.now.since(*time) < UNREACHABLE_TIMEOUT);
-        self.own.is_isolated = self.peers.is_empty() && !self.is_starting(context.now);
+        let is_starting = self.is_starting(context.now);
+        let previous_flags = (self.own.lacks_senders, self.own.cascade.unavailable.is_some());
+        self.own.is_isolated = self.peers.is_empty() && !is_starting;
+        self.own.lacks_senders = !self.has_enough_senders(context) && !is_starting;
         self.own.state = state;
         let cascade = self.evaluate_cascade(context);
-        let has_recovered = self.own.cascade.unavailable.is_some() && cascade.unavailable.is_none();
+        let has_changed = previous_flags != (self.own.lacks_senders, cascade.unavailable.is_some());
         let has_delivered = cascade.delivered_batch > self.own.cascade.delivered_batch;
         self.own.cascade = cascade;
-        if is_heartbeat_due || has_recovered || has_delivered {
+        if is_heartbeat_due || has_changed || has_delivered {
             self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
             context.is_due(self.next_heartbeat);
             if self.sent.take_if(|sent| *sent == self.own).is_some() {
@@ -105,6 +113,14 @@ impl Health {
                 context.send_to_group(group, self.own.clone());
             }
         }
+    }
+
+    /// A member needs the votes of a quorum of its group, and the fragments of f+1 members of the
+    /// previous one. Its own heartbeats use other connections, and do not show that these arrive.
+    fn has_enough_senders(&self, context: &Context) -> bool {
+        let count_senders = |group| self.iter_heartbeats(context, group).count();
+        count_senders(context.own_group()) >= context.committee().quorum_size()
+            && context.upstream().is_none_or(|item| count_senders(item.group) > item.fault_count())
     }
 
     fn is_starting(&self, now: Time) -> bool {

@@ -75,6 +75,7 @@ pub fn build_entry_view<'a>(
         undecided_batch_count: health.cascade().undecided_batch_count,
         is_batch_requested: health.cascade().is_batch_requested,
         is_epoch_end_requested: !abstaining_members.is_empty(),
+        stopped_lane_count: health.count_stopped_lanes(context),
     }
 }
 
@@ -223,6 +224,7 @@ impl RunningMember {
             retired_batch,
             is_abstaining: self.is_abstaining(),
             is_disk_low,
+            is_lane_stopped: self.entry.as_ref().is_some_and(Entry::is_lane_stopped),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             first_retained_epoch: self.mixer.history.hashes.first_retained_epoch,
         };
@@ -237,6 +239,7 @@ impl RunningMember {
         self.acceptor.poll(context, self.ledger.next_batch);
         if let Some(entry) = &mut self.entry {
             let view = build_entry_view(context, &self.keys, &self.mixer, &self.health);
+            entry.set_first_unmixed_batch(self.certifier.find_first_uncertified_batch());
             entry.poll(context, &view);
             if let Some(epoch) = entry.get_opening_epoch() {
                 self.opening.poll(context, epoch);

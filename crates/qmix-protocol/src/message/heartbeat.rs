@@ -12,6 +12,8 @@ pub struct OwnState {
     /// It does not sign everything yet, and needs further batches to get there.
     pub is_abstaining: bool,
     pub is_disk_low: bool,
+    /// Its own lane gets no further certificate in this epoch.
+    pub is_lane_stopped: bool,
     /// The batches that its group has accepted and it has not decided.
     pub undecided_batch_count: u8,
     /// In the entry group, the packet hashes of all earlier epochs have expired.
@@ -35,4 +37,6 @@ pub struct Heartbeat {
     pub cascade: CascadeHealth,
     /// The sender receives no heartbeats, so it counts as unreachable although its own arrive.
     pub is_isolated: bool,
+    /// The sender receives from too few peers to work on a batch, so it counts toward no quorum.
+    pub lacks_senders: bool,
 }

@@ -131,6 +131,15 @@ impl Assembly {
         (stored_bytes + added_bytes).saturating_sub(self.reserved_bytes)
     }
 
+    pub fn drop_unreserved_shards(&mut self, sender: MemberIndex) {
+        if self.count_unreserved_bytes(sender, 0) > 0
+            && let Some(slot) = self.slots.get_mut(&sender)
+        {
+            slot.shards.clear();
+            slot.shard_byte_count = 0;
+        }
+    }
+
     pub fn has_delivered(&self) -> bool {
         self.decodings.iter().any(|decoding| decoding.is_delivered)
     }

@@ -1,6 +1,6 @@
 //! The receiving side: bounds what each sender may store, and requests what is missing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qmix_crypto::packet::MIXED_PACKET_BYTES;
@@ -97,6 +97,11 @@ pub struct Downloads {
     downloads: BTreeMap<ObjectId, Download>,
     /// Pushes for the batches up to this one may have been lost, so they are requested at once.
     last_lossy_batch: BatchNumber,
+    /// The highest [`compute_unreserved_limit`] so far. Under a lower one, the shards that are already
+    /// stored would displace the headers that reserve their memory.
+    unreserved_limit: usize,
+    /// The peers that have exceeded that limit since they last resynchronized.
+    overflowing_peers: BTreeSet<Peer>,
 }
 
 /// Returns whether fragments of `object` may arrive without a request.
@@ -148,6 +153,7 @@ impl Downloads {
             // are therefore requested at once.
             self.record_loss(BatchNumber(retired_batch.0 + BATCH_WINDOW));
         }
+        self.unreserved_limit = self.unreserved_limit.max(compute_unreserved_limit(context));
         let has_push_budget = |object| is_push_receiver(context, object, context.own_position());
         let unreserved = (self.downloads.iter())
             .filter(|(other, _)| has_push_budget(**other) == has_push_budget(object))
@@ -155,10 +161,10 @@ impl Downloads {
         // Shards never displace a header, because f+1 headers reserve the memory for their shards.
         let header_allowance = if is_header { MAX_CONTROL_MESSAGE_BYTES } else { 0 };
         if self.downloads.get(&object)?.count_unreserved_bytes(from, byte_count) > 0
-            && unreserved.sum::<usize>() + byte_count
-                > compute_unreserved_limit(context) + header_allowance
+            && unreserved.sum::<usize>() + byte_count > self.unreserved_limit + header_allowance
         {
             self.record_loss(retired_batch);
+            self.overflowing_peers.insert(from);
             return None;
         }
         let download = self.downloads.get_mut(&object)?;
@@ -211,10 +217,17 @@ impl Downloads {
         })
     }
 
-    /// Makes every request to `peer` due.
+    /// Makes every request to `peer` due. If its budget is full, that may be junk from before it became
+    /// honest again, which would displace its shards for up to `BATCH_WINDOW` batches.
     pub fn handle_connected(&mut self, now: Time, peer: Peer) {
+        let has_overflowed = self.overflowing_peers.remove(&peer);
         for download in self.downloads.values_mut() {
-            if download.assembly.is_some() && download.senders.contains(peer) {
+            if let Some(assembly) = &mut download.assembly
+                && download.senders.contains(peer)
+            {
+                if has_overflowed {
+                    assembly.drop_unreserved_shards(peer.member);
+                }
                 download.request_times.insert(peer.member, now);
             }
         }

@@ -1,9 +1,14 @@
-//! The rate of heartbeats.
+//! The rate of heartbeats, and the refusals that follow from them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use qmix_crypto::IdentitySecret;
+use qmix_protocol::api::RefusalReason;
+use qmix_protocol::committee::Committee;
+use qmix_protocol::context::{Context, MemberConfig};
 use qmix_protocol::health::{Health, OwnState};
-use qmix_protocol::{BatchNumber, Time};
+use qmix_protocol::{Action, BatchNumber, CascadeId, GroupIndex, Message, Peer, Time};
 
 use crate::group::Group;
 
@@ -20,4 +25,79 @@ fn only_unchanged_heartbeats_are_skipped_and_never_two_in_a_row() {
     let send_times: Vec<_> = (0..=6000).step_by(100).filter(sends_heartbeat).collect();
     // At 2,000 ms the member notices that it is isolated.
     assert_eq!(send_times, [0, 800, 1600, 2000, 2800, 3600, 4000, 4400, 5200, 6000]);
+}
+
+/// Returns the 21 members of a cascade.
+fn build_cascade() -> Vec<(Context, Health)> {
+    let mut group = Group::new();
+    let configs = Vec::from_iter((0..7).map(|index| group.get_node(index).context.config.clone()));
+    let build_committee = |group| {
+        let secrets = configs.iter().map(|config| &*config.signer.secret);
+        let identities = secrets.map(IdentitySecret::get_public).collect();
+        let committee =
+            Committee::new(Default::default(), CascadeId(0), GroupIndex(group), identities);
+        Arc::new(committee.unwrap())
+    };
+    let committees = Vec::from_iter((0..3).map(build_committee));
+    let build_member = |index: usize| {
+        let mut config =
+            MemberConfig { committees: committees.clone(), ..configs[index % 7].clone() };
+        config.signer.committee = committees[index / 7].clone();
+        (Context::new(config, [0; 32], Time::default()), Health::default())
+    };
+    (0..21).map(build_member).collect()
+}
+
+/// Returns the refusal of entry member 6 after 5 s in which `is_lost` drops the heartbeats from the
+/// first peer to the second. Those that arrive take 100 ms.
+fn find_refusal_after_fault(is_lost: impl Fn(Peer, Peer) -> bool) -> Option<RefusalReason> {
+    let (mut members, mut in_flight) = (build_cascade(), Vec::new());
+    for time_ms in (0..=10_000).step_by(100) {
+        let now = Time(Duration::from_millis(time_ms));
+        for (from, to, heartbeat) in std::mem::take(&mut in_flight) {
+            let Peer { group, member } = to;
+            if time_ms < 5000 || !is_lost(from, to) {
+                members[7 * group.index() + member.index()]
+                    .1
+                    .handle_heartbeat(now, from, heartbeat);
+            }
+        }
+        for (context, health) in &mut members {
+            context.now = now;
+            health.poll(context, OwnState::default());
+            for action in context.take_actions().0 {
+                if let Action::Send { to, message: Message::Heartbeat(heartbeat) } = action {
+                    in_flight.push((context.own_position(), to, heartbeat));
+                }
+            }
+        }
+    }
+    members[6].1.cascade().unavailable.clone()
+}
+
+#[test]
+fn member_that_receives_nothing_counts_as_unreachable_beside_crashed_ones() {
+    for group in (0..3).map(GroupIndex) {
+        let find_refusal = |crashed_count| {
+            find_refusal_after_fault(|from, to| {
+                (from.group == group && from.member.0 < crashed_count)
+                    || (to.group == group && to.member.0 <= crashed_count)
+            })
+        };
+        assert_eq!(find_refusal(1), None);
+        assert_eq!(find_refusal(2), Some(RefusalReason::NoQuorum { group }));
+    }
+}
+
+#[test]
+fn members_that_receive_nothing_from_the_previous_group_count_as_unreachable() {
+    for group in (1..3).map(GroupIndex) {
+        let find_refusal = |count| {
+            find_refusal_after_fault(|from, to| {
+                from.group < group && to.group == group && to.member.0 < count
+            })
+        };
+        assert_eq!(find_refusal(2), None);
+        assert_eq!(find_refusal(3), Some(RefusalReason::NoQuorum { group }));
+    }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use qmix_protocol::Message::Transfer;
 use qmix_protocol::transfer::{Message, Missing, ObjectId, Part};
 use qmix_protocol::window::RETRY_INTERVAL;
-use qmix_protocol::{Action, BatchNumber};
+use qmix_protocol::{Action, BatchNumber, MemberIndex, Peer};
 
-use crate::group::{Group, JOINER, STEP, build_blob, build_step, encode_fragment};
+use crate::group::{Group, JOINER, Node, STEP, build_blob, build_step, encode_fragment};
 
 const INPUT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Input);
 
@@ -78,6 +78,30 @@ fn overflow_of_later_batches_does_not_block_a_header() {
     group.expect_object(JOINER, Missing::pushed(STEP, 0), &blob);
     group.run_for(2 * RETRY_INTERVAL);
     assert_eq!(group.get_node(JOINER).decoded, [blob]);
+}
+
+#[test]
+fn shards_that_were_stored_under_a_higher_admission_rate_do_not_block_a_header() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 19_200, 1920));
+    [0, 1, 3].into_iter().for_each(|holder| fill_push_budget(&mut group, holder));
+    group.set_admission_rate(100);
+    group.push_blob(&[0, 1, 3], STEP, &blob);
+    group.expect_object(JOINER, Missing::pushed(STEP, 0), &blob);
+    group.run_for(2 * RETRY_INTERVAL);
+    assert_eq!(group.get_node(JOINER).decoded, [blob]);
+}
+
+#[test]
+fn junk_of_a_sender_that_has_resynchronized_displaces_no_shard() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 19_200, 1920));
+    fill_push_budget(&mut group, 0);
+    let Node { context, transfers, .. } = group.get_node(JOINER);
+    transfers.handle_connected(context, Peer { member: MemberIndex(0), ..context.own_position() });
+    group.push_blob(&[0, 1, 3], STEP, &blob);
+    group.get_node(JOINER).received_shard_bytes = 0;
+    group.expect_object(JOINER, Missing::pushed(STEP, 0), &blob);
+    let joiner = group.get_node(JOINER);
+    assert_eq!((&joiner.decoded[..], joiner.received_shard_bytes), (&[blob][..], 0));
 }
 
 #[test]

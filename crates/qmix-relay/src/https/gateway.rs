@@ -210,10 +210,7 @@ async fn submit_packet(
 
 /// Returns the packets per second that the member's lane takes at most.
 fn get_lane_rate(relay: &RelayHandle, member: &MemberHandle) -> u32 {
-    let (directory, committee) = (relay.get_directory(), &member.config.signer.committee);
-    let cascade = directory.get_cascade(committee.cascade);
-    let parameters = cascade.map_or(&member.config.parameters, |cascade| &cascade.parameters);
-    parameters.admission_rate / committee.quorum_size() as u32
+    member.config.compute_lane_rate(&relay.get_directory()) as u32
 }
 
 async fn query_inclusion(

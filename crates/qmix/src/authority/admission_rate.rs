@@ -38,6 +38,7 @@ pub(super) fn derive_rate(cascade: &Cascade) -> Result<(u32, String)> {
 /// Sets the rate of `cascade` to `rate`, or else to the derived one. Returns advice for the authority.
 pub fn set_admission_rate(cascade: &mut Cascade, rate: Option<u32>) -> Result<Option<String>> {
     let (id, (derived_rate, reason)) = (cascade.id, derive_rate(cascade)?);
+    cascade.parameters.rate_override = rate.is_some_and(|rate| rate > derived_rate).into();
     let Some(rate) = rate else {
         ensure!(
             derived_rate > 0,

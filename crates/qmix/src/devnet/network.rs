@@ -89,6 +89,7 @@ pub struct LinkSpec {
     pub delay_ms: [u32; 2],
     pub jitter_ms: u32,
     pub bandwidth_mbit: Option<NonZeroU32>,
+    pub queue_ms: Option<u32>,
     pub mtu: Option<u16>,
     pub loss_percent: f64,
     pub loss_burst_count: Option<NonZeroU32>,
@@ -278,6 +279,7 @@ impl NetworkSpec {
         LinkSettings {
             jitter_ms: links.jitter_ms,
             bandwidth_mbit: links.find_member_bandwidth_mbit(relay).or(links.bandwidth_mbit),
+            queue_ms: links.queue_ms,
             mtu: links.mtu,
             loss_percent: links.loss_percent,
             loss_burst_count: links.loss_burst_count,

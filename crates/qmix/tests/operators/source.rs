@@ -142,7 +142,7 @@ fn page_follows_the_authoritys_interval_and_a_neighbors_closure_stops_no_long_ti
     let (_process, ready_line) =
         Process::start_until_ready(&mut network.operators.create_command(&line));
     let has_status = |text| request_page(&ready_line, "GET /api/tips", "").contains(text);
-    assert!(has_status("\"slot_interval_seconds\":2.0"));
+    assert!(has_status("\"slot_interval_seconds\":1.25"));
     let text = "0123456789".repeat(1600);
     let tip = json!({ "mailbox": "newsroom-1", "text": text });
     request_page(&ready_line, "POST /api/tips", &tip.to_string());

@@ -1,18 +1,24 @@
 //! An HTTPS server with a relay's identity.
 
+use std::sync::Arc;
+
 use axum::Router;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
-use qmix_client::tls::get_provider;
+use qmix_client::tls::{get_provider, is_health_check};
 use qmix_crypto::IdentitySecret;
 use rustls::ServerConfig;
 use rustls::pki_types::PrivatePkcs8KeyDer;
+use rustls::server::Acceptor;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
+
+const ACCESS_DENIED_RECORD: &[u8] = &[21, 3, 3, 0, 2, 2, 49];
 
 pub struct HttpsServer {
-    acceptor: TlsAcceptor,
+    config: Arc<ServerConfig>,
     router: Router,
 }
 
@@ -25,14 +31,18 @@ impl HttpsServer {
         let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
         let config =
             builder.with_no_client_auth().with_single_cert(vec![certificate.into()], key.into());
-        Self { acceptor: TlsAcceptor::from(std::sync::Arc::new(config.unwrap())), router }
+        Self { config: Arc::new(config.unwrap()), router }
     }
 
-    pub fn spawn_connection(&self, stream: TcpStream) {
-        let (handshake, service) =
-            (self.acceptor.accept(stream), TowerToHyperService::new(self.router.clone()));
+    pub fn spawn_connection(&self, stream: TcpStream, refuses_health_checks: bool) {
+        let (config, service) =
+            (self.config.clone(), TowerToHyperService::new(self.router.clone()));
         tokio::spawn(async move {
-            let stream = TokioIo::new(handshake.await.ok()?);
+            let mut handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await.ok()?;
+            if refuses_health_checks && is_health_check(&handshake.client_hello()) {
+                return handshake.io.write_all(ACCESS_DENIED_RECORD).await.ok();
+            }
+            let stream = TokioIo::new(handshake.into_stream(config).await.ok()?);
             Builder::new(TokioExecutor::new()).serve_connection(stream, service).await.ok()
         });
     }

@@ -20,7 +20,7 @@ use qmix_protocol::api::{
 };
 use qmix_protocol::committee::Signer;
 use qmix_protocol::context::encode;
-use qmix_protocol::{CascadeId, Epoch, MemberSet};
+use qmix_protocol::{CascadeId, Epoch, GroupIndex, MemberSet};
 use tokio::net::TcpListener;
 
 use super::https::HttpsServer;
@@ -28,6 +28,9 @@ use super::{Behavior, MockNetwork, TimestampDefect};
 
 const OVERLOADED: Refusal = Refusal { reason: RefusalReason::Overloaded, retry_after_ms: u32::MAX };
 const INACTIVE: Refusal = Refusal { reason: RefusalReason::Inactive, ..OVERLOADED };
+const NOT_READY: Refusal = Refusal { reason: RefusalReason::NotReady, ..OVERLOADED };
+const DISK_LOW: Refusal =
+    Refusal { reason: RefusalReason::DiskLow { group: GroupIndex(1) }, ..OVERLOADED };
 
 const CHALLENGE_BYTES: [u8; 32] = [8; 32];
 const EPOCH_MINUTES: u32 = 10;
@@ -55,7 +58,7 @@ pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: T
     loop {
         let (stream, _) = listener.accept().await.unwrap();
         if member.register_connection() != Behavior::Disconnect {
-            server.spawn_connection(stream);
+            server.spawn_connection(stream, member.network.lock_state().has_handshake_alerts);
         }
     }
 }
@@ -134,6 +137,8 @@ async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
         }
         Behavior::Refuse => return encode(&Health::Refusing(OVERLOADED)),
         Behavior::Inactive => return encode(&Health::Refusing(INACTIVE)),
+        Behavior::DiskLow => return encode(&Health::Refusing(DISK_LOW)),
+        Behavior::NotReady => return encode(&Health::Refusing(NOT_READY)),
         Behavior::OfferEpoch(epoch) => Epoch(epoch),
         Behavior::OfferFirstEpoch(_) => Epoch(0),
         _ => open_epoch,

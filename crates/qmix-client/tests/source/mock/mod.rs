@@ -61,6 +61,10 @@ pub enum Behavior {
     Refuse,
     /// Lists every cascade as inactive.
     Inactive,
+    /// Answers health requests with a lack of disk space.
+    DiskLow,
+    /// Answers health requests as a member with a stopped lane does.
+    NotReady,
     /// Accepts a packet and never answers.
     Censor,
     RefusePacket,
@@ -100,6 +104,8 @@ pub struct State {
     /// The entry group's certificates name no higher version.
     pub max_entry_directory_version: u64,
     pub has_opening_proof: bool,
+    /// Each handshake that asks for a health check gets the alert of an overloaded relay.
+    pub has_handshake_alerts: bool,
     /// The members' time minus the system time.
     pub clock_offset_minutes: i32,
     /// The directory that the members serve.
@@ -203,6 +209,7 @@ impl MockNetwork {
                 directory_version: 1,
                 max_entry_directory_version: u64::MAX,
                 has_opening_proof: true,
+                has_handshake_alerts: false,
                 clock_offset_minutes: 0,
                 served_directory: None,
                 faults: faults.iter().copied().collect(),

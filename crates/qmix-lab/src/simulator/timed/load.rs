@@ -7,7 +7,7 @@ use anyhow::Result;
 use qmix_client::buckets::MIN_HEDGE_DELAY;
 use qmix_client::source::Timing;
 use qmix_protocol::Time;
-use qmix_protocol::api::{LaneReceipt, Response, SubmitResponse};
+use qmix_protocol::api::{LaneReceipt, RefusalReason, Response, SubmitResponse};
 use qmix_protocol::driver::RequestId;
 use rand::Rng;
 
@@ -33,6 +33,8 @@ struct Submission {
     gateway: NodeIndex,
     next_attempt: Time,
     attempt_count: usize,
+    /// The attempts at gateways that were not ready, which say nothing about the cascade.
+    skipped_count: usize,
     first_post_time: Option<Time>,
     last_failure: String,
     /// A packet that was confirmed by inclusion queries has no lane receipt.
@@ -113,7 +115,8 @@ impl<'a> Load<'a> {
         let submission = &mut self.submissions[index];
         if now.since(start_time).as_secs_f64() > traffic.timeout_seconds
             || submission.first_post_time.is_none()
-                && submission.attempt_count > topology.fault_count()
+                && (submission.attempt_count - submission.skipped_count > topology.fault_count()
+                    || submission.attempt_count == usize::from(topology.group_size))
         {
             return false;
         }
@@ -133,6 +136,7 @@ impl<'a> Load<'a> {
                 submission.next_attempt = now + TIMING.health_hedge_delay;
             }
             Some(Some(refusal)) if submission.first_post_time.is_none() => {
+                submission.skipped_count += usize::from(refusal.reason == RefusalReason::NotReady);
                 submission.last_failure = refusal.reason.to_string()
             }
             Some(_) => {
@@ -145,7 +149,7 @@ impl<'a> Load<'a> {
                     + TIMING.compute_first_hedge_delay(first_post_time.since(start_time))
                     + self.link_delay * HEALTH_DELAY_COUNT;
                 submission.next_attempt = now + TIMING.post_hedge_delay;
-                if submission.attempt_count <= topology.fault_count() {
+                if submission.attempt_count - submission.skipped_count <= topology.fault_count() {
                     submission.next_attempt = submission.next_attempt.min(budget_time);
                 }
             }

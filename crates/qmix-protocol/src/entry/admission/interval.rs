@@ -1,4 +1,4 @@
-//! The batch interval, which limits the share of the work that goes to cover.
+//! The batch interval, which puts every open page in every batch and limits the cost of cover.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ pub struct BatchInterval {
 impl BatchInterval {
     pub(super) fn new(context: &Context) -> Self {
         let parameters = &context.config.parameters;
-        let min = Duration::from_millis(parameters.min_batch_interval_ms.max(1).into());
+        let min = parameters.get_min_batch_interval();
         let max = Duration::from_millis(parameters.max_batch_wait_ms.into()).max(min);
         Self { cover_count: parameters.min_batch_size.into(), min, max }
     }

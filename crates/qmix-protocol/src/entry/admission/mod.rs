@@ -5,17 +5,20 @@
 //! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
 //! - **Unbatched packets.** A lane has at most a few seconds of packets that are in no batch.
 //! - **Window.** After a late batch, all lanes together are limited to what the cascade delivers in time.
+//! - **Progress.** No lane grows while a group lacks a quorum, or the entry group decides no batch.
 //! - **Priority.** A packet with more proof of work passes slightly higher limits.
 //! - **Interval.** Batches wait until cover is a small part of them.
 //!
 //! A gateway may be Byzantine, so every member tracks every lane and applies the same limits.
 
 mod interval;
+mod progress;
 mod window;
 
 use std::time::Duration;
 
 use self::interval::BatchInterval;
+use self::progress::Progress;
 use self::window::{Alarm, Window};
 use super::view::View;
 use crate::committee::select_honest_lower_bound;
@@ -133,6 +136,7 @@ impl Limits {
 #[derive(Debug)]
 pub(super) struct Admission {
     pub interval: BatchInterval,
+    pub progress: Progress,
     own_lane: MemberIndex,
     window: Window,
     alarm: Option<Alarm>,
@@ -154,6 +158,7 @@ impl Admission {
             window: Window::new(lane_count, interval.cover_count),
             alarm: None,
             interval,
+            progress: Progress::default(),
             own_lane: context.own_index(),
             lanes: vec![LaneUsage::default(); lane_count],
             limits: Limits { reserve, ..Limits::default() },
@@ -169,6 +174,11 @@ impl Admission {
             usage.unbatched_count -= packet_count;
         }
         self.window.handle_decision(number, lane_packet_counts);
+        self.progress.handle_decision();
+    }
+
+    pub fn set_first_unmixed_batch(&mut self, batch: BatchNumber) {
+        self.window.first_unmixed_batch = Some(batch);
     }
 
     /// `count_unbatched` returns the number of admitted packets of a lane that are in no batch.
@@ -176,6 +186,7 @@ impl Admission {
         &mut self,
         context: &mut Context,
         view: &View,
+        has_waiting_packets: bool,
         count_unbatched: impl Fn(MemberIndex) -> u64,
     ) {
         let elapsed = context.now.since(std::mem::replace(&mut self.updated_at, context.now));
@@ -190,6 +201,10 @@ impl Admission {
             usage.unbatched_count = unbatched_count;
         }
         self.refund_duplicates(view.filter);
+        // The second agreement time covers the grace of an epoch's last batch, with a margin.
+        let max_decision_time = self.interval.max + 2 * MAX_AGREEMENT_TIME;
+        let is_unavailable = view.unavailable.is_some();
+        self.progress.poll_group(context, is_unavailable, has_waiting_packets, max_decision_time);
         // The window's clock stops during an outage or a pause of this process, because that time
         // would lower the measured delivery rate.
         let is_measurable = view.unavailable.is_none() && elapsed < RATE_TIME_CONSTANT;
@@ -233,13 +248,10 @@ impl Admission {
     /// `total_rate` if that is lower. The first value does not depend on the load of other lanes,
     /// so f flooding lanes cannot lower it.
     fn compute_rate_limit(&self, context: &Context, total_rate: Option<f64>) -> f64 {
-        let (config, committee) = (&context.config, context.committee());
-        let cascade = config.directory.get_cascade(committee.cascade);
-        let parameters = cascade.map_or(&config.parameters, |cascade| &cascade.parameters);
-        let rate = f64::from(parameters.admission_rate) / committee.quorum_size() as f64;
+        let rate = context.config.compute_lane_rate(&context.config.directory);
         let Some(total) = total_rate else { return rate };
         let recent_rates = self.lanes.iter().map(|usage| usage.recent_rate);
-        rate.min(compute_fair_share(total, committee.fault_count(), recent_rates))
+        rate.min(compute_fair_share(total, context.committee().fault_count(), recent_rates))
     }
 
     fn update_count_limits(&mut self, context: &Context) {
@@ -274,6 +286,8 @@ impl Admission {
     pub fn is_admitting(&self, check: Check) -> bool {
         self.limits.rate > 0.0
             && !self.is_pipeline_full()
+            && !self.window.is_mixing_behind()
+            && !self.progress.is_agreement_stalled
             && self.is_within_limits(self.own_lane, 1, check)
     }
 
@@ -283,7 +297,8 @@ impl Admission {
 
     /// Returns whether the member may acknowledge another member's block now, and if so counts it.
     pub fn try_admit_block(&mut self, lane: MemberIndex, packet_count: u64) -> bool {
-        let is_admitted = self.is_within_limits(lane, packet_count, Check::BLOCK);
+        let is_admitted =
+            !self.progress.is_halted && self.is_within_limits(lane, packet_count, Check::BLOCK);
         if is_admitted {
             self.lanes[lane.index()].add_packets(packet_count);
         }

@@ -20,6 +20,9 @@ const TARGET_LATENCY: Duration = Duration::from_secs(22);
 /// The rate limit is 0 while the oldest undelivered batch exceeds this age. That happens only if
 /// the backlog grows even with a window of `min_size`.
 const CLOSING_LATENCY: Duration = Duration::from_secs(60);
+/// With f faults, the entry group certifies a batch sooner after its decision. It has the most work, so
+/// a longer time shows an overload long before a batch is late.
+const MAX_MIXING_LATENCY: Duration = Duration::from_secs(9);
 /// The smallest window, in multiples of a batch's cover. With fewer tips, most bytes are cover, and
 /// refusing them would hardly speed a batch up.
 const MIN_COVER_MULTIPLE: f64 = 6.0;
@@ -75,6 +78,8 @@ pub(super) struct Window {
     /// The time for which the cascade was able to deliver.
     clock: Duration,
     batches: VecDeque<UndeliveredBatch>,
+    /// The first batch that the entry group has not certified.
+    pub first_unmixed_batch: Option<BatchNumber>,
     /// The packets of each lane in `batches`.
     lane_packet_counts: Vec<u64>,
     /// In packets per second.
@@ -154,6 +159,19 @@ impl Window {
         if latency > MAX_LATENCY {
             self.late_until = self.clock + MAX_LATENCY;
         }
+    }
+
+    /// Returns whether the entry group's mixing is behind, and refusing packets would speed it up.
+    pub fn is_mixing_behind(&self) -> bool {
+        let is_unmixed = |batch: &&UndeliveredBatch| {
+            self.first_unmixed_batch.is_some_and(|first| batch.number >= first)
+        };
+        let mut batches = self.batches.iter().filter(is_unmixed);
+        let packet_count: u64 = batches.clone().flat_map(|batch| &batch.lane_packet_counts).sum();
+        packet_count as f64 > self.min_size
+            && batches
+                .next()
+                .is_some_and(|batch| self.clock - batch.decided_at > MAX_MIXING_LATENCY)
     }
 
     pub fn is_in_force(&self) -> bool {

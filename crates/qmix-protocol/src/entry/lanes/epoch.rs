@@ -112,6 +112,13 @@ impl EpochLanes {
         lane.certificate.as_ref().filter(|_| self.gateway.is_certified(lane))
     }
 
+    /// Returns the certified height of the member's own lane, if that waits for acknowledgements.
+    pub fn find_awaiting_height(&self) -> Option<u64> {
+        let lane = &self.lanes[self.own_index.index()];
+        let height = lane.get_certified_tip().height;
+        (self.is_acknowledging() && lane.get_head().height > height).then_some(height)
+    }
+
     pub fn is_gateway_stalled(&self, now: Time) -> bool {
         self.gateway.is_stalled(now, &self.lanes[self.own_index.index()])
     }

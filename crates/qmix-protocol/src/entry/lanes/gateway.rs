@@ -20,7 +20,7 @@ use crate::ledger::block::{BlockCertificate, LaneTip, MAX_BLOCK_PACKET_COUNT, Ve
 /// three fsyncs and about 5 ms of CPU time.
 const BLOCK_INTERVAL: Duration = Duration::from_millis(400);
 /// The gateway refuses new packets while one of its blocks has been uncertified for this long.
-const STALL_TIMEOUT: Duration = Duration::from_secs(6);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A request is refused if its block has no receipt after this time.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(20);
 

@@ -16,7 +16,7 @@ pub use crate::ledger::block::{
     Block, BlockCertificate, BlockHeader, LaneRange, LaneTip, MAX_BLOCK_PACKET_COUNT,
 };
 pub(super) use epoch::{EpochLanes, Phase};
-pub(super) use gateway::{build_refusal, respond_to_submit};
+pub(super) use gateway::{STALL_TIMEOUT, build_refusal, respond_to_submit};
 pub use lane::MAX_UNBATCHED_BLOCK_COUNT;
 
 use self::freezes::Freezes;

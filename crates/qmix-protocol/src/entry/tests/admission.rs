@@ -1,12 +1,15 @@
 //! The limits of one entry group. The simulator's tests cover whole cascades under load.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
+use std::sync::Arc;
 
 use qmix_crypto::{MerkleTree, hash_packet};
 
 use super::faults::count_messages;
 use super::group::{Group, MEMBER_COUNT, build_parameters};
 use crate::api::RefusalReason;
+use crate::directory::RelayDescriptor;
 use crate::entry::{Block, LaneTip, Message};
 use crate::filter::OpenEpoch;
 use crate::ids::{BatchNumber, Epoch, MemberIndex};
@@ -171,4 +174,25 @@ fn late_batch_of_few_tips_raises_an_alarm_and_only_a_growing_backlog_closes_the_
     submit_for_seconds(&mut group, 5);
     group.run_until(|group| group.get_status(0).alarms.is_empty());
     assert_eq!(measure_saved_rate(&mut group, 0..4, 2), 800);
+}
+
+/// Release 0.3 derived over twice today's rate.
+#[test]
+fn gateways_admit_no_more_than_the_derived_rate_of_the_lowest_stated_bandwidth() {
+    let mut group = build_group(1000);
+    let (layout, identity) =
+        (group.committee.layout, group.nodes[0].context.signer().secret.get_public());
+    let (name, peer_address, public_address) = Default::default();
+    let bandwidth_mbit = NonZeroU32::new(20);
+    let relay = RelayDescriptor { name, identity, peer_address, public_address, bandwidth_mbit };
+    for node in &mut group.nodes {
+        Arc::make_mut(&mut node.context.config.directory).cascades[0].groups =
+            vec![vec![relay.clone()]];
+    }
+    group.crash_member(0);
+    group.run_step();
+    let derived_rate = build_parameters().derive_admission_rate(layout, 20) as usize;
+    let saved_rate = measure_saved_rate(&mut group, 1..4, 10);
+    // The burst adds 3 s to the 10.
+    assert!((derived_rate..derived_rate * 14 / 10).contains(&saved_rate), "{saved_rate} packets/s");
 }

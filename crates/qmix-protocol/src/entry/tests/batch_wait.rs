@@ -70,6 +70,26 @@ fn find_last_batch(group: &Group) -> Option<u64> {
     positions.find(|position| position.is_last_of_epoch).map(|position| position.number.0)
 }
 
+/// Open pages miss shorter batches, and longer ones are late. Release 0.3 stored these parameters.
+#[test]
+fn batches_are_3500_ms_apart_at_every_load() {
+    for min_batch_size in [1, 1000] {
+        let (max_batch_wait_ms, min_batch_interval_ms) = (5000, 1500);
+        let parameters = Parameters {
+            min_batch_size,
+            max_batch_wait_ms,
+            min_batch_interval_ms,
+            ..build_parameters()
+        };
+        let mut group = Group::new(1, parameters);
+        run_senders_until_batch(&mut group, 2);
+        let start_time = group.now;
+        run_senders_until_batch(&mut group, 12);
+        let duration = group.now.since(start_time);
+        assert!((35_000..36_000).contains(&duration.as_millis()), "10 batches took {duration:?}");
+    }
+}
+
 #[test]
 fn withheld_certificate_gets_a_full_batch_at_an_epoch_change() {
     for batch in [3, 2] {

@@ -13,7 +13,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::api::{
-    EpochKeys, InclusionQuery, MemberStatus, Receipt, Request, Response, SubmitResponse,
+    EpochKeys, InclusionQuery, MemberStatus, Receipt, RefusalReason, Request, Response,
+    SubmitResponse,
 };
 use crate::blob::{Blob, BlobId, Manifest};
 use crate::certificate::{BatchPosition, EpochKeysStatement};
@@ -76,6 +77,7 @@ pub struct Group {
     /// These members sign no report.
     pub paused_reporters: MemberSet,
     pub is_batch_requested: bool,
+    pub unavailable: Option<RefusalReason>,
     pub undecided_batch_count: u8,
     /// Batches are retired and delivered once every running member has popped them.
     pub is_retiring: bool,
@@ -140,7 +142,7 @@ macro_rules! build_view {
         View {
             epoch_keys: &$group.epoch_keys,
             filter: &$group.filter,
-            unavailable: None,
+            unavailable: $group.unavailable.clone(),
             reachable_members: ((0..).map(MemberIndex).zip(&$group.nodes))
                 .filter_map(|(member, node)| node.is_running.then_some(member))
                 .collect(),
@@ -148,6 +150,9 @@ macro_rules! build_view {
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,
             is_epoch_end_requested: $group.is_batch_requested,
+            stopped_lane_count: ($group.nodes.iter())
+                .filter(|node| node.is_running && node.entry.is_lane_stopped())
+                .count(),
         }
     };
 }
@@ -214,6 +219,7 @@ impl Group {
             paused_reporters: MemberSet::EMPTY,
             undecided_batch_count: 0,
             is_batch_requested: false,
+            unavailable: None,
             is_retiring: true,
             decisions: Vec::new(),
             submissions: Vec::new(),

@@ -8,4 +8,5 @@ mod format1;
 mod freezes;
 mod group;
 mod latency;
+mod progress;
 mod receipts;

@@ -1,0 +1,49 @@
+//! The worst attacks that searches have found on working links, at the derived `admission_rate`.
+
+use qmix_lab::report::Report;
+use qmix_lab::scenario::Scenario;
+use qmix_lab::simulator::{Specification, run_scenario};
+
+const SLOW_LINKS: &str = include_str!("../../../../scenarios/simulated/worst-slow-links.toml");
+const FIXED_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-fixed-pair.toml");
+const MOVING_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-derived-rate.toml");
+
+fn verify_deadline(scenario: &Scenario, scale: u32) -> Report {
+    let specification = Specification { scale: scale.try_into().unwrap(), ..Default::default() };
+    let report = run_scenario(scenario, specification, None, false).unwrap();
+    assert!(report.passed && report.tips.saved > 0, "{report}");
+    report
+}
+
+/// Runs the scenario `text` with a load of 88% of its rate instead of `load`.
+fn verify_no_refusal_below_the_rate(text: &str, load: u32, scale: u32) {
+    let rate = Scenario::parse(text).unwrap().parameters.admission_rate;
+    let text = text.replace(&format!("[[0, {load}]]"), &format!("[[0, {}]]", rate * 88 / 100));
+    let report = verify_deadline(&Scenario::parse(&text).unwrap(), scale);
+    assert_eq!(report.tips.refused, 0, "{report}");
+}
+
+#[test]
+fn flood_on_the_slowest_links_keeps_the_deadline() {
+    verify_deadline(&Scenario::parse(SLOW_LINKS).unwrap(), 40);
+}
+
+#[test]
+fn flood_on_the_slowest_links_causes_no_refusal_below_the_rate() {
+    verify_no_refusal_below_the_rate(SLOW_LINKS, 360, 20);
+}
+
+#[test]
+fn worst_attack_of_a_fixed_pair_keeps_the_deadline() {
+    verify_deadline(&Scenario::parse(FIXED_PAIR).unwrap(), 125);
+}
+
+#[test]
+fn worst_attack_of_a_fixed_pair_causes_no_refusal_below_the_rate() {
+    verify_no_refusal_below_the_rate(FIXED_PAIR, 3450, 125);
+}
+
+#[test]
+fn worst_attack_of_a_moving_pair_keeps_the_deadline() {
+    verify_deadline(&Scenario::parse(MOVING_PAIR).unwrap(), 125);
+}
