@@ -141,7 +141,7 @@ def test_replies_survive_a_kill_and_are_published_within_the_quota(
             run_command("reply", f"--tip={sequence}", text="When was that?").check_returncode()
 
         with run_until_ready("newsroom", "serve", *arguments) as url:
-            expect(page.locator("#reader")).to_be_hidden()
+            expect(badge).to_have_text("Published")
             for sequence in [2, 16, 1]:
                 get_row(page, sequence).click()
                 expect(badge).to_have_text("Published")

@@ -3,11 +3,13 @@
 //! Windows has no modes. A file there inherits the access list of its directory, which is private in
 //! a user's profile.
 
+use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File};
 use std::io::{self, Read, Write};
 #[cfg(unix)]
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
 
 use same_file::Handle;
 use serde::de::DeserializeOwned;
@@ -16,6 +18,11 @@ use zeroize::Zeroizing;
 
 /// Upper bound on the length of a text file.
 const MAX_TEXT_BYTES: usize = 16 << 20;
+/// Follows the name of a large file until it is complete.
+const PARTIAL_SUFFIX: &str = ".qmix-partial";
+
+/// The paths of this process's unfinished files.
+static TEMPORARY_PATHS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
@@ -139,28 +146,86 @@ pub fn write_public_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     write_atomically(path, content, 0o644, |file| file.persist(path))
 }
 
+/// An unfinished file. Dropping it removes it, and so does [`remove_temporary_files`].
+pub struct TemporaryFile {
+    file: NamedTempFile,
+    _registration: Registration,
+}
+
+/// An item of [`TEMPORARY_PATHS`].
+struct Registration(PathBuf);
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        lock_temporary_paths().remove(&self.0);
+    }
+}
+
+impl TemporaryFile {
+    pub fn as_file(&self) -> &File {
+        self.file.as_file()
+    }
+
+    pub fn path(&self) -> &Path {
+        self.file.path()
+    }
+}
+
+fn lock_temporary_paths() -> MutexGuard<'static, BTreeSet<PathBuf>> {
+    TEMPORARY_PATHS.lock().expect("no holder panics")
+}
+
+/// Removes every unfinished file, for a process that is about to exit without running destructors.
+/// No thread creates another until the result is dropped.
+pub fn remove_temporary_files() -> impl Sized {
+    let paths = lock_temporary_paths();
+    paths.iter().for_each(|path| drop(std::fs::remove_file(path)));
+    paths
+}
+
 /// Returns a temporary file with mode 0600, for content that is too large for memory. Pass it to
 /// [`persist_new_file`] when it is complete. Fails if `path` exists.
-pub fn create_secret_file(path: &Path) -> Result<NamedTempFile, FileError> {
+///
+/// Its name starts with that of `path`, so the user sees what a killed process leaves. The next
+/// call for the same `path` removes that.
+pub fn create_secret_file(path: &Path) -> Result<TemporaryFile, FileError> {
     if path.exists() {
         return Err(FileError::Exists { path: path.into() });
     }
-    create_temporary_file(path, 0o600).map_err(|cause| build_write_error(path, cause))
+    let mut name = path.file_name().unwrap_or_default().to_owned();
+    name.push(PARTIAL_SUFFIX);
+    let partial_path = get_parent_directory(path).join(&name);
+    if File::open(&partial_path).is_ok_and(|file| file.try_lock().is_ok()) {
+        std::fs::remove_file(&partial_path).map_err(|cause| build_write_error(path, cause))?;
+    }
+    let file =
+        create_temporary_file(path, 0o600, tempfile::Builder::new().prefix(&name).rand_bytes(0))
+            .map_err(|cause| build_write_error(path, cause))?;
+    // On other systems, this lock would conflict with those of SQLite.
+    #[cfg(target_os = "linux")]
+    file.as_file().try_lock_shared().ok();
+    Ok(file)
 }
 
 /// Gives `file` the name `path` atomically and durably. It never replaces an existing file.
-pub fn persist_new_file(file: NamedTempFile, path: &Path) -> Result<(), FileError> {
+pub fn persist_new_file(file: TemporaryFile, path: &Path) -> Result<(), FileError> {
     persist_durably(file, path, |file| file.persist_noclobber(path))
 }
 
 #[cfg_attr(windows, expect(unused_variables))]
-fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
+fn create_temporary_file(
+    path: &Path,
+    mode: u32,
+    builder: &tempfile::Builder,
+) -> io::Result<TemporaryFile> {
     let parent = get_parent_directory(path);
     create_directory(parent, 0o777)?;
-    let file = NamedTempFile::new_in(parent)?;
+    let mut paths = lock_temporary_paths();
+    let file = builder.tempfile_in(parent)?;
     #[cfg(unix)]
     file.as_file().set_permissions(std::fs::Permissions::from_mode(mode))?;
-    Ok(file)
+    paths.insert(file.path().into());
+    Ok(TemporaryFile { _registration: Registration(file.path().into()), file })
 }
 
 fn write_atomically(
@@ -169,14 +234,14 @@ fn write_atomically(
     mode: u32,
     persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
 ) -> Result<(), FileError> {
-    let file = create_temporary_file(path, mode)
-        .and_then(|mut file| file.write_all(content).map(|()| file))
+    let file = create_temporary_file(path, mode, &tempfile::Builder::new())
+        .and_then(|file| file.as_file().write_all(content).map(|()| file))
         .map_err(|cause| build_write_error(path, cause))?;
     persist_durably(file, path, persist)
 }
 
 fn persist_durably(
-    file: NamedTempFile,
+    TemporaryFile { file, _registration }: TemporaryFile,
     path: &Path,
     persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
 ) -> Result<(), FileError> {

@@ -13,12 +13,16 @@ use crate::hpke::KeySchedule;
 use crate::layout::{ELEMENT_BYTES, TAG_BYTES};
 use crate::secret::SecretBytes;
 use crate::x25519::{self, Point, get_backend, is_zero};
-use crate::{CryptoError, Digest};
+use crate::{CryptoError, Digest, hash_value};
 
 /// The longest tip. Shorter tips are padded to this length.
 pub const MAX_TIP_BYTES: usize = 2048;
 /// The longest part of a long tip.
 pub const MAX_PART_BYTES: usize = MAX_TIP_BYTES - HEADER_BYTES;
+/// The longest part that leaves room for a [`PartManifest`].
+pub const MAX_LISTED_PART_BYTES: usize = MAX_PART_BYTES
+    - size_of::<MailboxPublicKey>()
+    - size_of::<PartHash>() * MAX_PART_COUNT as usize;
 /// The most parts of a long tip.
 pub const MAX_PART_COUNT: u8 = 9;
 /// Length of a sealed tip with its bucket number.
@@ -59,6 +63,39 @@ pub struct TipPart {
     pub reply_key: [u8; 32],
 }
 
+type PartHash = [u8; 16];
+
+/// Follows each part of a long tip, in the padding. A newsroom joins only parts with equal
+/// manifests, so whoever opens one part still cannot replace another.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct PartManifest {
+    /// The key of the mailbox for which the source derived its reply key.
+    pub thread_key: MailboxPublicKey,
+    part_hashes: Vec<PartHash>,
+}
+
+impl PartManifest {
+    pub fn new(thread_key: MailboxPublicKey, tip_id: TipId, bodies: &[&[u8]]) -> Self {
+        let part_hashes = bodies.iter().map(|body| hash_part(tip_id, body)).collect();
+        Self { thread_key, part_hashes }
+    }
+
+    /// Returns whether `body` is the part at `index`.
+    pub fn has_part(&self, tip_id: TipId, index: usize, body: &[u8]) -> bool {
+        self.part_hashes.get(index) == Some(&hash_part(tip_id, body))
+    }
+
+    fn parse_padding(padding: &[u8], part_count: u8) -> Option<Self> {
+        let (&thread_key, hashes) = padding.split_first_chunk()?;
+        let part_hashes = hashes.as_chunks().0.get(..part_count.into())?.to_vec();
+        Some(Self { thread_key: MailboxPublicKey(thread_key), part_hashes })
+    }
+}
+
+fn hash_part(tip_id: TipId, body: &[u8]) -> PartHash {
+    *hash_value("qmix/tip-part", &(tip_id, body)).0.first_chunk().expect("a digest has 32 bytes")
+}
+
 /// The content of one entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OpenedTip {
@@ -66,6 +103,8 @@ pub struct OpenedTip {
     /// `None` for a whole tip.
     pub part: Option<TipPart>,
     pub body: Vec<u8>,
+    /// `None` unless the padding holds a manifest that lists `body`.
+    pub manifest: Option<PartManifest>,
 }
 
 /// The batch in which an entry arrives.
@@ -161,7 +200,21 @@ pub fn seal_part(
     part: TipPart,
     body: &[u8],
 ) -> Result<Vec<u8>, CryptoError> {
-    seal_entry(rng, build_v2_info(network), bucket, recipient, tip_id, Some(part), body)
+    seal_entry(rng, build_v2_info(network), bucket, recipient, tip_id, Some((part, &[])), body)
+}
+
+/// Like [`seal_part`], with the manifest of the tip.
+pub fn seal_listed_part(
+    rng: &mut impl CryptoRng,
+    network: Digest,
+    bucket: u32,
+    recipient: &MailboxPublicKey,
+    tip_id: TipId,
+    (part, manifest): (TipPart, &PartManifest),
+    body: &[u8],
+) -> Result<Vec<u8>, CryptoError> {
+    let trailer = [&manifest.thread_key.0, manifest.part_hashes.as_flattened()].concat();
+    seal_entry(rng, build_v2_info(network), bucket, recipient, tip_id, Some((part, &trailer)), body)
 }
 
 fn seal_entry(
@@ -170,14 +223,16 @@ fn seal_entry(
     bucket: u32,
     recipient: &MailboxPublicKey,
     tip_id: TipId,
-    part: Option<TipPart>,
+    part_and_trailer: Option<(TipPart, &[u8])>,
     tip: &[u8],
 ) -> Result<Vec<u8>, CryptoError> {
-    let (flag, header) = match part {
-        Some(part) => (HEADER_FLAG, borsh::to_vec(&part).expect("fixed-size fields encode")),
-        None => (0, Vec::new()),
+    let (flag, header, trailer) = match part_and_trailer {
+        Some((part, trailer)) => {
+            (HEADER_FLAG, borsh::to_vec(&part).expect("fixed-size fields encode"), trailer)
+        }
+        None => (0, Vec::new(), &[][..]),
     };
-    let limit = MAX_TIP_BYTES - header.len();
+    let limit = MAX_TIP_BYTES.saturating_sub(header.len() + trailer.len());
     if tip.len() > limit {
         return Err(CryptoError::TipTooLong { length: tip.len(), limit });
     }
@@ -191,6 +246,7 @@ fn seal_entry(
     for field in [&bucket.to_be_bytes()[..], &encapsulation, &tip_id.0, &tip_length, &header, tip] {
         entry.extend_from_slice(field);
     }
+    entry.extend_from_slice(trailer);
     entry.resize(BUCKET_ENTRY_BYTES, 0);
     let [cipher] = KeySchedule::new(recipient.0, [info]).derive_ciphers(&encapsulation, &exchange);
     cipher.seal(&mut entry[CIPHERTEXT_OFFSET..]);
@@ -251,8 +307,13 @@ fn parse_plaintext(plaintext: &[u8], header_flag: u16) -> Option<OpenedTip> {
     if part.is_some_and(|part| part.index >= part.count || part.count > MAX_PART_COUNT) {
         return None;
     }
-    let body = remainder.get(..usize::from(length_field & !header_flag))?.to_vec();
-    Some(OpenedTip { id: TipId(*tip_id), part, body })
+    let (body, padding) = remainder.split_at_checked(usize::from(length_field & !header_flag))?;
+    let id = TipId(*tip_id);
+    let manifest = part.filter(|part| part.count > 1).and_then(|part| {
+        PartManifest::parse_padding(padding, part.count)
+            .filter(|manifest| manifest.has_part(id, part.index.into(), body))
+    });
+    Some(OpenedTip { id, part, body: body.to_vec(), manifest })
 }
 
 /// Returns the bucket number of `entry`. The sender chose it, so the bucket may not exist.

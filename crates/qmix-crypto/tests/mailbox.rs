@@ -136,8 +136,12 @@ fn part_opens_with_its_header_unless_that_is_invalid() {
     for (index, count, is_valid) in [(0, 1, true), (8, 9, true), (2, 2, false), (0, 10, false)] {
         let part = TipPart { index, count, reply_key: [3; 32] };
         let mut seal = |body: &[u8]| seal_part(rng, CONTEXT.network, 0, &key, TIP_ID, part, body);
-        let expected =
-            is_valid.then(|| OpenedTip { id: TIP_ID, part: Some(part), body: body.clone() });
+        let expected = is_valid.then(|| OpenedTip {
+            id: TIP_ID,
+            part: Some(part),
+            body: body.clone(),
+            manifest: None,
+        });
         assert_eq!(open_parts(&mailbox, &CONTEXT, &seal(&body).unwrap()).pop(), expected);
         assert!(seal(&[1; MAX_PART_BYTES + 1]).is_err());
     }

@@ -289,12 +289,16 @@ fn samples_of_format_version_2_open_with_their_spool() {
     assert_eq!(inbox.list_tips(0, 1).unwrap()[0].body, b"A stored tip.");
     assert_eq!([&restored, &inbox].map(|inbox| inbox.get_cursor(CascadeId(0)).unwrap().0), [1, 2]);
     let mut new_bodies = Vec::new();
-    let record_tip = |tip: &StoredTip, _| {
-        new_bodies.push(tip.body.clone());
+    let record_tip = |tip: &StoredTip, may_repeat| {
+        new_bodies.push((tip.body.clone(), may_repeat));
         Ok::<_, NewsroomError>(())
     };
     inbox.print_new_tips(record_tip).unwrap();
-    assert_eq!(new_bodies, [b"A spooled tip."]);
+    // Format version 2 does not say whether `fetch` has printed a stored tip.
+    assert_eq!(
+        new_bodies,
+        [(b"A stored tip.".to_vec(), true), (b"A spooled tip.".to_vec(), false)]
+    );
 }
 
 #[test]

@@ -15,6 +15,7 @@ use rayon::prelude::*;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::ExitGroup;
+use super::progress::ByteCounts;
 use super::requests::{RETRY_INTERVAL, Request, Requests};
 use crate::threads::run_computation;
 
@@ -120,6 +121,7 @@ impl Fetcher {
         // `None` until the batch is known to exist, as a long poll is silent until then.
         let mut hedge_start: Option<Instant> = None;
         let (mut attempt_count, mut backoff_factor): (usize, u32) = (1, 1);
+        let mut byte_counts = ByteCounts::new(&self.group);
         let mut ticks = interval(HEDGE_CHECK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -182,6 +184,13 @@ impl Fetcher {
                     }
                     if let Some(batch) = self.find_deleted_batch(&mut deletions) {
                         return ReadOutcome::DeletedThrough(batch);
+                    }
+                    // An honest member has the request, and further ones would only share the link.
+                    let is_waiting = |member| waiting.iter().any(|item| item.0 == member);
+                    let asked_members = members.iter().copied().filter(|&member| !is_waiting(member));
+                    if byte_counts.take_progress(&self.group, asked_members.collect()) && attempt_count > fault_count {
+                        hedge_start = Some(Instant::now());
+                        continue;
                     }
                     // The late pages of one batch would otherwise all go to the same f members.
                     if attempt_count == 1 && !is_long_poll {

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::fetcher::{Fetcher, ReadOutcome, Route, TARGET_LATENCY, count_entry_bytes};
 
 const MAX_WINDOW_SIZE: usize = 24;
+const MAX_GROWTH_FACTOR: f64 = 8.0;
 
 struct RangeRequest {
     first_batch: u64,
@@ -33,6 +34,9 @@ pub(super) struct FirstPages {
     max_window_size: usize,
     /// The number of batches that is likely to fit in one reply.
     range_length: u64,
+    /// The number of batches that the link has been shown to carry within [`TARGET_LATENCY`]. Only a
+    /// complete reply can be verified and stored.
+    max_batch_count: u64,
 }
 
 impl FirstPages {
@@ -51,6 +55,7 @@ impl FirstPages {
             window_size: 1,
             max_window_size: (buffer_bytes / TARGET_REPLY_BYTES).clamp(1, MAX_WINDOW_SIZE),
             range_length: MAX_READ_BATCH_COUNT.into(),
+            max_batch_count: 1,
         }
     }
 
@@ -60,12 +65,17 @@ impl FirstPages {
             return None;
         }
         self.fill_window();
+        let (is_long_poll, is_certified) =
+            (self.requests.is_empty(), self.next_batch <= self.get_last_certified_batch());
         let (outcome, latency) = match self.requests.pop_front() {
             Some(mut request) => request.task.join_next().await?.ok()?,
             None => {
-                let batch_count = limit_batch_count(self.next_batch, self.last_batch);
+                let last_batch =
+                    self.last_batch.min(self.next_batch.saturating_add(self.max_batch_count - 1));
+                let batch_count = limit_batch_count(self.next_batch, last_batch);
                 let query = self.fetcher.build_query(self.get_next_batch(), 0, batch_count);
-                (self.fetcher.fetch_pages(query, Route::LongPoll).await, Duration::ZERO)
+                let start_time = Instant::now();
+                (self.fetcher.fetch_pages(query, Route::LongPoll).await, start_time.elapsed())
             }
         };
         match &outcome {
@@ -76,7 +86,15 @@ impl FirstPages {
                 let length =
                     pages.len() * TARGET_REPLY_BYTES * 3 / 4 / count_entry_bytes(pages).max(1);
                 self.range_length = (length as u64).clamp(1, MAX_READ_BATCH_COUNT.into());
-                self.window_size = match latency < TARGET_LATENCY && self.is_behind() {
+                let growth_factor = TARGET_LATENCY.div_duration_f64(latency).min(MAX_GROWTH_FACTOR);
+                let batch_count = (pages.len() as f64 * growth_factor).ceil() as u64;
+                if latency < TARGET_LATENCY {
+                    self.max_batch_count = self.max_batch_count.max(batch_count);
+                } else if is_certified {
+                    self.max_batch_count = batch_count;
+                }
+                let is_fast = is_long_poll || latency < TARGET_LATENCY;
+                self.window_size = match is_fast && self.is_behind() {
                     true => self.max_window_size.min(self.window_size + 1),
                     false => self.window_size.div_ceil(2),
                 };
@@ -120,7 +138,8 @@ impl FirstPages {
         }
         let last_batch = self.get_last_certified_batch();
         while self.requests.len() < self.window_size && self.requested_end <= last_batch {
-            let range_end = (self.requested_end + self.range_length).min(last_batch + 1);
+            let range_length = self.range_length.min(self.max_batch_count);
+            let range_end = (self.requested_end + range_length).min(last_batch + 1);
             self.requests.push_back(self.start_request(self.requested_end, range_end - 1));
             self.requested_end = range_end;
         }

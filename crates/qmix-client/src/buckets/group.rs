@@ -61,7 +61,14 @@ impl ExitGroup {
     /// Applies the addresses of a newer directory.
     pub fn update_relays(&self, relays: &[RelayDescriptor]) {
         for (member, relay) in self.committee.members().iter().zip(relays) {
-            self.lock_endpoint(member).relay = relay.clone();
+            let mut endpoint = self.lock_endpoint(member);
+            // A replaced relay may keep running, and answer every request with an error.
+            if (&endpoint.relay.identity, &endpoint.relay.public_address)
+                != (&relay.identity, &relay.public_address)
+            {
+                endpoint.connection = Arc::default();
+            }
+            endpoint.relay = relay.clone();
         }
     }
 

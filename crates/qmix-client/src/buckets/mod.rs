@@ -5,6 +5,7 @@ mod fetcher;
 mod first_pages;
 mod group;
 mod latencies;
+mod progress;
 mod queries;
 mod reader;
 mod requests;

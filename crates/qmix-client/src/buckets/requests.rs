@@ -9,7 +9,7 @@ use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -128,13 +128,14 @@ impl Requests {
         members.cycle().skip(1)
     }
 
-    /// Sends `query` to `member` at `start_time`.
+    /// Sends `query` to `member` at `start_time`. It fails if `member` sends no pages for
+    /// `idle_timeout`.
     pub fn start_request(
         &self,
         member: MemberIndex,
         query: ReadQuery,
         start_time: Instant,
-        max_duration: Duration,
+        idle_timeout: Duration,
     ) -> Request {
         let (group, latencies) = (self.group.clone(), self.latencies.clone());
         let token = self.request_tokens[member.index()].clone();
@@ -143,8 +144,9 @@ impl Requests {
             if start_time > Instant::now() {
                 sleep_until(start_time).await;
             }
-            let request = timeout(max_duration, group.post(member, "read", &query));
-            let mut request = std::pin::pin!(request.map(|result| result.ok()?.ok()));
+            let request = group.post(member, "read", &query);
+            let request = group.run_while_receiving([member].into_iter().collect(), idle_timeout, request);
+            let mut request = std::pin::pin!(request.map(|result| result?.ok()));
             // A long poll is not late before its batch is known to exist.
             let reply = tokio::select! {
                 biased;

@@ -3,14 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use rusqlite::backup::{Backup, StepResult};
-use rusqlite::{Connection, OpenFlags};
-use tempfile::NamedTempFile;
+use rusqlite::{Connection, ErrorCode, OpenFlags};
 use zeroize::Zeroizing;
 
 use super::inbox::encryption::unlock_cipher;
+use super::inbox::recovery::{mark_as_restored, repair_copy};
 use super::inbox::schema::{APPLICATION_ID, FORMAT_VERSION, read_format};
 use super::{Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase, drain_spool};
-use crate::files::{FileError, create_secret_file, persist_new_file};
+use crate::files::{FileError, TemporaryFile, create_secret_file, persist_new_file};
 
 /// "qmxb".
 const BACKUP_APPLICATION_ID: i32 = 0x716d_7862;
@@ -19,18 +19,29 @@ const STEP_PAGE_COUNT: i32 = 4096;
 /// Writes `keys` and a consistent copy of `inbox` to the new file `path`, readable by its owner only.
 /// It has the inbox's passphrase, if any. Other processes may keep using the inbox. `report_progress`
 /// gets the fraction that is done.
+///
+/// The file exists only if [`restore_backup`] accepts it. The result describes each problem of the
+/// inbox because of which the backup may lack tips.
 pub fn write_backup(
     keys: impl Into<KeyRing>,
     inbox: &Inbox,
     path: &Path,
     report_progress: impl FnMut(f64),
-) -> Result<(), NewsroomError> {
+) -> Result<Vec<String>, NewsroomError> {
     let keys = keys.into();
-    // The relays may have deleted the spooled entries. This also refuses another mailbox's key.
-    drain_spool(keys.clone(), inbox)?;
-    let file = create_secret_file(path)?;
-    let write_copy = |source: &mut Connection| {
-        let copy = copy_database(source, &file, report_progress)?;
+    inbox.verify_owner(&keys)?;
+    // The relays may have deleted the spooled entries.
+    let drain_error = drain_spool(keys.clone(), inbox).err();
+    let (file, to_error) = (create_secret_file(path)?, NewsroomError::for_database(path));
+    let copy = inbox.run(|source| Ok(copy_database(source, &file, report_progress)))?;
+    let copy = copy.map_err(&to_error)?;
+    // This completes the erasure of the tips that were deleted during the copy.
+    let truncation_error = inbox.truncate_log().err();
+    let damage = repair_copy(&copy).map_err(|cause| match cause.sqlite_error_code() {
+        Some(ErrorCode::DatabaseCorrupt) => NewsroomError::for_database(inbox.path())(cause),
+        _ => to_error(cause),
+    })?;
+    let write_keys = || {
         copy.pragma_update(None, "application_id", BACKUP_APPLICATION_ID)?;
         copy.execute("CREATE TABLE secret_key (seed BLOB NOT NULL)", [])?;
         // SQLite has no checksums, and any 32 bytes are a key, so each seed is stored twice.
@@ -40,9 +51,15 @@ pub fn write_backup(
             copy.execute(sql, [ciphertext.as_deref().unwrap_or(seed)]).map(drop)
         })
     };
-    inbox.run(|source| Ok(write_copy(source)))?.map_err(NewsroomError::for_database(path))?;
-    inbox.truncate_log()?;
-    Ok(persist_new_file(file, path)?)
+    write_keys().map_err(&to_error)?;
+    drop(copy);
+    persist_new_file(file, path)?;
+    let damage = damage.map(|damage| {
+        let path = inbox.path().display();
+        format!("{path} is damaged ({damage}), and the backup has its readable rows; restore it")
+    });
+    let errors = drain_error.or(truncation_error).map(|error| error.to_string());
+    Ok(damage.into_iter().chain(errors).collect())
 }
 
 /// Checks the backup at `path`, and creates the key file and the inbox from it. It replaces no
@@ -64,6 +81,21 @@ pub fn restore_encrypted_backup(
     passphrase: Option<&Passphrase>,
     report_progress: impl FnMut(f64),
 ) -> Result<Inbox, NewsroomError> {
+    let existing_keys =
+        key_path.exists().then(|| KeyRing::load(key_path, passphrase)).transpose()?;
+    restore_inbox(path, key_path, existing_keys.as_ref(), inbox_path, passphrase, report_progress)
+}
+
+/// Like [`restore_encrypted_backup`], with the `existing_keys` of `key_path`, whose passphrase may
+/// differ from the backup's. The inbox then gets theirs.
+pub fn restore_inbox(
+    path: &Path,
+    key_path: &Path,
+    existing_keys: Option<&KeyRing>,
+    inbox_path: &Path,
+    passphrase: Option<&Passphrase>,
+    report_progress: impl FnMut(f64),
+) -> Result<Inbox, NewsroomError> {
     // SQLite would apply the log of an earlier inbox to the restored one.
     let log_path = PathBuf::from(format!("{}-wal", inbox_path.display()));
     if log_path.exists() && !inbox_path.exists() {
@@ -74,30 +106,34 @@ pub fn restore_encrypted_backup(
     let mut backup = Connection::open_with_flags(absolute_path, OpenFlags::SQLITE_OPEN_READ_ONLY)
         .map_err(&to_error)?;
     let keys = read_keys(&backup, path, passphrase)?;
-    let has_key_file = key_path.exists();
-    if has_key_file {
-        let existing_keys = KeyRing::load(key_path, passphrase)?;
-        if !keys.keys.iter().all(|key| existing_keys.contains_key(key)) {
-            return Err(FileError::Exists { path: key_path.into() }.into());
-        }
+    if existing_keys.is_some_and(|existing| !keys.keys.iter().all(|key| existing.contains_key(key)))
+    {
+        return Err(FileError::Exists { path: key_path.into() }.into());
     }
     let file = create_secret_file(inbox_path)?;
-    let copy = copy_database(&mut backup, &file, report_progress).map_err(&to_error)?;
-    let check_result: String =
-        copy.pragma_query_value(None, "integrity_check", |row| row.get(0)).map_err(&to_error)?;
-    if check_result != "ok" {
-        return Err(
-            FileError::invalid(path, format!("the backup is damaged: {check_result}")).into()
-        );
-    }
-    copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE secret_key").map_err(&to_error)?;
-    copy.pragma_update(None, "application_id", APPLICATION_ID).map_err(&to_error)?;
-    drop(copy);
-    if !has_key_file {
+    // The key is worth more than the inbox, so damage to the rest must not withhold it.
+    if existing_keys.is_none() {
         keys.save(key_path)?;
     }
+    let write_copy = || {
+        let copy = copy_database(&mut backup, &file, report_progress)?;
+        copy.pragma_update(None, "application_id", APPLICATION_ID)?;
+        copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE secret_key")?;
+        if let Some(damage) = repair_copy(&copy)? {
+            tracing::warn!("{} is damaged ({damage}); restoring its readable rows", path.display());
+        }
+        mark_as_restored(&copy)
+    };
+    write_copy().map_err(|cause| match cause.sqlite_error_code() {
+        Some(ErrorCode::DiskFull) => NewsroomError::for_database(inbox_path)(cause),
+        _ => to_error(cause),
+    })?;
     persist_new_file(file, inbox_path)?;
-    Inbox::unlock(inbox_path, passphrase)
+    let inbox = Inbox::unlock(inbox_path, passphrase)?;
+    match existing_keys.and_then(|existing| existing.passphrase.as_ref()) {
+        Some(current) if keys.passphrase.as_ref() != Some(current) => inbox.set_passphrase(current),
+        _ => Ok(inbox),
+    }
 }
 
 fn read_keys(
@@ -108,7 +144,7 @@ fn read_keys(
     let to_error = NewsroomError::for_database(path);
     let cipher = match read_format(backup).map_err(&to_error)? {
         (BACKUP_APPLICATION_ID, 1 | 2) => None,
-        (BACKUP_APPLICATION_ID, FORMAT_VERSION) => unlock_cipher(backup, path, passphrase)?,
+        (BACKUP_APPLICATION_ID, 3..=FORMAT_VERSION) => unlock_cipher(backup, path, passphrase)?,
         (BACKUP_APPLICATION_ID, version) => {
             let (path, expected) = (path.into(), FORMAT_VERSION);
             return Err(NewsroomError::FormatVersion { path, version, expected });
@@ -130,16 +166,21 @@ fn read_keys(
     let keys: Option<Vec<_>> = read_rows().map_err(to_error)?.chunks(2).map(decode_key).collect();
     let keys = (keys.filter(|keys| !keys.is_empty()))
         .ok_or_else(|| FileError::invalid(path, "a key in the backup is damaged"))?;
-    Ok(KeyRing { keys, passphrase: cipher.and(passphrase.cloned()) })
+    Ok(KeyRing { keys, passphrase: cipher.and(passphrase.cloned()), path: None })
 }
 
 /// Copies one snapshot of `source` into `file`, and returns a connection to the copy.
 fn copy_database(
     source: &mut Connection,
-    file: &NamedTempFile,
+    file: &TemporaryFile,
     mut report_progress: impl FnMut(f64),
 ) -> rusqlite::Result<Connection> {
     let mut copy = Connection::open(file.path())?;
+    // The file is discarded after a failure and fsynced at the end, so it needs no second file, and
+    // a slow disk does not prolong the snapshot.
+    copy.execute_batch(
+        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF",
+    )?;
     // Without an open read transaction, each write by another process would restart the copy.
     let snapshot = source.transaction()?;
     snapshot.prepare("SELECT 1 FROM sqlite_schema")?.exists([])?;
@@ -149,6 +190,6 @@ fn copy_database(
         report_progress(1.0 - f64::from(progress.remaining) / f64::from(progress.pagecount.max(1)));
     }
     drop(backup);
-    copy.pragma_update(None, "journal_mode", "DELETE")?;
+    copy.pragma_update(None, "journal_mode", "OFF")?;
     Ok(copy)
 }

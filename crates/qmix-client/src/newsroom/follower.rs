@@ -118,6 +118,7 @@ impl Follower {
             tasks: JoinSet::new(),
             abort_handles: BTreeMap::new(),
         };
+        sink.report_ended_cascades(&directory, added_version)?;
         supervisor.update_subscriptions();
         let (mut tasks, (sender, drained_count)) = (JoinSet::new(), watch::channel(0));
         tasks.spawn(supervisor.run());
@@ -241,16 +242,22 @@ impl FollowerMonitor {
     }
 
     /// Waits until the follower has downloaded every batch that the members report now, and has
-    /// stored their tips if it opens entries. Returns the cascades whose download made no progress
-    /// for `stall_timeout` before that.
+    /// stored their tips if it opens entries. Returns the cascades from which no pages arrived, not
+    /// even in part, for `stall_timeout` before that.
     pub async fn wait_until_caught_up(&self, stall_timeout: Duration) -> Vec<CascadeId> {
         let wait_for_cascade = |subscription: Arc<Subscription>| async move {
             let mut stored_batch = subscription.stored_batch.subscribe();
             let catch_up = async {
-                let refresh = subscription.group.refresh_latest_batch();
-                let latest_batch = timeout(stall_timeout, refresh).await.ok()?;
+                let (group, members) =
+                    (&subscription.group, subscription.group.committee.members());
+                let refresh = group.refresh_latest_batch();
+                let latest_batch =
+                    group.run_while_receiving(members, stall_timeout, refresh).await?;
                 while *stored_batch.borrow_and_update() < latest_batch {
-                    timeout(stall_timeout, stored_batch.changed()).await.ok()?.ok()?;
+                    group
+                        .run_while_receiving(members, stall_timeout, stored_batch.changed())
+                        .await?
+                        .ok()?;
                 }
                 subscription.check_earlier_acknowledgements().await;
                 Some(())
@@ -279,7 +286,11 @@ impl Supervisor {
     async fn run(mut self) -> Result<(), NewsroomError> {
         loop {
             tokio::select! {
-                _ = self.network.groups.changed() => self.update_subscriptions(),
+                _ = self.network.groups.changed() => {
+                    self.update_subscriptions();
+                    let (sink, directory, version) = (self.sink.clone(), self.network.get_directory(), self.added_version);
+                    run_blocking(move || sink.report_ended_cascades(&directory, version)).await?;
+                }
                 Some(result) = self.tasks.join_next() => match result {
                     Ok(result) => result?,
                     Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),

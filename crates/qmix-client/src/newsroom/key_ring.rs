@@ -1,12 +1,13 @@
 //! The successive keys of one mailbox, and their comparison with the directory.
 
-use std::path::Path;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 use zeroize::Zeroizing;
 
 use super::{NewsroomError, NewsroomKey, Passphrase};
-use crate::files::{read_bytes, replace_secret_file, write_secret_file};
+use crate::files::{is_file_at_path, read_bytes, replace_secret_file, write_secret_file};
 
 const ENCRYPTED_PREFIX: &str = "qmix-newsroom-encrypted-v1-";
 const MAX_KEY_FILE_BYTES: usize = 1 << 20;
@@ -17,6 +18,8 @@ pub struct KeyRing {
     pub(super) keys: Vec<NewsroomKey>,
     /// Encrypts the file.
     pub passphrase: Option<Passphrase>,
+    /// The canonical path of the file from which the keys were loaded.
+    pub(super) path: Option<PathBuf>,
 }
 
 /// A difference between a [`KeyRing`] and the directory that the newsroom must know about.
@@ -41,7 +44,7 @@ pub enum KeyProblem {
 
 impl From<&NewsroomKey> for KeyRing {
     fn from(key: &NewsroomKey) -> Self {
-        Self { keys: vec![key.clone()], passphrase: None }
+        Self { keys: vec![key.clone()], passphrase: None, path: None }
     }
 }
 
@@ -71,7 +74,22 @@ impl KeyRing {
         for token in tokens {
             ring.add_key(parse_key(token)?);
         }
-        Ok(ring)
+        Ok(Self { path: path.canonicalize().ok(), ..ring })
+    }
+
+    /// Waits for an exclusive lock on the key file. Hold it from [`KeyRing::load`] until
+    /// [`KeyRing::replace_file`] returns, which would otherwise discard another process's new key.
+    pub fn lock_file(path: &Path) -> Result<File, NewsroomError> {
+        let lock = || loop {
+            // NFS locks only a file that is open for writing.
+            let file =
+                File::options().read(true).write(true).open(path).or_else(|_| File::open(path))?;
+            file.lock()?;
+            if is_file_at_path(&file, path)? {
+                return Ok(file);
+            }
+        };
+        lock().map_err(NewsroomError::for_path(path))
     }
 
     /// Creates `path`, readable by its owner only. Fails if `path` exists.

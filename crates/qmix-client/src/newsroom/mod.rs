@@ -67,7 +67,7 @@ use std::path::{Path, PathBuf};
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::{BatchNumber, CascadeId};
 
-pub use backup::{restore_backup, restore_encrypted_backup, write_backup};
+pub use backup::{restore_backup, restore_encrypted_backup, restore_inbox, write_backup};
 pub use follower::{CascadeProgress, Follower, FollowerMonitor};
 pub use inbox::{
     Inbox, Notice, ReplyRefusal, ReplySlot, ReplyState, StoredReply, StoredTip, Thread,
@@ -84,8 +84,11 @@ pub use ring_follower::{RingFollower, RingMonitor, RingProgress};
 pub use spool::drain_spool;
 
 use crate::directory::LoadError;
-use crate::files::FileError;
+use crate::files::{FileError, get_parent_directory};
 use crate::replies::ReplyError;
+
+/// A disk with less free space counts as the cause of an I/O error.
+const FULL_DISK_BYTES: u64 = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NewsroomError {
@@ -124,9 +127,19 @@ pub enum NewsroomError {
          any {path}-shm and {path}-wal"
     )]
     ReadOnly { path: PathBuf },
+    #[error("the disk of {path} is full")]
+    DiskFull { path: PathBuf },
+    #[error(
+        "{path} was deleted, moved or replaced while this command ran; restart the command to use \
+         the file that has this path now"
+    )]
+    Replaced { path: PathBuf },
     #[error("{path} is a database, but not an inbox")]
     NotAnInbox { path: PathBuf },
-    #[error("{path} has format version {version}; this program reads versions up to {expected}")]
+    #[error(
+        "{path} has format version {version}; this program reads versions up to {expected}, so the \
+         file is from a newer release or its header is damaged"
+    )]
     FormatVersion { path: PathBuf, version: i32, expected: i32 },
     #[error("the inbox {path} belongs to another key or network")]
     WrongOwner { path: PathBuf },
@@ -135,6 +148,8 @@ pub enum NewsroomError {
          {damaged_count}); the inbox page shows what remains of each"
     )]
     DamagedTip { path: PathBuf, sequence: u64, damaged_count: usize },
+    #[error("the inbox {path} is damaged: it has lost tips (count: {tip_count}); restore a backup")]
+    LostTips { path: PathBuf, tip_count: u64 },
     #[error(
         "the download {path} is damaged; its tips arrive in the next run if the relays still have \
          them, and are lost otherwise"
@@ -162,6 +177,36 @@ pub enum NewsroomError {
 }
 
 impl NewsroomError {
+    /// Returns whether the same call can succeed later with the same files and arguments, as after
+    /// a full disk or a lock.
+    pub fn is_transient(&self) -> bool {
+        use rusqlite::ErrorCode::*;
+        match self {
+            Self::Database { cause, .. } => matches!(
+                cause.sqlite_error_code(),
+                Some(
+                    DatabaseBusy
+                        | DatabaseLocked
+                        | FileLockingProtocolFailed
+                        | OutOfMemory
+                        | SystemIoFailure
+                )
+            ),
+            Self::Access { cause, .. }
+            | Self::File(FileError::Read { cause, .. } | FileError::Write { cause, .. }) => {
+                use rustix::io::Errno;
+                let transient_codes =
+                    [Errno::NOSPC, Errno::DQUOT, Errno::IO, Errno::MFILE, Errno::NFILE];
+                Errno::from_io_error(cause).is_some_and(|code| transient_codes.contains(&code))
+            }
+            Self::DiskFull { .. }
+            | Self::DiskLow { .. }
+            | Self::InUse { .. }
+            | Self::Replaced { .. } => true,
+            _ => false,
+        }
+    }
+
     fn for_path(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| Self::Access { path: path.into(), cause }
     }
@@ -169,6 +214,13 @@ impl NewsroomError {
     fn for_database(path: &Path) -> impl Fn(rusqlite::Error) -> Self {
         move |cause| match cause.sqlite_error_code() {
             Some(rusqlite::ErrorCode::ReadOnly) => Self::ReadOnly { path: path.into() },
+            Some(rusqlite::ErrorCode::DiskFull) => Self::DiskFull { path: path.into() },
+            // SQLite reports a full disk in this way when it creates the log or its shared index.
+            Some(rusqlite::ErrorCode::SystemIoFailure | rusqlite::ErrorCode::CannotOpen)
+                if inbox::measure_free_bytes(get_parent_directory(path)) < FULL_DISK_BYTES =>
+            {
+                Self::DiskFull { path: path.into() }
+            }
             _ => Self::Database { path: path.into(), cause },
         }
     }

@@ -18,7 +18,7 @@ impl SearchQuery {
     pub fn parse(text: &str) -> Self {
         let text = fold_text(text.as_bytes());
         let mut terms = Vec::new();
-        for (index, part) in text.split('"').enumerate() {
+        for (index, part) in split_at_quotes(&text).enumerate() {
             match index % 2 {
                 0 => terms.extend(part.split(' ')),
                 _ => terms.push(part.trim()),
@@ -66,6 +66,18 @@ impl SearchQuery {
         });
         ranges
     }
+}
+
+/// Splits `text` at each quotation mark, except the one inside a Hebrew acronym.
+fn split_at_quotes(text: &str) -> impl Iterator<Item = &str> {
+    let is_hebrew_letter = |character| ('\u{5d0}'..='\u{5ea}').contains(&character);
+    let is_delimiter = move |&offset: &usize| {
+        !(text[..offset].ends_with(is_hebrew_letter)
+            && text[offset + 1..].starts_with(is_hebrew_letter))
+    };
+    let ends = text.match_indices('"').map(|(offset, _)| offset).filter(is_delimiter);
+    let mut start = 0;
+    ends.chain([text.len()]).map(move |end| &text[std::mem::replace(&mut start, end + 1)..end])
 }
 
 /// Converts a valid text with a byte order mark, such as the UTF-16 that Windows programs save, to
@@ -139,8 +151,8 @@ fn push_base_character(text: &mut String, character: char) {
         '\u{660}'..='\u{669}' | '\u{6f0}'..='\u{6f9}' => {
             text.extend(char::from_digit(u32::from(character) % 16, 10));
         }
-        '‘' | '’' | 'ʼ' => text.push('\''),
-        '“' | '”' | '„' | '«' | '»' => text.push('"'),
+        '‘' | '’' | 'ʼ' | '\u{5f3}' => text.push('\''),
+        '“' | '”' | '„' | '«' | '»' | '\u{5f4}' => text.push('"'),
         '\u{2010}'..='\u{2015}' | '\u{2212}' => text.push('-'),
         _ => text.push(character),
     }

@@ -15,7 +15,8 @@ use qmix_protocol::{CascadeId, Epoch};
 use super::{Inbox, KeyRing, NewsroomError, ReplySlot, ReplyState, StoredReply};
 use crate::config::ClientConfig;
 use crate::replies::{
-    PostedReply, Publication, ReplyError, check_reply, post_reply, wait_for_reply_epoch,
+    PostedReply, Publication, ReplyError, check_reply, find_replies, post_reply,
+    wait_for_reply_epoch,
 };
 use crate::source::{SendError, Source};
 use crate::threads::run_blocking;
@@ -37,6 +38,23 @@ pub trait ReplyChannel {
         reply: &SealedReply,
         slot: ReplySlot,
     ) -> impl Future<Output = Result<Publication, NewsroomError>>;
+
+    /// Returns the slot in which each of `replies` was published, from `first_slot` on, or in any
+    /// file, before `current_slot`. A channel that finds none makes the inbox post them again.
+    fn find_replies(
+        &self,
+        replies: &[&SealedReply],
+        _first_slot: Option<ReplySlot>,
+        _current_slot: ReplySlot,
+    ) -> impl Future<Output = Result<Vec<Option<ReplySlot>>, NewsroomError>> {
+        std::future::ready(Ok(vec![None; replies.len()]))
+    }
+}
+
+impl From<ReplySlot> for PostedReply {
+    fn from(slot: ReplySlot) -> Self {
+        Self { cascade: CascadeId(slot.cascade), epoch: Epoch(slot.epoch) }
+    }
 }
 
 struct NetworkChannel<'a> {
@@ -71,10 +89,27 @@ impl ReplyChannel for NetworkChannel<'_> {
         reply: &SealedReply,
         slot: ReplySlot,
     ) -> Result<Publication, NewsroomError> {
-        let posted = PostedReply { cascade: CascadeId(slot.cascade), epoch: Epoch(slot.epoch) };
         let directory = self.source.get_directory();
         let mailbox_name = &self.keys.list_mailboxes(&directory)?[0].0.name;
-        Ok(check_reply(&self.source, mailbox_name, posted, reply).await?)
+        Ok(check_reply(&self.source, mailbox_name, slot.into(), reply).await?)
+    }
+
+    async fn find_replies(
+        &self,
+        replies: &[&SealedReply],
+        first_slot: Option<ReplySlot>,
+        current_slot: ReplySlot,
+    ) -> Result<Vec<Option<ReplySlot>>, NewsroomError> {
+        let directory = self.source.get_directory();
+        let mailbox_name = &self.keys.list_mailboxes(&directory)?[0].0.name;
+        let (first, current) = (first_slot.map(Into::into), current_slot.into());
+        let results = find_replies(&self.source, mailbox_name, replies, first, current).await?;
+        let build_slot = |(PostedReply { cascade, epoch }, key_version)| ReplySlot {
+            cascade: cascade.0,
+            epoch: epoch.0,
+            key_version,
+        };
+        Ok(results.into_iter().map(|result| result.map(build_slot)).collect())
     }
 }
 
@@ -131,7 +166,7 @@ async fn check_publication(
         Publication::Pending => return Ok(()),
         Publication::Published => ReplyState::Published(slot),
         Publication::OverQuota => ReplyState::OverQuota(slot),
-        Publication::Missing => ReplyState::Posting,
+        Publication::Missing => ReplyState::Unconfirmed(slot),
     };
     store_state(inbox, reply, state).await.map(drop)
 }
@@ -145,34 +180,74 @@ async fn post_replies(channel: &impl ReplyChannel, inbox: &Inbox) -> Result<(), 
         return Ok(());
     }
     let slot = channel.fetch_slot().await?;
+    let search_result = search_unconfirmed_replies(channel, inbox, &replies, slot).await;
+    let replies = load_replies(inbox).await?;
     let mut remaining_quota = compute_remaining_quota(&replies, slot);
     let (mut seen_threads, mut posts) = (BTreeSet::new(), Vec::new());
     for reply in replies.iter().filter(|reply| reply.state.is_pending()) {
         // A file does not keep the order of posts, so a reply waits for the earlier ones of its thread.
         let is_first_of_thread = seen_threads.insert(reply.thread_id);
-        if !needs_post(reply) {
+        if !needs_post(reply) || needs_search(reply, slot) {
             continue;
         }
         let has_quota = remaining_quota > 0;
         remaining_quota -= usize::from(has_quota);
         if has_quota && is_first_of_thread {
-            posts.push(post_stored_reply(channel, inbox, reply));
+            posts.push(post_stored_reply(channel, inbox, reply, slot));
         } else if has_quota && reply.state == ReplyState::WaitingForQuota {
             store_state(inbox, reply, ReplyState::Queued).await?;
         } else if !has_quota && reply.state == ReplyState::Queued {
             store_state(inbox, reply, ReplyState::WaitingForQuota).await?;
         }
     }
-    join_all(posts).await.into_iter().collect()
+    join_all(posts).await.into_iter().chain([search_result]).collect()
+}
+
+/// Returns whether a file before `current_slot` may have `reply`. A second copy would use up the
+/// quota, and its rejection would look as if the reply were unpublished.
+fn needs_search(reply: &StoredReply, current_slot: ReplySlot) -> bool {
+    match reply.state {
+        ReplyState::Posting => true,
+        ReplyState::Unconfirmed(slot) => {
+            slot.cascade != current_slot.cascade || slot.epoch < current_slot.epoch
+        }
+        _ => false,
+    }
+}
+
+async fn search_unconfirmed_replies(
+    channel: &impl ReplyChannel,
+    inbox: &Inbox,
+    replies: &[StoredReply],
+    current_slot: ReplySlot,
+) -> Result<(), NewsroomError> {
+    let (replies, sealed): (Vec<_>, Vec<_>) = (replies.iter())
+        .filter(|reply| needs_search(reply, current_slot))
+        .filter_map(|reply| Some((reply, reply.sealed.as_ref()?)))
+        .unzip();
+    let first_slots = replies.iter().map(|reply| match reply.state {
+        ReplyState::Unconfirmed(slot) if slot.cascade == current_slot.cascade => Some(slot),
+        _ => None,
+    });
+    let Some(first_slot) = first_slots.min_by_key(|slot| slot.map(|slot| slot.epoch)) else {
+        return Ok(());
+    };
+    let slots = channel.find_replies(&sealed, first_slot, current_slot).await?;
+    for (reply, slot) in replies.into_iter().zip(slots) {
+        let state = slot.map_or(ReplyState::Unconfirmed(current_slot), ReplyState::Published);
+        store_state(inbox, reply, state).await?;
+    }
+    Ok(())
 }
 
 async fn post_stored_reply(
     channel: &impl ReplyChannel,
     inbox: &Inbox,
     reply: &StoredReply,
+    current_slot: ReplySlot,
 ) -> Result<(), NewsroomError> {
     if let Some(sealed) = &reply.sealed
-        && store_state(inbox, reply, ReplyState::Posting).await?
+        && store_state(inbox, reply, ReplyState::Unconfirmed(current_slot)).await?
     {
         store_state(inbox, reply, ReplyState::Posted(channel.post_reply(sealed).await?)).await?;
     }

@@ -50,10 +50,7 @@ impl RingFollower {
         let directory = network.get_directory();
         let (mut followers, mut monitors) = (Vec::new(), Vec::new());
         let pairs = keys.list_mailboxes(&directory)?;
-        // The inbox takes the order in which keys are bound for their age.
-        for (mailbox, _) in pairs.iter().rev() {
-            inbox.bind_key(&directory, mailbox)?;
-        }
+        inbox.bind_keys(&directory, keys)?;
         for (mailbox, key) in pairs {
             let bound_key = inbox.bind_key(&directory, mailbox)?;
             if bound_key.is_complete && !followers.is_empty() {

@@ -24,6 +24,8 @@ use super::position::{BucketPosition, PageRange};
 
 const MAGIC: [u8; 8] = *b"qmix-seg";
 pub(super) const FORMAT_VERSION: i32 = 2;
+/// A higher version is damage that extends beyond the version field.
+const MAX_FUTURE_VERSION: i32 = 0xffff;
 /// Erasure overwrites this many bytes, which include the file key in every format version.
 pub(super) const ERASED_PREFIX_BYTES: usize = 96;
 
@@ -53,11 +55,13 @@ pub(super) enum DecodeError {
 }
 
 impl<Range: BorshSerialize + BorshDeserialize> Header<Range> {
-    /// Reads a header and its checksum from the start of `bytes`.
-    fn read_verified(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
-        let (header, checksum) =
-            <(Self, Digest)>::deserialize(bytes).map_err(|_| DecodeError::Damaged)?;
-        (header.compute_checksum() == checksum).then_some(header).ok_or(DecodeError::Damaged)
+    /// Reads a header of `version` and its checksum from the start of `bytes`, whatever the header's
+    /// own field says. After a failure, `bytes` is unchanged.
+    fn read_verified(bytes: &mut &[u8], version: i32) -> Option<Self> {
+        let mut remainder = *bytes;
+        let (header, checksum) = <(Self, Digest)>::deserialize(&mut remainder).ok()?;
+        let header = Self { version, ..header };
+        (header.compute_checksum() == checksum).then_some(header).inspect(|_| *bytes = remainder)
     }
 
     fn compute_checksum(&self) -> Digest {
@@ -71,16 +75,22 @@ impl Header {
         if bytes.starts_with(&[0; ERASED_PREFIX_BYTES]) {
             return Err(DecodeError::Erased);
         }
-        match <([u8; 8], i32)>::deserialize(&mut &**bytes) {
-            Ok((MAGIC, FORMAT_VERSION)) => Self::read_verified(bytes),
-            Ok((MAGIC, 1)) => {
-                let Header { magic, version, file_key, range: (cascade, start, end) } =
-                    Header::<BatchRange>::read_verified(bytes)?;
+        let Ok((MAGIC, version)) = <([u8; 8], i32)>::deserialize(&mut &**bytes) else {
+            return Err(DecodeError::Damaged);
+        };
+        // The checksum covers the version, so it matches only the one with which it was written.
+        if let Some(header) = Self::read_verified(bytes, FORMAT_VERSION) {
+            return Ok(header);
+        }
+        match Header::<BatchRange>::read_verified(bytes, 1) {
+            Some(Header { magic, version, file_key, range: (cascade, start, end) }) => {
                 let [start, end] = [start, end].map(BucketPosition::after_batch);
                 Ok(Self { magic, version, file_key, range: PageRange { cascade, start, end } })
             }
-            Ok((MAGIC, version)) => Err(DecodeError::UnknownVersion(version)),
-            _ => Err(DecodeError::Damaged),
+            None if (FORMAT_VERSION + 1..=MAX_FUTURE_VERSION).contains(&version) => {
+                Err(DecodeError::UnknownVersion(version))
+            }
+            None => Err(DecodeError::Damaged),
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use qmix_crypto::Digest;
+use qmix_protocol::directory::Directory;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -79,15 +80,20 @@ impl Sink {
         self.spool.as_ref().map(|_| self.recipients[0].key.get_public().acknowledgement_key)
     }
 
-    /// See [`raise_signed_batch`].
+    /// See [`raise_signed_batch`]. Each acknowledgement follows a call, so this fails if the tips
+    /// went to a file that is no longer the inbox.
     pub async fn raise_signed_batch(
         self: Arc<Self>,
         cascade: CascadeId,
         batch: BatchNumber,
     ) -> Result<BatchNumber, NewsroomError> {
         let Some(key) = self.get_monitored_key() else { return Ok(batch) };
-        run_blocking(move || raise_signed_batch(&self.recipients[0].inbox, key, cascade, batch))
-            .await
+        let inbox = self.recipients[0].inbox.clone();
+        run_blocking(move || {
+            inbox.verify_path()?;
+            raise_signed_batch(&inbox, key, cascade, batch)
+        })
+        .await
     }
 
     pub async fn record_notice(self: Arc<Self>, notice: Notice) -> Result<(), NewsroomError> {
@@ -95,6 +101,35 @@ impl Sink {
             recipient.inbox.record_notice(notice).map(|()| recipient.arrival.notify_one())
         };
         run_blocking(move || self.recipients.iter().try_for_each(record)).await
+    }
+
+    /// Records a notice, once, for each ended cascade that may have had further tips for a mailbox
+    /// with `added_version`. It blocks.
+    pub fn report_ended_cascades(
+        &self,
+        directory: &Directory,
+        added_version: u64,
+    ) -> Result<(), NewsroomError> {
+        /// The cursor of a cascade that has been reported.
+        const FINAL_BATCH: BatchNumber = BatchNumber(i64::MAX as u64);
+        for Recipient { inbox, arrival, .. } in &self.recipients {
+            for ended in
+                directory.ended_cascades.iter().filter(|item| added_version < item.ended_version)
+            {
+                let last_batch = ended.last_batch.unwrap_or(FINAL_BATCH);
+                if inbox.get_cursor(ended.id)? >= last_batch {
+                    continue;
+                }
+                let cursors = self.spool.as_ref().map(|spool| spool.read_cursors()).transpose()?;
+                let cursor = cursors.and_then(|mut cursors| cursors.remove(&ended.id));
+                if cursor.unwrap_or_default().completed_batch < last_batch {
+                    inbox.record_notice(Notice::EndedCascade { cascade: ended.id.0 })?;
+                    inbox.store_tips(ended.id, FINAL_BATCH, &[])?;
+                    arrival.notify_one();
+                }
+            }
+        }
+        Ok(())
     }
 
     fn lock_spooled_cursors(&self) -> MutexGuard<'_, Cursors> {

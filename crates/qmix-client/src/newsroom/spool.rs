@@ -12,7 +12,7 @@ use std::sync::mpsc::sync_channel;
 
 use qmix_crypto::{Digest, OpenedTip, hash_value};
 
-use super::inbox::Cursors;
+use super::inbox::{Cursors, measure_free_bytes};
 use super::position::PageRange;
 use super::segment::{DecodeError, ERASED_PREFIX_BYTES, FORMAT_VERSION, Segment};
 use super::spool_model::compute_capacity;
@@ -25,19 +25,19 @@ const TEMPORARY_PREFIX: &str = ".tmp";
 /// Opens the entries that a [`Follower`](super::Follower) has downloaded but not opened yet, and
 /// stores their tips in `inbox`. It blocks, and needs no network. Fails for another mailbox's inbox.
 pub fn drain_spool(keys: impl Into<KeyRing>, inbox: &Inbox) -> Result<(), NewsroomError> {
-    let bound_keys = inbox.list_keys()?;
-    let (mut is_owner, mut result) = (bound_keys.is_empty(), Ok(()));
-    for key in keys.into().keys.iter().rev() {
+    let keys = keys.into();
+    inbox.verify_owner(&keys)?;
+    let (bound_keys, mut result) = (inbox.list_keys()?, Ok(()));
+    for key in keys.keys.iter().rev() {
         for bound in
             bound_keys.iter().filter(|item| item.sealing_key == key.get_public().sealing_key)
         {
-            is_owner = true;
             if let Some(spool) = Spool::open(bound.network, key, &bound.inbox)? {
                 result = result.and(spool.drain_segments(|| true).map(drop));
             }
         }
     }
-    if is_owner { result } else { Err(NewsroomError::WrongOwner { path: inbox.path().into() }) }
+    result
 }
 
 /// A segment's file, locked against other drains, and its tips.
@@ -143,11 +143,8 @@ impl Spool {
         Ok(cursors)
     }
 
-    /// Returns `u64::MAX` if the file system does not report its size.
     fn measure_free_bytes(&self) -> u64 {
-        let disk = rustix::fs::statvfs(get_parent_directory(&self.directory)).ok();
-        disk.filter(|disk| disk.f_blocks > 0)
-            .map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        measure_free_bytes(get_parent_directory(&self.directory))
     }
 
     pub fn build_full_error(&self) -> NewsroomError {
@@ -159,6 +156,7 @@ impl Spool {
 
     /// Writes `segment` durably. Fails before the disk is too full to drain the spool.
     pub fn append_segment(&self, segment: &Segment) -> Result<(), NewsroomError> {
+        self.inbox.verify_path()?;
         let (free_bytes, required_bytes) = (self.measure_free_bytes(), self.capacity_bytes);
         if free_bytes < required_bytes {
             let path = self.directory.clone();

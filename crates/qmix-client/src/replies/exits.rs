@@ -13,7 +13,7 @@ use qmix_protocol::directory::{
 use qmix_protocol::replies::{ReplyFile, ReplyLog, ReplyStatus};
 use qmix_protocol::{CascadeId, Epoch};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::ReplyError;
 use crate::connection::Connection;
@@ -22,6 +22,8 @@ use crate::threads::run_blocking;
 
 /// Limit on the download of about 1 MiB, which may pass through Tor.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A download that takes longer is also requested from the next member.
+const MIN_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 /// Limit on the download of a directory version that only Byzantine members may have claimed.
 const UNCONFIRMED_VERSION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -107,24 +109,47 @@ impl<'a> ExitClient<'a> {
     }
 
     /// Downloads the files of the ascending `epochs`. Each request goes to the member that has taken
-    /// the least time so far, and a member that fails is not asked again.
+    /// the least time so far, and a member that fails is not asked again. While a request is late,
+    /// up to f further members get it too, so that stalled ones delay it only by seconds.
     pub async fn fetch_files(
         &self,
         log: &mut ReplyLog,
         mut epochs: Vec<Epoch>,
     ) -> Result<(), ReplyError> {
         let mut members = Vec::from_iter(self.relays.iter().map(|relay| (Duration::ZERO, relay)));
+        let (mut hedge_delay, mut hedge_count) = (MIN_HEDGE_DELAY, log.committee.fault_count());
         while let Some((&epoch, &last_epoch)) = epochs.first().zip(epochs.last()) {
-            members.sort_by_key(|(total_time, _)| std::cmp::Reverse(*total_time));
-            let (total_time, relay) =
-                members.pop().ok_or(ReplyError::MissingFile { cascade: self.cascade, epoch })?;
+            if members.is_empty() {
+                return Err(ReplyError::MissingFile { cascade: self.cascade, epoch });
+            }
+            members.sort_by_key(|(total_time, _)| *total_time);
             let start_time = Instant::now();
-            let files =
-                timeout(REQUEST_TIMEOUT, self.request_files(relay, (epoch, last_epoch))).await;
-            insert_files(log, files.ok().flatten().unwrap_or_default()).await;
+            let get_request_time = |index: usize| start_time + hedge_delay * index as u32;
+            let requests =
+                members.iter().take(hedge_count + 1).enumerate().map(|(index, member)| {
+                    let request_time = get_request_time(index);
+                    let request = self.request_files(member.1, (epoch, last_epoch));
+                    async move {
+                        sleep_until(request_time).await;
+                        (index, timeout(REQUEST_TIMEOUT, request).await)
+                    }
+                });
+            let (index, response) =
+                FuturesUnordered::from_iter(requests).next().await.expect("a member remains");
+            let durations =
+                Vec::from_iter((0..=hedge_count).map(|item| get_request_time(item).elapsed()));
+            members.iter_mut().zip(&durations).for_each(|(member, time)| member.0 += *time);
+            if response.is_err() && hedge_count > 0 {
+                // Even the honest member was late, so the local link is too slow for several copies.
+                hedge_count = 0;
+                continue;
+            }
+            insert_files(log, response.ok().flatten().unwrap_or_default()).await;
             epochs.retain(|&epoch| log.is_missing(epoch));
-            if !log.is_missing(epoch) {
-                members.push((total_time + start_time.elapsed(), relay));
+            if log.is_missing(epoch) {
+                members.remove(index);
+            } else {
+                hedge_delay = MIN_HEDGE_DELAY.max(2 * durations[index]);
             }
         }
         Ok(())

@@ -12,7 +12,9 @@ use qmix_protocol::{CascadeId, Epoch};
 
 pub use feed::{FeedStatus, ReplyFeed};
 pub use opening::OpenedReply;
-pub use post::{PostedReply, Publication, check_reply, post_reply, wait_for_reply_epoch};
+pub use post::{
+    PostedReply, Publication, check_reply, find_replies, post_reply, wait_for_reply_epoch,
+};
 pub use reader::ReplyReader;
 
 use crate::source::SendError;

@@ -31,7 +31,7 @@ pub struct OpenedReply {
 }
 
 impl ReplyReader {
-    /// Returns the replies to `seed`, oldest first and each once. Blocks, and causes no traffic.
+    /// Returns the replies to `seed`, in the order of their publication and each once. Blocks, and causes no traffic.
     pub fn open_replies(&self, seed: &ReplySeed) -> Vec<OpenedReply> {
         let (network, mailboxes) = (self.directory.network, &self.directory.mailboxes);
         let mut replies_by_signer: HashMap<_, Vec<_>> = HashMap::new();
@@ -57,14 +57,19 @@ impl ReplyReader {
             let sealed = Vec::from_iter(replies.iter().map(|(_, reply)| &reply.sealed));
             seed.open_replies(&key, &sealed).into_iter().filter_map(move |(index, text)| {
                 let (context, reply) = replies[index];
-                reply.verify(&context).then_some((reply, signer, text))
+                reply.verify(&context).then_some((reply, signer, text, context))
             })
         });
         let mut matches: Vec<_> = SEARCH_POOL.install(|| matches.collect());
-        matches.sort_by_key(|(reply, ..)| reply.unix_seconds);
+        // The files' order is certified, whereas `unix_seconds` depends on the newsroom's clock.
+        matches.sort_by_key(|(reply, .., context)| {
+            let mut cascades = self.directory.reply_cascades.iter();
+            let cascade_index = cascades.rposition(|cascade| cascade.id.0 == context.cascade);
+            (cascade_index, context.epoch, reply.unix_seconds)
+        });
         let (mut seen, now) = (HashSet::new(), UNIX_EPOCH.elapsed().unwrap_or_default());
         (matches.into_iter().filter(|(reply, ..)| seen.insert(reply.sealed.encapsulation)))
-            .map(|(reply, signer, text)| OpenedReply {
+            .map(|(reply, signer, text, _)| OpenedReply {
                 mailbox: signer.name.clone(),
                 text,
                 age: now.saturating_sub(Duration::from_secs(reply.unix_seconds)),

@@ -5,9 +5,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use qmix_crypto::SealedReply;
 use qmix_protocol::api::RefusalReason;
-use qmix_protocol::directory::MailboxState;
+use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 use qmix_protocol::mailbox::AcknowledgementSecret;
-use qmix_protocol::replies::{MAX_FILE_REPLY_COUNT, Reply};
+use qmix_protocol::replies::{MAX_FILE_REPLY_COUNT, Reply, ReplyLog};
 use qmix_protocol::{CascadeId, Epoch};
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,8 @@ use crate::threads::run_blocking;
 
 const OPENING_TIMEOUT: Duration = Duration::from_secs(120);
 const OPENING_POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// Exceeds the time from the end of an epoch to the certificate of its file.
+const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The only file in which a posted reply can appear.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +52,7 @@ pub async fn wait_for_reply_epoch(
         let mailbox = (directory.mailboxes.iter())
             .find(|item| item.acknowledgement_key == key && item.state == MailboxState::Open)
             .ok_or(ReplyError::KeyNotOpen)?;
-        let error = match source.check_cascade(listing.id).await {
+        let error = match source.check_cascade_by_votes(listing.id).await {
             Ok(keys) if keys.min_directory_version < listing.added_version => {
                 ReplyError::NoReplyCascade
             }
@@ -103,8 +105,7 @@ pub async fn check_reply(
     let Some(mut log) = create_log(&directory, cascade) else { return Ok(Publication::Missing) };
     let exits = ExitClient::new(&directory, cascade, source.get_proxy());
     let is_own_reply = |reply: &Reply| {
-        let mut signers = directory.mailboxes.iter().filter(|mailbox| mailbox.name == mailbox_name);
-        reply.sealed == *sealed && signers.any(|signer| signer.acknowledgement_key == reply.key)
+        reply.sealed == *sealed && find_signer(&directory, mailbox_name, reply).is_some()
     };
     let check = async {
         exits.fetch_head(&mut log).await?;
@@ -125,4 +126,69 @@ pub async fn check_reply(
         Ok(Publication::Pending) | Err(_) if is_replaced => Ok(Publication::Missing),
         result => result,
     }
+}
+
+fn find_signer<'a>(directory: &'a Directory, name: &str, reply: &Reply) -> Option<&'a Mailbox> {
+    let mut entries = directory.mailboxes.iter();
+    entries.find(|entry| entry.name == name && entry.acknowledgement_key == reply.key)
+}
+
+/// Looks for each of `replies` in the files from `first` on, or in all files, up to the open epoch
+/// `current`. Returns each one's first file, and the `added_version` of the key that signed it.
+pub async fn find_replies(
+    source: &Source,
+    mailbox_name: &str,
+    replies: &[&SealedReply],
+    first: Option<PostedReply>,
+    current: PostedReply,
+) -> Result<Vec<Option<(PostedReply, u64)>>, ReplyError> {
+    let (directory, mut results) = (source.get_directory(), vec![None; replies.len()]);
+    for cascade in directory.reply_cascades.iter().rev().map(|listing| listing.id) {
+        let Some(mut log) = create_log(&directory, cascade) else { continue };
+        let first_epoch = first.filter(|first| first.cascade == cascade).map(|first| first.epoch);
+        let open_epoch = (cascade == current.cascade).then_some(current.epoch);
+        let exits = ExitClient::new(&directory, cascade, source.get_proxy());
+        match fetch_closed_epochs(&exits, &mut log, first_epoch.unwrap_or_default(), open_epoch)
+            .await
+        {
+            // A source cannot read these files either, so the reply must be posted again.
+            Err(ReplyError::MissingFile { .. }) => {}
+            Err(_) if open_epoch.is_none() => {}
+            result => result?,
+        }
+        for file in log.iter_files(..).rev() {
+            let posted = PostedReply { cascade, epoch: file.header().epoch };
+            for reply in &file.replies {
+                if let Some(index) = replies.iter().position(|&sealed| *sealed == reply.sealed)
+                    && let Some(signer) = find_signer(&directory, mailbox_name, reply)
+                {
+                    results[index] = Some((posted, signer.added_version));
+                }
+            }
+        }
+        if first_epoch.is_some() {
+            break;
+        }
+    }
+    Ok(results)
+}
+
+/// Downloads the files from `first_epoch` on, once the one before `open_epoch` is certified.
+async fn fetch_closed_epochs(
+    exits: &ExitClient<'_>,
+    log: &mut ReplyLog,
+    first_epoch: Epoch,
+    open_epoch: Option<Epoch>,
+) -> Result<(), ReplyError> {
+    let deadline = Instant::now() + CERTIFICATION_TIMEOUT;
+    exits.fetch_head(log).await?;
+    while log.get_head().zip(open_epoch).is_some_and(|(head, epoch)| head.epoch.next() < epoch) {
+        if Instant::now() >= deadline {
+            return Err(ReplyError::Stalled(log.committee.cascade));
+        }
+        sleep(OPENING_POLL_INTERVAL).await;
+        exits.fetch_head(log).await?;
+    }
+    let epochs = log.list_missing_epochs().into_iter().filter(|&epoch| epoch >= first_epoch);
+    exits.fetch_files(log, epochs.collect()).await
 }

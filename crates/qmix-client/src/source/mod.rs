@@ -312,9 +312,25 @@ impl Source {
         &self,
         cascade: CascadeId,
     ) -> Result<Arc<VerifiedEpoch>, RefusalError> {
+        self.check_cascade_with(cascade, health::EpochEvidence::ProofOrVotes).await
+    }
+
+    /// Like [`Self::check_cascade`], but f+1 members must offer the epoch. One member's proof may be
+    /// that of a closed epoch.
+    pub(crate) async fn check_cascade_by_votes(
+        &self,
+        cascade: CascadeId,
+    ) -> Result<Arc<VerifiedEpoch>, RefusalError> {
+        self.check_cascade_with(cascade, health::EpochEvidence::Votes).await
+    }
+
+    async fn check_cascade_with(
+        &self,
+        cascade: CascadeId,
+        evidence: health::EpochEvidence,
+    ) -> Result<Arc<VerifiedEpoch>, RefusalError> {
         let view = self.network.get_view();
         let cascade = view.get_cascade(cascade).ok_or(RefusalError::UnknownCascade { cascade })?;
-        let evidence = health::EpochEvidence::ProofOrVotes;
         let members = health::shuffle_members(cascade.entry_committee().members());
         let policy = health::OverloadPolicy::RequireVotes;
         let admission = match self.check_health_with(cascade, &members, evidence, policy).await {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use qmix_crypto::{
-    BUCKET_ENTRY_BYTES, Digest, MailboxPublicKey, TipId, TipPart, hash_value, seal_part,
-    seal_tip_v2,
+    BUCKET_ENTRY_BYTES, Digest, MailboxPublicKey, PartManifest, TipId, TipPart, hash_value,
+    seal_listed_part, seal_part, seal_tip_v2,
 };
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 use serde::{Deserialize, Serialize};
@@ -188,7 +188,12 @@ pub(super) fn seal_entry(
         };
         let bodies = tip.split_body();
         let part = TipPart { index: index as u8, count: bodies.len() as u8, reply_key };
-        seal_part(rng, directory.network, bucket, key, tip.id, part, bodies[index])
+        if bodies.len() == 1 {
+            seal_part(rng, directory.network, bucket, key, tip.id, part, bodies[index])
+        } else {
+            let header = (part, &PartManifest::new(thread_key, tip.id, &bodies));
+            seal_listed_part(rng, directory.network, bucket, key, tip.id, header, bodies[index])
+        }
     };
     entry.map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use qmix_crypto::{MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
+use qmix_crypto::{MAX_LISTED_PART_BYTES, MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
@@ -60,11 +60,14 @@ impl Tip {
     /// Splits the body between UTF-8 characters, so that each part is readable if another is missing.
     pub(super) fn split_body(&self) -> Vec<&[u8]> {
         let (mut parts, mut remainder) = (Vec::new(), &self.body[..]);
-        while remainder.len() > MAX_PART_BYTES {
-            let mut lengths = (MAX_PART_BYTES - 3..=MAX_PART_BYTES).rev();
+        // A single part needs no manifest.
+        let limit =
+            if remainder.len() > MAX_PART_BYTES { MAX_LISTED_PART_BYTES } else { MAX_PART_BYTES };
+        while remainder.len() > limit {
+            let mut lengths = (limit - 3..=limit).rev();
             let length = lengths.find(|&length| remainder[length] & 0xc0 != 0x80);
             let part;
-            (part, remainder) = remainder.split_at(length.unwrap_or(MAX_PART_BYTES));
+            (part, remainder) = remainder.split_at(length.unwrap_or(limit));
             parts.push(part);
         }
         parts.push(remainder);

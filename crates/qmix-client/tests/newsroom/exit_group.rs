@@ -1,13 +1,15 @@
 //! An exit group that serves a fixed backlog from memory and records what it observes.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Path, State};
-use axum::routing::post;
+use axum::routing::{get, post};
 use bytes::Bytes;
+use qmix_client::directory::RELAY_VERSION_PATH;
 use qmix_client::newsroom::{
     ExitNetwork, Follower, Inbox, KeyRing, NewsroomError, NewsroomKey, RingFollower,
 };
@@ -17,13 +19,14 @@ use qmix_crypto::{
 };
 use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
 use qmix_protocol::certificate::{BatchPosition, BatchStatement};
-use qmix_protocol::committee::{Certificate, MultiSignature, Signer};
+use qmix_protocol::committee::{Certificate, MultiSignature, Signer, Statement};
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::{
     Cascade, CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor,
 };
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{Acknowledgement, BucketTable, Page, ReadQuery, ReadReply};
+use qmix_protocol::replies::{Reply, ReplyFile, ReplyHeader, ReplyStatus};
 use qmix_protocol::{BatchNumber, CascadeId, Epoch, MemberSet};
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -49,7 +52,16 @@ pub struct Observations {
     pub acknowledged_batch: u64,
 }
 
+#[derive(Default)]
+pub struct Requests {
+    pub read_queries: Mutex<Vec<ReadQuery>>,
+    /// The next request for reply files gets no response.
+    pub is_next_download_stalled: AtomicBool,
+    reply_files: Mutex<Vec<Arc<ReplyFile>>>,
+}
+
 struct Backlog {
+    requests: Arc<Requests>,
     batches: Vec<Vec<Page>>,
     observations: watch::Sender<Observations>,
     acknowledgement: watch::Sender<Option<Acknowledgement>>,
@@ -60,7 +72,9 @@ pub struct MockExitGroup {
     pub observations: watch::Receiver<Observations>,
     pub acknowledgement_count: watch::Receiver<usize>,
     pub acknowledgement: watch::Sender<Option<Acknowledgement>>,
-    directory: watch::Sender<Arc<Directory>>,
+    pub requests: Arc<Requests>,
+    pub directory: watch::Sender<Arc<Directory>>,
+    signers: Vec<Signer>,
     _servers: JoinSet<()>,
 }
 
@@ -78,6 +92,12 @@ pub fn build_entries(entry_count: usize, tip_count: usize) -> Bytes {
     entries.concat().into()
 }
 
+fn certify_statement<S: Statement>(signers: &[Signer], statement: S) -> Certificate<S> {
+    let signatures: Vec<_> = signers.iter().map(|signer| signer.sign_bls(&statement)).collect();
+    let (signers, signature) = (MemberSet::all(signers.len()), aggregate_bls(&signatures).unwrap());
+    Certificate { statement, signature: MultiSignature { signers, signature } }
+}
+
 fn build_pages(signers: &[Signer], number: BatchNumber, entries: &Bytes) -> Vec<Page> {
     let output = Blob::split(entries.clone(), CHUNK_PACKET_COUNT * BUCKET_ENTRY_BYTES);
     let table = BucketTable::build(&output);
@@ -90,9 +110,7 @@ fn build_pages(signers: &[Signer], number: BatchNumber, entries: &Bytes) -> Vec<
         directory_version: 1,
         bucket_root: Some(table.get_root()),
     };
-    let signatures: Vec<_> = signers.iter().map(|signer| signer.sign_bls(&statement)).collect();
-    let (signers, signature) = (MemberSet::all(signers.len()), aggregate_bls(&signatures).unwrap());
-    let certificate = Certificate { statement, signature: MultiSignature { signers, signature } };
+    let certificate = certify_statement(signers, statement);
     let build_page = |page_index| {
         let location = table.locate_page(BucketIndex(0), page_index)?;
         let range = location.byte_range.start as usize..location.byte_range.end as usize;
@@ -109,6 +127,7 @@ async fn serve_request(
     match operation.as_str() {
         "read" => {
             let query: ReadQuery = borsh::from_slice(&body).unwrap();
+            backlog.requests.read_queries.lock().unwrap().push(query);
             let Some(pages) = backlog.batches.get(query.batch.index() - 1) else {
                 return std::future::pending().await;
             };
@@ -117,6 +136,18 @@ async fn serve_request(
             encode(&ReadReply::Pages(vec![pages[query.page_index as usize].clone()]))
         }
         "certificate" => encode(&backlog.batches.last().map(|pages| &pages[0].certificate)),
+        "reply-status" => {
+            let files = backlog.requests.reply_files.lock().unwrap();
+            let head = files.last().map(|file| file.certificate.clone());
+            encode(&ReplyStatus { head, share: None, latest_batch: None })
+        }
+        "reply-expiry" => encode(&Epoch(0)),
+        "reply-files" => {
+            if backlog.requests.is_next_download_stalled.swap(false, Ordering::SeqCst) {
+                return std::future::pending().await;
+            }
+            encode(&*backlog.requests.reply_files.lock().unwrap())
+        }
         "acknowledged" => encode(&*backlog.acknowledgement.borrow()),
         _ => {
             let item = borsh::from_slice::<Vec<Acknowledgement>>(&body).unwrap().remove(0);
@@ -157,9 +188,12 @@ impl MockExitGroup {
         let (sender, observations) = watch::channel(Observations::default());
         let (count_sender, acknowledgement_count) = watch::channel(0);
         let acknowledgement = watch::Sender::default();
+        let requests = Arc::<Requests>::default();
         let router = Router::new()
             .route("/v1/cascades/0/buckets/{operation}", post(serve_request))
+            .route(RELAY_VERSION_PATH, get(async || encode(&1_u64)))
             .with_state(Arc::new(Backlog {
+                requests: requests.clone(),
                 acknowledgement: acknowledgement.clone(),
                 batches: batches.collect(),
                 observations: sender,
@@ -199,8 +233,32 @@ impl MockExitGroup {
             observations,
             acknowledgement_count,
             directory: watch::Sender::new(directory.into()),
+            requests,
+            signers,
             _servers: servers,
         }
+    }
+
+    pub fn modify_directory(&self, modify: impl FnOnce(&mut Directory)) {
+        self.directory.send_modify(|directory| modify(Arc::make_mut(directory)));
+    }
+
+    /// Serves `replies` as the file of the next epoch.
+    pub fn publish_reply_file(&self, replies: Vec<Reply>) {
+        let mut files = self.requests.reply_files.lock().unwrap();
+        let header = ReplyHeader {
+            epoch: Epoch(files.len() as u64),
+            first_epoch: Epoch(0),
+            last_batch: BatchNumber(files.len() as u64),
+            previous_digest: files
+                .last()
+                .map(|file| file.header().compute_digest())
+                .unwrap_or_default(),
+            replies_digest: ReplyHeader::hash_replies(&replies),
+        };
+        files.push(
+            ReplyFile { certificate: certify_statement(&self.signers, header), replies }.into(),
+        );
     }
 
     /// Lists the relays in a second cascade, for which they serve nothing.

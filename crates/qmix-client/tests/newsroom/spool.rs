@@ -113,10 +113,19 @@ async fn damaged_segment_is_downloaded_again_before_it_is_acknowledged() {
 async fn segment_of_an_unknown_version_is_refused_and_kept() {
     let (_group, workspace) = spool_three_batches().await;
     let paths = workspace.list_spool_files();
-    flip_bit(&paths[0], 9);
+    // A newer release writes another checksum with its version.
+    [9, 80].into_iter().for_each(|offset| flip_bit(&paths[0], offset));
     let error = drain_spool(&get_key(), &workspace.inbox).unwrap_err();
     assert!(matches!(error, NewsroomError::FormatVersion { version: 258, .. }), "{error}");
     assert_eq!(workspace.list_spool_files(), paths);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flipped_bit_in_the_version_of_a_segment_delays_no_tip() {
+    let (_group, workspace) = spool_three_batches().await;
+    workspace.list_spool_files().iter().zip(8..).for_each(|(path, offset)| flip_bit(path, offset));
+    drain_spool(&get_key(), &workspace.inbox).unwrap();
+    assert_eq!(workspace.count_tips(), 6);
 }
 
 fn flip_bit(path: &Path, offset: usize) {

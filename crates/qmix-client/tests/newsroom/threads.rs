@@ -134,10 +134,16 @@ async fn passphrase_and_backup_cover_threads_and_replies() {
     let encrypted = copy_inbox(inbox, "first").set_passphrase(&passphrase).unwrap();
     encrypted.queue_reply(1, "confidential remark").unwrap();
     let restored = copy_inbox(&encrypted, "second");
-    assert_eq!(restored.read_thread(1).unwrap(), encrypted.read_thread(1).unwrap());
+    let mut expected_thread = encrypted.read_thread(1).unwrap().unwrap();
+    expected_thread.replies.iter_mut().for_each(|reply| reply.state = ReplyState::Posting);
+    assert_eq!(restored.read_thread(1).unwrap(), Some(expected_thread));
     MockExitGroup::start(&batches).await.run_follower(Follower::start, &restored).await;
     assert_eq!(list_thread_ids(&restored), [Some(1); 2]);
-    assert_eq!(restored.queue_reply(2, "confidential thanks").unwrap().state, ReplyState::Queued);
+    let sequence = restored.get_last_sequence().unwrap();
+    assert_eq!(
+        restored.queue_reply(sequence, "confidential thanks").unwrap().state,
+        ReplyState::Queued
+    );
 
     let channel = MockChannel::default();
     for _ in 0..3 {

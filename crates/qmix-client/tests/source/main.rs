@@ -11,6 +11,7 @@ mod outbox_recovery;
 mod proxy;
 mod refusals;
 mod reply_benchmark;
+mod reply_posts;
 mod scheduler;
 mod sealed;
 mod stale_directory;

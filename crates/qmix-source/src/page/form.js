@@ -11,6 +11,7 @@ import { revealTip } from "./tips.js";
 const MAX_PACKET_BYTES = 2048;
 /** The capacity of a packet that also has a part number or a reply key. */
 const MAX_PART_BYTES = 2014;
+const MAX_LISTED_PART_BYTES = 1838;
 const NO_ANSWER_TEXT =
   "The program did not answer. Your text is still here. Start the program, and send the tip again only if it is not listed under “Your tips”.";
 
@@ -63,7 +64,7 @@ function getByteLimit() {
 }
 
 function describeLongTip(byteCount, packetLimit) {
-  const partCount = Math.ceil(byteCount / MAX_PART_BYTES);
+  const partCount = Math.ceil(byteCount / MAX_LISTED_PART_BYTES);
   return `This tip leaves in about ${partCount} parts, over ${formatDuration(partCount * latestStatus.tip_interval_seconds)}. ` +
     "A newsroom that works with someone who watches the internet can tell who ran this program during all that time. " +
     `Use Tor, or stay within ${formatNumber(packetLimit)} bytes.`;

@@ -11,11 +11,14 @@ use rusqlite::types::{FromSql, ToSql, ValueRef};
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, params};
 use zeroize::Zeroizing;
 
+use super::schema::read_format;
 use super::{Inbox, TRUNCATION_TIMEOUT};
 use crate::newsroom::passphrase::Cipher;
 use crate::newsroom::{NewsroomError, Passphrase};
 
 const RECORD_DOMAIN: &str = "qmix/inbox-record";
+/// Each holds the encrypted data key, whose loss would make every tip unreadable.
+const DATA_KEY_TABLES: [&str; 2] = ["data_key", "data_key_copy"];
 
 /// Returns the cipher of the inbox or backup at `path`, or `None` if it has no passphrase.
 pub(in crate::newsroom) fn unlock_cipher(
@@ -23,13 +26,23 @@ pub(in crate::newsroom) fn unlock_cipher(
     path: &Path,
     passphrase: Option<&Passphrase>,
 ) -> Result<Option<Cipher>, NewsroomError> {
-    let row = connection.query_row("SELECT * FROM data_key", [], |row| row.get::<_, Vec<u8>>(0));
-    let Some(encrypted_key) = row.optional().map_err(NewsroomError::for_database(path))? else {
-        return Ok(None);
+    let read_copies = || {
+        let tables =
+            DATA_KEY_TABLES.iter().take(if read_format(connection)?.1 < 4 { 1 } else { 2 });
+        let read_copy = |table| {
+            let read_row = |row: &Row| Ok(row.get::<_, Vec<u8>>(0).unwrap_or_default());
+            connection.query_row(&format!("SELECT * FROM {table}"), [], read_row).optional()
+        };
+        tables.filter_map(|table| read_copy(table).transpose()).collect::<Result<Vec<_>, _>>()
     };
+    let mut copies = read_copies().map_err(NewsroomError::for_database(path))?;
+    if copies.is_empty() {
+        return Ok(None);
+    }
+    copies.dedup();
     let passphrase =
         passphrase.ok_or_else(|| NewsroomError::PassphraseRequired { path: path.into() })?;
-    let key = passphrase.decrypt(&encrypted_key).and_then(|key| key[..].try_into().ok());
+    let key = copies.iter().find_map(|copy| passphrase.decrypt(copy)?[..].try_into().ok());
     let key = key.ok_or_else(|| NewsroomError::WrongPassphrase { path: path.into() })?;
     Ok(Some(Cipher::new(Zeroizing::new(key))))
 }
@@ -50,8 +63,11 @@ impl Inbox {
             self.cipher.get_or_insert_with(|| Cipher::new(Zeroizing::new(rand::random())).into());
         let encrypted_key = passphrase.encrypt(cipher.expose_key());
         self.run_transaction(|transaction| {
-            transaction.execute("DELETE FROM data_key", [])?;
-            transaction.execute("INSERT INTO data_key VALUES (?1)", [encrypted_key])?;
+            for table in DATA_KEY_TABLES {
+                transaction.execute(&format!("DELETE FROM {table}"), [])?;
+                transaction
+                    .execute(&format!("INSERT INTO {table} VALUES (?1)"), [&encrypted_key])?;
+            }
             if is_plaintext {
                 self.encrypt_tips(transaction)?;
                 self.encrypt_threads(transaction)?;

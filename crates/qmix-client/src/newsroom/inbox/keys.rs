@@ -1,12 +1,17 @@
 //! The keys whose tips an inbox holds. Each has its own cursors, because a download with one key
 //! discards the entries for another.
 
-use qmix_crypto::{Digest, MailboxPublicKey};
+use std::os::unix::ffi::OsStrExt;
+
+use qmix_crypto::{Digest, MailboxPublicKey, hash_bytes};
 use qmix_protocol::directory::{Directory, Mailbox};
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, Row, params};
 
 use super::Inbox;
-use crate::newsroom::NewsroomError;
+use crate::newsroom::{KeyRing, NewsroomError};
+
+/// The value of `is_complete` for a complete key. No flipped bit turns 0 into it.
+pub(super) const COMPLETE_MARK: i64 = 0x5a5a_5a5a;
 
 pub(in crate::newsroom) struct BoundKey {
     pub network: Digest,
@@ -40,15 +45,62 @@ impl Inbox {
                 let sql = "INSERT INTO keys (network, sealing_key) VALUES (?1, ?2)";
                 transaction.execute(sql, [directory.network.0, mailbox.sealing_key.0])?;
             }
+            let entries = directory.mailboxes.iter().filter(|item| item.name == mailbox.name);
+            for (generation, entry) in entries.enumerate() {
+                let sql = "UPDATE keys SET generation = ?3
+                           WHERE network = ?1 AND sealing_key = ?2 AND generation != ?3";
+                let values = params![directory.network.0, entry.sealing_key.0, generation];
+                transaction.execute(sql, values)?;
+            }
             self.read_keys(transaction)
         })?;
         (keys.into_iter().find(|key| is_key_of(key, mailbox)))
             .ok_or_else(|| NewsroomError::WrongOwner { path: self.path.to_path_buf() })
     }
 
+    /// Returns whether the inbox is new or has one of `keys`.
+    pub fn is_owned_by(&self, keys: &KeyRing) -> Result<bool, NewsroomError> {
+        let bound_keys = self.list_keys()?;
+        let is_in_ring = |bound: &BoundKey| {
+            keys.keys.iter().any(|key| key.get_public().sealing_key == bound.sealing_key)
+        };
+        Ok(bound_keys.is_empty() || bound_keys.iter().any(is_in_ring))
+    }
+
+    /// Fails for another mailbox's inbox. The successor of a lost key is not bound before the
+    /// directory lists it, so a key file at the path of the last bound one counts as the owner's.
+    pub fn verify_owner(&self, keys: &KeyRing) -> Result<(), NewsroomError> {
+        if self.is_owned_by(keys)? || self.has_key_path(keys)? {
+            return Ok(());
+        }
+        Err(NewsroomError::WrongOwner { path: self.path.to_path_buf() })
+    }
+
+    /// Adds each of `keys` that `directory` lists, oldest first. Fails for another mailbox's inbox.
+    pub fn bind_keys(&self, directory: &Directory, keys: &KeyRing) -> Result<(), NewsroomError> {
+        for (mailbox, _) in keys.list_mailboxes(directory)?.iter().rev() {
+            self.bind_key(directory, mailbox)?;
+        }
+        if let Some(digest) = hash_key_path(keys)
+            && !self.has_key_path(keys)?
+        {
+            self.run_transaction(|transaction| {
+                transaction.execute("DELETE FROM key_file", [])?;
+                transaction.execute("INSERT INTO key_file VALUES (?1)", [digest])
+            })?;
+        }
+        Ok(())
+    }
+
+    fn has_key_path(&self, keys: &KeyRing) -> Result<bool, NewsroomError> {
+        let sql = "SELECT 1 FROM key_file WHERE path_digest = ?1";
+        self.run(|connection| connection.prepare(sql)?.exists([hash_key_path(keys)]))
+    }
+
     pub(in crate::newsroom) fn mark_key_complete(&self) -> Result<(), NewsroomError> {
-        let sql = "UPDATE keys SET is_complete = 1 WHERE key_id = ?1";
-        self.run_transaction(|transaction| transaction.execute(sql, [self.key_id]).map(drop))
+        let sql = "UPDATE keys SET is_complete = ?2 WHERE key_id = ?1";
+        let values = [self.key_id, COMPLETE_MARK];
+        self.run_transaction(|transaction| transaction.execute(sql, values).map(drop))
     }
 
     fn read_keys(&self, connection: &Connection) -> rusqlite::Result<Vec<BoundKey>> {
@@ -56,11 +108,15 @@ impl Inbox {
             Ok(BoundKey {
                 network: Digest(row.get(0)?),
                 sealing_key: MailboxPublicKey(row.get(1)?),
-                is_complete: row.get(2)?,
+                is_complete: row.get(2).ok() == Some(COMPLETE_MARK),
                 inbox: Self { key_id: row.get(3)?, ..self.clone() },
             })
         };
         let sql = "SELECT network, sealing_key, is_complete, key_id FROM keys";
         connection.prepare(sql)?.query_map([], read_key)?.collect()
     }
+}
+
+fn hash_key_path(keys: &KeyRing) -> Option<[u8; 32]> {
+    keys.path.as_ref().map(|path| hash_bytes("qmix/key-path", path.as_os_str().as_bytes()).0)
 }

@@ -4,14 +4,19 @@
 //! of a sequence never changes, and a deletion never includes text that its user has not seen.
 //!
 //! Around a key replacement, the parts of one tip are sealed to different keys of the mailbox. The
-//! tip then belongs to a thread of the oldest one, whose thief can read the reply key.
+//! thief of the old key then knows the tip's identifier and reply key. So parts join only if their
+//! manifests are equal, and the tip belongs to a thread of the old key.
+//!
+//! Sources before release 0.4 send no manifest, and the identifier is the only secret of their
+//! parts. So the inbox shows a hash of the identifier of each long tip.
 
-use qmix_crypto::{Digest, TipId, TipPart, hash_value};
+use qmix_crypto::{Digest, OpenedTip, PartManifest, TipId, TipPart, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
-use super::Inbox;
-use super::threads::{find_thread, merge_empty_thread};
+use super::threads::{UNKNOWN_KEY_ID, find_thread, merge_empty_thread};
+use super::{Inbox, StoredTip};
+use crate::newsroom::NewsroomError;
 
 /// The byte range of each part in the body of an incomplete tip.
 type PartRanges = Vec<Option<(usize, usize)>>;
@@ -23,35 +28,84 @@ pub(super) fn count_missing_parts(part_ranges: &[u8]) -> Option<usize> {
     Some(ranges.iter().filter(|range| range.is_none()).count())
 }
 
+/// Returns the identifier under which the inbox shows a long tip.
+pub(super) fn compute_public_id(tip_id: TipId, manifest: Option<&PartManifest>) -> TipId {
+    let digest = hash_value("qmix/long-tip-id", &(tip_id, manifest));
+    TipId(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
 impl Inbox {
+    /// Returns the current sequence of the long tip with `first_sequence`, unless it was deleted.
+    pub fn find_long_tip(&self, first_sequence: u64) -> Result<Option<u64>, NewsroomError> {
+        let sql = "SELECT max(sequence) FROM tips WHERE first_sequence = ?1 OR sequence = ?1";
+        self.run(|connection| connection.query_row(sql, [first_sequence], |row| row.get(0)))
+    }
+
     /// Returns whether the inbox has never held this part.
     pub(super) fn store_part(
         &self,
         transaction: &Connection,
-        tip_id: TipId,
+        OpenedTip { id, body, manifest, .. }: &OpenedTip,
         part: TipPart,
-        body: &[u8],
     ) -> rusqlite::Result<bool> {
-        if !self
-            .insert_digest(transaction, hash_value("qmix/stored-part", &(tip_id, part, body)))?
+        let part_digest = hash_value("qmix/stored-part", &(id, part, body));
+        if part.count == 1 {
+            if !self.insert_digest(transaction, part_digest)? {
+                return Ok(false);
+            }
+            let thread_id = self.ensure_thread(transaction, self.key_id, part.reply_key)?;
+            return self.store_whole_tip(transaction, *id, thread_id, body);
+        }
+        // Format version 3 stored `part_digest`. A copy without the manifest must not suppress a part.
+        let listed_digest = hash_value("qmix/stored-listed-part", &(part_digest, manifest));
+        if self.has_digest(transaction, part_digest)?
+            || !self.insert_digest(transaction, listed_digest)?
         {
             return Ok(false);
         }
-        let long_tip_digest = hash_value("qmix/long-tip", &(tip_id, part.count, part.reply_key));
-        let long_tip_id = self.blind_digest(long_tip_digest);
-        let (earlier_parts, earlier_thread_id) =
-            self.take_parts(transaction, long_tip_id, part)?.unzip();
-        let mut parts = earlier_parts.unwrap_or_else(|| vec![None; part.count.into()]);
-        parts[usize::from(part.index)] = Some(body.into());
-        let (body, ranges) = join_parts(&parts);
-        let earlier_thread_id = earlier_thread_id.flatten();
-        let thread_id =
-            self.select_thread(transaction, long_tip_digest, part, earlier_thread_id)?;
-        if self.store_whole_tip(transaction, tip_id, thread_id, &body)? && ranges.contains(&None) {
-            let sql = "UPDATE tips SET long_tip_id = ?1, part_ranges = ?2 WHERE sequence = ?3";
-            let values = params![long_tip_id, encode(&ranges), transaction.last_insert_rowid()];
-            transaction.prepare_cached(sql)?.execute(values)?;
+        let (index, manifest) = (usize::from(part.index), manifest.as_ref());
+        let header_digest = hash_value("qmix/long-tip", &(id, part.count, part.reply_key));
+        let long_tip_digest = manifest.map_or(header_digest, |manifest| {
+            hash_value("qmix/listed-long-tip", &(header_digest, manifest))
+        });
+        let can_join = |parts: &Parts| {
+            let is_listed = |(index, body): (usize, &Option<Vec<u8>>)| {
+                manifest
+                    .zip(body.as_ref())
+                    .is_none_or(|(list, body)| list.has_part(*id, index, body))
+            };
+            parts.get(index) == Some(&None) && parts.iter().enumerate().all(is_listed)
+        };
+        let mut earlier = self.take_parts(transaction, long_tip_digest, can_join)?;
+        if earlier.is_none() && manifest.is_some() {
+            // Format version 3 stored the earlier parts without their manifest.
+            earlier = self.take_parts(transaction, header_digest, can_join)?;
         }
+        let (earlier_parts, earlier_tip) = earlier.unzip();
+        let mut parts = earlier_parts.unwrap_or_else(|| vec![None; part.count.into()]);
+        parts[index] = Some(body.clone());
+        let (body, ranges) = join_parts(&parts);
+        let earlier_thread_id = earlier_tip.as_ref().and_then(|tip| tip.thread_id);
+        let thread_id = match manifest {
+            Some(manifest) => {
+                let sql = "SELECT key_id FROM keys WHERE sealing_key = ?1";
+                let key_id = transaction.query_row(sql, [manifest.thread_key.0], |row| row.get(0));
+                let key_id = key_id.optional()?.unwrap_or(UNKNOWN_KEY_ID);
+                self.ensure_thread(transaction, key_id, part.reply_key)?
+            }
+            None => self.select_thread(transaction, long_tip_digest, part, earlier_thread_id)?,
+        };
+        // A part can equal its own marker, so an earlier, equal body does not make this a repeat.
+        self.insert_tip(transaction, compute_public_id(*id, manifest), thread_id, &body)?;
+        let sequence = transaction.last_insert_rowid() as u64;
+        let (long_tip_id, ranges) = (ranges.contains(&None))
+            .then(|| (self.blind_digest(long_tip_digest), encode(&ranges)))
+            .unzip();
+        let first_sequence = earlier_tip.map_or(sequence, |tip| tip.first_sequence);
+        let sql = "UPDATE tips SET (long_tip_id, part_ranges, first_sequence) = (?2, ?3, ?4)
+                   WHERE sequence = ?1";
+        let values = params![sequence, long_tip_id, ranges, first_sequence];
+        transaction.prepare_cached(sql)?.execute(values)?;
         if let Some((earlier_id, id)) = earlier_thread_id.zip(thread_id)
             && earlier_id != id
         {
@@ -69,38 +123,43 @@ impl Inbox {
         part: TipPart,
         joined_thread_id: Option<u64>,
     ) -> rusqlite::Result<Option<u64>> {
-        if part.count > 1 {
-            let hash_key = |key_id| hash_value("qmix/long-tip-key", &(long_tip_digest, key_id));
-            for key_id in 0..self.key_id {
-                let thread_digest = self.compute_thread_digest(key_id, part.reply_key);
-                if let Some(thread_id) = find_thread(transaction, thread_digest)?
-                    && (joined_thread_id == Some(thread_id)
-                        || self.has_digest(transaction, hash_key(key_id))?)
-                {
-                    return Ok(Some(thread_id));
-                }
+        let hash_key = |key_id: i64| hash_value("qmix/long-tip-key", &(long_tip_digest, key_id));
+        let sql = "SELECT key_id FROM keys
+                   WHERE generation < (SELECT generation FROM keys WHERE key_id = ?1)
+                   ORDER BY generation";
+        let earlier_key_ids = (transaction.prepare_cached(sql)?)
+            .query_map([self.key_id], |row| row.get(0))?
+            .collect::<Result<Vec<_>, _>>()?;
+        for key_id in earlier_key_ids {
+            let thread_digest = self.compute_thread_digest(key_id, part.reply_key);
+            if let Some(thread_id) = find_thread(transaction, thread_digest)?
+                && (joined_thread_id == Some(thread_id)
+                    || self.has_digest(transaction, hash_key(key_id))?)
+            {
+                return Ok(Some(thread_id));
             }
-            self.insert_digest(transaction, hash_key(self.key_id))?;
         }
-        self.ensure_thread(transaction, part.reply_key)
+        self.insert_digest(transaction, hash_key(self.key_id))?;
+        self.ensure_thread(transaction, self.key_id, part.reply_key)
     }
 
-    /// Deletes the incomplete tip with `long_tip_id` and returns its parts and its thread, if it is
-    /// intact and lacks `new_part`.
+    /// Deletes the incomplete tip with `long_tip_digest` and returns it with its parts, if it is
+    /// intact and `can_join` accepts them.
     fn take_parts(
         &self,
         transaction: &Connection,
-        long_tip_id: [u8; 32],
-        new_part: TipPart,
-    ) -> rusqlite::Result<Option<(Parts, Option<u64>)>> {
+        long_tip_digest: Digest,
+        can_join: impl Fn(&Parts) -> bool,
+    ) -> rusqlite::Result<Option<(Parts, StoredTip)>> {
+        let long_tip_id = self.blind_digest(long_tip_digest);
         let sql =
             "SELECT sequence, part_ranges FROM tips WHERE long_tip_id = ?1 ORDER BY sequence DESC";
         let read_row = |row: &Row| Ok((row.get(0)?, row.get::<_, Vec<u8>>(1).unwrap_or_default()));
         let row = transaction.prepare_cached(sql)?.query_row([long_tip_id], read_row).optional()?;
         let Some((sequence, part_ranges)) = row else { return Ok(None) };
         let parts = (self.read_verified_tip(transaction, sequence)?.filter(|tip| !tip.is_damaged))
-            .and_then(|tip| Some((split_body(&tip.body, &part_ranges)?, tip.thread_id)))
-            .filter(|(parts, _)| parts.get(usize::from(new_part.index)) == Some(&None));
+            .and_then(|tip| Some((split_body(&tip.body, &part_ranges)?, tip)))
+            .filter(|(parts, _)| can_join(parts));
         if parts.is_some() {
             transaction
                 .prepare_cached("DELETE FROM tips WHERE sequence = ?1")?

@@ -6,6 +6,7 @@ mod keys;
 mod long_tips;
 mod notices;
 mod print_cursor;
+pub(super) mod recovery;
 mod replies;
 pub(super) mod schema;
 mod search;
@@ -13,12 +14,13 @@ mod threads;
 mod tips;
 
 use std::fs::{File, OpenOptions};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rusqlite::{Connection, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 
 use super::passphrase::Cipher;
 use super::{NewsroomError, Passphrase};
@@ -37,6 +39,12 @@ const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(250);
 /// Each tip changes a random page of `tip_digests`. A small cache writes those pages several times.
 const PAGE_CACHE_KIB: i64 = 64 << 10;
 const FIRST_KEY_ID: i64 = 1;
+/// The value of `auto_vacuum` with which a database can return its free pages to the file system.
+const INCREMENTAL_VACUUM: u8 = 2;
+/// Limits the size of the log while free pages are released.
+const VACUUM_STEP_PAGE_COUNT: u64 = 256;
+/// Exceeds the size of the shared index of the log.
+const SHARED_INDEX_BYTES: u64 = 1 << 20;
 
 /// A handle to an inbox. Clones share one connection, and every method blocks. Several processes
 /// may open the same file.
@@ -46,6 +54,10 @@ pub struct Inbox {
     path: Arc<Path>,
     /// `None` for an inbox in memory.
     absolute_path: Option<Arc<Path>>,
+    /// The device and the inode of the open file.
+    file_id: Option<(u64, u64)>,
+    /// The disk had no room for the log's shared index, so the connection locks the file instead.
+    is_exclusive: Arc<AtomicBool>,
     /// The key whose cursors this handle uses.
     key_id: i64,
     pub(super) cipher: Option<Arc<Cipher>>,
@@ -73,69 +85,64 @@ impl Inbox {
     pub fn unlock(path: &Path, passphrase: Option<&Passphrase>) -> Result<Self, NewsroomError> {
         // SQLite would read a relative path that starts with `file:` as a URI.
         let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
-        let inbox = Self::initialize(Connection::open(&absolute_path), path.into())?;
+        let inbox = Self::initialize(path.into(), Some(absolute_path.into()))?;
         let cipher = inbox
             .run(|connection| Ok(encryption::unlock_cipher(connection, path, passphrase)))??;
-        Ok(Self {
-            cipher: cipher.map(Arc::new),
-            absolute_path: Some(absolute_path.into()),
-            ..inbox
-        })
+        Ok(Self { cipher: cipher.map(Arc::new), ..inbox })
     }
 
     /// Returns an inbox that is lost with the process, for tests and measurements.
     pub fn open_in_memory() -> Result<Self, NewsroomError> {
-        Self::initialize(Connection::open_in_memory(), ":memory:".into())
+        Self::initialize(":memory:".into(), None)
     }
 
-    fn initialize(
-        connection: rusqlite::Result<Connection>,
-        path: PathBuf,
-    ) -> Result<Self, NewsroomError> {
-        let connection = connection.map_err(NewsroomError::for_database(&path))?;
+    fn initialize(path: PathBuf, absolute_path: Option<Arc<Path>>) -> Result<Self, NewsroomError> {
+        let file_id = absolute_path.as_deref().map(read_file_id).transpose();
+        let file_id = file_id.map_err(NewsroomError::for_path(&path))?;
+        let (connection, is_exclusive) = open_connection(&path, absolute_path.as_deref())?;
         let inbox = Self {
             connection: Arc::new(Mutex::new(connection)),
             path: path.into(),
-            absolute_path: None,
+            absolute_path,
+            file_id,
+            is_exclusive: Arc::new(is_exclusive.into()),
             key_id: FIRST_KEY_ID,
             cipher: None,
             search_cache: Arc::default(),
             max_available_bytes: u64::MAX,
         };
-        let format = inbox.run(|connection| {
-            connection.busy_timeout(BUSY_TIMEOUT)?;
-            // Without this, an fsync on macOS leaves the data in the drive's cache.
-            connection.pragma_update(None, "fullfsync", true)?;
-            connection.pragma_update(None, "cache_size", -PAGE_CACHE_KIB)?;
-            connection.pragma_update(None, "secure_delete", true)?;
-            let transaction =
-                connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            migrate_database(&transaction)?;
-            let format = read_format(&transaction)?;
-            transaction.commit().map(|()| format)
-        })?;
-        let path = inbox.path.to_path_buf();
-        match format {
-            (APPLICATION_ID, FORMAT_VERSION) => {}
-            (APPLICATION_ID, version) => {
-                return Err(NewsroomError::FormatVersion {
-                    path,
-                    version,
-                    expected: FORMAT_VERSION,
-                });
-            }
-            _ => return Err(NewsroomError::NotAnInbox { path }),
-        }
-        // A killed process may have left a commit in the log without an fsync. The checkpoint makes
-        // it durable before its cursor is acknowledged.
-        inbox.run(|connection| {
-            connection.execute_batch(
-                "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 4096;
-                 PRAGMA temp_store = MEMORY; PRAGMA synchronous = FULL;
-                 PRAGMA wal_checkpoint(PASSIVE);",
-            )
-        })?;
         inbox.truncate_log().map(|()| inbox)
+    }
+
+    /// Fails if the inbox's path no longer names the open file. Nobody would find what is written
+    /// to that file. It does not wait for the connection.
+    pub(super) fn verify_path(&self) -> Result<(), NewsroomError> {
+        let Some(absolute_path) = &self.absolute_path else { return Ok(()) };
+        match read_file_id(absolute_path) {
+            Ok(file_id) if Some(file_id) == self.file_id => Ok(()),
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(NewsroomError::for_path(&self.path)(error))
+            }
+            _ => Err(NewsroomError::Replaced { path: self.path.to_path_buf() }),
+        }
+    }
+
+    /// Lets other processes open the inbox again once the disk has room.
+    fn end_exclusive_lock(&self) -> Result<(), NewsroomError> {
+        let Some(absolute_path) = self.absolute_path.as_deref() else { return Ok(()) };
+        if !self.is_exclusive.load(Ordering::Relaxed)
+            || measure_free_bytes(absolute_path) < SHARED_INDEX_BYTES
+        {
+            return Ok(());
+        }
+        let mut connection = self.connection.lock().expect("no holder panics");
+        // The placeholder has no tables, so every use of it fails until a later call replaces it.
+        *connection =
+            Connection::open_in_memory().map_err(NewsroomError::for_database(&self.path))?;
+        let is_exclusive;
+        (*connection, is_exclusive) = open_connection(&self.path, Some(absolute_path))?;
+        self.is_exclusive.store(is_exclusive, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Makes followers size the spool as if the disk had at most `max_available_bytes` free.
@@ -179,35 +186,158 @@ impl Inbox {
         &self,
         operation: impl FnOnce(&Connection) -> rusqlite::Result<T>,
     ) -> Result<T, NewsroomError> {
-        self.run(|connection| {
+        self.verify_path()?;
+        self.end_exclusive_lock()?;
+        let result = self.run(|connection| {
             let transaction =
                 connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
             let result = operation(&transaction)?;
             transaction.commit().map(|()| result)
-        })
+        })?;
+        self.verify_path().map(|()| result)
     }
 
     /// Empties the write-ahead log, in which each commit shows tips beside the cursor of their batch.
     /// If another process blocks that, the next call does it.
     pub(super) fn truncate_log(&self) -> Result<(), NewsroomError> {
-        self.try_truncate_log(TRUNCATION_TIMEOUT).map(drop)
+        self.try_truncate_log().map(drop)
     }
 
     /// Empties the write-ahead log after a deletion, because it has copies of the deleted rows.
     fn erase_log(&self) -> Result<(), NewsroomError> {
-        if !self.try_truncate_log(BUSY_TIMEOUT)? {
-            return Err(NewsroomError::ErasureBlocked { path: self.path.to_path_buf() });
+        let deadline = Instant::now() + BUSY_TIMEOUT;
+        while !self.try_truncate_log()? {
+            if Instant::now() >= deadline {
+                return Err(NewsroomError::ErasureBlocked { path: self.path.to_path_buf() });
+            }
+            // New tips and other requests use the connection meanwhile.
+            std::thread::sleep(4 * TRUNCATION_TIMEOUT);
         }
         Ok(())
     }
 
-    /// Returns false if another process still uses the log after `timeout`.
-    fn try_truncate_log(&self, timeout: Duration) -> Result<bool, NewsroomError> {
+    /// Returns the space of deleted tips to the file system, where the spool needs it. After a
+    /// failure, the next deletion tries again.
+    fn release_free_pages(&self) {
+        let release_step = || {
+            let has_more = self.run(|connection| {
+                let read_pragma =
+                    |name| connection.pragma_query_value(None, name, |row| row.get(0));
+                let free_count: u64 = read_pragma("freelist_count")?;
+                if read_pragma("auto_vacuum")? != u64::from(INCREMENTAL_VACUUM) {
+                    let is_worth_rebuilding = 4 * free_count >= read_pragma("page_count")?;
+                    return is_worth_rebuilding
+                        .then(|| enable_incremental_vacuum(connection))
+                        .transpose()
+                        .map(|_| false);
+                }
+                let page_count = VACUUM_STEP_PAGE_COUNT;
+                connection.pragma(None, "incremental_vacuum", page_count, |_| Ok(()))?;
+                Ok(read_pragma("freelist_count")? < free_count && free_count > page_count)
+            })?;
+            Ok::<_, NewsroomError>(self.try_truncate_log()? && has_more)
+        };
+        let log_error = |error: &_| tracing::warn!("the inbox keeps its size: {error}");
+        while release_step().inspect_err(log_error).unwrap_or(false) {}
+    }
+
+    /// Returns false if another process still uses the log after [`TRUNCATION_TIMEOUT`].
+    fn try_truncate_log(&self) -> Result<bool, NewsroomError> {
         self.run(|connection| {
-            connection.busy_timeout(timeout)?;
+            connection.busy_timeout(TRUNCATION_TIMEOUT)?;
             let result =
                 connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0));
             connection.busy_timeout(BUSY_TIMEOUT).and(result).map(|is_busy: bool| !is_busy)
         })
     }
+}
+
+fn read_file_id(path: &Path) -> std::io::Result<(u64, u64)> {
+    path.metadata().map(|metadata| (metadata.dev(), metadata.ino()))
+}
+
+/// Returns the free space of the file system of `path`, or `u64::MAX` if it does not report its size.
+pub(super) fn measure_free_bytes(path: &Path) -> u64 {
+    let disk = rustix::fs::statvfs(path).ok().filter(|disk| disk.f_blocks > 0);
+    disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+/// Rewrites the whole database.
+fn enable_incremental_vacuum(connection: &Connection) -> rusqlite::Result<()> {
+    connection.pragma_update(None, "auto_vacuum", INCREMENTAL_VACUUM)?;
+    connection.execute_batch("VACUUM")
+}
+
+/// Returns a connection to an inbox of the current format, and whether it locks the file.
+fn open_connection(
+    path: &Path,
+    absolute_path: Option<&Path>,
+) -> Result<(Connection, bool), NewsroomError> {
+    let to_error = NewsroomError::for_database(path);
+    let open = |is_exclusive| {
+        let flags = OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE;
+        let connection = absolute_path.map_or_else(Connection::open_in_memory, |path| {
+            Connection::open_with_flags(path, flags)
+        });
+        let mut connection = connection.map_err(&to_error)?;
+        match configure_connection(&mut connection, is_exclusive).map_err(&to_error)? {
+            (APPLICATION_ID, FORMAT_VERSION) => Ok((connection, is_exclusive)),
+            (APPLICATION_ID, version) => Err(NewsroomError::FormatVersion {
+                path: path.into(),
+                version,
+                expected: FORMAT_VERSION,
+            }),
+            _ => Err(NewsroomError::NotAnInbox { path: path.into() }),
+        }
+    };
+    match open(false) {
+        Err(NewsroomError::DiskFull { .. }) => open(true),
+        // A quota has the same effect as a full disk.
+        Err(NewsroomError::Database { cause, .. })
+            if cause.sqlite_error_code() == Some(ErrorCode::SystemIoFailure) =>
+        {
+            open(true)
+        }
+        result => result,
+    }
+}
+
+/// Returns the format. It writes only to a new database and to an inbox of an earlier version.
+fn configure_connection(
+    connection: &mut Connection,
+    is_exclusive: bool,
+) -> rusqlite::Result<(i32, i32)> {
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    if is_exclusive {
+        connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+    }
+    // Without this, an fsync on macOS leaves the data in the drive's cache.
+    connection.pragma_update(None, "fullfsync", true)?;
+    connection.pragma_update(None, "cache_size", -PAGE_CACHE_KIB)?;
+    connection.pragma_update(None, "secure_delete", true)?;
+    connection.pragma_update(None, "temp_store", "MEMORY")?;
+    let original_format = read_format(connection)?;
+    if original_format != (APPLICATION_ID, FORMAT_VERSION) {
+        if connection.pragma_query_value(None, "page_count", |row| row.get::<_, u64>(0))? == 0 {
+            connection.pragma_update(None, "auto_vacuum", INCREMENTAL_VACUUM)?;
+        }
+        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        migrate_database(&transaction)?;
+        transaction.commit()?;
+    }
+    let format = read_format(connection)?;
+    if format == (APPLICATION_ID, FORMAT_VERSION) {
+        // A killed process may have left a commit in the log without an fsync. The checkpoint makes
+        // it durable before its cursor is acknowledged. The query opens the log of a new file.
+        connection.execute_batch(
+            "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 4096;
+             PRAGMA synchronous = FULL; SELECT count(*) FROM sqlite_schema;
+             PRAGMA wal_checkpoint(PASSIVE);",
+        )?;
+        if matches!(original_format, (APPLICATION_ID, ..FORMAT_VERSION)) {
+            // Without room for this, a large deletion repeats it.
+            enable_incremental_vacuum(connection).ok();
+        }
+    }
+    Ok(format)
 }

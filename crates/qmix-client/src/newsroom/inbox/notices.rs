@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use rusqlite::Row;
 use rusqlite::types::FromSqlError;
+use rusqlite::{Connection, Row};
 use serde::{Deserialize, Serialize};
 
 use super::Inbox;
@@ -17,12 +17,24 @@ pub enum Notice {
     Gap { cascade: u32, first_batch: u64, last_batch: u64 },
     /// The relays hold an acknowledgement by the mailbox's key that this inbox did not send.
     OtherInbox,
+    /// The service of a cascade ended before the inbox had all its batches.
+    EndedCascade { cascade: u32 },
+    /// Damage to the database has removed this many tips.
+    LostTips { tip_count: u64 },
 }
 
 impl Notice {
     /// Returns whether the inbox may lack tips.
     pub fn is_error(&self) -> bool {
-        matches!(self, Self::Gap { .. })
+        !matches!(self, Self::OtherInbox)
+    }
+
+    /// Stores the notice unless the inbox has an equal one.
+    pub(super) fn insert_row(self, transaction: &Connection) -> rusqlite::Result<()> {
+        let content = serde_json::to_string(&self).expect("a notice has only integer fields");
+        transaction
+            .execute("INSERT OR IGNORE INTO notices (content) VALUES (?1)", [content])
+            .map(drop)
     }
 }
 
@@ -35,6 +47,16 @@ impl fmt::Display for Notice {
                  {last_batch} before this inbox stored them; look for another inbox with this key, \
                  or a newer backup"
             ),
+            Self::EndedCascade { cascade } => write!(
+                formatter,
+                "tips may be missing: the authority removed cascade {cascade} before this inbox had \
+                 all its batches; look for another inbox with this key, or a newer backup"
+            ),
+            Self::LostTips { tip_count } => write!(
+                formatter,
+                "tips are missing: damage to the inbox's file has removed {tip_count}; look for them \
+                 in an earlier backup"
+            ),
             Self::OtherInbox => formatter.write_str(
                 "another inbox has acknowledged tips with this mailbox's key; unless you run a \
                  second inbox, restored a backup or changed the inbox's path, the key has leaked \
@@ -46,10 +68,8 @@ impl fmt::Display for Notice {
 
 impl Inbox {
     /// Stores `notice` unless the inbox has an equal one.
-    pub(in crate::newsroom) fn record_notice(&self, notice: Notice) -> Result<(), NewsroomError> {
-        let content = serde_json::to_string(&notice).expect("a notice has only integer fields");
-        let sql = "INSERT OR IGNORE INTO notices (content) VALUES (?1)";
-        self.run_transaction(|transaction| transaction.execute(sql, [content]).map(drop))
+    pub fn record_notice(&self, notice: Notice) -> Result<(), NewsroomError> {
+        self.run_transaction(|transaction| notice.insert_row(transaction))
     }
 
     /// Returns the notices with their ascending identifiers.

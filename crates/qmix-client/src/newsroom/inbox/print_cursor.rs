@@ -1,42 +1,147 @@
 //! The record of the tips that were printed, which all processes share.
 //!
-//! Printing a tip and recording that cannot be atomic. Printing comes first, so no tip is omitted.
+//! Printing a tip and recording that cannot be atomic. Printing comes first, so no tip is omitted,
+//! and each tip that may be a repeat is marked.
 
-use qmix_crypto::hash_value;
+use borsh::{BorshDeserialize, BorshSerialize};
+use qmix_crypto::{Digest, hash_value};
+use qmix_protocol::context::encode;
+use rusqlite::{Connection, OptionalExtension, Row};
 
-use super::tips::get_current_hour;
+use super::tips::{get_current_hour, read_last_sequence};
 use super::{Inbox, StoredTip};
 use crate::newsroom::NewsroomError;
 
 /// An incomplete tip is printed this long after the start of the hour in which its last part arrived.
 const PART_TIMEOUT_SECONDS: u64 = 2 * 3600;
+/// A run fsyncs after each of its first tips, and then after this fraction of the printed ones.
+const SYNC_INTERVAL_DIVISOR: u64 = 16;
+const CHECKSUM_DOMAIN: &str = "qmix/print-cursor";
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct PrintCursor {
+    /// The last tip that was printed.
+    sequence: u64,
+    /// A killed process may have printed the next tip.
+    may_repeat: bool,
+    /// Any tip up to this one may have been printed.
+    repeat_end: u64,
+    /// The output and the cursor are durable up to this tip.
+    synced_sequence: u64,
+    /// No later tip is printed before the next fsync.
+    unsynced_end: u64,
+    /// The fields that were written without an fsync are valid only during this boot.
+    boot_id: Option<String>,
+}
+
+impl PrintCursor {
+    /// Returns the cursor from which a new run starts.
+    fn read_row(connection: &Connection) -> rusqlite::Result<Self> {
+        let decode_row = |row: &Row| {
+            let (cursor, checksum): (Self, Digest) =
+                borsh::from_slice(row.get_ref(0).ok()?.as_blob().ok()?).ok()?;
+            (hash_value(CHECKSUM_DOMAIN, &cursor) == checksum).then_some(cursor)
+        };
+        let sql = "SELECT record FROM print_cursor";
+        let stored = connection.query_row(sql, [], |row| Ok(decode_row(row))).optional()?;
+        let mut cursor = match stored.flatten() {
+            Some(cursor) => cursor,
+            None => {
+                tracing::warn!(
+                    "the record of the printed tips is damaged; printing all as repeats"
+                );
+                Self { repeat_end: read_last_sequence(connection)?, ..Self::default() }
+            }
+        };
+        let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
+        if boot_id.is_none() || boot_id != cursor.boot_id {
+            cursor.sequence = cursor.synced_sequence;
+            cursor.repeat_end = cursor.repeat_end.max(cursor.unsynced_end);
+        }
+        Ok(Self { unsynced_end: cursor.sequence, boot_id, ..cursor })
+    }
+
+    fn write_row(&self, connection: &Connection) -> rusqlite::Result<()> {
+        let record = encode(&(self, hash_value(CHECKSUM_DOMAIN, self)));
+        let sql = "REPLACE INTO print_cursor (rowid, record) VALUES (1, ?1)";
+        connection.prepare_cached(sql)?.execute([record]).map(drop)
+    }
+}
+
+/// Converts the table of format version 3, which has no checksum. Versions 1 and 2 did not record
+/// which tips `fetch` had printed and which ones `serve` had stored, so any tip may be a repeat.
+pub(super) fn migrate_to_version_4(
+    transaction: &Connection,
+    original_version: i32,
+) -> rusqlite::Result<()> {
+    let last_sequence = read_last_sequence(transaction)?;
+    let sql = "SELECT sequence, may_repeat FROM print_cursor";
+    let row = transaction.query_row(sql, [], |row| Ok(row.try_into().ok())).optional()?;
+    let cursor = match row.flatten() {
+        Some((sequence, may_repeat)) if original_version == 3 && sequence <= last_sequence => {
+            PrintCursor { sequence, may_repeat, synced_sequence: sequence, ..Default::default() }
+        }
+        _ => PrintCursor { repeat_end: last_sequence, ..Default::default() },
+    };
+    transaction
+        .execute_batch("DROP TABLE print_cursor; CREATE TABLE print_cursor (record BLOB)")?;
+    cursor.write_row(transaction)
+}
 
 impl Inbox {
     /// Calls `print` with each tip for which no earlier call, in any process, has succeeded, unless
     /// the tip has had a part recently and lacks others. Concurrent calls wait for each other. The
-    /// second argument of `print` is true for the one tip that a killed process may have printed.
+    /// second argument of `print` is true for a tip that may have been printed before a crash.
     ///
-    /// Progress is fsynced only at the end, so a power loss can repeat more.
+    /// A `print` that fails must not complete its output later.
     pub fn print_new_tips<E: From<NewsroomError>>(
         &self,
+        print: impl FnMut(&StoredTip, bool) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.print_and_sync_new_tips(print, || Ok(()))
+    }
+
+    /// Like [`Inbox::print_new_tips`], for an output that a power loss can shorten. `sync_output`
+    /// makes it durable.
+    pub fn print_and_sync_new_tips<E: From<NewsroomError>>(
+        &self,
         mut print: impl FnMut(&StoredTip, bool) -> Result<(), E>,
+        sync_output: impl Fn() -> Result<(), E>,
     ) -> Result<(), E> {
         let _lock = self.lock_sidecar_file("lock")?;
-        self.print_abandoned_tips(&mut print)?;
-        let sql = "SELECT sequence, may_repeat FROM print_cursor";
-        let (start, mut may_repeat) =
-            self.run(|connection| connection.query_row(sql, [], |row| row.try_into()))?;
-        let mut sequence = start;
-        let result = self.visit_tips_after(start, |tip| {
-            if sequence == start {
-                self.write_print_cursor(sequence, true)?;
+        self.print_abandoned_tips(&mut print, &sync_output)?;
+        let mut cursor = self.run(|connection| PrintCursor::read_row(connection))?;
+        let (mut printed_count, mut has_started, mut has_sync_failed) = (0, false, false);
+        let result = self.visit_tips_after(cursor.sequence, |tip| {
+            if tip.sequence > cursor.unsynced_end {
+                sync_output().inspect_err(|_| has_sync_failed = true)?;
+                let interval_end = tip.sequence + printed_count / SYNC_INTERVAL_DIVISOR;
+                cursor.synced_sequence = cursor.sequence;
+                cursor.unsynced_end = interval_end.min(self.get_last_sequence()?);
+                let running = PrintCursor { may_repeat: true, ..cursor.clone() };
+                self.run_transaction(|transaction| running.write_row(transaction))?;
+                has_started = true;
             }
-            print(tip, may_repeat)?;
-            (sequence, may_repeat) = (tip.sequence, false);
-            Ok(self.write_print_cursor(sequence, true)?)
+            print(tip, cursor.may_repeat || tip.sequence <= cursor.repeat_end)?;
+            printed_count += 1;
+            (cursor.sequence, cursor.may_repeat) = (tip.sequence, false);
+            Ok(self.write_without_sync(&PrintCursor { may_repeat: true, ..cursor.clone() })?)
         });
-        self.write_print_cursor(sequence, may_repeat)?;
-        self.truncate_log()?;
+        if has_started {
+            let sync_result = sync_output();
+            if sync_result.is_ok() && !has_sync_failed {
+                (cursor.synced_sequence, cursor.unsynced_end) = (cursor.sequence, cursor.sequence);
+            } else {
+                // The output may lack every tip since the last fsync.
+                cursor.repeat_end = cursor.repeat_end.max(cursor.sequence);
+                cursor.sequence = cursor.synced_sequence;
+            }
+            // After a full disk, this makes room for the record.
+            self.truncate_log().ok();
+            self.run_transaction(|transaction| cursor.write_row(transaction))?;
+            self.truncate_log()?;
+            sync_result?;
+        }
         result
     }
 
@@ -45,9 +150,11 @@ impl Inbox {
     fn print_abandoned_tips<E: From<NewsroomError>>(
         &self,
         mut print: impl FnMut(&StoredTip, bool) -> Result<(), E>,
+        sync_output: impl Fn() -> Result<(), E>,
     ) -> Result<(), E> {
-        let sql =
-            "SELECT sequence FROM tips WHERE long_tip_id IS NOT NULL AND received_at + ?1 <= ?2";
+        // An hour in the future is that of a wrong clock, so the tip's age is unknown.
+        let sql = "SELECT sequence FROM tips
+                   WHERE long_tip_id IS NOT NULL AND (received_at + ?1 <= ?2 OR received_at > ?2)";
         let mut sequences: Vec<u64> = self.run(|connection| {
             let times = [PART_TIMEOUT_SECONDS, get_current_hour()];
             connection.prepare_cached(sql)?.query_map(times, |row| row.get(0))?.collect()
@@ -64,19 +171,18 @@ impl Inbox {
             };
             if let Some(tip) = self.read_tips(&[sequence])?.pop().filter(|tip| !tip.is_damaged) {
                 print(&tip, !insert_digest(start_digest)?)?;
+                sync_output()?;
                 insert_digest(end_digest)?;
             }
         }
         Ok(())
     }
 
-    /// Does not fsync. `may_repeat` refers to the first tip after `sequence`.
-    fn write_print_cursor(&self, sequence: u64, may_repeat: bool) -> Result<(), NewsroomError> {
-        let sql = "UPDATE print_cursor SET (sequence, may_repeat) = (?1, ?2)";
+    fn write_without_sync(&self, cursor: &PrintCursor) -> Result<(), NewsroomError> {
         self.run(|connection| {
             connection.pragma_update(None, "synchronous", "NORMAL")?;
-            let result = connection.execute(sql, (sequence, may_repeat));
-            connection.pragma_update(None, "synchronous", "FULL").and(result).map(drop)
+            let result = cursor.write_row(connection);
+            connection.pragma_update(None, "synchronous", "FULL").and(result)
         })
     }
 }

@@ -30,8 +30,10 @@ pub enum ReplyState {
     Queued,
     /// Earlier replies use up the quota of the current period.
     WaitingForQuota,
-    /// A post has started and has no receipt, so the network may have the reply.
+    /// Any reply file may have the reply, as after a restore.
     Posting,
+    /// A post has started and has no receipt, so the file of this slot or a later one may have it.
+    Unconfirmed(ReplySlot),
     /// The post has a receipt, but its epoch has no certified file yet.
     Posted(ReplySlot),
     /// The exits omitted the reply, because the quota of the slot's period was used up.
@@ -57,7 +59,7 @@ impl ReplyState {
         match self {
             Self::Queued => "queued",
             Self::WaitingForQuota | Self::OverQuota(_) => "waiting_for_quota",
-            Self::Posting => "posting",
+            Self::Posting | Self::Unconfirmed(_) => "posting",
             Self::Posted(_) => "posted",
             Self::Published(_) => "published",
             Self::Damaged => "damaged",
@@ -92,6 +94,12 @@ pub enum ReplyRefusal {
 /// The column `record`: `written_at`, the text and its sealed form.
 type ReplyRecord = (u64, String, SealedReply);
 
+/// Records that the inbox from which a backup was made may have posted its pending replies since.
+pub(super) fn mark_pending_replies_as_posting(transaction: &Connection) -> rusqlite::Result<()> {
+    let sql = "UPDATE replies SET state = ?1 WHERE state NOT LIKE '{\"published\":%'";
+    transaction.execute(sql, [ReplyState::Posting.to_json()]).map(drop)
+}
+
 impl Inbox {
     /// Durably adds `text`, without surrounding white space and with line feeds as line endings, to
     /// the thread of tip `sequence`. If the thread ends with an equal, unpublished reply, it returns
@@ -123,7 +131,7 @@ impl Inbox {
         // A damaged tip may name the thread of another source.
         let sealed = self.seal_reply(transaction, thread_id, &text)?.filter(|_| !tip.is_damaged);
         let Some(sealed) = sealed else { return Ok(Err(ReplyRefusal::InvalidReplyKey(sequence))) };
-        let sql = "SELECT max(sequence) FROM tips WHERE thread_id = ?1";
+        let sql = "SELECT max(coalesce(first_sequence, sequence)) FROM tips WHERE thread_id = ?1";
         let after_sequence = transaction.query_row(sql, [thread_id], |row| row.get(0))?;
         if let Some(last) = self.read_replies(transaction, "thread_id = ?1", [thread_id])?.pop()
             && (last.after_sequence, &last.text) == (after_sequence, &text)
@@ -155,8 +163,7 @@ impl Inbox {
                 SealedReply::seal(&mut rand::rng(), network, &reply_key, text.as_bytes()).ok()
             }))
         };
-        let sql =
-            "SELECT network, record FROM threads JOIN keys USING (key_id) WHERE thread_id = ?1";
+        let sql = "SELECT network, record FROM threads, keys WHERE thread_id = ?1";
         Ok(transaction.query_row(sql, [thread_id], seal).optional()?.flatten())
     }
 

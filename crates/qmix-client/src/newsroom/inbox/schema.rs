@@ -2,12 +2,13 @@
 
 use rusqlite::Connection;
 
-use super::cursors;
+use super::keys::COMPLETE_MARK;
+use super::{cursors, print_cursor};
 
 /// The database header's `application_id`: "qmxi".
 pub const APPLICATION_ID: i32 = 0x716d_7869;
 /// The database header's `user_version`.
-pub const FORMAT_VERSION: i32 = 3;
+pub const FORMAT_VERSION: i32 = 4;
 
 /// `tip_digests` never loses a row, because an entry can be replayed in any later epoch.
 const VERSION_1_SCHEMA: &str = "
@@ -92,6 +93,16 @@ const VERSION_3_MIGRATION: &str = "
     CREATE TRIGGER count_reply_deletion AFTER DELETE ON replies
         BEGIN UPDATE reply_revision SET revision = revision + 1; END;";
 
+const VERSION_4_MIGRATION: &str = "
+    ALTER TABLE tips ADD first_sequence INTEGER;
+    CREATE INDEX long_tips ON tips (first_sequence) WHERE first_sequence IS NOT NULL;
+
+    ALTER TABLE keys ADD generation INTEGER NOT NULL DEFAULT 0;
+    CREATE TABLE key_file (path_digest BLOB NOT NULL);
+
+    CREATE TABLE data_key_copy (ciphertext BLOB NOT NULL);
+    INSERT INTO data_key_copy SELECT ciphertext FROM data_key;";
+
 /// The number of consecutive sequences that share a row of `block_revisions`.
 pub const BLOCK_SEQUENCE_COUNT: u64 = 1024;
 
@@ -103,6 +114,7 @@ pub fn migrate_database(transaction: &Connection) -> rusqlite::Result<()> {
         transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
         transaction.pragma_update(None, "user_version", 1)?;
     }
+    let (_, original_version) = read_format(transaction)?;
     if read_format(transaction)? == (APPLICATION_ID, 1) {
         cursors::migrate_from_version_1(transaction)?;
         transaction.pragma_update(None, "user_version", 2)?;
@@ -110,6 +122,13 @@ pub fn migrate_database(transaction: &Connection) -> rusqlite::Result<()> {
     if read_format(transaction)? == (APPLICATION_ID, 2) {
         transaction.execute_batch(VERSION_3_MIGRATION)?;
         transaction.pragma_update(None, "user_version", 3)?;
+    }
+    if read_format(transaction)? == (APPLICATION_ID, 3) {
+        transaction.execute_batch(VERSION_4_MIGRATION)?;
+        transaction
+            .execute("UPDATE keys SET is_complete = ?1 WHERE is_complete", [COMPLETE_MARK])?;
+        print_cursor::migrate_to_version_4(transaction, original_version)?;
+        transaction.pragma_update(None, "user_version", 4)?;
     }
     Ok(())
 }

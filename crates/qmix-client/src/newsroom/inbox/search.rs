@@ -20,6 +20,8 @@ use crate::newsroom::query::{SearchQuery, fold_text, transcode_body};
 const MAX_CACHED_TEXT_BYTES: usize = 3 << 29;
 /// Bounds the memory for blocks that are being loaded.
 const PARALLEL_BLOCK_COUNT: usize = 64;
+/// Bounds it for long tips, which folding can make 11 times as large.
+const PARALLEL_BODY_BYTES: usize = 64 << 20;
 
 /// Selects tips for [`Inbox::find_tips`].
 #[derive(Clone, Debug, Default)]
@@ -125,9 +127,21 @@ impl Inbox {
             (block.find_matches(&query, filter.is_unread_only), block)
         };
         let (mut block_matches, mut text_bytes) = (Vec::new(), 0);
-        for versions in versions.chunks(PARALLEL_BLOCK_COUNT) {
-            let sources = versions.iter().map(|&version| self.load_block(version, needs_text));
-            let sources = sources.collect::<Result<Vec<_>, _>>()?;
+        let mut remaining_versions = &versions[..];
+        while !remaining_versions.is_empty() {
+            let (mut sources, mut body_bytes) = (Vec::new(), 0);
+            for &version in remaining_versions.iter().take(PARALLEL_BLOCK_COUNT) {
+                let source = self.load_block(version, needs_text)?;
+                if let BlockSource::Rows(rows) = &source {
+                    body_bytes += rows.iter().map(|row| row.body.len()).sum::<usize>();
+                }
+                sources.push(source);
+                if body_bytes >= PARALLEL_BODY_BYTES {
+                    break;
+                }
+            }
+            let versions;
+            (versions, remaining_versions) = remaining_versions.split_at(sources.len());
             let results: Vec<_> = sources.into_par_iter().map(search_block).collect();
             for (&version, (matches, mut block)) in versions.iter().zip(results) {
                 block_matches.push(matches);

@@ -10,6 +10,8 @@ use crate::newsroom::NewsroomError;
 
 /// The reply key of a tip whose source reads no replies.
 const NO_REPLY_KEY: [u8; 32] = [0; 32];
+/// The `key_id` of a thread whose key the inbox has never had, such as a lost one.
+pub(super) const UNKNOWN_KEY_ID: i64 = 0;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Thread {
@@ -17,11 +19,11 @@ pub struct Thread {
     pub thread_id: u64,
     /// Unlike `thread_id`, it names no other thread in another inbox.
     pub digest: Digest,
-    /// The key of the mailbox to which the tips were sent.
+    /// The key of the mailbox to which the tips were sent, or zeros if the inbox lacks it.
     pub sealing_key: MailboxPublicKey,
-    /// The tips, oldest first.
+    /// The tips, in the order of their first parts.
     pub sequences: Vec<u64>,
-    /// Oldest first.
+    /// Oldest first. Each `after_sequence` is an item of `sequences`, or 0 before the first.
     pub replies: Vec<StoredReply>,
 }
 
@@ -49,17 +51,18 @@ impl Inbox {
     pub(super) fn ensure_thread(
         &self,
         transaction: &Connection,
+        key_id: i64,
         reply_key: [u8; 32],
     ) -> rusqlite::Result<Option<u64>> {
         if reply_key == NO_REPLY_KEY {
             return Ok(None);
         }
-        let digest = self.compute_thread_digest(self.key_id, reply_key);
+        let digest = self.compute_thread_digest(key_id, reply_key);
         if let Some(thread_id) = find_thread(transaction, digest)? {
             return Ok(Some(thread_id));
         }
         let sql = "INSERT INTO threads (digest, key_id, record) VALUES (?1, ?2, ?3)";
-        let values = params![digest, self.key_id, self.encode_record(&reply_key)];
+        let values = params![digest, key_id, self.encode_record(&reply_key)];
         Ok(Some(transaction.prepare_cached(sql)?.insert(values)? as u64))
     }
 
@@ -74,36 +77,54 @@ impl Inbox {
             let snapshot = connection.transaction()?;
             let read_row = |row: &Row| {
                 let thread_id = row.get(0)?;
-                let sql = "SELECT sequence FROM tips WHERE thread_id = ?1 ORDER BY sequence";
+                let sql = "SELECT coalesce(first_sequence, sequence), sequence FROM tips
+                           WHERE thread_id = ?1 ORDER BY 1, 2";
+                let tips = (snapshot.prepare_cached(sql)?)
+                    .query_map([thread_id], |row| row.try_into())?
+                    .collect::<Result<Vec<(u64, u64)>, _>>()?;
+                let mut replies = self.read_replies(&snapshot, "thread_id = ?1", [thread_id])?;
+                for reply in &mut replies {
+                    let earlier_count = tips.partition_point(|tip| tip.0 <= reply.after_sequence);
+                    reply.after_sequence = tips[..earlier_count].last().map_or(0, |tip| tip.1);
+                }
                 Ok(Thread {
                     thread_id,
                     digest: Digest(row.get(1)?),
-                    sealing_key: MailboxPublicKey(row.get(2)?),
-                    sequences: (snapshot.prepare_cached(sql)?)
-                        .query_map([thread_id], |row| row.get(0))?
-                        .collect::<Result<_, _>>()?,
-                    replies: self.read_replies(&snapshot, "thread_id = ?1", [thread_id])?,
+                    sealing_key: MailboxPublicKey(row.get::<_, Option<_>>(2)?.unwrap_or_default()),
+                    sequences: tips.iter().map(|tip| tip.1).collect(),
+                    replies,
                 })
             };
             let sql = "SELECT thread_id, digest, sealing_key
-                       FROM tips JOIN threads USING (thread_id) JOIN keys USING (key_id)
+                       FROM tips JOIN threads USING (thread_id) LEFT JOIN keys USING (key_id)
                        WHERE sequence = ?1";
             snapshot.query_row(sql, [sequence], read_row).optional()
         })
     }
 
     pub fn get_thread_position(&self, sequence: u64) -> Result<ThreadPosition, NewsroomError> {
-        let sql = "SELECT 1 FROM tips
-                   WHERE thread_id = (SELECT thread_id FROM tips WHERE sequence = ?1) AND sequence < ?1";
-        let condition =
-            "thread_id = (SELECT thread_id FROM tips WHERE sequence = ?1) AND after_sequence >= ?1";
         self.run(|connection| {
-            let replies = self.read_replies(connection, condition, [sequence])?;
-            let mut states = replies.iter().map(|reply| reply.state);
+            let sql = "SELECT thread_id, coalesce(first_sequence, sequence) FROM tips
+                       WHERE sequence = ?1";
+            let read_row = |row: &Row| Ok(<(u64, u64)>::try_from(row).ok());
+            let tip = connection.prepare_cached(sql)?.query_row([sequence], read_row).optional()?;
+            let Some((thread_id, first_sequence)) = tip.flatten() else {
+                return Ok(ThreadPosition::default());
+            };
+            let sql = "SELECT 1 FROM tips
+                       WHERE thread_id = ?1 AND coalesce(first_sequence, sequence) < ?2";
+            let is_follow_up =
+                connection.prepare_cached(sql)?.exists([thread_id, first_sequence])?;
+            let replies = self.read_replies(connection, "thread_id = ?1", [thread_id])?;
+            let is_later = |reply: &StoredReply| reply.after_sequence >= first_sequence;
+            let is_published =
+                |reply: &StoredReply| matches!(reply.state, ReplyState::Published(_));
             Ok(ThreadPosition {
-                is_follow_up: connection.prepare_cached(sql)?.exists([sequence])?,
-                is_answered: states.clone().any(|state| matches!(state, ReplyState::Published(_))),
-                has_pending_reply: states.any(|state| state.is_pending()),
+                is_follow_up,
+                is_answered: replies.iter().any(|reply| is_later(reply) && is_published(reply)),
+                // The thread's first tip also stands for the deleted tips before it.
+                has_pending_reply: (replies.iter())
+                    .any(|reply| reply.state.is_pending() && (is_later(reply) || !is_follow_up)),
             })
         })
     }

@@ -8,7 +8,7 @@ use qmix_protocol::{BatchNumber, CascadeId};
 use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
 
 use super::Inbox;
-use super::long_tips::count_missing_parts;
+use super::long_tips::{compute_public_id, count_missing_parts};
 use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
 use crate::newsroom::position::{BucketPosition, PageRange};
@@ -20,13 +20,16 @@ const ARRIVAL_RESOLUTION_SECONDS: u64 = 3600;
 const MAX_UNIX_SECONDS: u64 = 253_370_764_800;
 /// A long operation releases the connection after this many tips.
 const CHUNK_TIP_COUNT: usize = 1024;
-const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body, part_ranges, thread_id";
+const TIP_COLUMNS: &str =
+    "sequence, tip_id, received_at, is_read, body, part_ranges, thread_id, first_sequence";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredTip {
     /// Position in the order of arrival. It starts at 1 and is never reused.
     pub sequence: u64,
-    /// The source chose it, so it may not be unique.
+    /// The sequence that a long tip got with its first part. For any other tip, it is `sequence`.
+    pub first_sequence: u64,
+    /// The source chose it, so it may not be unique. For a long tip, it is a hash of that choice.
     pub tip_id: TipId,
     /// Unix time in seconds of the start of the hour in which the inbox stored the tip.
     pub received_at: u64,
@@ -63,6 +66,7 @@ impl Inbox {
             id,
             part: None,
             body,
+            manifest: None,
         }));
         let new_count = self.store_range(PageRange { cascade, start, end }, &tips)?;
         self.truncate_log().map(|()| new_count)
@@ -79,10 +83,10 @@ impl Inbox {
         // relays the last batch that had a tip.
         self.run_transaction(|connection| {
             let mut new_count = 0;
-            for OpenedTip { id, part, body } in tips {
-                new_count += usize::from(match part {
-                    Some(part) => self.store_part(connection, *id, *part, body)?,
-                    None => self.store_whole_tip(connection, *id, None, body)?,
+            for tip in tips {
+                new_count += usize::from(match tip.part {
+                    Some(part) => self.store_part(connection, tip, part)?,
+                    None => self.store_whole_tip(connection, tip.id, None, &tip.body)?,
                 });
             }
             self.advance_cursor(connection, range)?;
@@ -100,13 +104,34 @@ impl Inbox {
     ) -> rusqlite::Result<bool> {
         let is_new = self.insert_digest(transaction, hash_tip(tip_id, thread_id, body))?;
         if is_new {
-            let (tip_id, body) = self.encode_columns(tip_id, body);
-            let sql =
-                "INSERT INTO tips (tip_id, received_at, body, thread_id) VALUES (?1, ?2, ?3, ?4)";
-            let values = params![tip_id.0, get_current_hour(), body, thread_id];
-            transaction.prepare_cached(sql)?.execute(values)?;
+            self.insert_row(transaction, tip_id, thread_id, body)?;
         }
         Ok(is_new)
+    }
+
+    /// Like [`Inbox::store_whole_tip`], but also stores a tip that the inbox has held before.
+    pub(super) fn insert_tip(
+        &self,
+        transaction: &Connection,
+        tip_id: TipId,
+        thread_id: Option<u64>,
+        body: &[u8],
+    ) -> rusqlite::Result<()> {
+        self.insert_digest(transaction, hash_tip(tip_id, thread_id, body))?;
+        self.insert_row(transaction, tip_id, thread_id, body)
+    }
+
+    fn insert_row(
+        &self,
+        transaction: &Connection,
+        tip_id: TipId,
+        thread_id: Option<u64>,
+        body: &[u8],
+    ) -> rusqlite::Result<()> {
+        let (tip_id, body) = self.encode_columns(tip_id, body);
+        let sql = "INSERT INTO tips (tip_id, received_at, body, thread_id) VALUES (?1, ?2, ?3, ?4)";
+        let values = params![tip_id.0, get_current_hour(), body, thread_id];
+        transaction.prepare_cached(sql)?.execute(values).map(drop)
     }
 
     /// Returns whether `digest` is new.
@@ -148,12 +173,18 @@ impl Inbox {
     fn verify_tip(
         &self,
         transaction: &Connection,
-        mut tip: StoredTip,
+        row: &Row,
+        queried_sequences: impl RangeBounds<u64>,
     ) -> rusqlite::Result<StoredTip> {
+        let mut tip = read_tip(self, row, queried_sequences)?;
         // Format version 1 also allows a file without any hash, which cannot be verified.
         let sql = "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)";
         let digest = hash_tip(tip.tip_id, tip.thread_id, &tip.body);
         tip.is_damaged |= !transaction.prepare_cached(sql)?.exists([self.blind_digest(digest)])?;
+        // Format version 3 stored the source's identifier, and no `first_sequence`.
+        if tip.missing_part_count > 0 && row.get::<_, u64>(7).is_err() {
+            tip.tip_id = compute_public_id(tip.tip_id, None);
+        }
         Ok(tip)
     }
 
@@ -163,7 +194,7 @@ impl Inbox {
         sequence: u64,
     ) -> rusqlite::Result<Option<StoredTip>> {
         let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence = ?1");
-        let read_row = |row: &Row| self.verify_tip(transaction, read_tip(self, row, ..)?);
+        let read_row = |row: &Row| self.verify_tip(transaction, row, ..);
         transaction.prepare_cached(&sql)?.query_row([sequence], read_row).optional()
     }
 
@@ -174,9 +205,7 @@ impl Inbox {
         );
         self.run(|connection| {
             let snapshot = connection.transaction()?;
-            let read_row = |row: &Row| {
-                self.verify_tip(&snapshot, read_tip(self, row, after.saturating_add(1)..)?)
-            };
+            let read_row = |row: &Row| self.verify_tip(&snapshot, row, after.saturating_add(1)..);
             snapshot.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect()
         })
     }
@@ -192,9 +221,10 @@ impl Inbox {
 
     pub(super) fn visit_tips_after<E: From<NewsroomError>>(
         &self,
-        mut after: u64,
+        start: u64,
         visit: impl FnMut(&StoredTip) -> Result<(), E>,
     ) -> Result<(), E> {
+        let mut after = start;
         let read_chunk = || {
             let result = self.list_marked_tips(after, CHUNK_TIP_COUNT);
             if let Ok(tips) = &result {
@@ -202,7 +232,8 @@ impl Inbox {
             }
             Some(result)
         };
-        self.visit_chunks(std::iter::from_fn(read_chunk), visit)
+        self.visit_chunks(std::iter::from_fn(read_chunk), visit)?;
+        Ok(self.verify_tip_count(start)?)
     }
 
     /// Like [`Inbox::visit_tips`], for those of `sequences` that exist, in that order.
@@ -244,8 +275,7 @@ impl Inbox {
 
     /// Returns the highest sequence that any tip has had, or 0.
     pub fn get_last_sequence(&self) -> Result<u64, NewsroomError> {
-        let sql = "SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'tips'";
-        self.run(|connection| connection.query_row(sql, [], |row| row.get(0)))
+        self.run(|connection| read_last_sequence(connection))
     }
 
     pub fn count_tips(&self) -> Result<TipCounts, NewsroomError> {
@@ -269,18 +299,37 @@ impl Inbox {
     /// its log. Only their hashes stay, so that a repeated delivery is discarded. The last tip of a
     /// thread takes its reply key and its replies with it, even those that were not posted.
     pub fn delete_tips(&self, sequences: &[u64]) -> Result<(), NewsroomError> {
-        for chunk in sequences.chunks(CHUNK_TIP_COUNT) {
+        self.delete_and_count_tips(sequences).map(drop)
+    }
+
+    /// Like [`Inbox::delete_tips`], and returns the number of `sequences` that existed.
+    pub fn delete_and_count_tips(&self, sequences: &[u64]) -> Result<usize, NewsroomError> {
+        let mut deleted_count = 0;
+        for (index, chunk) in sequences.chunks(CHUNK_TIP_COUNT).enumerate() {
+            // On a nearly full disk, the log has no room for all chunks.
+            if index > 0 {
+                self.truncate_log()?;
+            }
             self.run_transaction(|connection| {
                 let sql = "DELETE FROM tips WHERE sequence = ?1 RETURNING thread_id";
                 let mut delete = connection.prepare_cached(sql)?;
                 chunk.iter().try_for_each(|sequence| {
                     let row = delete.query_row([sequence], |row| Ok(row.get(0).ok())).optional()?;
+                    deleted_count += usize::from(row.is_some());
                     row.flatten().map_or(Ok(()), |id| delete_empty_thread(connection, id))
                 })
             })?;
         }
-        self.erase_log()
+        // The zeros must reach the file before it is shortened.
+        self.erase_log()?;
+        self.release_free_pages();
+        Ok(deleted_count)
     }
+}
+
+pub(super) fn read_last_sequence(connection: &Connection) -> rusqlite::Result<u64> {
+    let sql = "SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'tips'";
+    connection.query_row(sql, [], |row| row.get(0))
 }
 
 /// Returns the Unix time in seconds of the start of the current hour.
@@ -330,6 +379,7 @@ fn read_tip(
         part_ranges.and_then(|bytes| bytes.map_or(Some(0), count_missing_parts));
     Ok(StoredTip {
         sequence,
+        first_sequence: row.get(7).unwrap_or(sequence),
         tip_id: decoded_id.unwrap_or(stored_id),
         received_at: received_at.unwrap_or_default(),
         is_read: is_read.unwrap_or_default(),

@@ -1,22 +1,24 @@
 //! `qmix newsroom fetch`.
 
 use std::collections::BTreeSet;
-use std::io::{self, Stdout};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use qmix_client::newsroom::{
-    Inbox, KeyProblem, NewsroomError, RingFollower, RingProgress, drain_spool, send_replies,
+    Inbox, KeyProblem, NewsroomError, RingFollower, RingProgress, StoredTip, drain_spool,
+    send_replies,
 };
 use qmix_protocol::CascadeId;
 use qmix_relay::process::wait_for_shutdown;
 use tokio::sync::watch;
 use tokio::time::{Instant, interval_at, timeout};
 
-use super::format::{TipFormat, TipWriter, describe_tip_count};
+use super::classify_error;
+use super::format::{TipFormat, describe_tip_count, format_new_tip};
 use super::mailbox::{MailboxArguments, OpenMailbox};
+use super::output::RecordOutput;
 use super::passphrase::Unlocker;
 use super::replies::report_pending_replies;
 use crate::arguments::parse_seconds;
@@ -30,6 +32,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 /// After a signal, the command waits this long for the reader of a partly printed tip.
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(10);
 const INTERRUPTION_MESSAGE: &str = "interrupted; the next fetch prints the remaining tips";
+const OUTPUT_FAILURE_MESSAGE: &str =
+    "cannot print the new tips; they are stored, and the next fetch prints them";
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -70,7 +74,8 @@ impl Interruption {
 
 /// Prints the tips that no `fetch` has printed. A failure stops only the printing.
 struct Printer {
-    writer: TipWriter<Stdout>,
+    format: TipFormat,
+    output: RecordOutput,
     inbox: Inbox,
     interruption: Arc<Interruption>,
     tip_count: u64,
@@ -81,14 +86,21 @@ impl Printer {
     fn print_new_tips(&mut self) {
         if self.result.is_ok() {
             let _printing = self.interruption.printing.subscribe();
-            self.result = self.inbox.print_new_tips(|tip, may_repeat| {
-                ensure!(!self.interruption.is_requested.load(Ordering::SeqCst), INTERRUPTION_MESSAGE);
-                (self.writer.write_new_tip(tip, may_repeat).and_then(|()| self.writer.flush())).context(
-                    "cannot print the new tips; they are stored, and the next fetch prints them",
-                )?;
+            let print_tip = |tip: &StoredTip, may_repeat| {
+                ensure!(
+                    !self.interruption.is_requested.load(Ordering::SeqCst),
+                    INTERRUPTION_MESSAGE
+                );
+                if self.tip_count == 0 {
+                    self.output.end_partial_line().context(OUTPUT_FAILURE_MESSAGE)?;
+                }
+                let record = format_new_tip(self.format, tip, may_repeat)?;
+                self.output.write_record(&record).context(OUTPUT_FAILURE_MESSAGE)?;
                 self.tip_count += 1;
                 Ok(())
-            });
+            };
+            let sync_output = || self.output.sync_records().context(OUTPUT_FAILURE_MESSAGE);
+            self.result = self.inbox.print_and_sync_new_tips(print_tip, sync_output);
         }
     }
 }
@@ -98,9 +110,10 @@ impl Arguments {
         let start_time = Instant::now();
         let mailbox = self.mailbox.open_mailbox(unlocker).await?;
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
-        let (writer, inbox) = (TipWriter::new(format, io::stdout())?, mailbox.inbox.clone());
+        let (output, inbox) = (RecordOutput::open_stdout()?, mailbox.inbox.clone());
         let interruption = Interruption::install_handler();
-        let mut printer = Printer { writer, inbox, interruption, tip_count: 0, result: Ok(()) };
+        let mut printer =
+            Printer { format, output, inbox, interruption, tip_count: 0, result: Ok(()) };
         let (download_result, reply_result) = tokio::join!(
             self.download_bucket(&mailbox, &mut printer, start_time),
             send_replies(&mailbox.config, &mailbox.keys, &mailbox.inbox)
@@ -133,8 +146,7 @@ impl Arguments {
         loop {
             let version = network.get_directory().version;
             network.wait_for_version(version).await;
-            let mut follower =
-                start(network, keys, inbox).with_exit_status(ExitStatus::BadInput)?;
+            let mut follower = classify_error(start(network, keys, inbox))?;
             let mut stalled_cascades = catch_up(&mut follower).await?;
             if let Some(remaining_wait) = wait.checked_sub(start_time.elapsed()) {
                 timeout(remaining_wait, wait_for_tip(&mut follower, printer))

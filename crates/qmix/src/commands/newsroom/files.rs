@@ -4,13 +4,16 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use qmix_client::files::{create_secret_file, persist_new_file};
-use qmix_client::newsroom::{Inbox, TipFilter, restore_encrypted_backup, write_backup};
+use qmix_client::newsroom::{
+    Inbox, KeyRing, NewsroomError, Passphrase, TipFilter, restore_inbox, write_backup,
+};
 
+use super::classify_error;
 use super::format::{TipFormat, describe_tip_count, write_tips};
 use super::keys::KeyArguments;
-use super::passphrase::Unlocker;
+use super::passphrase::{Unlocker, prompt_passphrase, read_passphrase};
 use crate::console::check_output;
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
@@ -54,7 +57,7 @@ impl ListArguments {
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
         let sequences = inbox.find_tips(&TipFilter::default())?;
         match write_tips(&inbox, sequences, format, io::stdout().lock(), || ()) {
-            Ok(damage) => damage.map_or(Ok(()), |damage| Err(damage.into())),
+            Ok(damage) => Ok(damage.map_or_else(|| inbox.verify_tip_count(0), Err)?),
             Err(error) => check_output(Err(error.downcast()?)),
         }
     }
@@ -77,7 +80,7 @@ pub struct ExportArguments {
 impl ExportArguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
         let inbox = self.store.open_inbox(unlocker)?;
-        let file = create_secret_file(&self.output).with_exit_status(ExitStatus::BadInput)?;
+        let file = classify_error(create_secret_file(&self.output))?;
         let filter = TipFilter { text: self.search.unwrap_or_default(), is_unread_only: false };
         let sequences = inbox.find_tips(&filter)?;
         let total_count = sequences.len();
@@ -90,7 +93,7 @@ impl ExportArguments {
             .with_context(|| format!("cannot export to {}", self.output.display()))?;
         persist_new_file(file, &self.output)?;
         errln!("Wrote {} to {}.", describe_tip_count(tip_count), self.output.display());
-        damage.map_or(Ok(()), Err).context("the export is incomplete")
+        damage.map_or_else(|| inbox.verify_tip_count(0), Err).context("the export is incomplete")
     }
 }
 
@@ -108,15 +111,21 @@ pub struct BackupArguments {
 impl BackupArguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
         let keys = self.key.load_keys(unlocker)?;
-        let inbox = unlocker.open_inbox_of(&keys, &self.store.store)?;
-        write_backup(keys, &inbox, &self.output, build_progress_reporter())
-            .with_exit_status(ExitStatus::BadInput)?;
+        let inbox =
+            unlocker.open_inbox_of(&keys, &self.store.store, |inbox| inbox.verify_owner(&keys))?;
+        let has_bound_key = inbox.is_owned_by(&keys)?;
+        let problems =
+            classify_error(write_backup(keys, &inbox, &self.output, build_progress_reporter()))?;
         errln!(
             "Wrote the secret key and {} to {}. The file is {}.",
             describe_tip_count(inbox.count_tips()?.total),
             self.output.display(),
             if inbox.has_passphrase() { "encrypted" } else { "not encrypted" }
         );
+        if !has_bound_key {
+            errln!("note: the key file is new, so the backup lacks the key of the stored tips");
+        }
+        ensure!(problems.is_empty(), "the backup may lack tips: {}", problems.join("; "));
         Ok(())
     }
 }
@@ -132,14 +141,48 @@ pub struct RestoreArguments {
     /// The inbox file to create
     #[arg(long, value_name = "PATH")]
     store: PathBuf,
+    /// Read the backup's passphrase from this file, if it differs from the key file's
+    #[arg(long, value_name = "FILE")]
+    backup_passphrase_file: Option<PathBuf>,
 }
 
 impl RestoreArguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
-        let inbox = unlocker.unlock_file(|passphrase| {
-            let Self { input, key, store } = &self;
-            restore_encrypted_backup(input, key, store, passphrase, build_progress_reporter())
+        let Self { input, key, store, backup_passphrase_file } = &self;
+        let existing_keys =
+            key.exists().then(|| unlocker.unlock_file(|passphrase| KeyRing::load(key, passphrase)));
+        let existing_keys = existing_keys.transpose()?;
+        let restore = |passphrase: Option<&Passphrase>| {
+            restore_inbox(
+                input,
+                key,
+                existing_keys.as_ref(),
+                store,
+                passphrase,
+                build_progress_reporter(),
+            )
+        };
+        if let Some(path) = backup_passphrase_file {
+            unlocker.passphrase =
+                Some(read_passphrase(path).with_exit_status(ExitStatus::BadInput)?);
+        }
+        let has_key_passphrase = backup_passphrase_file.is_none()
+            && existing_keys.as_ref().is_some_and(|keys| keys.passphrase.is_some());
+        let inbox = unlocker.unlock_file(|passphrase| match restore(passphrase) {
+            Err(NewsroomError::WrongPassphrase { .. }) if has_key_passphrase => Ok(None),
+            result => result.map(Some),
         })?;
+        let inbox = match inbox {
+            Some(inbox) => inbox,
+            None => {
+                let passphrase =
+                    prompt_passphrase("The backup's passphrase", "--backup-passphrase-file")
+                        .with_context(|| {
+                            format!("{} has another passphrase than the key file", input.display())
+                        });
+                classify_error(restore(Some(&passphrase.with_exit_status(ExitStatus::BadInput)?)))?
+            }
+        };
         errln!(
             "Restored the secret key to {} and {} to {}.",
             self.key.display(),

@@ -39,7 +39,7 @@ impl<W: Write> TipWriter<W> {
     }
 
     /// With `may_repeat`, JSON and text say that an earlier run may have printed `tip`.
-    pub fn write_new_tip(&mut self, tip: &StoredTip, may_repeat: bool) -> io::Result<()> {
+    fn write_new_tip(&mut self, tip: &StoredTip, may_repeat: bool) -> io::Result<()> {
         let StoredTip { sequence, is_read, missing_part_count, .. } = tip;
         let (tip_id, received_at) = (hex::encode(tip.tip_id.0), format_time(tip.received_at));
         let output = &mut self.output;
@@ -58,7 +58,7 @@ impl<W: Write> TipWriter<W> {
             }
             TipFormat::Text => {
                 if may_repeat {
-                    writeln!(output, "A killed fetch may have printed the next tip already.")?;
+                    writeln!(output, "An earlier fetch may have printed the next tip already.")?;
                 }
                 let thread = tip.thread_id.map(|id| format!("  thread {id}")).unwrap_or_default();
                 write!(output, "Tip {sequence}  {received_at}  {tip_id}{thread}")?;
@@ -103,6 +103,13 @@ impl<W: Write> TipWriter<W> {
     pub fn flush(&mut self) -> io::Result<()> {
         self.output.flush()
     }
+}
+
+/// Returns the output of [`TipWriter::write_new_tip`].
+pub fn format_new_tip(format: TipFormat, tip: &StoredTip, may_repeat: bool) -> io::Result<Vec<u8>> {
+    let mut writer = TipWriter::new(format, Vec::new())?;
+    writer.write_new_tip(tip, may_repeat)?;
+    Ok(writer.output.into_inner()?)
 }
 
 /// Writes the intact tips among `sequences`, oldest first, and calls `report_tip` for each. Returns

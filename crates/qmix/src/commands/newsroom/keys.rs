@@ -7,6 +7,7 @@ use anyhow::Result;
 use qmix_client::files::FileError;
 use qmix_client::newsroom::{KeyRing, NewsroomKey};
 
+use super::classify_error;
 use super::passphrase::{Unlocker, prompt_new_passphrase};
 use crate::console::write_output;
 use crate::exit::{ExitStatus, WithExitStatus};
@@ -25,6 +26,7 @@ impl KeyArguments {
     }
 
     pub fn add_key(&self, unlocker: &mut Unlocker) -> Result<()> {
+        let _lock = classify_error(KeyRing::lock_file(&self.key))?;
         let mut keys = self.load_keys(unlocker)?;
         keys.add_key(NewsroomKey::generate());
         keys.replace_file(&self.key)?;
@@ -69,7 +71,7 @@ impl KeygenArguments {
             keys.passphrase = prompt_new_passphrase("--passphrase-file")
                 .with_exit_status(ExitStatus::BadInput)?;
         }
-        keys.save(&self.key).with_exit_status(ExitStatus::BadInput)?;
+        classify_error(keys.save(&self.key))?;
         let encryption = match keys.passphrase {
             Some(_) => "It is encrypted",
             None => "It is not encrypted; `qmix newsroom set-passphrase` changes that",

@@ -6,6 +6,7 @@ use anyhow::Result;
 use qmix_client::config::ClientConfig;
 use qmix_client::newsroom::{ExitNetwork, Inbox, KeyProblem, KeyRing};
 
+use super::classify_error;
 use super::keys::KeyArguments;
 use super::passphrase::Unlocker;
 use crate::errln;
@@ -40,10 +41,11 @@ impl MailboxArguments {
         let mailboxes = keys.list_mailboxes(&directory).with_exit_status(ExitStatus::BadInput)?;
         let name = mailboxes[0].0.name.clone();
         if !self.store.exists() {
-            Inbox::open(&self.store).with_exit_status(ExitStatus::BadInput)?;
+            classify_error(Inbox::open(&self.store))?;
             errln!("Created the inbox {}.", self.store.display());
         }
-        let inbox = unlocker.open_inbox_of(&keys, &self.store)?;
+        let bind_keys = |inbox: &Inbox| inbox.bind_keys(&directory, &keys);
+        let inbox = unlocker.open_inbox_of(&keys, &self.store, bind_keys)?;
         Ok(OpenMailbox { name, network, keys, inbox, config })
     }
 }

@@ -5,17 +5,22 @@ mod files;
 mod format;
 mod keys;
 mod mailbox;
+mod number;
+mod output;
 mod passphrase;
 mod replies;
 mod selections;
 mod serve;
+mod signals;
 mod thread_api;
 mod tip_api;
 
 use std::path::PathBuf;
 
 use anyhow::Result;
+use qmix_client::newsroom::NewsroomError;
 
+use crate::exit::{ExitStatus, WithExitStatus};
 use keys::KeyArguments;
 
 #[derive(Debug, clap::Args)]
@@ -62,6 +67,17 @@ enum Command {
 impl Arguments {
     pub async fn run(self) -> Result<()> {
         let unlocker = &mut passphrase::Unlocker::new(self.passphrase_file.as_deref())?;
+        if matches!(
+            self.command,
+            Command::Keygen(_)
+                | Command::AddKey(_)
+                | Command::SetPassphrase(_)
+                | Command::Export(_)
+                | Command::Backup(_)
+                | Command::Restore(_)
+        ) {
+            signals::remove_temporary_files_on_signal();
+        }
         match self.command {
             Command::SetPassphrase(arguments) => arguments.run(unlocker),
             Command::Keygen(arguments) => arguments.run(unlocker),
@@ -78,5 +94,13 @@ impl Arguments {
             Command::List(arguments) => arguments.run(unlocker),
             Command::Dismiss(arguments) => arguments.dismiss_notices(unlocker),
         }
+    }
+}
+
+/// Gives the error of `result` the exit status for bad input, unless a later run can succeed.
+fn classify_error<T>(result: Result<T, impl Into<NewsroomError>>) -> Result<T> {
+    match result.map_err(Into::into) {
+        Err(error) if error.is_transient() => Err(error.into()),
+        result => result.with_exit_status(ExitStatus::BadInput),
     }
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use qmix_client::files::read_text;
 use qmix_client::newsroom::{Inbox, KeyRing, NewsroomError, Passphrase};
 
+use super::classify_error;
 use crate::errln;
 use crate::exit::{ExitStatus, WithExitStatus};
 
@@ -33,12 +34,19 @@ impl Unlocker {
             self.passphrase = Some(passphrase.with_exit_status(ExitStatus::BadInput)?);
             result = open(self.passphrase.as_ref());
         }
-        result.with_exit_status(ExitStatus::BadInput)
+        classify_error(result)
     }
 
-    /// Opens an existing inbox. If only `keys` have a passphrase, the inbox gets it too.
-    pub fn open_inbox_of(&mut self, keys: &KeyRing, path: &Path) -> Result<Inbox> {
+    /// Opens an existing inbox. If `verify_owner` accepts it and only `keys` have a passphrase, the
+    /// inbox gets that too.
+    pub fn open_inbox_of(
+        &mut self,
+        keys: &KeyRing,
+        path: &Path,
+        verify_owner: impl FnOnce(&Inbox) -> Result<(), NewsroomError>,
+    ) -> Result<Inbox> {
         let inbox = self.unlock_file(|passphrase| Inbox::unlock(path, passphrase))?;
+        classify_error(verify_owner(&inbox))?;
         match &keys.passphrase {
             Some(passphrase) if !inbox.has_passphrase() => {
                 errln!("Encrypting {} with the key file's passphrase.", path.display());
@@ -65,6 +73,7 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
         let new = self.read_new_passphrase().with_exit_status(ExitStatus::BadInput)?;
+        let _lock = classify_error(KeyRing::lock_file(&self.key))?;
         // After an interrupted run, one of the files already has the new passphrase.
         let mut keys = unlocker.unlock_file(|old| {
             KeyRing::load(&self.key, Some(&new)).or_else(|_| KeyRing::load(&self.key, old))
@@ -73,6 +82,7 @@ impl Arguments {
             let inbox = unlocker.unlock_file(|old| {
                 Inbox::unlock(path, Some(&new)).or_else(|_| Inbox::unlock(path, old))
             })?;
+            classify_error(inbox.verify_owner(&keys))?;
             inbox.set_passphrase(&new)?;
             errln!("Set the passphrase of {}.", path.display());
         }
@@ -105,11 +115,11 @@ pub fn prompt_new_passphrase(option_name: &str) -> Result<Option<Passphrase>> {
     Ok(Some(passphrase))
 }
 
-fn read_passphrase(path: &Path) -> Result<Passphrase> {
+pub fn read_passphrase(path: &Path) -> Result<Passphrase> {
     parse_passphrase(&read_text(path)?)
 }
 
-fn prompt_passphrase(label: &str, option_name: &str) -> Result<Passphrase> {
+pub fn prompt_passphrase(label: &str, option_name: &str) -> Result<Passphrase> {
     parse_passphrase(&qmix_ui::passphrase::prompt_passphrase(label, option_name, |_| true)?)
 }
 

@@ -1,14 +1,16 @@
 //! `qmix newsroom reply`, `delete-reply` and `thread`.
 
+use std::collections::HashMap;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use qmix_client::files::{is_standard_input, read_text};
-use qmix_client::newsroom::{Inbox, NewsroomError, ReplyRefusal, ReplyState};
+use qmix_client::newsroom::{Inbox, NewsroomError, ReplyRefusal, ReplyState, StoredReply};
 
 use super::files::StoreArguments;
 use super::format::{TipFormat, TipWriter};
+use super::number::Number;
 use super::passphrase::Unlocker;
 use crate::console::check_output;
 use crate::errln;
@@ -20,7 +22,7 @@ struct TipArguments {
     store: StoreArguments,
     /// The tip's number, as in the page and in `list`
     #[arg(long, value_name = "NUMBER")]
-    tip: u32,
+    tip: Number,
 }
 
 #[derive(Debug, clap::Args)]
@@ -34,13 +36,13 @@ pub struct ReplyArguments {
 
 impl ReplyArguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
-        let TipArguments { store, tip } = self.target;
+        let TipArguments { store, tip: Number(tip) } = self.target;
         let inbox = store.open_inbox(unlocker)?;
         if is_standard_input(&self.file) && io::stdin().is_terminal() {
             errln!("Type the reply, and end it with Ctrl-D on a new line.");
         }
         let text = read_text(&self.file).with_exit_status(ExitStatus::BadInput)?;
-        let reply = match inbox.queue_reply(tip.into(), &text) {
+        let reply = match inbox.queue_reply(tip, &text) {
             result @ Err(NewsroomError::ReplyRefused(_)) => {
                 result.with_exit_status(ExitStatus::BadInput)?
             }
@@ -61,18 +63,18 @@ pub struct DeleteReplyArguments {
     store: StoreArguments,
     /// The reply's number, as in `thread`
     #[arg(long, value_name = "NUMBER")]
-    reply: u32,
+    reply: Number,
 }
 
 impl DeleteReplyArguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
-        let Self { store, reply } = self;
-        let state = store.open_inbox(unlocker)?.delete_reply(reply.into())?;
+        let Self { store, reply: Number(reply) } = self;
+        let state = store.open_inbox(unlocker)?.delete_reply(reply)?;
         let state = state.with_context(|| format!("reply {reply} does not exist"));
         let outcome = match state.with_exit_status(ExitStatus::BadInput)? {
             ReplyState::Queued | ReplyState::WaitingForQuota => "It was never posted",
             ReplyState::OverQuota(_) => "It was not published",
-            ReplyState::Posting | ReplyState::Damaged => {
+            ReplyState::Posting | ReplyState::Unconfirmed(_) | ReplyState::Damaged => {
                 "It may have been posted, so the source may still read it"
             }
             ReplyState::Posted(_) | ReplyState::Published(_) => {
@@ -95,16 +97,20 @@ pub struct ThreadArguments {
 
 impl ThreadArguments {
     pub fn run(self, unlocker: &mut Unlocker) -> Result<()> {
-        let (inbox, sequence) = (self.target.store.open_inbox(unlocker)?, self.target.tip.into());
+        let (inbox, sequence) = (self.target.store.open_inbox(unlocker)?, self.target.tip.0);
         (inbox.read_tips(&[sequence])?.pop().context(ReplyRefusal::UnknownTip(sequence)))
             .with_exit_status(ExitStatus::BadInput)?;
         let thread = inbox.read_thread(sequence)?.map(|thread| (thread.sequences, thread.replies));
         let (sequences, replies) = thread.unwrap_or((vec![sequence], Vec::new()));
+        let indexes = HashMap::<_, _>::from_iter(sequences.iter().copied().zip(0..));
         let mut replies = replies.iter().peekable();
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
         let mut writer = TipWriter::new(format, io::stdout().lock())?;
         let tip_result = inbox.visit_selected_tips(&sequences, |tip| {
-            while let Some(reply) = replies.next_if(|reply| reply.after_sequence < tip.sequence) {
+            let is_earlier = |reply: &&StoredReply| {
+                indexes.get(&reply.after_sequence) < indexes.get(&tip.sequence)
+            };
+            while let Some(reply) = replies.next_if(is_earlier) {
                 check_output(writer.write_reply(reply))?;
             }
             check_output(writer.write_tip(tip))

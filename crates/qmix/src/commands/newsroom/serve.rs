@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use axum::middleware::map_request_with_state;
 use axum::routing::{delete, get};
 use qmix_client::newsroom::{
-    Inbox, KeyProblem, NewsroomError, Outages, RingFollower, RingMonitor, TipFilter,
+    Inbox, KeyProblem, NewsroomError, Notice, Outages, RingFollower, RingMonitor, TipFilter,
     compute_next_round_time, drain_spool, send_replies,
 };
 use qmix_protocol::directory::{Directory, Mailbox};
@@ -25,9 +25,8 @@ use super::mailbox::{MailboxArguments, OpenMailbox};
 use super::passphrase::Unlocker;
 use super::replies::report_pending_replies;
 use super::selections::SelectionStore;
-use super::{selections, thread_api, tip_api};
+use super::{classify_error, selections, thread_api, tip_api};
 use crate::errln;
-use crate::exit::{ExitStatus, WithExitStatus};
 use crate::web::{ApiResult, Page, PageArguments, PageServer};
 
 const RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -75,7 +74,7 @@ impl Arguments {
         let mailbox = self.mailbox.open_mailbox(unlocker).await?;
         let address_path = self.mailbox.store.with_added_extension("page.toml");
         let server = PageServer::bind(&self.page, &address_path).await?;
-        let download = Download::start(&mailbox).with_exit_status(ExitStatus::BadInput)?;
+        let download = classify_error(Download::start(&mailbox))?;
         let state = Arc::new(PageState {
             mailbox,
             session: hex::encode(rand::random::<[u8; 16]>()),
@@ -88,7 +87,15 @@ impl Arguments {
         // Any search for a text fills the cache that makes the user's first one fast.
         let (inbox, filter) =
             (state.mailbox.inbox.clone(), TipFilter { text: "a".into(), is_unread_only: false });
-        std::thread::spawn(move || inbox.find_tips(&filter));
+        std::thread::spawn(move || {
+            inbox.find_tips(&filter).ok();
+            match inbox.verify_tip_count(0) {
+                Err(NewsroomError::LostTips { tip_count, .. }) => {
+                    inbox.record_notice(Notice::LostTips { tip_count })
+                }
+                result => result,
+            }
+        });
         let api = tip_api::build_router()
             .merge(thread_api::build_router())
             .merge(selections::build_router())

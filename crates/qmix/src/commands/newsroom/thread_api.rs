@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::format::decode_text;
+use super::number::Number;
 use super::serve::PageState;
 use super::tip_api::describe_tips;
 use crate::web::ApiResult;
@@ -35,21 +36,22 @@ struct Text {
 /// Answers null for a tip without a thread. The query's `text` selects the highlights.
 async fn get_thread(
     State(state): State<Arc<PageState>>,
-    Path(sequence): Path<u32>,
+    Path(Number(sequence)): Path<Number>,
     Query(Text { text }): Query<Text>,
 ) -> ApiResult<Json<Option<Value>>> {
     let directory = state.mailbox.network.get_directory();
     let newest_entry = directory.mailboxes.iter().rfind(|entry| entry.name == state.mailbox.name);
     let newest_key = newest_entry.map(|entry| entry.sealing_key);
     let describe_thread = move |inbox: Inbox| {
-        let Some(thread) = inbox.read_thread(sequence.into())? else { return Ok(None) };
+        let Some(thread) = inbox.read_thread(sequence)? else { return Ok(None) };
         let sequences = &thread.sequences;
-        let index = sequences.partition_point(|&item| item < sequence.into());
+        let index = sequences.iter().position(|&item| item == sequence).unwrap_or_default();
         let start = index.saturating_sub(CONTEXT_TIP_COUNT);
         let end = sequences.len().min(index + CONTEXT_TIP_COUNT + 1);
-        let first_sequence = if start == 0 { 0 } else { sequences[start] };
-        let range = first_sequence..sequences.get(end).copied().unwrap_or(u64::MAX);
-        let replies = thread.replies.iter().filter(|reply| range.contains(&reply.after_sequence));
+        let replies = thread.replies.iter().filter(|reply| match reply.after_sequence {
+            0 => start == 0,
+            sequence => sequences[start..end].contains(&sequence),
+        });
         Ok(Some(json!({
             "digest": thread.digest,
             "is_key_replaced": newest_key != Some(thread.sealing_key),
@@ -75,17 +77,17 @@ fn describe_reply(reply: &StoredReply) -> Value {
 
 async fn queue_reply(
     State(state): State<Arc<PageState>>,
-    Path(sequence): Path<u32>,
+    Path(Number(sequence)): Path<Number>,
     Json(Text { text }): Json<Text>,
 ) -> ApiResult<StatusCode> {
-    state.use_inbox(move |inbox| inbox.queue_reply(sequence.into(), &text)).await?;
+    state.use_inbox(move |inbox| inbox.queue_reply(sequence, &text)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 async fn delete_reply(
     State(state): State<Arc<PageState>>,
-    Path(reply_id): Path<u32>,
+    Path(Number(reply_id)): Path<Number>,
 ) -> ApiResult<StatusCode> {
-    state.use_inbox(move |inbox| inbox.delete_reply(reply_id.into())).await?;
+    state.use_inbox(move |inbox| inbox.delete_reply(reply_id)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -19,6 +19,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 use super::format::{TipFormat, decode_text, write_tips};
+use super::number::Number;
 use super::serve::PageState;
 use crate::web::ApiResult;
 
@@ -26,6 +27,7 @@ pub fn build_router() -> Router<Arc<PageState>> {
     Router::new()
         .route("/api/tips", get(list_tips).delete(delete_tips))
         .route("/api/tips/{sequence}", get(get_tip).put(set_read_state).delete(delete_tip))
+        .route("/api/long-tips/{first_sequence}", get(get_long_tip))
         .route("/api/sequences", get(list_sequences))
         .route("/api/export/{format}", get(export_tips))
 }
@@ -76,8 +78,15 @@ impl FromRequestParts<Arc<PageState>> for Selection {
 }
 
 impl Selection {
-    /// Returns the selected sequences, newest first, and the number that only `before` excludes.
-    fn find_tips(&self, inbox: &Inbox) -> Result<(Vec<u64>, usize), NewsroomError> {
+    /// Returns the selected sequences, newest first.
+    fn find_tips(&self, inbox: &Inbox) -> Result<Vec<u64>, NewsroomError> {
+        let mut matches = self.find_matches(inbox)?;
+        matches.drain(..count_matches_from(&matches, self.before));
+        Ok(matches)
+    }
+
+    /// Like [`Self::find_tips`], but ignores `before`.
+    fn find_matches(&self, inbox: &Inbox) -> Result<Vec<u64>, NewsroomError> {
         let filter = TipFilter { text: self.text.clone(), is_unread_only: self.is_unread_only };
         let mut matches = inbox.find_tips(&filter)?;
         if let Some(SequenceList(sequences)) = &self.sequences {
@@ -86,10 +95,12 @@ impl Selection {
         if self.is_conversation_only {
             retain_listed(&mut matches, &inbox.list_conversation_tips()?);
         }
-        let newer_count = matches.partition_point(|&item| item >= self.before.unwrap_or(u64::MAX));
-        matches.drain(..newer_count);
-        Ok((matches, newer_count))
+        Ok(matches)
     }
+}
+
+fn count_matches_from(descending_matches: &[u64], start: Option<u64>) -> usize {
+    descending_matches.partition_point(|&item| item >= start.unwrap_or(u64::MAX))
 }
 
 /// Keeps those of the descending `matches` that are among the ascending `sequences`.
@@ -104,19 +115,25 @@ fn retain_listed(matches: &mut Vec<u64>, sequences: &[u64]) {
 #[derive(Deserialize)]
 struct Limit {
     limit: usize,
+    /// `x-unshown-count` is the number of matches from this sequence on.
+    shown_end: Option<u64>,
 }
 
 async fn list_tips(
     State(state): State<Arc<PageState>>,
     selection: Selection,
-    Query(Limit { limit }): Query<Limit>,
+    Query(Limit { limit, shown_end }): Query<Limit>,
 ) -> ApiResult<impl IntoResponse> {
     let search = move |inbox: Inbox| {
-        let (mut sequences, newer_count) = selection.find_tips(&inbox)?;
-        let counts =
-            [("x-match-count", newer_count + sequences.len()), ("x-newer-count", newer_count)];
-        sequences.truncate(limit);
-        Ok((counts, Json(describe_tips(&inbox, &sequences, &selection.text)?)))
+        let matches = selection.find_matches(&inbox)?;
+        let newer_count = count_matches_from(&matches, selection.before);
+        let counts = [
+            ("x-match-count", matches.len()),
+            ("x-newer-count", newer_count),
+            ("x-unshown-count", count_matches_from(&matches, shown_end)),
+        ];
+        let sequences = &matches[newer_count..matches.len().min(newer_count.saturating_add(limit))];
+        Ok((counts, Json(describe_tips(&inbox, sequences, &selection.text)?)))
     };
     state.use_inbox(search).await
 }
@@ -125,17 +142,34 @@ async fn list_sequences(
     State(state): State<Arc<PageState>>,
     selection: Selection,
 ) -> ApiResult<Json<Vec<u64>>> {
-    state.use_inbox(move |inbox| Ok(Json(selection.find_tips(&inbox)?.0))).await
+    state.use_inbox(move |inbox| Ok(Json(selection.find_tips(&inbox)?))).await
 }
 
 /// Answers null for a tip that does not exist. The query's `text` only selects the highlights.
 async fn get_tip(
     State(state): State<Arc<PageState>>,
-    Path(sequence): Path<u32>,
+    Path(Number(sequence)): Path<Number>,
     Query(Selection { text, .. }): Query<Selection>,
 ) -> ApiResult<Json<Option<Value>>> {
-    let describe = move |inbox| describe_tips(&inbox, &[sequence.into()], &text);
+    let describe = move |inbox| describe_tips(&inbox, &[sequence], &text);
     Ok(Json(state.use_inbox(describe).await?.pop()))
+}
+
+/// Like [`get_tip`], for the current form of a long tip.
+async fn get_long_tip(
+    State(state): State<Arc<PageState>>,
+    Path(Number(first_sequence)): Path<Number>,
+    Query(Selection { text, .. }): Query<Selection>,
+) -> ApiResult<Json<Option<Value>>> {
+    let describe = move |inbox: Inbox| loop {
+        let Some(sequence) = inbox.find_long_tip(first_sequence)? else { return Ok(None) };
+        let tip = describe_tips(&inbox, &[sequence], &text)?.pop();
+        // The next part may have arrived between the two queries.
+        if tip.is_some() || inbox.find_long_tip(first_sequence)? == Some(sequence) {
+            return Ok(tip);
+        }
+    };
+    state.use_inbox(describe).await.map(Json)
 }
 
 /// Describes those of `sequences` that exist, with the matches of `search_text`.
@@ -161,6 +195,7 @@ fn describe_tip(tip: &StoredTip, position: ThreadPosition, query: &SearchQuery) 
     let ranges = query.find_ranges(&body).into_iter();
     json!({
         "sequence": tip.sequence,
+        "first_sequence": tip.first_sequence,
         "tip_id": tip.tip_id,
         "received_at": tip.received_at,
         "is_read": tip.is_read,
@@ -182,10 +217,10 @@ struct ReadState {
 
 async fn set_read_state(
     State(state): State<Arc<PageState>>,
-    Path(sequence): Path<u32>,
+    Path(Number(sequence)): Path<Number>,
     Json(ReadState { is_read }): Json<ReadState>,
 ) -> ApiResult<StatusCode> {
-    if !state.use_inbox(move |inbox| inbox.set_read_state(sequence.into(), is_read)).await? {
+    if !state.use_inbox(move |inbox| inbox.set_read_state(sequence, is_read)).await? {
         return Err((StatusCode::NOT_FOUND, format!("tip {sequence} does not exist")));
     }
     Ok(StatusCode::NO_CONTENT)
@@ -193,16 +228,22 @@ async fn set_read_state(
 
 async fn delete_tip(
     State(state): State<Arc<PageState>>,
-    Path(sequence): Path<u32>,
-) -> ApiResult<StatusCode> {
-    state.use_inbox(move |inbox| inbox.delete_tips(&[sequence.into()])).await?;
-    Ok(StatusCode::NO_CONTENT)
+    Path(Number(sequence)): Path<Number>,
+) -> ApiResult<impl IntoResponse> {
+    state
+        .use_inbox(move |inbox| inbox.delete_and_count_tips(&[sequence]))
+        .await
+        .map(describe_deletion)
+}
+
+fn describe_deletion(deleted_count: usize) -> impl IntoResponse {
+    (StatusCode::NO_CONTENT, [("x-deleted-count", deleted_count)], ())
 }
 
 async fn delete_tips(
     State(state): State<Arc<PageState>>,
     selection: Selection,
-) -> ApiResult<StatusCode> {
+) -> ApiResult<impl IntoResponse> {
     // Otherwise the selection would include tips that arrived after the user confirmed it.
     if selection.before.is_none() && selection.sequences.is_none() {
         return Err((
@@ -210,8 +251,8 @@ async fn delete_tips(
             "the query needs `before`, `sequences` or `selection_id`".into(),
         ));
     }
-    state.use_inbox(move |inbox| inbox.delete_tips(&selection.find_tips(&inbox)?.0)).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let delete = move |inbox: Inbox| inbox.delete_and_count_tips(&selection.find_tips(&inbox)?);
+    state.use_inbox(delete).await.map(describe_deletion)
 }
 
 /// Passes what is written on to a response body.
@@ -233,7 +274,7 @@ async fn export_tips(
     Path(format): Path<TipFormat>,
     selection: Selection,
 ) -> ApiResult<impl IntoResponse> {
-    let (sequences, _) = state.use_inbox(move |inbox| selection.find_tips(&inbox)).await?;
+    let sequences = state.use_inbox(move |inbox| selection.find_tips(&inbox)).await?;
     let (sender, mut receiver) = mpsc::channel(4);
     tokio::task::spawn_blocking(move || {
         match write_tips(&state.mailbox.inbox, sequences, format, BodyWriter(sender.clone()), || ())

@@ -5,7 +5,9 @@ import { fetchVerified } from "./request.js";
 /**
  * @typedef {object} Tip See `describe_tip` in tip_api.rs.
  * @property {number} sequence
+ * @property {number} first_sequence
  * @property {string} tip_id
+ * @property {string} text
  * @property {number} missing_part_count
  */
 
@@ -15,22 +17,23 @@ import { fetchVerified } from "./request.js";
  * @property {boolean} is_key_replaced
  * @property {number} tip_count
  * @property {Tip[]} tips
- * @property {{ reply_id: number, state: string }[]} replies
+ * @property {{ reply_id: number, after_sequence: number, state: string }[]} replies
  * @property {number} reply_quota
  */
 
 /** Identifies the process whose tips the page shows. Any other process refuses its requests. */
 let session = "";
 
-/** Returns whether `newSession` differs from the previous one. */
+export function isCurrentSession(otherSession) {
+  return otherSession === session;
+}
+
 export function switchSession(newSession) {
-  const isChanged = session !== newSession;
   session = newSession;
-  return isChanged;
 }
 
 export function buildUrl(path, query = {}) {
-  return `api/${path}?${new URLSearchParams({ ...query, session })}`;
+  return `api/${path}?${new URLSearchParams({ ...query, session: query.session ?? session })}`;
 }
 
 /**

@@ -4,15 +4,18 @@ import { buildUrl, requestApi } from "./api.js";
 import { formatCount, getElement, setOptionalText, setText } from "./dom.js";
 import { openTip } from "./reader.js";
 import { findRow, isListInUse, renderRows, rows } from "./rows.js";
-import { clearSelectedSequences, dropDeletedTips, fetchSequences, selectedSequences } from "./selection.js";
+import { clearSelectedSequences, dropDeletedTips, fetchSequences, restoreSelectedSequences, selectedSequences } from "./selection.js";
 
 const PAGE_SIZE = 50;
 /** A longer range drops rows at its other end. */
 const MAX_ROW_COUNT = 500;
 /** The time for showing older tips is mostly the layout of the added rows. */
 const MAX_ADDED_ROW_COUNT = 150;
+/** A row that has been on the screen for less time cannot have been considered before a click. */
+const REACTION_TIME_MS = 1000;
 
 const list = getElement("tips");
+const scrollArea = getElement("list-area");
 const selectAll = getElement("select-all", HTMLInputElement);
 
 /** The filter and the range of the rows: the first `limit` matches whose sequence is below `before`. */
@@ -20,6 +23,12 @@ export let view = { filter: { text: "", is_unread_only: false, is_conversation_o
 let [matchCount, newerCount] = [0, 0];
 /** Exceeds every sequence in the last status. */
 let endSequence = 1;
+/** The tips from this sequence on arrived after the top of the list was last on the screen. No bulk action includes them. */
+let shownEnd = 0;
+/** The number of matches from `shownEnd` on. */
+let unshownCount = 0;
+/** @type {{ time: number, start: number }[]} The earlier values of `shownEnd`, with the times at which they ended. */
+let recentArrivals = [];
 /** Clicks on `selectAll` that wait for an earlier change, whose result must not undo them. */
 let queuedToggleCount = 0;
 /** Changes of the view run in order, because each starts from the result of the previous one. */
@@ -31,29 +40,57 @@ function queueChange(change) {
 }
 
 async function fetchView({ filter, before, limit }) {
-  const response = await requestApi("tips", { query: { ...filter, before, limit } });
-  const [matchCount, newerCount] = ["x-match-count", "x-newer-count"].map((name) => Number(response.headers.get(name)));
-  return { view: { filter, before, limit }, tips: await response.json(), matchCount, newerCount };
+  const query = { ...filter, before, limit, shown_end: shownEnd };
+  const response = await requestApi("tips", { query });
+  const [matchCount, newerCount, unshownCount] = ["match", "newer", "unshown"].map((name) => Number(response.headers.get(`x-${name}-count`)));
+  const tips = await response.json();
+  const readSequences = await findReadRows(filter, tips);
+  return { view: { filter, before, limit }, tips, readSequences, matchCount, newerCount, unshownCount };
+}
+
+/** Returns the rows that are not among the unread `tips` and still exist. */
+async function findReadRows(filter, tips) {
+  if (!filter.is_unread_only || filter !== view.filter) return new Set();
+  const listed = new Set(tips.map((tip) => tip.sequence));
+  const sequences = [...rows.keys()].filter((sequence) => !listed.has(sequence));
+  return new Set(sequences.length ? await fetchSequences({ sequences: sequences.join() }) : []);
+}
+
+function listRecentArrivals() {
+  return recentArrivals.filter(({ time }) => performance.now() - time < REACTION_TIME_MS);
+}
+
+/** Counts the listed tips as shown if the top of the list is on the screen. */
+function updateShownEnd() {
+  if (!document.hidden && list.checkVisibility() && scrollArea.scrollTop < 1 && view.before >= shownEnd) {
+    if (view.before > shownEnd) recentArrivals = [...listRecentArrivals(), { time: performance.now(), start: shownEnd }];
+    [shownEnd, unshownCount] = [view.before, newerCount];
+  }
+  const count = newerCount || unshownCount;
+  setOptionalText("show-newer", count ? `↑ ${formatCount(count, "newer tip")}` : "");
+  showSelection();
 }
 
 function showResult(result) {
-  const { tips } = result;
+  const { tips, readSequences } = result;
   const earlierRows = result.view.filter === view.filter ? [...rows.values()] : [];
-  ({ view, matchCount, newerCount } = result);
+  ({ view, matchCount, newerCount, unshownCount } = result);
+  const focusedSequence = findRow(document.activeElement)?.tip.sequence;
   const olderCount = matchCount - newerCount - tips.length;
-  const [listed, lastSequence] = [new Set(tips.map((tip) => tip.sequence)), tips.at(-1)?.sequence];
-  // Opening a tip marks it as read, which must remove neither the open row nor a selected one.
+  const lastSequence = tips.at(-1)?.sequence;
+  // Opening a tip marks it as read, which must remove no row that is open, focused or selected.
   for (const { tip } of view.filter.is_unread_only ? earlierRows : []) {
     const isInRange = tip.sequence < view.before && (!olderCount || tip.sequence > lastSequence);
-    const isInUse = tip.sequence === openTip?.sequence || selectedSequences.has(tip.sequence);
-    if (isInRange && isInUse && !listed.has(tip.sequence)) tips.push({ ...tip, is_read: true });
+    const isInUse = [openTip?.sequence, focusedSequence].includes(tip.sequence) || selectedSequences.has(tip.sequence);
+    if (isInRange && isInUse && readSequences.has(tip.sequence)) tips.push({ ...tip, is_read: true });
   }
   renderRows(tips.sort((left, right) => right.sequence - left.sequence));
-  setOptionalText("show-newer", newerCount ? `↑ ${formatCount(newerCount, "newer tip")}` : "");
   setOptionalText("show-older", olderCount ? `Show older tips (${olderCount.toLocaleString("en")})` : "");
   const emptyText = isFiltered() ? "No tip matches." : "No tips yet. New ones appear here by themselves.";
   setOptionalText("empty-list", tips.length || matchCount ? "" : emptyText);
-  showSelection();
+  updateShownEnd();
+  // The user has judged no earlier result that these rows could have joined.
+  if (!earlierRows.length) recentArrivals = [];
 }
 
 function isFiltered() {
@@ -91,28 +128,60 @@ export function showSelection() {
   const noun = view.filter.text.trim() ? "result" : "tip";
   const summary = formatCount(matchCount, view.filter.is_unread_only ? `unread ${noun}` : noun);
   setText(getElement("result-count"), isPending ? "Waiting for the results" : describeSelection(count, summary));
-  setText(getElement("export-scope"), isPending ? "" : count ? `${count.toLocaleString("en")} selected:` : `${summary}:`);
+  const exportedMatches = unshownCount ? `${(matchCount - unshownCount).toLocaleString("en")} of ${summary}` : summary;
+  setText(getElement("export-scope"), isPending ? "" : count ? `${count.toLocaleString("en")} selected:` : `${exportedMatches}:`);
   list.classList.toggle("is-stale", isPending);
   selectAll.disabled = isPending;
   getElement("delete-selected").hidden = isPending || !count;
   for (const format of ["csv", "json"]) {
     const link = getElement(`export-${format}`, HTMLAnchorElement);
     // A selection gets its URL at the click, so "Save link as" must not export other tips.
-    link.href = count || isPending ? "#" : buildUrl(`export/${format}`, view.filter);
+    link.href = count || isPending ? "#" : buildUrl(`export/${format}`, getShownMatches());
     link.ariaDisabled = String(isPending);
   }
 }
 
-export function clearSelection() {
+/** Returns the query for the matches that had arrived when the user last saw the top of the list. */
+export function getShownMatches() {
+  return { ...view.filter, before: shownEnd };
+}
+
+function clearSelection() {
   clearSelectedSequences();
   showSelection();
 }
 
+/** Deselects `sequences` and calls `deleteTips`. If that fails, they are selected as before. */
+export async function deselectAndDelete(sequences, deleteTips) {
+  const [{ filter }, deselected] = [view, sequences.filter((sequence) => selectedSequences.delete(sequence))];
+  if (!selectedSequences.size) clearSelectedSequences();
+  showSelection();
+  try {
+    return await deleteTips();
+  } catch (error) {
+    if (filter === view.filter) restoreSelectedSequences(deselected);
+    showSelection();
+    throw error;
+  }
+}
+
+/** Returns whether the sequences on the page name the same tips in the process with `status`. */
+export async function hasSameTips({ session, last_sequence }) {
+  const shownTips = new Map([...[...rows.values()].map(({ tip }) => tip), ...(openTip ? [openTip] : [])].map((tip) => [tip.sequence, tip]));
+  if (!shownTips.size || last_sequence + 1 < endSequence) return false;
+  const query = { session, sequences: [...shownTips.keys()].join(), limit: shownTips.size };
+  const tips = await (await requestApi("tips", { query })).json();
+  const isUnchanged = ({ sequence, tip_id, text }) => shownTips.get(sequence).tip_id === tip_id && shownTips.get(sequence).text === text;
+  return tips.every(isUnchanged) && (tips.length > 0 || !selectedSequences.size);
+}
+
 /** Removes all rows, for a process whose sequences may name other tips. */
 export function clearList() {
-  endSequence = 1;
+  const hadSelection = selectedSequences.size > 0;
+  [view, endSequence, shownEnd, recentArrivals] = [{ ...view, before: 0 }, 1, 0, []];
   renderRows([]);
   clearSelection();
+  if (hadSelection) setOptionalText("selection-notice", "The program has started with another inbox, so no tip is selected any more.");
 }
 
 /** Reloads the range, and extends it to the last tip in `status` unless that would drop rows that are in use. */
@@ -135,7 +204,9 @@ async function loadNewestTips(filter) {
   const result = await fetchView({ filter, before: endSequence, limit: PAGE_SIZE });
   if (filter !== view.filter) clearSelectedSequences();
   showResult(result);
-  getElement("list-area").scrollTop = 0;
+  scrollArea.scrollTop = 0;
+  updateShownEnd();
+  recentArrivals = [];
 }
 
 export function showNewestTips() {
@@ -160,13 +231,14 @@ export function showOlderTips() {
 }
 
 export function toggleSelectAll() {
-  const isChecked = selectAll.checked;
+  const [isChecked, { filter }] = [selectAll.checked, view];
+  const before = listRecentArrivals()[0]?.start ?? shownEnd;
   queuedToggleCount += 1;
   return queueChange(async () => {
     queuedToggleCount -= 1;
-    if (!isChecked) return clearSelection();
+    if (!isChecked || filter !== view.filter) return clearSelection();
     try {
-      for (const sequence of await fetchSequences({ ...view.filter, before: endSequence })) selectedSequences.add(sequence);
+      for (const sequence of await fetchSequences({ ...filter, before })) selectedSequences.add(sequence);
     } finally {
       showSelection();
     }
@@ -174,3 +246,7 @@ export function toggleSelectAll() {
 }
 
 list.addEventListener("change", showSelection);
+scrollArea.addEventListener("scroll", updateShownEnd);
+document.addEventListener("visibilitychange", updateShownEnd);
+// On a narrow screen, the list appears when the reader closes.
+new ResizeObserver(updateShownEnd).observe(scrollArea);

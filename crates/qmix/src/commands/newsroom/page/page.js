@@ -1,6 +1,6 @@
 // The inbox page's actions, and the poll that keeps it current.
 
-import { buildUrl, requestApi, switchSession } from "./api.js";
+import { buildUrl, isCurrentSession, requestApi, switchSession } from "./api.js";
 import { formatCount, getElement, setOptionalText } from "./dom.js";
 import * as list from "./list.js";
 import { openTip, refreshReader, showTip } from "./reader.js";
@@ -13,6 +13,8 @@ import { findMessage, scrollToLastMessage } from "./thread.js";
 
 const POLL_INTERVAL_MS = 1000;
 const SEARCH_DELAY_MS = 200;
+const DOUBLE_CLICK_MS = 800;
+const DOUBLE_CLICK_PIXELS = 5;
 const TIP_DELETION_TEXT =
   "Deleted tips are erased from this inbox and do not arrive in it again. The last tip of a thread takes your replies " +
   "with it, even those that have not been posted.";
@@ -26,42 +28,54 @@ const deleteDialog = getElement("delete-dialog", HTMLDialogElement);
 let listedRevision = null;
 /** The action that the open dialog confirms. */
 let pendingDeletion;
+/** @type {MouseEvent | null} The previous click, if it was in the dialog. */
+let dialogClick = null;
 /** Is set while the user types a search. */
 let searchTimer;
 /** @type {Promise<void> | null} The unfinished `refreshTips` call of an earlier poll. */
 let pendingRefresh = null;
 
+/** Keeps the selection, the open tip and the position if the new process has the same inbox. */
+async function enterSession(status) {
+  const isSameInbox = await list.hasSameTips(status);
+  if (isCurrentSession(status.session)) return;
+  switchSession(status.session);
+  listedRevision = null;
+  if (isSameInbox) return;
+  deleteDialog.close();
+  showTip(null);
+  list.clearList();
+  setOptionalText("error-notice", "");
+}
+
 async function refreshTips(status) {
   if (!status) return;
-  if (switchSession(status.session)) {
-    deleteDialog.close();
-    showTip(null);
-    list.clearList();
-    listedRevision = null;
-  }
+  if (!isCurrentSession(status.session)) await enterSession(status);
   getElement("unencrypted-key-warning").hidden = status.has_passphrase;
   if (list.isFilterPending() && !searchTimer) {
     await applyFilter();
     setOptionalText("error-notice", "");
   }
   if (status.revision === listedRevision) return;
-  const focusedElement = document.activeElement;
-  const removedTip = await refreshReader(list.view.filter.text);
+  await refreshOpenTip();
   await list.refreshList(status);
-  if (removedTip?.missing_part_count && !openTip) {
-    // Each further part of a long tip gives it a new sequence.
-    const successor = [...rows.values()].find(({ tip }) => tip.tip_id === removedTip.tip_id);
-    if (successor) await readTip(successor.tip);
-    await refreshReader(list.view.filter.text);
-    if (focusedElement instanceof HTMLElement) focusedElement.focus();
-  }
   listedRevision = status.revision;
+}
+
+async function refreshOpenTip() {
+  const hasNewPart = await refreshReader(list.view.filter.text);
+  // The request fails if yet another part has arrived, which the next refresh shows.
+  if (hasNewPart && openTip) await markRead(openTip).catch(console.warn);
+}
+
+async function markRead({ sequence }) {
+  await requestApi(`tips/${sequence}`, { method: "PUT", body: { is_read: true } });
 }
 
 async function readTip(tip) {
   showTip(tip);
   updateTabStop();
-  await requestApi(`tips/${tip.sequence}`, { method: "PUT", body: { is_read: true } });
+  await markRead(tip);
 }
 
 /** Closes the reader and focuses the row in `item`. */
@@ -84,12 +98,18 @@ function confirmDeletion(description, explanation, deletion) {
   deleteDialog.showModal();
 }
 
+/** Throws unless the `response` to a deletion covers `expectedCount` tips. */
+function checkDeletedCount(response, expectedCount) {
+  const count = expectedCount - Number(response.headers.get("x-deleted-count"));
+  if (count) throw new Error(`${formatCount(count, "tip")} could not be deleted. A tip changes its number when it gets another part, or it was deleted elsewhere.`);
+}
+
 function deleteOpenTip({ sequence }) {
   confirmDeletion(`tip ${sequence}`, TIP_DELETION_TEXT, async () => {
     const item = rows.get(sequence)?.item;
-    closeReader(item?.nextElementSibling ?? item?.previousElementSibling ?? null);
-    selectedSequences.delete(sequence);
-    await requestApi(`tips/${sequence}`, { method: "DELETE" });
+    const neighbor = item?.nextElementSibling ?? item?.previousElementSibling ?? null;
+    checkDeletedCount(await list.deselectAndDelete([sequence], () => requestApi(`tips/${sequence}`, { method: "DELETE" })), 1);
+    if (!openTip || openTip.sequence === sequence) closeReader(neighbor);
   });
 }
 
@@ -97,9 +117,8 @@ function deleteSelectedTips() {
   const sequences = [...selectedSequences];
   confirmDeletion(formatCount(sequences.length, "tip"), TIP_DELETION_TEXT, async () => {
     const query = await storeSelection(sequences);
-    list.clearSelection();
     getElement("select-all").focus();
-    await requestApi("tips", { method: "DELETE", query });
+    checkDeletedCount(await list.deselectAndDelete(sequences, () => requestApi("tips", { method: "DELETE", query })), sequences.length);
   });
 }
 
@@ -112,7 +131,7 @@ function deleteReply({ reply_id }) {
 
 async function sendReply({ sequence }) {
   if (!(await submitReply(sequence))) return;
-  await refreshReader(list.view.filter.text);
+  await refreshOpenTip();
   scrollToLastMessage();
 }
 
@@ -123,14 +142,14 @@ async function runPendingDeletion() {
 
 async function downloadExport(format) {
   if (list.isFilterPending()) return;
-  const query = selectedSequences.size ? await storeSelection([...selectedSequences]) : list.view.filter;
+  const query = selectedSequences.size ? await storeSelection([...selectedSequences]) : list.getShownMatches();
   await verifyServer();
   Object.assign(document.createElement("a"), { href: buildUrl(`export/${format}`, query), download: "" }).click();
 }
 
 async function applyFilter() {
   await list.applyFilter();
-  await refreshReader(list.view.filter.text);
+  await refreshOpenTip();
 }
 
 function focusFirstRow() {
@@ -166,6 +185,19 @@ function handlePageKey(event) {
     return;
   }
   event.preventDefault();
+}
+
+/** The second click of a double click on a button of the dialog hits whatever the dialog covered. */
+function ignoreClickBelowDialog(event) {
+  const previous = dialogClick;
+  dialogClick = event.detail && deleteDialog.contains(event.target) ? event : null;
+  if (!previous || !event.detail || deleteDialog.open) return;
+  // Firefox counts the clicks on each element separately, so `detail` does not identify the second one.
+  const distance = Math.hypot(event.clientX - previous.clientX, event.clientY - previous.clientY);
+  if (event.detail > 1 || (event.timeStamp - previous.timeStamp < DOUBLE_CLICK_MS && distance < DOUBLE_CLICK_PIXELS)) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
 }
 
 /** Awaits only the status request, which has a timeout, so no other request can delay the badge. */
@@ -219,5 +251,6 @@ search.addEventListener("input", () => {
     runAction(applyFilter);
   }, SEARCH_DELAY_MS);
 });
+document.addEventListener("click", ignoreClickBelowDialog, { capture: true });
 document.addEventListener("keydown", handlePageKey);
 pollStatus();

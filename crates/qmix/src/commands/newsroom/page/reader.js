@@ -17,27 +17,37 @@ export function showTip(tip) {
   getElement("reader-text").replaceChildren();
   clearThread();
   if (!tip) return;
+  renderTip(tip);
+  getElement("messages").scrollTop = 0;
+  getElement("reader-title").focus();
+}
+
+function renderTip(tip) {
   setHighlightedText(getElement("reader-text"), tip);
   getElement("reader-title").textContent = formatTitle(tip);
   getElement("open-message-title").textContent = formatTitle(tip);
   getElement("damage-notice").hidden = !tip.is_damaged;
   getElement("reader-time").textContent = `Received ${formatHour(tip.received_at, "long")}`;
   getElement("reader-details").textContent = `ID ${tip.tip_id} · ${formatCount(tip.byte_count, "byte")}`;
-  getElement("messages").scrollTop = 0;
-  getElement("reader-title").focus();
 }
 
-/** Updates the thread and marks the matches of `text`. Closes and returns a tip that no longer exists. */
+/**
+ * Updates the thread and marks the matches of `text`. Closes a tip that no longer exists. A long tip
+ * that has got another part changes in place, and the result is then true.
+ */
 export async function refreshReader(text) {
   const requestedTip = openTip;
-  if (!requestedTip) return null;
-  const tip = await (await requestApi(`tips/${requestedTip.sequence}`, { query: { text } })).json();
-  if (openTip !== requestedTip) return null;
+  if (!requestedTip) return false;
+  const path = requestedTip.missing_part_count ? `long-tips/${requestedTip.first_sequence}` : `tips/${requestedTip.sequence}`;
+  const tip = await (await requestApi(path, { query: { text } })).json();
+  if (openTip !== requestedTip) return false;
   if (!tip) {
     showTip(null);
-    return requestedTip;
+    return false;
   }
-  setHighlightedText(getElement("reader-text"), tip);
+  const hasNewPart = tip.sequence !== requestedTip.sequence;
+  if (hasNewPart) renderTip((openTip = tip));
+  else setHighlightedText(getElement("reader-text"), tip);
   await refreshThread(tip.sequence, text);
-  return null;
+  return hasNewPart;
 }

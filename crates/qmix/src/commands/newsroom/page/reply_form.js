@@ -11,6 +11,8 @@ const counter = getElement("reply-byte-counter");
 
 /** The unsent texts, by the digest of their thread. */
 const drafts = new Map();
+/** The tip and the error message for each draft whose submission has failed, by the digest of its thread. */
+const failedDrafts = new Map();
 /** The digest of the shown thread. */
 let draftKey = "";
 let byteLimit = 0;
@@ -28,8 +30,14 @@ function renderByteCounter() {
 
 function showDraft() {
   input.value = drafts.get(draftKey) ?? "";
-  setOptionalText("reply-error", "");
+  setOptionalText("reply-error", failedDrafts.get(draftKey)?.message ?? "");
   renderByteCounter();
+  showFailedDrafts();
+}
+
+function showFailedDrafts() {
+  const hiddenDrafts = [...failedDrafts].filter(([key]) => key !== draftKey);
+  setOptionalText("draft-notice", hiddenDrafts.map(([, { sequence }]) => `The reply to tip ${sequence} is still a draft.`).join(" "));
 }
 
 /** Shows the draft for `thread`, or hides the form for null. */
@@ -60,19 +68,24 @@ export async function submitReply(sequence) {
     const message = error instanceof Error && error.cause
       ? `The reply was not sent: ${error.message}.`
       : "The program did not answer. Your text is still here. Send it again unless it appears in the thread.";
-    if (draftKey !== key) throw new Error(`the reply to tip ${sequence} is still a draft`, { cause: error });
-    setOptionalText("reply-error", message);
+    failedDrafts.set(key, { sequence, message });
+    if (draftKey === key) setOptionalText("reply-error", message);
+    showFailedDrafts();
     return false;
   } finally {
     isSubmitting = false;
   }
-  if (drafts.get(key) === text) drafts.delete(key);
+  // A second Enter on the button lands in the box.
+  if (drafts.get(key)?.trim() === text.trim()) drafts.delete(key);
+  failedDrafts.delete(key);
   if (draftKey === key) showDraft();
+  showFailedDrafts();
   return true;
 }
 
 input.addEventListener("input", () => {
-  if (input.value) drafts.set(draftKey, input.value);
+  failedDrafts.delete(draftKey);
+  if (input.value.trim()) drafts.set(draftKey, input.value);
   else drafts.delete(draftKey);
   setOptionalText("reply-error", "");
   renderByteCounter();

@@ -35,6 +35,7 @@ export function renderRows(tips) {
   const isAnchor = (item) => item.offsetTop >= scrollArea.scrollTop && sequences.has(findRow(item).tip.sequence);
   const anchor = isListInUse() ? [...list.querySelectorAll("li")].find(isAnchor) : null;
   const anchorOffset = (anchor?.offsetTop ?? 0) - scrollArea.scrollTop;
+  const focusedRow = findRow(document.activeElement);
   for (const [sequence, row] of rows) {
     if (!sequences.has(sequence)) {
       row.item.remove();
@@ -53,6 +54,11 @@ export function renderRows(tips) {
     row.item.classList.toggle("has-pending-reply", tip.has_pending_reply);
     const start = findPreviewStart(tip);
     setHighlightedText(row.item.querySelector(".preview"), tip, start, start + PREVIEW_LENGTH);
+  }
+  if (focusedRow && !focusedRow.item.isConnected) {
+    // Each further part of a long tip gives it a new row.
+    const successor = tips.find((tip) => tip.first_sequence === focusedRow.tip.first_sequence);
+    rows.get(successor?.sequence)?.button.focus({ preventScroll: true });
   }
   if (anchor) scrollArea.scrollTop = anchor.offsetTop - anchorOffset;
   updateTabStop();

@@ -23,6 +23,12 @@ export function clearSelectedSequences() {
   setOptionalText("selection-notice", "");
 }
 
+/** Selects `sequences` again after a failed deletion, which may have removed some of them. */
+export function restoreSelectedSequences(sequences) {
+  for (const sequence of sequences) selectedSequences.add(sequence);
+  knownDeletionCount = NaN;
+}
+
 /** Deselects the tips that no longer exist, and says so. */
 export async function dropDeletedTips({ last_sequence, total_count }) {
   const deletionCount = last_sequence - total_count;

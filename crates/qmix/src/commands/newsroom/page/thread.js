@@ -69,9 +69,10 @@ function renderMessage(message) {
 
 /** Reuses the existing items and keeps them in position, so that focus and selected text survive. */
 function renderThread(openSequence) {
-  const getPosition = (message) => message.sequence ?? message.after_sequence + 0.5;
-  const ordered = thread ? [...thread.tips, ...thread.replies].sort((left, right) => getPosition(left) - getPosition(right)) : [];
-  const items = ordered.map((message) => (getPosition(message) === openSequence ? openItem : renderMessage(message)));
+  const { tips, replies } = thread ?? { tips: [], replies: [] };
+  const listReplies = (sequence) => replies.filter((reply) => reply.after_sequence === sequence);
+  const ordered = [...listReplies(0), ...tips.flatMap((tip) => [tip, ...listReplies(tip.sequence)])];
+  const items = ordered.map((message) => ("sequence" in message && message.sequence === openSequence ? openItem : renderMessage(message)));
   for (const [key, { item }] of messages) {
     if (items.includes(item)) continue;
     item.remove();
@@ -95,7 +96,8 @@ export function clearThread() {
 export async function refreshThread(sequence, text) {
   const requestIndex = ++requestCount;
   const response = await (await requestApi(`threads/${sequence}`, { query: { text } })).json();
-  if (requestIndex < shownRequestIndex) return;
+  // If the tip has just got another part, the next refresh finds it, and the reply form must stay.
+  if (requestIndex < shownRequestIndex || (thread && !response)) return;
   const isFirstResponse = !thread;
   [thread, shownRequestIndex] = [response, requestIndex];
   getElement("no-replies").hidden = Boolean(thread);

@@ -1,0 +1,158 @@
+//! What a restored inbox knows, and what an inbox does when its file or a cascade is gone.
+
+use std::fs;
+
+use qmix_client::newsroom::{
+    Follower, Inbox, NewsroomError, ReplyChannel, ReplySlot, drain_spool, restore_backup,
+    run_reply_round, write_backup,
+};
+use qmix_client::replies::Publication;
+use qmix_crypto::{SealedReply, TipId};
+use qmix_protocol::directory::EndedCascade;
+use qmix_protocol::{BatchNumber, CascadeId};
+
+use crate::exit_group::{
+    CASCADE, MockExitGroup, Workspace, build_entries, get_key, wait_for_error,
+};
+use crate::reply_rounds::{MockChannel, get_reply_key};
+use crate::threads::receive_tips;
+
+pub fn back_up_inbox(workspace: &Workspace) {
+    write_backup(&get_key(), &workspace.inbox, &workspace.root.path().join("backup"), drop)
+        .unwrap();
+}
+
+pub fn restore_copy(workspace: &Workspace, name: &str) -> Inbox {
+    let [backup, key, inbox] = ["backup", "key", name].map(|name| workspace.root.path().join(name));
+    restore_backup(&backup, &key, &inbox, drop).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_inbox_reuses_no_number_of_a_tip_or_a_reply() {
+    let workspace = receive_tips([get_reply_key(0)]).await;
+    back_up_inbox(&workspace);
+    let [original, restored] =
+        [workspace.inbox.clone(), restore_copy(&workspace, "copy")].map(|inbox| {
+            inbox
+                .store_tips(CASCADE, BatchNumber(2), &[(TipId(rand::random()), b"tip".into())])
+                .unwrap();
+            [
+                inbox.list_tips(1, 1).unwrap()[0].sequence,
+                inbox.queue_reply(1, "text").unwrap().reply_id,
+            ]
+        });
+    assert_eq!(original, [2, 1]);
+    assert!(restored.iter().all(|&number| number > 1_000_000_000), "{restored:?}");
+}
+
+/// Exits whose files have every reply, or none, in slot 0.
+struct SearchedChannel {
+    channel: MockChannel,
+    is_published: bool,
+}
+
+impl ReplyChannel for SearchedChannel {
+    async fn fetch_slot(&self) -> Result<ReplySlot, NewsroomError> {
+        self.channel.fetch_slot().await
+    }
+
+    async fn post_reply(&self, reply: &SealedReply) -> Result<ReplySlot, NewsroomError> {
+        self.channel.post_reply(reply).await
+    }
+
+    async fn check_reply(
+        &self,
+        reply: &SealedReply,
+        slot: ReplySlot,
+    ) -> Result<Publication, NewsroomError> {
+        self.channel.check_reply(reply, slot).await
+    }
+
+    async fn find_replies(
+        &self,
+        replies: &[&SealedReply],
+        _: Option<ReplySlot>,
+        current_slot: ReplySlot,
+    ) -> Result<Vec<Option<ReplySlot>>, NewsroomError> {
+        Ok(vec![self.is_published.then_some(ReplySlot { epoch: 0, ..current_slot }); replies.len()])
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_reply_may_have_been_posted_and_is_posted_only_if_no_file_has_it() {
+    let workspace = receive_tips([get_reply_key(0)]).await;
+    workspace.inbox.queue_reply(1, "text").unwrap();
+    back_up_inbox(&workspace);
+    for (is_published, expected_state) in [(true, "published"), (false, "posted")] {
+        let inbox = restore_copy(&workspace, expected_state);
+        let get_state = || inbox.list_replies().unwrap()[0].state.get_name();
+        assert_eq!(get_state(), "posting");
+        let channel = SearchedChannel { channel: MockChannel::default(), is_published };
+        run_reply_round(&channel, &inbox).await.unwrap();
+        assert_eq!(get_state(), expected_state);
+        assert_eq!(channel.channel.open_replies(0).is_empty(), is_published);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follower_of_a_deleted_inbox_stops_and_acknowledges_nothing() {
+    let (group, workspace) = (MockExitGroup::start(&[]).await, Workspace::new());
+    let follower = group.start_follower(Follower::start, &workspace.inbox);
+    fs::remove_file(workspace.inbox.path()).unwrap();
+    fs::write(workspace.inbox.path(), b"").unwrap();
+    let new_group = MockExitGroup::start(&[build_entries(1, 1)]).await;
+    new_group.modify_directory(|directory| directory.version = 2);
+    // The follower gets the batch only after the deletion.
+    group.modify_directory(|directory| directory.cascades.clear());
+    while !follower.get_monitor().get_progress().is_empty() {
+        tokio::task::yield_now().await;
+    }
+    group.directory.send_replace(new_group.directory.borrow().clone());
+    let error = wait_for_error(follower).await;
+    assert!(error.to_string().contains("deleted, moved or replaced"), "{error}");
+    assert_eq!(new_group.observations.borrow().acknowledged_batch, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ended_cascade_is_reported_once_if_the_inbox_lacks_its_last_batch() {
+    for (last_batch, ended_version, expected_count) in
+        [(Some(1), 2, 0), (Some(2), 2, 1), (None, 2, 1), (Some(2), 1, 0)]
+    {
+        let (group, workspace) =
+            (MockExitGroup::start(&[build_entries(1, 1)]).await, Workspace::new());
+        // The batch is still in the spool.
+        group.run_follower(Follower::start_download, &workspace.inbox).await;
+        group.modify_directory(|directory| {
+            let last_batch = last_batch.map(BatchNumber);
+            directory.cascades.clear();
+            directory.ended_cascades =
+                vec![EndedCascade { id: CascadeId(0), last_batch, ended_version }];
+        });
+        for expected_count in [expected_count, 0] {
+            group.run_follower(Follower::start_download, &workspace.inbox).await;
+            let notices = workspace.inbox.list_notices().unwrap();
+            assert_eq!(
+                notices.iter().filter(|(_, notice)| notice.is_error()).count(),
+                expected_count
+            );
+            workspace.inbox.dismiss_notices(9).unwrap();
+        }
+        drain_spool(&get_key(), &workspace.inbox).unwrap();
+        assert_eq!(workspace.count_tips(), 1);
+    }
+}
+
+/// Acknowledging only what the inbox has opened would show the relays how long that takes, and thus
+/// the mailbox's share of the bucket.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an acknowledged batch is only in the spool")]
+async fn known_issue_deleted_spool_loses_acknowledged_tips_that_the_relays_have_dropped() {
+    let (group, workspace) = (MockExitGroup::start(&[build_entries(1, 1)]).await, Workspace::new());
+    group.run_follower(Follower::start_download, &workspace.inbox).await;
+    fs::remove_dir_all(workspace.get_spool_directory()).unwrap();
+    let acknowledged_batch = group.observations.borrow().acknowledged_batch;
+    assert!(
+        acknowledged_batch <= workspace.count_tips(),
+        "an acknowledged batch is only in the spool"
+    );
+}

@@ -1,0 +1,16 @@
+# Others could add parts to a source's long tip
+
+- **Found by:** a model tester of the newsroom's commands. Earlier reviews had recorded the thief's case as a limit.
+- **How it showed:** The reader of an export completed a tip with its own text. So could the thief of a replaced key,
+  who could also continue a thread that had no warning.
+- **Cause:** Parts were joined by `tip_id`, count and reply key. Exports showed the only secret among them, and the old
+  key opens all three. A key's age was the order in which the inbox had got it.
+- **Fix:** Each part carries a manifest in its padding: the hashes of all parts, and the key for which the reply key was
+  derived. Only equal manifests join, and the named key selects the thread. The inbox shows a hash of a long tip's
+  identifier, which protects the parts of older sources from an export's reader. A key's age comes from the directory. A
+  signature per part was rejected: it needs a further secret in the outbox.
+- **Cost:** A part holds 1,838 bytes instead of 2,014, and the longest tip still has 9. Older newsrooms ignore the
+  padding. The thief of the old key can confirm a guess of a whole later part, and can still forge parts for a source of
+  release 0.3, which sends nothing that the thief lacks.
+- **Test:** the tests in `crates/qmix-client/tests/newsroom/forged_parts.rs`, and
+  `every_part_of_a_long_tip_has_the_same_manifest`.

@@ -1,0 +1,10 @@
+# After a restore, a reply reached another source
+
+- **Found by:** a model tester of the newsroom's commands.
+- **How it showed:** 8 to 12 of 12 printed numbers named other tips.
+- **Cause:** The restored inbox gave the same numbers again, in another order.
+- **Fix:** `restore` advances the numbers of tips, threads and replies by a random multiple of a million, so earlier
+  ones are refused.
+- **Cost:** Numbers of 10 or 11 digits.
+- **Test:** `restored_inbox_reuses_no_number_of_a_tip_or_a_reply`. An earlier test had required the reuse.
+- **Other instances:** A new inbox, or a file that is copied back by hand, still starts from its own count.

@@ -1,0 +1,188 @@
+"""The newsroom's commands with a full disk, a slow reader, a signal or each other."""
+
+import json
+import os
+import resource
+import signal
+import sqlite3
+import subprocess
+import time
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from ..browser.test_inbox_list import insert_tips
+from ..conftest import BINARY, Devnet
+
+Argument = str | Path
+
+
+def run_command(
+    *arguments: Argument, max_file_bytes: int = resource.RLIM_INFINITY, stdout: int = -1
+) -> subprocess.CompletedProcess[str]:
+    """A write beyond max_file_bytes fails, as on a full disk."""
+    limit = "unlimited" if max_file_bytes == resource.RLIM_INFINITY else max_file_bytes
+    script = f'trap "" XFSZ; exec prlimit --fsize={limit} "$@"'
+    command = ["sh", "-c", script, "sh", BINARY, "newsroom", *arguments]
+    return subprocess.run(
+        command,
+        stdin=subprocess.DEVNULL,
+        stdout=stdout,
+        stderr=subprocess.PIPE,
+        text=True,
+        check=False,
+    )
+
+
+def run_successfully(*arguments: Argument) -> str:
+    result = run_command(*arguments)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def parse_numbers(output: str) -> list[int]:
+    return [json.loads(line)["number"] for line in output.splitlines()]
+
+
+@pytest.fixture
+def files(devnet: Devnet, tmp_path: Path) -> list[Argument]:
+    """Returns the options for a key file and for its inbox, which is empty."""
+    (tmp_path / "key").write_bytes((devnet.path / "mailboxes/newsroom-41.key").read_bytes())
+    options: list[Argument] = ["--key", tmp_path / "key", "--store", tmp_path / "inbox"]
+    run_successfully("fetch", "--config", devnet.config, *options)
+    return options
+
+
+def write_passphrase(directory: Path, name: str) -> Path:
+    (directory / name).write_text(f"the {name} passphrase")
+    return directory / name
+
+
+def test_fetch_waits_for_the_reader_of_a_nonblocking_pipe(
+    devnet: Devnet, files: list[Argument], tmp_path: Path
+) -> None:
+    insert_tips(tmp_path / "inbox", ["x" * 16_000] * 20)
+    reader, writer = os.pipe()
+    os.set_blocking(writer, False)
+    command = [BINARY, "newsroom", "fetch", "--json", "--config", devnet.config, *files]
+    with subprocess.Popen(command, stdout=writer) as process, open(reader, buffering=4096) as file:
+        os.close(writer)
+        output = file.read(1)
+        time.sleep(1)
+        output += file.read()
+    assert (process.returncode, parse_numbers(output)) == (0, list(range(1, 21)))
+
+
+def test_output_file_has_one_whole_line_per_tip_after_a_full_disk_and_a_crash(
+    devnet: Devnet, files: list[Argument], tmp_path: Path
+) -> None:
+    start, path = 64 << 20, tmp_path / "output"
+    fetch = ["fetch", "--json", "--config", devnet.config, *files]
+    insert_tips(tmp_path / "inbox", ["x" * 2000] * 5)
+    with path.open("ab", buffering=0) as file:
+        file.truncate(start)
+        file.write(b'{"body_base64":"a partial line')
+        result = run_command(*fetch, max_file_bytes=start + 7000, stdout=file.fileno())
+        assert (result.returncode, "the next fetch prints them" in result.stderr) == (1, True)
+        assert run_command(*fetch, stdout=file.fileno()).returncode == 0
+    partial_line, _, output = path.read_text()[start:].partition("\n")
+    assert (partial_line[-4:], parse_numbers(output)) == ("line", [1, 2, 3, 4, 5])
+
+
+def test_full_disk_leaves_the_tips_readable_and_is_not_bad_input(
+    devnet: Devnet, files: list[Argument], tmp_path: Path
+) -> None:
+    insert_tips(tmp_path / "inbox", ["ledger"])
+    result = run_command("list", *files[2:], max_file_bytes=0)
+    assert (result.returncode, "ledger" in result.stdout) == (0, True), result.stderr
+    result = run_command("fetch", "--config", devnet.config, *files, max_file_bytes=0)
+    assert result.returncode == 1, result.stderr
+
+
+@pytest.mark.parametrize("name", ["export", "backup", "restore"])
+def test_signal_leaves_no_unfinished_file(files: list[Argument], tmp_path: Path, name: str) -> None:
+    insert_tips(tmp_path / "inbox", ["x" * 16_000] * 2000)
+    run_successfully("backup", *files, "--output", tmp_path / "backup")
+    directory = tmp_path / "target"
+    arguments = {
+        "export": [*files[2:], "--output"],
+        "backup": [*files, "--output"],
+        "restore": ["--input", tmp_path / "backup", *files[:3]],
+    }[name]
+
+    def interrupt_command(signal_number: signal.Signals) -> None:
+        """Repeats the command until the signal arrives before its output is complete."""
+        command = ["env", "--default-signal", BINARY, "newsroom", name, *arguments]
+        while True:
+            with subprocess.Popen([*command, directory / "output"]) as process:
+                while process.poll() is None and not list(directory.glob("*")):
+                    time.sleep(0.001)
+                process.send_signal(signal_number)
+            if not (directory / "output").exists():
+                return
+            for path in list(directory.iterdir()):
+                path.unlink()
+
+    for signal_number in [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]:
+        interrupt_command(signal_number)
+        assert list(directory.iterdir()) == []
+    interrupt_command(signal.SIGKILL)
+    assert (directory / "output.qmix-partial").exists()
+    run_successfully(name, *arguments, directory / "output")
+    assert [path.name for path in directory.iterdir()] == ["output"]
+
+
+def test_concurrent_commands_lose_no_key(files: list[Argument], tmp_path: Path) -> None:
+    path = write_passphrase(tmp_path, "first")
+    run_successfully("set-passphrase", *files, "--new-passphrase-file", path)
+    options = [*files[:2], "--passphrase-file", path]
+    commands = [["add-key"], ["set-passphrase", "--new-passphrase-file", path]] * 3
+    processes = [subprocess.Popen([BINARY, "newsroom", *words, *options]) for words in commands]
+    assert [process.wait() for process in processes] == [0] * 6
+    run_successfully("backup", *options, *files[2:], "--output", tmp_path / "backup")
+    with closing(sqlite3.connect(tmp_path / "backup")) as connection:
+        assert len(set(connection.execute("SELECT seed FROM secret_key"))) == 4
+
+
+def test_backup_restores_after_a_change_of_passphrase(
+    files: list[Argument], tmp_path: Path
+) -> None:
+    old, new = (write_passphrase(tmp_path, name) for name in ["old", "new"])
+    run_successfully("set-passphrase", *files, "--new-passphrase-file", old)
+    run_successfully("backup", *files, "--passphrase-file", old, "--output", tmp_path / "backup")
+    run_successfully(
+        "set-passphrase", *files, "--passphrase-file", old, "--new-passphrase-file", new
+    )
+    (tmp_path / "inbox").unlink()
+    restore = ["restore", "--input", tmp_path / "backup", *files, "--passphrase-file", new]
+    assert "--backup-passphrase-file" in run_command(*restore).stderr
+    run_successfully(*restore, "--backup-passphrase-file", old)
+    run_successfully("list", *files[2:], "--passphrase-file", new)
+
+
+def test_refused_command_leaves_the_inbox_of_another_mailbox_unencrypted(
+    devnet: Devnet, files: list[Argument], tmp_path: Path
+) -> None:
+    key, path = tmp_path / "other.key", write_passphrase(tmp_path, "other")
+    key.write_bytes((devnet.path / "mailboxes/newsroom-42.key").read_bytes())
+    run_successfully("set-passphrase", "--key", key, "--new-passphrase-file", path)
+    for words in [
+        ["fetch", "--config", devnet.config],
+        ["backup", "--output", tmp_path / "backup"],
+        ["set-passphrase", "--new-passphrase-file", path],
+    ]:
+        result = run_command(*words, "--key", key, *files[2:], "--passphrase-file", path)
+        assert (result.returncode, "belongs to another key" in result.stderr) == (2, True)
+        run_successfully("list", *files[2:])
+
+
+def test_successor_of_a_lost_key_is_backed_up_before_it_is_listed(
+    files: list[Argument], tmp_path: Path
+) -> None:
+    (tmp_path / "key").unlink()
+    public_key = run_successfully("keygen", *files[:2])
+    run_successfully("backup", *files, "--output", tmp_path / "backup")
+    key, store = tmp_path / "restored.key", tmp_path / "restored"
+    run_successfully("restore", "--input", tmp_path / "backup", "--key", key, "--store", store)
+    assert run_successfully("public-key", "--key", key) == public_key
