@@ -207,9 +207,7 @@ impl DirectoryView {
             return self.directory.version < listing_version;
         }
         // A new cascade has a higher identifier than all earlier ones.
-        let removed_ids = self.directory.removed_cascades.iter().map(|removed| removed.id);
-        let ids = self.directory.cascades.iter().map(|cascade| cascade.id);
-        ids.chain(removed_ids).all(|known_id| known_id < id)
+        self.directory.iter_cascade_ids().all(|known_id| known_id < id)
     }
 
     /// Returns `None` if the cascade is not listed or has an invalid member key.

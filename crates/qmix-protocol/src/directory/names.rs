@@ -1,22 +1,26 @@
 //! Comparison of mailbox names as people read and type them.
 
 use caseless::Caseless;
-use icu_properties::CodePointSetData;
-use icu_properties::props::DefaultIgnorableCodePoint;
+use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory};
+use icu_properties::{CodePointMapData, CodePointSetData};
 use unicode_normalization::UnicodeNormalization;
 
 use super::{Directory, Mailbox, MailboxState};
 
 /// One edit in three characters.
 const MIN_SUGGESTION_SIMILARITY: f64 = 0.66;
-/// It is drawn as a space, but Unicode does not class it as whitespace.
-const BRAILLE_BLANK: char = '\u{2800}';
+/// The braille blank, the Khitan filler and the null notehead. They are drawn as spaces, but Unicode
+/// does not class them as whitespace.
+const BLANK_SYMBOLS: [char; 3] = ['\u{2800}', '\u{16fe4}', '\u{1d159}'];
 
 /// Returns `name` in NFKD, without case, whitespace and invisible characters.
 fn fold_name(name: &str) -> String {
     let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
     let is_visible = |&character: &char| {
-        !character.is_whitespace() && character != BRAILLE_BLANK && !ignorable.contains(character)
+        !character.is_whitespace()
+            && !BLANK_SYMBOLS.contains(&character)
+            && !ignorable.contains(character)
+            && CodePointMapData::<GeneralCategory>::new().get(character) != GeneralCategory::Format
     };
     name.nfd().default_case_fold().nfkd().default_case_fold().nfkd().filter(is_visible).collect()
 }

@@ -97,6 +97,11 @@ impl SignedDirectory {
         &self.directory
     }
 
+    /// Returns whether the file has named values of a later release, which its content lacks.
+    pub fn has_unknown_values(&self) -> bool {
+        self.has_unknown_values
+    }
+
     /// Returns the digest that each signature covers.
     pub fn compute_digest(&self) -> Digest {
         hash_bytes("qmix/directory", &self.body)

@@ -133,14 +133,24 @@ impl Removal<'_> {
         Ok(advice)
     }
 
-    /// Returns the stores of cascade `id` at those of `relays` that the published version assigns it to.
-    fn list_stores(&self, id: CascadeId, relays: &[RelayDescriptor]) -> Vec<&BucketStatus> {
+    /// Returns those of `relays` to which the published version assigns the buckets of cascade `id`.
+    fn list_shared_relays(
+        &self,
+        id: CascadeId,
+        relays: &[RelayDescriptor],
+    ) -> Vec<&RelayDescriptor> {
         let holders =
             self.published.get_bucket_group(id).into_iter().flat_map(|group| group.relays);
         // A store's index is part of its archive's paths, so it must stay the same.
         let shared =
             holders.zip(relays).filter(|(holder, relay)| holder.identity == relay.identity);
-        shared.filter_map(|(relay, _)| get_status(self.answers, relay)?.get_buckets(id)).collect()
+        shared.map(|(holder, _)| holder).collect()
+    }
+
+    /// Returns the stores of cascade `id` at the relays of [`Self::list_shared_relays`].
+    fn list_stores(&self, id: CascadeId, relays: &[RelayDescriptor]) -> Vec<&BucketStatus> {
+        let shared = self.list_shared_relays(id, relays).into_iter();
+        shared.filter_map(|relay| get_status(self.answers, relay)?.get_buckets(id)).collect()
     }
 
     fn find_last_batch(&self, cascade: &Cascade) -> Result<BatchNumber> {
@@ -154,9 +164,9 @@ impl Removal<'_> {
         Ok(batches.into_iter().nth_back(get_fault_count(cascade)).unwrap_or_default())
     }
 
-    /// Returns a cascade with the shape of `holder` of whose exit members 2f have all of `removed`.
-    /// At least f of them are honest, and the others refill from those. After a replacement 3f
-    /// members are shared, so 2f answer whichever f fail.
+    /// Returns a cascade with the shape of `holder` that shares 2f of its exit members, of which enough
+    /// have all of `removed`: f+1, which include an honest one, and up to 2f if f failures leave that
+    /// many. The other members refill from those. With `is_forced`, one copy suffices.
     fn find_custodian(
         &self,
         draft: &Directory,
@@ -167,12 +177,24 @@ impl Removal<'_> {
             let stores = self.list_stores(removed.id, get_exit_group(cascade));
             stores.iter().filter(|store| store.complete_batch >= removed.last_batch).count()
         };
+        let has_enough_copies = |cascade: &Cascade| {
+            let fault_count = get_fault_count(cascade);
+            let shared_count = self.list_shared_relays(removed.id, get_exit_group(cascade)).len();
+            shared_count >= 2 * fault_count
+                && count_copies(cascade)
+                    >= (shared_count - fault_count).min(2 * fault_count).max(fault_count + 1)
+        };
         let candidates = draft.cascades.iter().filter(|cascade| {
             cascade.groups.iter().map(Vec::len).eq(holder.groups.iter().map(Vec::len))
-                && count_copies(cascade) >= 2 * get_fault_count(cascade)
+                && (has_enough_copies(cascade) || (self.is_forced && count_copies(cascade) > 0))
         });
-        let best = candidates
-            .max_by_key(|cascade| (cascade.state != CascadeState::Draining, count_copies(cascade)));
+        let best = candidates.max_by_key(|cascade| {
+            (
+                has_enough_copies(cascade),
+                cascade.state != CascadeState::Draining,
+                count_copies(cascade),
+            )
+        });
         best.map(|cascade| cascade.id)
     }
 
@@ -256,4 +278,50 @@ fn check_replies_expired(stores: &[&BucketStatus], fault_count: usize) -> Result
         seconds.div_ceil(3600)
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use qmix_crypto::IdentitySecret;
+
+    use super::*;
+
+    /// Returns the custodian of cascade 0 if cascade 1 has its first `shared_count` exit relays, and
+    /// the first `copy_count` report all its batches.
+    fn find_custodian(shared_count: u8, copy_count: usize, is_forced: bool) -> Option<CascadeId> {
+        let build_relay = |seed: u8| RelayDescriptor {
+            name: seed.to_string(),
+            identity: IdentitySecret::from_seed([seed; 32]).get_public(),
+            peer_address: String::new(),
+            public_address: String::new(),
+            bandwidth_mbit: None,
+        };
+        let build_cascade = |id, shared_count: u8| Cascade {
+            id: CascadeId(id),
+            state: CascadeState::Active,
+            parameters: Default::default(),
+            groups: vec![(0..shared_count).chain(shared_count + 7..14).map(build_relay).collect()],
+        };
+        let (holder, successor) = (build_cascade(0, 7), build_cascade(1, shared_count));
+        let published = &Directory { cascades: vec![holder.clone()], ..Default::default() };
+        let draft = Directory { cascades: vec![successor], ..Default::default() };
+        let (id, last_batch) = (holder.id, BatchNumber(9));
+        let store = BucketStatus { complete_batch: last_batch, ..Default::default() };
+        let status = RelayStatus { removed_cascades: [(id, store)].into(), ..Default::default() };
+        let relays = holder.iter_members().take(copy_count);
+        let answers =
+            &relays.map(|relay| (relay.identity.signing_key, Ok(status.clone()))).collect();
+        let removed = RemovedCascade { id, exit_identities: Vec::new(), last_batch, custodian: id };
+        Removal { published, answers, is_forced }.find_custodian(&draft, &holder, &removed)
+    }
+
+    #[test]
+    fn custodian_needs_an_honest_copy_and_tolerates_a_crash_among_four_shared_relays() {
+        let count_required_copies = |shared_count, is_forced| {
+            (0..=7).find(|&count| find_custodian(shared_count, count, is_forced).is_some())
+        };
+        let counts = [3, 4, 5, 6, 7].map(|shared_count| count_required_copies(shared_count, false));
+        assert_eq!(counts, [None, Some(3), Some(3), Some(4), Some(4)]);
+        assert_eq!(count_required_copies(3, true), Some(1));
+    }
 }

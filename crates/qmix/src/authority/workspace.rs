@@ -5,6 +5,7 @@
 //! | `client.toml` | The pinned authorities and the directory's URL |
 //! | `draft.bin` | The next version, with the signatures collected so far |
 //! | `versions/<version>.bin` | Every published version |
+//! | `versions/0.bin` | [`FORMAT_MARKER`] |
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -27,6 +28,9 @@ use crate::errln;
 const CONFIG_FILE: &str = "client.toml";
 const DRAFT_FILE: &str = "draft.bin";
 const VERSIONS_DIRECTORY: &str = "versions";
+/// The header of a directory that releases before 0.4 refuse. They read every version before they
+/// draft one, from which they would drop the values that they do not know.
+const FORMAT_MARKER: &[u8] = b"QMIXDIR\x04";
 
 pub struct Workspace {
     path: PathBuf,
@@ -90,6 +94,7 @@ impl Workspace {
                     name.to_str().and_then(|name| name.strip_suffix(".bin")?.parse::<u64>().ok()),
                 );
             }
+            published_versions.retain(|&version| version > 0);
             published_versions.sort_unstable();
         }
         let config = ClientConfig::load(&config_path)?;
@@ -134,6 +139,7 @@ impl Workspace {
     }
 
     fn archive_version(&mut self, directory: Directory, bytes: &[u8]) -> Result<()> {
+        write_public_file(&self.get_version_path(0), FORMAT_MARKER)?;
         write_public_file(&self.get_version_path(directory.version), bytes)?;
         self.published_versions.push(directory.version);
         self.published = Some(directory);
@@ -210,6 +216,10 @@ impl Workspace {
         let mut next_cascade_id = find_next_id(&directory);
         for &version in &self.published_versions {
             let published = read_signed_directory(&self.get_version_path(version))?;
+            ensure!(
+                version < self.get_published_version() || !published.has_unknown_values(),
+                "version {version} has values of a later release of qmix; continue with that release"
+            );
             next_cascade_id = next_cascade_id.max(find_next_id(published.get_unverified()));
         }
         Ok(Draft { directory, next_cascade_id: next_cascade_id.unwrap_or_default() })

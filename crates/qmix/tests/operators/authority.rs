@@ -1,11 +1,15 @@
 //! The offline commands, without running relays.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use qmix::authority::check_cascade_is_drained;
-use qmix_protocol::directory::CascadeState;
+use qmix_crypto::hash_bytes;
+use qmix_protocol::context::encode;
+use qmix_protocol::directory::{AuthorityKey, CascadeState, SignedDirectory};
 use qmix_protocol::{BatchNumber, CascadeId};
+use qmix_relay::identity_file::read_identity_file;
 use qmix_relay::monitoring::{MemberDetails, RelayStatus};
 
 use crate::fixture::Operators;
@@ -174,6 +178,35 @@ fn refusals_for_states_that_pass_do_not_advise_force() {
         assert_exit_code(&output, 2, "");
         assert!(!String::from_utf8_lossy(&output.stderr).contains("--force"), "{line}");
     }
+}
+
+/// They read every file in `versions/` before they draft, and would drop what they do not know.
+#[test]
+fn working_directory_has_a_version_that_earlier_releases_refuse() {
+    let operators = draft_directory();
+    operators.sign_and_publish();
+    let marker = fs::read(operators.get_path("authority/versions/0.bin")).unwrap_or_default();
+    assert!(marker.starts_with(b"QMIXDIR\x04"));
+    operators.run_authority("cascade drain 0");
+}
+
+#[test]
+fn version_with_a_parameter_of_a_later_release_is_not_continued() {
+    let operators = draft_directory();
+    operators.sign_and_publish();
+    let path = operators.get_path("authority/versions/1.bin");
+    let mut bytes = SignedDirectory::new(operators.read_published()).encode();
+    let offset = bytes.windows(11).position(|window| window == b"layer_order").unwrap();
+    bytes[offset..][..11].copy_from_slice(b"later_value");
+    bytes.truncate(bytes.len() - size_of::<u32>());
+    let digest = hash_bytes("qmix/directory", &bytes[8..]);
+    let signatures = BTreeMap::from([0, 1].map(|index| {
+        let key_path = operators.get_path(&format!("signer-{index}/secret.key"));
+        let secret = read_identity_file(&key_path).unwrap();
+        (AuthorityKey::from(&secret), secret.sign(&digest))
+    }));
+    fs::write(path, [bytes, encode(&signatures)].concat()).unwrap();
+    operators.assert_authority_fails("cascade drain 0", "later release");
 }
 
 #[test]

@@ -30,6 +30,8 @@ fn confusable_names_are_refused() {
         "DAlLY C0URIER",
         "Daily  Courier",
         "Daily\u{2800}Courier",
+        "Daily Courier\u{1d159}",
+        "Daily Courier\u{fff9}",
         "Dai\u{ad}ly Cou\u{200d}rier\u{fe0f}",
         "Ｄａｉｌｙ Courier",
         "ВЕСТИ",
