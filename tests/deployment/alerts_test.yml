@@ -63,3 +63,13 @@ tests:
         eval_time: 49h
         exp_samples:
           - {labels: '{alertname="QmixReseedOverdue", instance="faulty"}', value: 1}
+  - name: A drained cascade changes no keys
+    interval: 1m
+    input_series:
+      - {series: 'qmix_draining{job="qmix", instance="drained", cascade="0"}', values: 1x3000}
+      - {series: 'qmix_epoch{job="qmix", instance="drained", cascade="0"}', values: 7x3000}
+      - {series: 'qmix_seed_generation{job="qmix", instance="drained", cascade="0"}', values: 1x3000}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 49h
+        exp_samples: []

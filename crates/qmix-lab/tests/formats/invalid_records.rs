@@ -136,6 +136,20 @@ async fn member_with_an_invalid_record_recovers_once_a_quorum_runs_without_it() 
     }
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn member_with_unreadable_records_recovers_from_its_group() {
+    let (group, mut relays) = Group::start().await;
+    relays.remove(3).stop().await;
+    let path = group.get_directory(3).join("records");
+    fs::remove_file(&path).unwrap();
+    // A read of this file's first bytes fails with EIO, like one of a bad sector.
+    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+    let relay = group.start_relay(3).await.unwrap();
+    wait_until(|| relay.is_running_member()).await;
+    assert!(path.with_extension("corrupt").is_symlink());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn records_of_a_newer_format_are_refused_although_a_quorum_runs() {
     let (group, mut relays) = Group::start().await;

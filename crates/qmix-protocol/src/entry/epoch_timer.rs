@@ -9,6 +9,7 @@ use crate::api::EpochKeys;
 use crate::context::Context;
 use crate::directory::{Directory, MailboxState};
 use crate::ids::Time;
+use crate::packet_format::PacketFormat;
 use crate::rate_limit::RateLimit;
 
 /// Recovering members and deactivations may each end this many epochs early at once, and one more per
@@ -31,6 +32,8 @@ struct DirectoryEnds {
     /// The directory version from which `required_version` was computed.
     known_version: u64,
     required_version: u64,
+    /// Cheaters can have the keys name a new version with the previous number of buckets.
+    required_bucket_count: u32,
     /// The epochs that have ended for `required_version`.
     end_count: u32,
     /// The member asks to end the open epoch.
@@ -44,11 +47,16 @@ impl DirectoryEnds {
                 .chain(directory.reply_cascades.iter().map(|cascade| cascade.added_version))
                 .chain(has_closed_mailbox(directory).then_some(directory.version));
             let version = versions.max().unwrap_or_default();
+            let bucket_counts = directory.mailboxes.iter().map(|mailbox| mailbox.bucket.0 + 1);
+            self.required_bucket_count = bucket_counts.max().unwrap_or_default();
             if mem::replace(&mut self.required_version, version) != version {
                 self.end_count = 0;
             }
         }
-        self.is_requested = keys.get_min_directory_version() < self.required_version
+        let lacks_bucket = matches!(keys.get_packet_format(),
+            PacketFormat::V2 { bucket_count } if bucket_count < self.required_bucket_count);
+        self.is_requested = (keys.get_min_directory_version() < self.required_version
+            || lacks_bucket)
             && self.end_count < MAX_DIRECTORY_END_COUNT;
         self.is_requested
     }

@@ -2,8 +2,9 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use qmix_protocol::driver::Secrets;
 
 use super::effects::{Effect, EffectExecutor};
@@ -30,6 +31,8 @@ pub struct Committer {
     sender: mpsc::Sender<Transaction>,
     executor: Arc<EffectExecutor>,
     pending_action_count: Arc<AtomicUsize>,
+    /// The start of the running commit.
+    commit_start: Arc<Mutex<Option<Instant>>>,
 }
 
 struct Writer {
@@ -39,6 +42,7 @@ struct Writer {
     secrets: SecretsFile,
     executor: Arc<EffectExecutor>,
     pending_action_count: Arc<AtomicUsize>,
+    commit_start: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Committer {
@@ -50,8 +54,12 @@ impl Committer {
         executor: EffectExecutor,
     ) -> std::io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
-        let committer =
-            Self { sender, executor: Arc::new(executor), pending_action_count: Arc::default() };
+        let committer = Self {
+            sender,
+            executor: Arc::new(executor),
+            pending_action_count: Arc::default(),
+            commit_start: Arc::default(),
+        };
         let mut writer = Writer {
             scope: scope.clone(),
             services,
@@ -59,6 +67,7 @@ impl Committer {
             secrets,
             executor: committer.executor.clone(),
             pending_action_count: committer.pending_action_count.clone(),
+            commit_start: committer.commit_start.clone(),
         };
         scope.spawn_thread(
             "writer",
@@ -79,6 +88,11 @@ impl Committer {
         }
     }
 
+    /// Returns the time for which the running commit has held back the member's messages.
+    pub fn get_commit_duration(&self) -> Duration {
+        self.commit_start.lock().map_or(Duration::ZERO, |start| start.elapsed())
+    }
+
     pub fn count_pending_actions(&self) -> usize {
         self.pending_action_count.load(Ordering::SeqCst)
     }
@@ -89,6 +103,7 @@ impl Writer {
     fn commit_next_group(&mut self, receiver: &mpsc::Receiver<Transaction>) -> Option<()> {
         let transactions: Vec<_> =
             [receiver.recv().ok()?].into_iter().chain(receiver.try_iter()).collect();
+        *self.commit_start.lock() = Some(Instant::now());
         let mut group = Transaction::default();
         for transaction in transactions {
             if transaction.secrets.is_some() {
@@ -111,6 +126,7 @@ impl Writer {
         {
             tracing::warn!("cannot compact the record log: {error}");
         }
+        *self.commit_start.lock() = None;
         Some(())
     }
 

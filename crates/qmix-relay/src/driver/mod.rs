@@ -37,6 +37,9 @@ const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_PENDING_ACTION_COUNT: usize = 20_000;
 const MAX_PENDING_WRITE_BYTES: usize = 256 << 20;
 
+/// A commit that takes this long has delayed the member's heartbeats, so its peers do not count it.
+const MAX_COMMIT_DURATION: Duration = Duration::from_secs(4);
+
 /// What a driver connects a state machine to.
 pub struct DriverParts {
     pub scope: Scope,
@@ -249,7 +252,13 @@ impl Driver {
         if is_suspended {
             let reason = RefusalReason::DiskLow { group: status.group };
             status.refusal = Some(Refusal { reason, retry_after_ms: RETRY_AFTER_MS });
+            status.is_accepting_stamps = false;
             status.alarms.push("the member is suspended until its disk writes complete".into());
+        } else if self.committer.get_commit_duration() > MAX_COMMIT_DURATION {
+            let reason = RefusalReason::NotReady;
+            status.refusal = Some(Refusal { reason, retry_after_ms: RETRY_AFTER_MS });
+            status.is_accepting_stamps = false;
+            status.alarms.push(format!("a disk write has taken over {MAX_COMMIT_DURATION:?}"));
         }
         self.status.send_replace(Arc::new(status));
     }

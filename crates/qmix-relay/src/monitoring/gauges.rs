@@ -3,6 +3,7 @@
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use qmix_protocol::api::RefusalReason;
+use qmix_protocol::directory::{CascadeState, Directory};
 
 use super::{MemberDetails, RelayStatus};
 use crate::metrics::{Labels, Metrics};
@@ -39,7 +40,7 @@ const MEMBER_GAUGES: &[MemberGauge] = &[
 ];
 
 /// Returns `metrics`, and the gauges of `status`, in the OpenMetrics text format.
-pub fn encode_metrics(metrics: &Metrics, status: &RelayStatus) -> String {
+pub fn encode_metrics(metrics: &Metrics, status: &RelayStatus, directory: &Directory) -> String {
     let mut registry = metrics.build_registry();
     for (name, help, value) in [
         ("directory_version", "The version of the directory in use", status.directory_version),
@@ -48,16 +49,22 @@ pub fn encode_metrics(metrics: &Metrics, status: &RelayStatus) -> String {
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
-    for &(name, help, get_value) in MEMBER_GAUGES {
-        let family = Family::<Labels, Gauge>::default();
-        for member in &status.members {
-            if let Some(value) = get_value(member) {
-                let labels = vec![("cascade", member.status.cascade.to_string())];
-                family.get_or_create(&labels).set(value as i64);
+    let mut register =
+        |name: &str, help: &str, get_value: &dyn Fn(&MemberDetails) -> Option<u64>| {
+            let family = Family::<Labels, Gauge>::default();
+            for member in &status.members {
+                if let Some(value) = get_value(member) {
+                    let labels = vec![("cascade", member.status.cascade.to_string())];
+                    family.get_or_create(&labels).set(value as i64);
+                }
             }
-        }
-        registry.register(name, help, family);
-    }
+            registry.register(name, help, family);
+        };
+    MEMBER_GAUGES.iter().for_each(|(name, help, get_value)| register(name, help, get_value));
+    register("draining", "1 if the cascade is draining, after which its epochs stop", &|member| {
+        let cascade = directory.get_cascade(member.status.cascade)?;
+        Some((cascade.state == CascadeState::Draining).into())
+    });
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a String cannot fail");

@@ -8,6 +8,7 @@ pub fn log_event(cascade: CascadeId, event: &Event) {
         Event::Alarm { reason } | Event::Late { reason } => {
             tracing::error!("cascade {cascade}: {reason}")
         }
+        Event::Stuck { batch } => tracing::error!("cascade {cascade}: batch {batch} is stuck"),
         Event::Suspected { member, reason } => {
             tracing::warn!("cascade {cascade}: member {member} is suspected: {reason}");
         }

@@ -152,7 +152,8 @@ async fn get_metrics(
     let mut cache = cache.lock();
     cache.take_if(|(time, _)| time.elapsed() >= METRICS_LIFETIME);
     let (_, text) = cache.get_or_insert_with(|| {
-        (Instant::now(), gauges::encode_metrics(&relay.services.metrics, &relay.get_status()))
+        let (status, directory) = (relay.get_status(), relay.get_directory());
+        (Instant::now(), gauges::encode_metrics(&relay.services.metrics, &status, &directory))
     });
     ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text.clone())
 }

@@ -22,6 +22,7 @@ mod volume;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use qmix_client::files::{self, sync_directory};
 use qmix_protocol::driver::{DiskState, Secrets};
@@ -37,6 +38,8 @@ pub use volume::{LocalVolume, Volume};
 ///
 /// Version 2 has the layout of version 1, and more kinds of record.
 const FORMAT_VERSION: u16 = 2;
+const READ_ATTEMPT_COUNT: usize = 3;
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const BLOB_DIRECTORY_NAME: &str = "blobs";
 /// The length of the magic number and the format version with which every file starts.
 const PREAMBLE_BYTES: usize = 12;
@@ -47,10 +50,23 @@ pub enum StorageError {
     Io(#[from] io::Error),
     #[error("{path} has format version {version}, and this program reads up to {FORMAT_VERSION}")]
     UnsupportedVersion { path: PathBuf, version: u16 },
+    #[error("cannot read {path}: {cause}")]
+    Unreadable { path: PathBuf, cause: io::Error },
     #[error("{path} is corrupt at offset {offset}")]
     Corrupt { path: PathBuf, offset: usize },
     #[error("the frame at offset {offset} of {path} passes its checksum but does not decode")]
     InvalidFrame { path: PathBuf, offset: usize },
+}
+
+impl StorageError {
+    /// Returns whether the file's content is unusable although it is not known to be corrupt.
+    pub(crate) fn is_invalid_state(&self) -> bool {
+        match self {
+            Self::InvalidFrame { .. } => true,
+            Self::Unreadable { cause, .. } => is_device_error(cause),
+            _ => false,
+        }
+    }
 }
 
 /// The files of one member.
@@ -82,10 +98,9 @@ impl MemberStorage {
 
     /// Renames the record log and erases the secrets. No member may be using `directory`.
     pub(crate) fn discard_state(directory: &Path) -> io::Result<()> {
-        // The log is replaced last, so a crash in between leaves no usable half.
-        RecordLog::invalidate(directory)?;
-        SecretsFile::discard(directory)?;
-        RecordLog::discard(directory)
+        // The log goes first: secrets without records are an old disk, which the member detects.
+        RecordLog::discard(directory)?;
+        SecretsFile::discard(directory)
     }
 
     fn load(directory: &Path) -> Result<(Self, DiskState), StorageError> {
@@ -145,6 +160,23 @@ fn strip_preamble<'a>(
     } else {
         Ok(rest)
     }
+}
+
+fn is_device_error(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+}
+
+/// Returns `None` if the file does not exist.
+fn read_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {
+    let read = || ignore_missing(fs::read(path));
+    let result = (1..READ_ATTEMPT_COUNT).fold(read(), |result, _| match result {
+        Err(error) if is_device_error(&error) => {
+            std::thread::sleep(READ_RETRY_INTERVAL);
+            read()
+        }
+        result => result,
+    });
+    result.map_err(|cause| StorageError::Unreadable { path: path.into(), cause })
 }
 
 /// Makes the content of `file` durable. After an error, what was written since the last sync may be

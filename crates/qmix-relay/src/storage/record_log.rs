@@ -15,8 +15,8 @@ use qmix_protocol::context::encode;
 use qmix_protocol::driver::RecordKey;
 
 use super::{
-    PREAMBLE_BYTES, StorageError, create_file, encode_preamble, ignore_missing, strip_preamble,
-    sync_directory, sync_file,
+    PREAMBLE_BYTES, StorageError, create_file, encode_preamble, ignore_missing, read_file,
+    strip_preamble, sync_directory, sync_file,
 };
 
 pub(super) const MAGIC: &[u8; 8] = b"qmix-log";
@@ -56,7 +56,7 @@ impl RecordLog {
     pub fn open(directory: &Path) -> Result<Self, StorageError> {
         let path = directory.join(FILE_NAME);
         let mut records = BTreeMap::new();
-        let file = match ignore_missing(fs::read(&path))? {
+        let file = match read_file(&path)? {
             Some(bytes) => LogFile::load(&path, &bytes, &mut records)?,
             None => LogFile::create(directory, &records)?,
         };
@@ -70,16 +70,10 @@ impl RecordLog {
         })
     }
 
-    /// Makes every later [`Self::open`] report corruption, until [`Self::discard`].
-    pub(super) fn invalidate(directory: &Path) -> io::Result<()> {
-        let file = File::options().write(true).open(directory.join(FILE_NAME))?;
-        file.write_all_at(&[0; MAGIC.len()], 0)?;
-        file.sync_data()
-    }
-
     /// Renames the log, so that an operator can inspect it.
     pub(super) fn discard(directory: &Path) -> io::Result<()> {
-        fs::rename(directory.join(FILE_NAME), directory.join(CORRUPT_FILE_NAME))
+        ignore_missing(fs::rename(directory.join(FILE_NAME), directory.join(CORRUPT_FILE_NAME)))?;
+        sync_directory(directory)
     }
 
     pub fn get_records(&self) -> &BTreeMap<RecordKey, Bytes> {

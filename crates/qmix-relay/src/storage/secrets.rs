@@ -9,8 +9,8 @@ use qmix_protocol::driver::Secrets;
 use zeroize::Zeroizing;
 
 use super::{
-    PREAMBLE_BYTES, StorageError, create_file, encode_preamble, ignore_missing, strip_preamble,
-    sync_directory, sync_file,
+    PREAMBLE_BYTES, StorageError, create_file, encode_preamble, ignore_missing, is_device_error,
+    read_file, strip_preamble, sync_directory, sync_file,
 };
 
 pub(super) const MAGIC: &[u8; 8] = b"qmix-sec";
@@ -40,7 +40,7 @@ impl SecretsFile {
         let file = Self::new(directory);
         file.recover_interrupted_write()?;
         let path = &file.current_path;
-        let Some(bytes) = ignore_missing(fs::read(path))?.map(Zeroizing::new) else {
+        let Some(bytes) = read_file(path)?.map(Zeroizing::new) else {
             return Ok((file, Secrets::default()));
         };
         match strip_preamble(&bytes, MAGIC, path)?.split_first_chunk() {
@@ -54,7 +54,11 @@ impl SecretsFile {
     pub(super) fn discard(directory: &Path) -> io::Result<()> {
         let file = Self::new(directory);
         file.recover_interrupted_write()?;
-        erase_file(&file.current_path)?;
+        match erase_file(&file.current_path) {
+            // A bad sector may take no write either.
+            Err(error) if is_device_error(&error) => fs::remove_file(&file.current_path)?,
+            result => result?,
+        }
         sync_directory(directory)
     }
 

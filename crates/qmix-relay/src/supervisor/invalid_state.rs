@@ -1,4 +1,4 @@
-//! Decides whether a member may discard records that pass their checksums but are invalid.
+//! Decides whether a member may discard records that are invalid despite their checksums, or unreadable.
 //!
 //! Disks fail independently, but a software defect can give every member the same invalid record.
 //! If they all discarded their state, saved tips and the layer keys would be lost. So a member does
@@ -30,8 +30,7 @@ pub struct NoPeerQuorum {
 
 /// Returns false for an unknown format version, whose data is never discarded.
 pub fn is_caused_by_invalid_state(error: &anyhow::Error) -> bool {
-    error.is::<RecordError>()
-        || matches!(error.downcast_ref(), Some(StorageError::InvalidFrame { .. }))
+    error.is::<RecordError>() || error.downcast_ref().is_some_and(StorageError::is_invalid_state)
 }
 
 /// Fails unless 2f+1 other members of the group of `position` report that they have recovered.

@@ -243,3 +243,17 @@ async fn running_member_gets_new_entropy() {
     let is_random = |input: &Input| matches!(input, Input::Entropy(bytes) if *bytes.0 != [0; 32]);
     wait_until("the entropy", || probe.count_inputs(is_random) > 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_with_a_hung_disk_refuses_tips() {
+    let network = Network::new();
+    let [(relay, probe), _peer] = network.start_pair().await;
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    *probe.status.lock() = Some(Default::default());
+    wait_until("the status", || member.get_status().refusal.is_none()).await;
+    probe.is_disk_blocked.store(true, Ordering::SeqCst);
+    probe.queue_poll([put_record(1)]);
+    wait_until("the refusal", || member.get_status().refusal.is_some()).await;
+    probe.is_disk_blocked.store(false, Ordering::SeqCst);
+    wait_until("the end of the refusal", || member.get_status().refusal.is_none()).await;
+}

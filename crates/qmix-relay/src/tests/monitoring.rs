@@ -2,10 +2,11 @@
 
 use qmix_client::connection::Connection;
 use qmix_protocol::driver::Event;
-use qmix_protocol::{Action, BatchNumber, Epoch};
+use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch};
 
 use super::fixture::{Network, get_peer, wait_until};
 use crate::monitoring::RelayStatus;
+use crate::monitoring::log::log_event;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn routes_report_links_events_and_the_reason_for_bad_health() {
@@ -34,4 +35,14 @@ async fn routes_report_links_events_and_the_reason_for_bad_health() {
     }
     // The response above changed a counter, which must not be visible yet.
     assert_eq!(connection.get("/metrics", 1 << 16).await.unwrap(), metrics);
+}
+
+#[test]
+fn stuck_batch_is_logged_as_an_error() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let builder = tracing_subscriber::fmt().with_max_level(tracing::Level::ERROR);
+    tracing::subscriber::with_default(builder.with_writer(file.reopen().unwrap()).finish(), || {
+        log_event(CascadeId(0), &Event::Stuck { batch: BatchNumber(7) });
+    });
+    assert!(std::fs::read_to_string(file.path()).unwrap().contains("batch 7 is stuck"));
 }

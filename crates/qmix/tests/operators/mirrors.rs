@@ -47,3 +47,21 @@ fn new_source_and_newsroom_start_from_the_relays_while_the_mirror_is_down() {
         wait_until(|| operators.run(line).contains(&body));
     }
 }
+
+#[test]
+fn status_uses_the_relays_directory_if_the_mirror_is_stale() {
+    let network = Network::create(1);
+    let operators = &network.operators;
+    operators.sign_and_publish();
+    let path = operators.get_path("www/directory.bin");
+    let first_version = fs::read(&path).unwrap();
+    network.publish(&["cascade set-rate 0 100"]);
+    (0..4).for_each(|index| network.start_relay(index));
+    network.wait_until_up(0);
+    fs::write(path, first_version).unwrap();
+    // A file with another name has no cached directory.
+    fs::copy(operators.get_path("authority/client.toml"), operators.get_path("new.toml")).unwrap();
+    let output = operators.get_output("status --config new.toml");
+    assert_exit_code(&output, 0, "the mirror has directory version 1, and relays have 2");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("directory version 2"));
+}

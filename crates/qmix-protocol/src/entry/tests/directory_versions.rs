@@ -98,3 +98,15 @@ fn requested_batches_do_not_move_the_drained_batch() {
     group.run_step();
     assert_eq!(group.get_status(0).drained_batch, None);
 }
+
+#[test]
+fn epoch_ends_early_if_its_keys_name_the_version_of_a_mailbox_without_its_bucket() {
+    let mut group = Group::new(35, build_parameters());
+    close_mailbox(&mut group);
+    // The keys of every epoch name 2 buckets.
+    for node in &mut group.nodes {
+        let mailbox = &mut Arc::make_mut(&mut node.context.config.directory).mailboxes[0];
+        (mailbox.state, mailbox.bucket) = (MailboxState::Open, BucketIndex(2));
+    }
+    group.run_until(|group| group.get_open_position().epoch == Epoch(1));
+}

@@ -197,11 +197,7 @@ impl Group<'_> {
         let count_equal = |reason| reasons.iter().filter(|&other| other == reason).count();
         let reason = reasons.iter().max_by_key(|&reason| count_equal(reason))?;
         let text = format!("{} gateways refuse new tips: {reason}", reasons.len());
-        // A gateway that has just started does not see the later groups yet. Until it does, the
-        // restart of another one would make f+1 refusals.
-        let lacks_quorum =
-            reasons.iter().any(|reason| matches!(reason, RefusalReason::NoQuorum { .. }));
-        (lacks_quorum || reasons.len() > self.fault_count()).then(|| Problem::new(Refusing, text))
+        (reasons.len() > self.fault_count()).then(|| Problem::new(Refusing, text))
     }
 
     fn find_lagging_mailboxes(&self) -> Vec<Problem> {
@@ -331,6 +327,15 @@ impl Group<'_> {
             problems.push(Problem::new(Recovering, format!("it is {}", reason.escape_debug())));
         } else if lag > MAX_LAG_BATCH_COUNT {
             problems.push(Problem::new(Behind, format!("it is {lag} batches behind its group")));
+        }
+        // A gateway that has just started does not see the later groups yet. Until it does, the
+        // restart of another one would make f+1 refusals.
+        if let Some(refusal) = &status.refusal
+            && matches!(refusal.reason, RefusalReason::NoQuorum { .. })
+            && self.find_refusal().is_none()
+        {
+            problems
+                .push(Problem::new(Refusing, format!("it refuses new tips: {}", refusal.reason)));
         }
         let alarms = details.iter_alarms().take(MAX_LISTED_ALARM_COUNT);
         problems.extend(alarms.map(|alarm| Problem::new(Alarm, format!("it reports {alarm:?}"))));

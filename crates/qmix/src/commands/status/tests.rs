@@ -238,3 +238,15 @@ fn member_that_lacks_data_is_recovering_and_counts_toward_the_quorum() {
     assert_eq!(list_member_kinds(&report, 2), [Recovering]);
     assert!(report.format_text(false).contains("fetching or verifying the packets"));
 }
+
+#[test]
+fn one_gateway_that_names_a_lost_quorum_causes_no_finding_about_its_group() {
+    let report = diagnose_group(|index, relay| {
+        let reason = RefusalReason::NoQuorum { group: GroupIndex(1) };
+        relay.members[0].status.refusal =
+            (index == 0).then_some(Refusal { reason, retry_after_ms: 1 });
+        true
+    });
+    assert_eq!(list_kinds(&report.cascades[0].groups[0].problems), []);
+    assert_eq!(list_member_kinds(&report, 0), [Refusing]);
+}
