@@ -15,3 +15,6 @@ period from then on.
 
 **Tests.** `restored_inbox_gets_its_tips_after_disk_losses_in_turn`.
 `expired_batch_is_not_refilled_from_members_that_still_have_it` guards the fix.
+
+**What remains.** Retention still ends early on a member that is short of space. Acknowledged pages must give way to
+unacknowledged ones, since the cascade would otherwise refuse tips in order to keep second copies.

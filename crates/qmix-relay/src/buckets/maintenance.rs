@@ -41,6 +41,7 @@ impl BucketStore {
         if let Some(group) = directory.get_bucket_group(self.group.committee.cascade) {
             self.group.update_relays(group.relays);
         }
+        self.outputs.load_files(|output| self.insert_output(output))?;
         let floors = self.raise_floors(&directory);
         let saved = self.save_state(saved, &floors);
         // On a full disk, deleting one file makes room for the database. The peers can restore
@@ -68,6 +69,7 @@ impl BucketStore {
 
     fn raise_floors(&self, directory: &Directory) -> Floors {
         let mut acknowledged = vec![BatchNumber(u64::MAX); directory.bucket_count as usize];
+        let last_batches = self.lock_state().last_batches.clone();
         let mut table = self.lock_acknowledgements();
         if table.directory_version != directory.version {
             table.apply_directory(directory);
@@ -76,7 +78,11 @@ impl BucketStore {
             directory.mailboxes.iter().filter(|mailbox| mailbox.state != MailboxState::Retired)
         {
             if let Some(batch) = acknowledged.get_mut(mailbox.bucket.index()) {
-                *batch = table.get_batch(&mailbox.acknowledgement_key).min(*batch);
+                // No batch of an earlier version has a tip for the mailbox.
+                let earlier = last_batches.range(..mailbox.added_version).next_back();
+                let unopened_batch = earlier.map_or(BatchNumber(0), |(_, &batch)| batch);
+                *batch =
+                    table.get_batch(&mailbox.acknowledgement_key).max(unopened_batch).min(*batch);
             }
         }
         drop(table);

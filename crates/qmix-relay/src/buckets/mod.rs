@@ -160,10 +160,17 @@ impl BucketStore {
         limits: Limits,
     ) -> Result<Arc<Self>> {
         let (path, backlog) = network::open_own_backlog(&path, &committee)?;
-        let archive = archive
-            .map(|archive| Archive::open(&archive, &path, &committee, member))
-            .transpose()?;
         let first_directory = directory.borrow().clone();
+        // Release 0.3 recorded no index, so a former member's is that in the removed cascade.
+        let removed =
+            first_directory.removed_cascades.iter().find(|item| item.id == committee.cascade);
+        let identity = secret.get_public();
+        let former_index = removed
+            .and_then(|removed| removed.exit_identities.iter().position(|item| *item == identity));
+        let first_index = former_index.map_or(member, |index| MemberIndex(index as u8));
+        let archive = archive
+            .map(|archive| Archive::open(&archive, &path, &committee, first_index))
+            .transpose()?;
         let group = first_directory.get_bucket_group(committee.cascade);
         let relays = group.context("the directory does not list the store's cascade")?.relays;
         let outputs = OutputDirectory::open(&path.join("outputs"))?;
@@ -195,8 +202,9 @@ impl BucketStore {
             verified_certificates: Default::default(),
             cache_salt: rand::random(),
         };
-        for output in store.outputs.load_files()? {
-            store.insert_output(output);
+        store.outputs.load_files(|output| store.insert_output(output))?;
+        for path in store.outputs.list_unreadable_paths() {
+            tracing::warn!("cannot read {}; fetching its batch from other members", path.display());
         }
         for certificate in snapshot.certificates {
             if committee.verify_certificate(&certificate).is_some() {

@@ -64,7 +64,8 @@ impl OutputFile {
         self.entries_offset + counts.sum::<u64>() * BUCKET_ENTRY_BYTES as u64
     }
 
-    /// Appends `certificate` without an fsync, and renames the file to `new_path`.
+    /// Appends `certificate` and renames the file to `new_path`, durably. All members do this at the
+    /// same time, so one power loss could otherwise take every copy.
     pub fn move_with_certificate(
         &self,
         certificate: &BatchCertificate,
@@ -72,7 +73,9 @@ impl OutputFile {
     ) -> io::Result<()> {
         let file = File::options().write(true).open(&self.path)?;
         file.write_all_at(&encode(certificate), self.get_certificate_offset())?;
-        fs::rename(&self.path, new_path)
+        file.sync_data()?;
+        fs::rename(&self.path, new_path)?;
+        new_path.parent().into_iter().try_for_each(sync_directory)
     }
 
     pub fn read_certificate(&self) -> io::Result<BatchCertificate> {
@@ -137,6 +140,8 @@ pub struct OutputDirectory {
     path: PathBuf,
     /// Makes a file's creation or removal atomic with the change of its entry in memory.
     change_lock: Mutex<()>,
+    /// The files that existed at the start, and have not been read yet.
+    unloaded_files: Mutex<Vec<(BatchNumber, PathBuf)>>,
 }
 
 impl OutputDirectory {
@@ -144,23 +149,34 @@ impl OutputDirectory {
         create_directory(path)?;
         // A killed process may have left a rename or a new directory without an fsync.
         path.canonicalize()?.ancestors().take(3).try_for_each(sync_directory)?;
-        Ok(Self { path: path.into(), change_lock: Mutex::default() })
+        let unloaded_files = Mutex::new(list_files(path)?);
+        Ok(Self { path: path.into(), change_lock: Mutex::default(), unloaded_files })
     }
 
-    /// Reads the headers of every file. A file with damaged headers is removed, so that its batch
-    /// is refilled.
-    pub fn load_files(&self) -> Result<Vec<OutputFile>> {
-        let mut files = Vec::new();
-        for (batch, path) in list_files(&self.path)? {
-            match OutputFile::load(path.clone(), batch)? {
-                Some(file) => files.push(file),
-                None => {
+    /// Reads the headers of the files that existed at the start, and passes each file to `register`. A
+    /// file with damaged headers is removed, so that its batch is refilled. One that cannot be read stays
+    /// for the next call, until its batch is refilled.
+    pub fn load_files(&self, mut register: impl FnMut(OutputFile)) -> Result<()> {
+        let mut unloaded_files = self.unloaded_files.lock().expect("no code panics under the lock");
+        for (batch, path) in std::mem::take(&mut *unloaded_files) {
+            let _guard = self.change_lock.lock().expect("no code panics under the lock");
+            match OutputFile::load(path.clone(), batch) {
+                Ok(Some(file)) => register(file),
+                Ok(None) => {
                     tracing::warn!("removing {}, whose page headers are damaged", path.display());
                     fs::remove_file(path)?;
                 }
+                Err(error) if is_read_error(&error) => unloaded_files.push((batch, path)),
+                Err(error) if is_file_absent(&error) => {}
+                Err(error) => return Err(error),
             }
         }
-        Ok(files)
+        Ok(())
+    }
+
+    pub fn list_unreadable_paths(&self) -> Vec<PathBuf> {
+        let files = self.unloaded_files.lock().expect("no code panics under the lock");
+        files.iter().map(|(_, path)| path.clone()).collect()
     }
 
     /// Writes `output` durably, and passes the file to `register`.
@@ -200,7 +216,7 @@ impl OutputDirectory {
         // The open handle defers the slow release of the file's blocks until the lock is free.
         let _file = match File::open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            file => file?,
+            file => file.ok(),
         };
         let result = fs::remove_file(&path);
         drop(guard);

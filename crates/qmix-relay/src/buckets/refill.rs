@@ -173,8 +173,17 @@ impl BucketStore {
         while let Some(gap) = self.run_blocking(move |store| store.find_gap(range, purpose)).await?
         {
             self.lock_state().require_batch(gap.last_batch);
-            self.download_range(gap, purpose).await?;
-            range.first_batch = gap.last_batch.next();
+            // The peers may have deleted what a floor passes, and too few of them may be up to say so.
+            let is_outdated = |state: &State| {
+                purpose == Purpose::Delivery && state.floors.get(gap.bucket) >= gap.first_batch
+            };
+            tokio::select! {
+                result = self.download_range(gap, purpose) => {
+                    result?;
+                    range.first_batch = gap.last_batch.next();
+                }
+                () = self.wait_for_state(is_outdated) => {}
+            }
         }
         Ok(())
     }
@@ -247,6 +256,9 @@ impl BucketStore {
             || format!("no member serves batches {first_batch} to {last_batch} of bucket {bucket}");
         let mut has_all_pages = first_batch <= last_batch;
         loop {
+            while self.run_blocking(move |store| store.must_archive_first(bucket)).await? {
+                sleep(self.limits.maintenance_interval).await;
+            }
             let is_acknowledged = last_batch <= self.lock_state().floors.get(bucket);
             if is_acknowledged && !self.run_blocking(Self::can_retain_pages).await? {
                 return Ok(false);

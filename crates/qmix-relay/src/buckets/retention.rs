@@ -1,7 +1,7 @@
 //! Keeps acknowledged data for inboxes that are restored from a backup, while there is space.
 //!
 //! An output file is renamed instead of deleted, and acknowledged pages stay in the backlog and the
-//! archive. No mailbox depends on this data, so it is not synced. `refill` restores it.
+//! archive. A store that lacks them gets them from its peers; see `refill`.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -87,6 +87,8 @@ pub struct State {
     pub abandoned_ranges: BTreeSet<BucketRange>,
     /// The peers from which the store has learned the latest batch and the last certificates.
     pub survey: PeerSurvey,
+    /// For directory versions, a batch whose verified certificate names that version.
+    pub last_batches: BTreeMap<u64, BatchNumber>,
     /// Whether `status` is set, and the first checks of this disk and of the archive have ended.
     pub is_measured: bool,
     pub is_disk_verified: bool,

@@ -105,15 +105,17 @@ impl BucketStore {
         for certificate in certificates.into_iter().take(MAX_LAST_CERTIFICATE_COUNT) {
             let BatchStatement { directory_version: version, position, .. } = certificate.statement;
             let own = self.backlog.find_certificate_before(version.saturating_add(1))?;
-            let is_known = own.is_some_and(|own| {
+            let own = own.filter(|own| {
                 own.statement.directory_version == version
                     && own.statement.position.number >= position.number
-                    && self.verify_signature(&own)
+                    && self.verify_signature(own)
             });
-            if !is_known {
+            let batch = own.as_ref().map_or(position, |own| own.statement.position).number;
+            if own.is_none() {
                 ensure!(self.verify_signature(&certificate), "a certificate is invalid");
                 newer.insert(version, certificate);
             }
+            self.lock_state().last_batches.insert(version, batch);
         }
         self.backlog.replace_last_certificates(&Vec::from_iter(newer.into_values()))
     }

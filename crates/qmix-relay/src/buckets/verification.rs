@@ -149,7 +149,7 @@ impl BucketStore {
         Ok(())
     }
 
-    /// Checks the retained files below `cursor`. The newest come first, since a power loss damages those.
+    /// Checks the retained files below `cursor`. The newest come first, since they stay longest.
     /// Output files are checked when they expire, and so here only `with_outputs`.
     async fn verify_files(
         self: &Arc<Self>,

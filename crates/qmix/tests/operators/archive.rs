@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use qmix_client::connection::Connection;
 use qmix_protocol::BatchNumber;
@@ -13,6 +14,9 @@ use rustix::process::Signal;
 use crate::network::{CONFIG, Network};
 use crate::s3_server::S3Server;
 use crate::support::{assert_exit_code, wait_until};
+
+/// A relay probes its archive as soon as it starts.
+const ALARM_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Network {
     fn get_config_path(&self, index: usize) -> PathBuf {
@@ -180,4 +184,39 @@ fn relay_starts_despite_a_refusal_that_its_archive_settings_do_not_cause() {
         });
         network.stop_relay(0, Signal::TERM);
     }
+}
+
+/// Starts relay 0 with the location `s3://tips/relay-0`. The same credentials reach an object of member 1
+/// below `other_location`. Returns whether the relay reports that.
+fn is_shared_account_reported(other_location: &str) -> bool {
+    let network = Network::create(1);
+    network.operators.sign_and_publish();
+    let server = S3Server::start(network.operators.get_path("s3"));
+    let id = network.operators.read_published().network;
+    let path = format!("{other_location}/{id:.16}/cascade-0/member-1/bucket-0");
+    for path in ["tips", &path] {
+        fs::create_dir_all(server.directory.join(path)).unwrap();
+    }
+    fs::write(server.directory.join(path).join("1-1-0.pages"), "pages").unwrap();
+    network.configure_archive(0, "s3://tips/relay-0");
+    network.spawn_relay(0, server.configure_command(network.create_relay_command(0)));
+    wait_until(|| network.get_status(0)["groups"][0]["members"][0]["disk_free_bytes"].is_u64());
+    let deadline = Instant::now() + ALARM_TIMEOUT;
+    let mut has_alarm = false;
+    wait_until(|| {
+        has_alarm = network.get_status_text().contains("the archive location also has");
+        has_alarm || Instant::now() > deadline
+    });
+    has_alarm
+}
+
+#[test]
+fn another_members_objects_under_another_prefix_raise_an_alarm() {
+    assert!(is_shared_account_reported("tips/operators/relay-1"));
+}
+
+#[test]
+#[should_panic(expected = "the relay does not notice the other bucket")]
+fn known_issue_another_members_bucket_in_the_same_account_raises_an_alarm() {
+    assert!(is_shared_account_reported("other-tips"), "the relay does not notice the other bucket");
 }

@@ -113,6 +113,12 @@ impl ArchiveConfig {
         format!("cannot use the archive location {:?}", self.location)
     }
 
+    /// Returns the whole S3 bucket, or `None` for a directory.
+    pub(super) fn open_whole_bucket(&self) -> Result<Option<Box<dyn ObjectStore>>> {
+        let address = self.location.strip_prefix(S3_SCHEME);
+        address.and_then(|address| address.split('/').next()).map(open_s3_bucket).transpose()
+    }
+
     pub(super) fn open_location(&self) -> Result<Box<dyn ObjectStore>> {
         let objects = match self.get_directory()? {
             Some(path) => open_directory(path),

@@ -7,15 +7,18 @@ mod health;
 mod location;
 mod requests;
 mod scan;
+mod sharing;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::Error::NotFound;
 use object_store::path::Path as ObjectPath;
 use object_store::{ObjectStore, ObjectStoreExt};
+use qmix_client::files::replace_secret_file;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::context::encode;
 use qmix_protocol::ids::BucketIndex;
@@ -26,12 +29,15 @@ use tokio::time::sleep;
 pub use location::{ArchiveConfig, DEFAULT_QUOTA_BYTES};
 
 use super::BucketStore;
-use super::backlog::Record;
+use super::backlog::{BucketUsage, Record};
 use super::read::Lookup;
 use super::state::BucketRange;
 use requests::{REQUEST_TIMEOUT, Requests};
+use sharing::BucketSearch;
 
 const FORMAT_VERSION: u32 = 1;
+/// In the store's directory. It has the member index of the objects' paths, twice.
+const INDEX_FILE_NAME: &str = "archive-member";
 /// The task name under which failed reads raise an alarm. The next successful probe clears it.
 const READ_TASK: &str = "reading the archive";
 const PROBE_TASK: &str = "probing the archive";
@@ -55,20 +61,36 @@ pub(super) struct Archive {
     cascade_path: ObjectPath,
     member_path: ObjectPath,
     quota_bytes: u64,
+    /// `None` for a directory.
+    bucket_search: Option<BucketSearch>,
 }
 
 impl Archive {
+    /// The objects keep the index that the store had first, which is `member` unless one is recorded.
+    /// A custodian may give the relay another.
     pub fn open(
         config: &ArchiveConfig,
         store_path: &Path,
         committee: &Committee,
         member: MemberIndex,
     ) -> Result<Self> {
+        let index_path = store_path.join(INDEX_FILE_NAME);
+        let member = match fs::read(&index_path).as_deref() {
+            Ok(&[index, copy]) if index == copy => MemberIndex(index),
+            result => {
+                if !result.is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+                    replace_secret_file(&index_path, &[member.0; 2]).ok();
+                }
+                member
+            }
+        };
         let cascade_path =
             ObjectPath::from(format!("{:.16}/cascade-{}", committee.network, committee.cascade));
         let member_path = cascade_path.clone().join(format!("member-{member}"));
         let requests = Requests::new(config, member_path.as_ref(), store_path)?;
-        Ok(Self { requests, cascade_path, member_path, quota_bytes: config.bucket_quota_bytes })
+        let bucket_search = BucketSearch::new(config, &cascade_path, &member_path)?;
+        let quota_bytes = config.bucket_quota_bytes;
+        Ok(Self { requests, cascade_path, member_path, quota_bytes, bucket_search })
     }
 
     fn get_bucket_path(&self, bucket: BucketIndex) -> ObjectPath {
@@ -91,7 +113,11 @@ impl Archive {
             }
             Ok(())
         };
-        self.requests.run_request(REQUEST_TIMEOUT, check).await
+        self.requests.run_request(REQUEST_TIMEOUT, check).await?;
+        match &self.bucket_search {
+            Some(search) => search.check_exclusive_use().await,
+            None => Ok(()),
+        }
     }
 
     fn get_path(&self, object: &Record) -> ObjectPath {
@@ -220,6 +246,14 @@ impl BucketStore {
             .await?;
         }
         Ok(())
+    }
+
+    /// Returns whether a refill of `bucket` has to wait for the archive, so that it does not fill the disk.
+    pub(super) fn must_archive_first(&self, bucket: BucketIndex) -> Result<bool> {
+        let Some(archive) = &self.archive else { return Ok(false) };
+        let is_over_quota = |usage: &BucketUsage| usage.local_bytes > archive.quota_bytes;
+        Ok(self.volume.measure_free_bytes()? < self.limits.reserved_bytes
+            && self.backlog.get_usage()?.get(&bucket).is_some_and(is_over_quota))
     }
 
     /// Returns the objects to delete and the objects to create.

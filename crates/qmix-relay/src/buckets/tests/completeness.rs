@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use qmix_protocol::BatchNumber;
 use qmix_protocol::context::encode;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{ReadQuery, ReadReply};
+use qmix_protocol::{BatchNumber, MemberIndex};
 use rusqlite::Connection;
 use tokio::time::sleep;
 
@@ -169,4 +169,17 @@ async fn store_with_a_damaged_latest_certificate_serves_its_backlog() {
     group.start_store(0);
     group.wait_until_complete(0, 2).await;
     group.expect_page(0, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_keeps_its_archive_when_its_index_changes() {
+    let mut group = Group::prepare_with_archive().start_with_two_batches().await;
+    for member in ALL_MEMBERS {
+        group.stop_store(member).await;
+    }
+    group.configs[0].signer.index = MemberIndex(5);
+    group.start_store(0);
+    for batch in 1..=2 {
+        group.expect_page(0, batch).await;
+    }
 }

@@ -1,4 +1,4 @@
-//! What acknowledged data survives: disk losses in turn, and a clock that was ahead.
+//! What acknowledged data survives: disk losses in turn, a power loss, and a clock that was ahead.
 
 use std::fs;
 use std::time::SystemTime;
@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use qmix_protocol::BatchNumber;
 
 use super::harness::{ALL_MEMBERS, Group, TIMEOUT, build_mailbox, list_files};
+use crate::buckets::outputs::OutputFile;
 use crate::buckets::{BucketStore, LIMITS};
 
 async fn wipe_stores_in_turn(group: &mut Group, last_batch: u64) {
@@ -95,4 +96,41 @@ async fn file_with_a_future_time_neither_blocks_expiry_nor_takes_later_files_wit
     group.wait_for_stores("the third file is evicted", [0], is_evicted).await;
     group.wait_until_settled([0]).await;
     group.expect_page(0, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn empty_store_finds_the_floor_of_a_new_mailbox_without_a_deletion_quorum() {
+    let mut group = Group::start(1);
+    group.add_batch(&[]);
+    group.fetch_and_acknowledge(0).await;
+    group.wait_until_empty(ALL_MEMBERS).await;
+    group.change_client_directory(|directory| directory.mailboxes.push(build_mailbox(1, 2)));
+    group.update_store_directory();
+    group.add_batch(&[(1, 1)]);
+    group.wait_until_settled(ALL_MEMBERS).await;
+    // As in a custodian with three new members, of whose four others two are down.
+    for member in 0..5 {
+        group.stop_store(member).await;
+        fs::remove_dir_all(group.get_path(member)).unwrap();
+    }
+    (0..3).for_each(|member| group.start_store(member));
+    for member in 0..3 {
+        group.wait_until_complete(member, 2).await;
+    }
+    group.expect_tips(&mut group.start_newsroom(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn output_file_is_retained_only_once_its_certificate_is_durable() {
+    let mut group = Group::prepare(1);
+    let (output, certificate) = group.build_batch(&[(0, 1)]);
+    let store = group.open_store(0).unwrap();
+    store.store_output(BatchNumber(1), &output).unwrap();
+    let path = group.get_path(0).join("outputs/1.output");
+    let file = OutputFile::load(path.clone(), BatchNumber(1)).unwrap().unwrap();
+    // This device takes every write, and fails every fsync.
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink("/dev/null", &path).unwrap();
+    assert!(store.retain_file(&file, &certificate).is_err());
+    assert!(list_files(&group.get_path(0).join("retained")).is_empty());
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::ReadReply;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::time::{sleep, timeout};
@@ -108,6 +109,44 @@ async fn archive_whose_mount_point_is_gone_at_the_start_is_an_outage() {
     fs::rename(disk_path, path).unwrap();
     group.wait_until_complete(0, 2).await;
     group.expect_page(0, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_starts_with_an_unreadable_output_file_and_reads_it_later() {
+    let mut group = Group::prepare(1);
+    let (output, certificate) = group.build_batch(&[(0, 3)]);
+    let batch = certificate.statement.position.number;
+    group.open_store(0).unwrap().store_output(batch, &output).unwrap();
+    let path = group.get_path(0).join("outputs/1.output");
+    let hidden_path = path.with_extension("hidden");
+    fs::rename(&path, &hidden_path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    group.start_shared_store();
+    group.get_store(0).publish_output(&certificate).unwrap();
+    group.expect_incomplete(0, 1).await;
+    fs::rename(hidden_path, path).unwrap();
+    group.expect_tips(&mut group.start_newsroom(0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refill_waits_for_the_archive_while_space_is_short() {
+    let mut group = Group::prepare_with_archive();
+    group.limits.reserved_bytes = 1;
+    let mut group = group.start_with_two_batches().await;
+    let (path, disk_path) = (group.root.path().join("archive"), group.root.path().join("disk"));
+    *group.members[0].free_bytes.lock().unwrap() = Some(0);
+    fs::rename(&path, &disk_path).unwrap();
+    group.add_batch(&[(0, 3)]);
+    let count_bytes =
+        |store: &BucketStore| store.backlog.get_usage().unwrap()[&BucketIndex(0)].local_bytes;
+    group.wait_for_stores("the quota is exceeded", [0], |store| count_bytes(store) > 0).await;
+    let (store, batch) = (group.get_store(0), group.build_batch(&[(0, 3)]));
+    let byte_count = count_bytes(&store);
+    group.deliver_batch(&batch, ALL_MEMBERS.skip(1));
+    sleep(group.limits.refill_interval * 10).await;
+    assert_eq!(count_bytes(&store), byte_count);
+    fs::rename(disk_path, path).unwrap();
+    group.wait_until_complete(0, 4).await;
 }
 
 #[test]

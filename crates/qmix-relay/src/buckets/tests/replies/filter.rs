@@ -59,3 +59,38 @@ async fn replaced_key_is_revoked_even_at_members_that_get_the_directory_late() {
     let signers = replies.iter().map(|reply| (&*reply.mailbox, reply.is_signer_current));
     assert_eq!(Vec::from_iter(signers), [("newsroom-0", false), ("newsroom-0", true)]);
 }
+
+/// Cheating entry members can end epochs early, and no certificate has a time.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the quota follows epochs and not days")]
+async fn known_issue_quota_holds_for_a_day_however_short_the_epochs_are() {
+    let mut group = Group::start_with_replies();
+    let mut reply_count = 0;
+    for epoch in [QUOTA_EPOCH_COUNT - 1, QUOTA_EPOCH_COUNT] {
+        group.add_epoch(epoch, &[(); REPLY_QUOTA].map(|()| build_reply(0, epoch, "text")));
+        reply_count += group.wait_for_file(ALL_MEMBERS, epoch).await.replies.len();
+    }
+    assert!(reply_count <= REPLY_QUOTA, "the quota follows epochs and not days");
+}
+
+/// Requests are anonymous, so a member cannot prefer a source's to those of a flood.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the download waited for the whole flood")]
+async fn known_issue_download_does_not_wait_behind_a_flood_of_downloads() {
+    use futures_util::StreamExt;
+    const FLOOD_COUNT: usize = 100;
+    let mut group = Group::start_with_replies();
+    group.add_epoch(0, &[(); REPLY_QUOTA].map(|()| build_reply(0, 0, "text")));
+    group.wait_for_file(ALL_MEMBERS, 0).await;
+    let (store, body) = (&group.get_store(0), &encode(&(Epoch(0), Epoch(1))));
+    let download = |index| async move {
+        store.handle_request("reply-files", body).await.unwrap();
+        index
+    };
+    let downloads = futures_util::stream::iter(0..=FLOOD_COUNT).map(download);
+    let order: Vec<_> = downloads.buffer_unordered(FLOOD_COUNT + 1).collect().await;
+    assert!(
+        order[..FLOOD_COUNT / 2].contains(&FLOOD_COUNT),
+        "the download waited for the whole flood"
+    );
+}

@@ -1,0 +1,94 @@
+//! Looks for other members' objects under other prefixes of the S3 bucket.
+//!
+//! If this relay's credentials reach them, the members share an account, and one operator could delete
+//! all copies of a tip.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures_util::TryStreamExt;
+use object_store::path::Path as ObjectPath;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use super::ArchiveConfig;
+use super::requests::REQUEST_TIMEOUT;
+
+const SEARCH_INTERVAL: Duration = Duration::from_secs(600);
+/// The bucket may also hold any amount of unrelated data.
+const MAX_PREFIX_COUNT: usize = 100;
+
+pub struct BucketSearch {
+    objects: Box<dyn ObjectStore>,
+    /// Both are relative to a member's prefix.
+    cascade_path: ObjectPath,
+    member_path: ObjectPath,
+    /// The time of the last search that has ended, and whether it found an object.
+    last_search: Mutex<Option<(Instant, bool)>>,
+}
+
+impl BucketSearch {
+    /// Returns `None` for a directory.
+    pub fn new(
+        config: &ArchiveConfig,
+        cascade_path: &ObjectPath,
+        member_path: &ObjectPath,
+    ) -> Result<Option<Self>> {
+        Ok(config.open_whole_bucket()?.map(|objects| Self {
+            objects,
+            cascade_path: cascade_path.clone(),
+            member_path: member_path.clone(),
+            last_search: Mutex::default(),
+        }))
+    }
+
+    pub async fn check_exclusive_use(&self) -> Result<()> {
+        let mut last_search = self.last_search.lock().await;
+        if last_search.is_none_or(|(time, _)| time.elapsed() >= SEARCH_INTERVAL) {
+            // Credentials that are limited to the relay's own prefix fail the search.
+            let result = timeout(REQUEST_TIMEOUT, self.find_foreign_object()).await;
+            *last_search = Some((Instant::now(), matches!(result, Ok(Ok(true)))));
+        }
+        ensure!(
+            last_search.is_none_or(|(_, is_shared)| !is_shared),
+            "the archive location also has another member's objects in its S3 bucket, so another \
+             relay could delete this one's; pages stay on the relay's disk until it has an account \
+             of its own"
+        );
+        Ok(())
+    }
+
+    /// Searches the prefixes breadth first.
+    async fn find_foreign_object(&self) -> Result<bool> {
+        let network_name = self.cascade_path.parts().next();
+        let mut prefixes = VecDeque::from([ObjectPath::default()]);
+        for _ in 0..MAX_PREFIX_COUNT {
+            let Some(prefix) = prefixes.pop_front() else { break };
+            for path in self.objects.list_with_delimiter(Some(&prefix)).await?.common_prefixes {
+                if path.parts().next_back() != network_name {
+                    prefixes.push_back(path);
+                } else if self.has_foreign_object(&prefix).await? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether this relay can read an object of another member whose location is `prefix`.
+    async fn has_foreign_object(&self, prefix: &ObjectPath) -> Result<bool> {
+        let cascade_path = ObjectPath::from_iter(prefix.parts().chain(self.cascade_path.parts()));
+        for path in self.objects.list_with_delimiter(Some(&cascade_path)).await?.common_prefixes {
+            // Objects with this member's index are from an earlier location of this relay.
+            if path.filename() != self.member_path.filename()
+                && let Some(object) = self.objects.list(Some(&path)).try_next().await?
+                && self.objects.head(&object.location).await.is_ok()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
