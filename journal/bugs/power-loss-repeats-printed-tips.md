@@ -1,7 +1,8 @@
 # A power loss repeated a whole run of `fetch` without marks
 
 - **Found by:** earlier model reviews, which recorded it as a limit.
-- **How it showed:** By reading. No real power loss was tested.
+- **How it showed:** A model tester of the clients then cut the power of a loop device: the output file had 0 of 5
+  tips, and no later run printed them.
 - **Cause:** Neither the print cursor nor the output file was fsynced during a run, so the file could also lose tips
   that counted as printed.
 - **Fix:** The output and then the cursor are fsynced before each interval of tips. After another boot, the interval is

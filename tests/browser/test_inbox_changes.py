@@ -177,3 +177,17 @@ def test_double_click_in_the_dialog_opens_no_tip(server: Server, page: Page) -> 
     page.locator("#confirm-delete").dblclick()
     expect(page.locator("#counts")).to_have_text("19 tips, 19 unread")
     expect(page.locator("#reader")).to_be_hidden()
+
+
+def test_thread_is_shown_although_the_read_state_cannot_be_stored(
+    server: Server, page: Page
+) -> None:
+    insert_thread_tip(server.store, 1, "The minister took it.")
+    insert_thread_tip(server.store, 1, "Correction: the deputy.")
+    expect(page.locator(".tip-row")).to_have_count(2)
+    with closing(sqlite3.connect(server.store, timeout=60)) as connection:
+        sql = "CREATE TRIGGER fault BEFORE UPDATE ON tips BEGIN SELECT raise(ABORT, 'full'); END"
+        connection.execute(sql)
+    get_row(page, 1).click()
+    expect(page.locator("#error-notice")).to_contain_text("full")
+    expect(page.locator("#thread")).to_contain_text("Correction")

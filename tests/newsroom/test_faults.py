@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from ..browser.test_inbox_list import insert_tips
+from ..browser.test_inbox_replies import insert_thread_tip
 from ..conftest import BINARY, Devnet
 
 Argument = str | Path
@@ -98,6 +99,28 @@ def test_full_disk_leaves_the_tips_readable_and_is_not_bad_input(
     assert (result.returncode, "ledger" in result.stdout) == (0, True), result.stderr
     result = run_command("fetch", "--config", devnet.config, *files, max_file_bytes=0)
     assert result.returncode == 1, result.stderr
+
+
+def test_reply_that_only_the_log_has_room_for_is_reported_as_queued(
+    files: list[Argument], tmp_path: Path
+) -> None:
+    insert_thread_tip(tmp_path / "inbox", 1, "tip")
+    (tmp_path / "reply").write_text("When?")
+    result = run_command(
+        "reply", *files[2:], "--tip=1", tmp_path / "reply", max_file_bytes=48 << 10
+    )
+    assert (result.returncode, "emptied later" in result.stderr) == (0, True), result.stderr
+    assert "When?" in run_successfully("thread", *files[2:], "--tip=1")
+
+
+def test_passphrase_changes_in_both_files_without_room_for_a_copy_of_the_inbox(
+    files: list[Argument], tmp_path: Path
+) -> None:
+    old, new = (write_passphrase(tmp_path, name) for name in ["old", "new"])
+    run_successfully("set-passphrase", *files, "--new-passphrase-file", old)
+    change = ["set-passphrase", *files, "--passphrase-file", old, "--new-passphrase-file", new]
+    assert "the passphrase is set" in run_command(*change, max_file_bytes=48 << 10).stderr
+    run_successfully("backup", *files, "--passphrase-file", new, "--output", tmp_path / "backup")
 
 
 @pytest.mark.parametrize("name", ["export", "backup", "restore"])

@@ -36,7 +36,7 @@ pub fn write_backup(
     let copy = inbox.run(|source| Ok(copy_database(source, &file, report_progress)))?;
     let copy = copy.map_err(&to_error)?;
     // This completes the erasure of the tips that were deleted during the copy.
-    let truncation_error = inbox.truncate_log().err();
+    inbox.truncate_log();
     let damage = repair_copy(&copy).map_err(|cause| match cause.sqlite_error_code() {
         Some(ErrorCode::DatabaseCorrupt) => NewsroomError::for_database(inbox.path())(cause),
         _ => to_error(cause),
@@ -58,7 +58,7 @@ pub fn write_backup(
         let path = inbox.path().display();
         format!("{path} is damaged ({damage}), and the backup has its readable rows; restore it")
     });
-    let errors = drain_error.or(truncation_error).map(|error| error.to_string());
+    let errors = drain_error.map(|error| error.to_string());
     Ok(damage.into_iter().chain(errors).collect())
 }
 

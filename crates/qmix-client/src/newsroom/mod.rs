@@ -174,6 +174,13 @@ pub enum NewsroomError {
     DiskLow { path: PathBuf, free_bytes: u64, required_bytes: u64 },
     #[error("the deletion is done, but another process that reads {path} delays the erasure")]
     ErasureBlocked { path: PathBuf },
+    #[error("the deletion is done, but the erasure is delayed: {cause}")]
+    ErasureFailed { cause: Box<Self> },
+    #[error(
+        "the passphrase is set, but unused parts of the inbox may keep unencrypted text until \
+         `set-passphrase` runs with as much free space as the inbox takes: {cause}"
+    )]
+    PlaintextRemains { cause: Box<Self> },
 }
 
 impl NewsroomError {
@@ -202,6 +209,7 @@ impl NewsroomError {
             Self::DiskFull { .. }
             | Self::DiskLow { .. }
             | Self::InUse { .. }
+            | Self::PlaintextRemains { .. }
             | Self::Replaced { .. } => true,
             _ => false,
         }

@@ -246,10 +246,11 @@ async fn post_stored_reply(
     reply: &StoredReply,
     current_slot: ReplySlot,
 ) -> Result<(), NewsroomError> {
+    let posting = StoredReply { state: ReplyState::Unconfirmed(current_slot), ..reply.clone() };
     if let Some(sealed) = &reply.sealed
-        && store_state(inbox, reply, ReplyState::Unconfirmed(current_slot)).await?
+        && store_state(inbox, reply, posting.state).await?
     {
-        store_state(inbox, reply, ReplyState::Posted(channel.post_reply(sealed).await?)).await?;
+        store_state(inbox, &posting, ReplyState::Posted(channel.post_reply(sealed).await?)).await?;
     }
     Ok(())
 }
@@ -273,12 +274,12 @@ async fn load_replies(inbox: &Inbox) -> Result<Vec<StoredReply>, NewsroomError> 
     run_blocking(move || inbox.list_replies()).await
 }
 
-/// Returns false if the reply was deleted.
+/// Returns false if the stored reply was deleted or no longer has the state of `reply`.
 async fn store_state(
     inbox: &Inbox,
     reply: &StoredReply,
     state: ReplyState,
 ) -> Result<bool, NewsroomError> {
-    let (inbox, reply_id) = (inbox.clone(), reply.reply_id);
-    run_blocking(move || inbox.set_reply_state(reply_id, state)).await
+    let (inbox, reply_id, expected_state) = (inbox.clone(), reply.reply_id, reply.state);
+    run_blocking(move || inbox.replace_reply_state(reply_id, expected_state, state)).await
 }

@@ -173,7 +173,7 @@ impl Sink {
                 if recipient.inbox.store_range(range, &tips)? > 0 {
                     recipient.arrival.notify_one();
                 }
-                recipient.inbox.truncate_log()?;
+                recipient.inbox.truncate_log();
             }
             Ok(())
         })

@@ -203,7 +203,8 @@ impl Spool {
             drop(stored_sender);
             eraser.join().expect("erasure does not panic").map(|()| is_continuing)
         });
-        self.inbox.truncate_log().and(result)
+        self.inbox.truncate_log();
+        result
     }
 
     fn open_segment(&self, path: PathBuf) -> Result<Option<OpenedSegment>, NewsroomError> {

@@ -1,6 +1,7 @@
 //! What a restored inbox knows, and what an inbox does when its file or a cascade is gone.
 
 use std::fs;
+use std::pin::Pin;
 
 use qmix_client::newsroom::{
     Follower, Inbox, NewsroomError, ReplyChannel, ReplySlot, drain_spool, restore_backup,
@@ -49,6 +50,8 @@ async fn restored_inbox_reuses_no_number_of_a_tip_or_a_reply() {
 struct SearchedChannel {
     channel: MockChannel,
     is_published: bool,
+    /// Another process finds the replies of this inbox during the search.
+    concurrent_inbox: Option<Inbox>,
 }
 
 impl ReplyChannel for SearchedChannel {
@@ -74,6 +77,15 @@ impl ReplyChannel for SearchedChannel {
         _: Option<ReplySlot>,
         current_slot: ReplySlot,
     ) -> Result<Vec<Option<ReplySlot>>, NewsroomError> {
+        if let Some(inbox) = &self.concurrent_inbox {
+            let other = Self {
+                channel: MockChannel::default(),
+                is_published: true,
+                concurrent_inbox: None,
+            };
+            let round: Pin<Box<dyn Future<Output = _>>> = Box::pin(run_reply_round(&other, inbox));
+            round.await?;
+        }
         Ok(vec![self.is_published.then_some(ReplySlot { epoch: 0, ..current_slot }); replies.len()])
     }
 }
@@ -87,11 +99,28 @@ async fn restored_reply_may_have_been_posted_and_is_posted_only_if_no_file_has_i
         let inbox = restore_copy(&workspace, expected_state);
         let get_state = || inbox.list_replies().unwrap()[0].state.get_name();
         assert_eq!(get_state(), "posting");
-        let channel = SearchedChannel { channel: MockChannel::default(), is_published };
+        let channel = SearchedChannel {
+            channel: MockChannel::default(),
+            is_published,
+            concurrent_inbox: None,
+        };
         run_reply_round(&channel, &inbox).await.unwrap();
         assert_eq!(get_state(), expected_state);
         assert_eq!(channel.channel.open_replies(0).is_empty(), is_published);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn round_does_not_post_a_reply_that_another_process_has_seen_published() {
+    let workspace = receive_tips([get_reply_key(0)]).await;
+    workspace.inbox.queue_reply(1, "text").unwrap();
+    back_up_inbox(&workspace);
+    let inbox = restore_copy(&workspace, "copy");
+    let concurrent_inbox = Some(inbox.clone());
+    let channel =
+        SearchedChannel { channel: MockChannel::default(), is_published: false, concurrent_inbox };
+    run_reply_round(&channel, &inbox).await.unwrap();
+    assert_eq!(inbox.list_replies().unwrap()[0].state.get_name(), "published");
 }
 
 #[tokio::test(flavor = "multi_thread")]

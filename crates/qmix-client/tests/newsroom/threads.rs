@@ -162,3 +162,14 @@ async fn passphrase_and_backup_cover_threads_and_replies() {
     std::fs::remove_file(root.path().join("first.backup")).unwrap();
     assert_eq!(find_traces(), [false; 2]);
 }
+
+/// The page keeps its drafts by this digest.
+#[tokio::test(flavor = "multi_thread")]
+async fn passphrase_does_not_change_the_digest_of_a_thread() {
+    let workspace = receive_tips([get_reply_key(0)]).await;
+    crate::restores::back_up_inbox(&workspace);
+    let inbox = crate::restores::restore_copy(&workspace, "copy");
+    let digest = inbox.read_thread(1).unwrap().unwrap().digest;
+    let inbox = inbox.set_passphrase(&Passphrase::new("passphrase")).unwrap();
+    assert_eq!(inbox.read_thread(1).unwrap().unwrap().digest, digest);
+}

@@ -53,7 +53,8 @@ impl Inbox {
     }
 
     /// Sets or changes the passphrase in one transaction, and returns the reopened inbox. Fails while
-    /// another handle or process has the inbox open.
+    /// another handle or process has the inbox open. After [`NewsroomError::PlaintextRemains`], the
+    /// inbox has the new passphrase.
     pub fn set_passphrase(mut self, passphrase: &Passphrase) -> Result<Self, NewsroomError> {
         let (path, is_plaintext) = (self.path.clone(), self.cipher.is_none());
         if Arc::strong_count(&self.connection) > 1 || !self.run(try_lock_exclusively)? {
@@ -75,7 +76,8 @@ impl Inbox {
             Ok(())
         })?;
         // The unused space of a page can keep copies of earlier rows.
-        self.run(|connection| connection.execute_batch("VACUUM"))?;
+        self.run(|connection| connection.execute_batch("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)"))
+            .map_err(|cause| NewsroomError::PlaintextRemains { cause: cause.into() })?;
         drop(self);
         Self::unlock(&path, Some(passphrase))
     }

@@ -111,7 +111,8 @@ impl Inbox {
             search_cache: Arc::default(),
             max_available_bytes: u64::MAX,
         };
-        inbox.truncate_log().map(|()| inbox)
+        inbox.truncate_log();
+        Ok(inbox)
     }
 
     /// Fails if the inbox's path no longer names the open file. Nobody would find what is written
@@ -198,15 +199,19 @@ impl Inbox {
     }
 
     /// Empties the write-ahead log, in which each commit shows tips beside the cursor of their batch.
-    /// If another process blocks that, the next call does it.
-    pub(super) fn truncate_log(&self) -> Result<(), NewsroomError> {
-        self.try_truncate_log().map(drop)
+    /// If another process or a full disk prevents that, the next call does it. The commits are
+    /// durable either way, so this has no result that a caller could take for theirs.
+    pub(super) fn truncate_log(&self) {
+        if let Err(error) = self.try_truncate_log() {
+            tracing::warn!("the inbox's log is emptied later: {error}");
+        }
     }
 
     /// Empties the write-ahead log after a deletion, because it has copies of the deleted rows.
     fn erase_log(&self) -> Result<(), NewsroomError> {
         let deadline = Instant::now() + BUSY_TIMEOUT;
-        while !self.try_truncate_log()? {
+        let to_error = |cause| NewsroomError::ErasureFailed { cause: Box::new(cause) };
+        while !self.try_truncate_log().map_err(to_error)? {
             if Instant::now() >= deadline {
                 return Err(NewsroomError::ErasureBlocked { path: self.path.to_path_buf() });
             }

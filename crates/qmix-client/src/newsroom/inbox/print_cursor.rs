@@ -137,9 +137,9 @@ impl Inbox {
                 cursor.sequence = cursor.synced_sequence;
             }
             // After a full disk, this makes room for the record.
-            self.truncate_log().ok();
+            self.truncate_log();
             self.run_transaction(|transaction| cursor.write_row(transaction))?;
-            self.truncate_log()?;
+            self.truncate_log();
             sync_result?;
         }
         result

@@ -113,7 +113,8 @@ impl Inbox {
         }
         let reply =
             self.run_transaction(|transaction| self.insert_reply(transaction, sequence, text))??;
-        self.truncate_log().map(|()| reply)
+        self.truncate_log();
+        Ok(reply)
     }
 
     fn insert_reply(
@@ -204,17 +205,19 @@ impl Inbox {
         })
     }
 
-    /// Returns whether the reply exists.
-    pub(in crate::newsroom) fn set_reply_state(
+    /// Changes nothing and returns false if another process has deleted the reply or changed its state.
+    pub(in crate::newsroom) fn replace_reply_state(
         &self,
         reply_id: u64,
+        expected_state: ReplyState,
         state: ReplyState,
     ) -> Result<bool, NewsroomError> {
-        let sql = "UPDATE replies SET state = ?2 WHERE reply_id = ?1";
         self.run_transaction(|transaction| {
-            transaction.execute(sql, params![reply_id, state.to_json()])
+            let stored = self.read_replies(transaction, "reply_id = ?1", [reply_id])?.pop();
+            let sql = "UPDATE replies SET state = ?2 WHERE reply_id = ?1";
+            Ok(stored.is_some_and(|reply| reply.state == expected_state)
+                && transaction.execute(sql, params![reply_id, state.to_json()])? > 0)
         })
-        .map(|row_count| row_count > 0)
     }
 
     /// Erases a reply like [`Inbox::delete_tips`], and returns its last state if it existed. That

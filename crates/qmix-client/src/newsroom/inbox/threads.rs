@@ -17,7 +17,7 @@ pub(super) const UNKNOWN_KEY_ID: i64 = 0;
 pub struct Thread {
     /// Starts at 1 and is never reused.
     pub thread_id: u64,
-    /// Unlike `thread_id`, it names no other thread in another inbox.
+    /// Unlike `thread_id`, it names no other thread in another inbox. A passphrase does not change it.
     pub digest: Digest,
     /// The key of the mailbox to which the tips were sent, or zeros if the inbox lacks it.
     pub sealing_key: MailboxPublicKey,
@@ -35,6 +35,10 @@ pub struct ThreadPosition {
     pub is_answered: bool,
     /// A reply that follows the tip is not published yet.
     pub has_pending_reply: bool,
+}
+
+fn hash_thread(key_id: i64, reply_key: [u8; 32]) -> Digest {
+    hash_value("qmix/thread", &(key_id, reply_key))
 }
 
 /// `digest` is a result of [`Inbox::compute_thread_digest`].
@@ -68,7 +72,7 @@ impl Inbox {
 
     /// With `key_id`, the thief of a replaced key cannot continue its threads through the new key.
     pub(super) fn compute_thread_digest(&self, key_id: i64, reply_key: [u8; 32]) -> [u8; 32] {
-        self.blind_digest(hash_value("qmix/thread", &(key_id, reply_key)))
+        self.blind_digest(hash_thread(key_id, reply_key))
     }
 
     /// Returns the thread of tip `sequence`, or `None` if it has none or does not exist.
@@ -89,13 +93,16 @@ impl Inbox {
                 }
                 Ok(Thread {
                     thread_id,
-                    digest: Digest(row.get(1)?),
+                    digest: match self.decode_record(row.get_ref(4)?) {
+                        Some(reply_key) => hash_thread(row.get(3)?, reply_key),
+                        None => Digest(row.get(1)?),
+                    },
                     sealing_key: MailboxPublicKey(row.get::<_, Option<_>>(2)?.unwrap_or_default()),
                     sequences: tips.iter().map(|tip| tip.1).collect(),
                     replies,
                 })
             };
-            let sql = "SELECT thread_id, digest, sealing_key
+            let sql = "SELECT thread_id, digest, sealing_key, key_id, record
                        FROM tips JOIN threads USING (thread_id) LEFT JOIN keys USING (key_id)
                        WHERE sequence = ?1";
             snapshot.query_row(sql, [sequence], read_row).optional()

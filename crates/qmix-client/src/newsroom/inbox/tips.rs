@@ -69,7 +69,8 @@ impl Inbox {
             manifest: None,
         }));
         let new_count = self.store_range(PageRange { cascade, start, end }, &tips)?;
-        self.truncate_log().map(|()| new_count)
+        self.truncate_log();
+        Ok(new_count)
     }
 
     /// Like [`Inbox::store_tips`], but the cursor advances only if it has reached `range.start`.
@@ -308,7 +309,7 @@ impl Inbox {
         for (index, chunk) in sequences.chunks(CHUNK_TIP_COUNT).enumerate() {
             // On a nearly full disk, the log has no room for all chunks.
             if index > 0 {
-                self.truncate_log()?;
+                self.truncate_log();
             }
             self.run_transaction(|connection| {
                 let sql = "DELETE FROM tips WHERE sequence = ?1 RETURNING thread_id";

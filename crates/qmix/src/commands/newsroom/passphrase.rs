@@ -78,21 +78,26 @@ impl Arguments {
         let mut keys = unlocker.unlock_file(|old| {
             KeyRing::load(&self.key, Some(&new)).or_else(|_| KeyRing::load(&self.key, old))
         })?;
+        let mut erasure_result = Ok(());
         if let Some(path) = &self.store {
             let inbox = unlocker.unlock_file(|old| {
                 Inbox::unlock(path, Some(&new)).or_else(|_| Inbox::unlock(path, old))
             })?;
             classify_error(inbox.verify_owner(&keys))?;
-            inbox.set_passphrase(&new)?;
+            match inbox.set_passphrase(&new) {
+                Err(error @ NewsroomError::PlaintextRemains { .. }) => erasure_result = Err(error),
+                result => drop(result?),
+            }
             errln!("Set the passphrase of {}.", path.display());
         }
         keys.passphrase = Some(new);
-        keys.replace_file(&self.key)?;
+        keys.replace_file(&self.key)
+            .context("the key file keeps its passphrase; repeat this command")?;
         errln!(
             "Set the passphrase of {}. Earlier backups and copies do not change.",
             self.key.display()
         );
-        Ok(())
+        Ok(erasure_result?)
     }
 
     fn read_new_passphrase(&self) -> Result<Passphrase> {

@@ -75,7 +75,8 @@ async function markRead({ sequence }) {
 async function readTip(tip) {
   showTip(tip);
   updateTabStop();
-  await markRead(tip);
+  // On a full disk the read state cannot be stored, and the thread must still appear.
+  await markRead(tip).finally(refreshOpenTip);
 }
 
 /** Closes the reader and focuses the row in `item`. */
