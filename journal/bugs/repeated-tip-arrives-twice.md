@@ -26,3 +26,10 @@ option's purpose.
 
 **Other instances.** A `send` that resumed another tip also deleted that tip's entry after a failure, so that `resume`
 then exited with 0. It keeps the entry now.
+
+**Found by a model tester who checked the fix.** A command that continued a tip of the page or of 0.3 left no record, so
+it now creates a marker file, and a posted tip of an earlier format counts as a command's. A tip of the page got a record
+that it did not need. A copy of another process's tip was accepted once that one had saved it. Two rows could have one
+number, so the form called the wrong tip saved. Tests: `page_tip_leaves_a_record_only_if_a_command_has_repeated_it`,
+`refused_copy_stays_refused_after_another_process_has_saved_the_tip`, `adopted_tip_gets_a_number_that_no_saved_tip_has`,
+`test_copy_of_another_programs_tip_is_not_sent_by_a_later_click`.

@@ -19,3 +19,6 @@ to seal a page's tip. `resume` settles a posted part, and refuses only the next 
 
 **Other instances.** The time that `send` gave to earlier tips also depended on the recipient, and so did the wait for
 the mirror after a refusal.
+
+**Found by a model tester who checked the fix.** An earlier packet in the outbox counted as a post, so a refused `send`
+never waited for a slow mirror. Only the new tip's packets count now.

@@ -15,3 +15,6 @@ entry. An entry of format 1 or 2 leaves without a proxy only after a confirmatio
 **Tests.** `test_run_with_a_failing_proxy_binds_a_waiting_tip`,
 `running_direct_scheduler_releases_a_tip_that_another_process_binds_to_a_proxy`,
 `tip_of_an_unknown_route_waits_for_its_user`.
+
+**Found by a model tester who checked the fix.** Releasing a tip of `--no-stored-text` destroyed its only copy. Such a tip
+now waits for its user's decision: `tip_without_stored_text_waits_for_its_user_after_a_run_with_a_proxy`.

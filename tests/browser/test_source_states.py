@@ -208,3 +208,20 @@ def test_failed_long_tip_is_shown_as_partly_sent(
     start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL)
     expect(page.locator("#tips .badge")).to_have_text("Partly sent")
     expect(page.locator("#tips p")).to_contain_text("gets the first 1 of its 4 parts")
+
+
+def test_copy_of_another_programs_tip_is_not_sent_by_a_later_click(
+    context: BrowserContext, devnet: Devnet, tmp_path: Path
+) -> None:
+    page, other_page = context.new_page(), context.new_page()
+    arguments: list[str | Path] = ["--config", devnet.config, "--outbox", tmp_path]
+    with run_source_until_killed(other_page, *arguments):
+        send_from_page(other_page, "newsroom-6", "A tip.")
+        page.bring_to_front()
+        with run_source_until_killed(page, *arguments):
+            fill_form(page, "newsroom-6", "A tip.")
+            page.get_by_role("button", name="Send tip").click()
+            expect(page.get_by_role("alert")).to_contain_text("No second copy was sent")
+    # No program is asked, so a restart does not matter.
+    page.get_by_role("button", name="Send tip").click()
+    expect(page.get_by_role("alert")).to_contain_text("another run of the program may deliver")

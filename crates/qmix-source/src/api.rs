@@ -153,10 +153,12 @@ async fn enqueue_tip(
             let headers = [("qmix-repeated-tip", number.to_string())];
             Ok((StatusCode::BAD_REQUEST, headers, error.to_string()).into_response())
         }
-        Err(error @ SendError::Input(_)) => Err((StatusCode::BAD_REQUEST, error.to_plain_text())),
-        Err(error @ (SendError::Refused(_) | SendError::ProxyRequired)) => {
-            Err((StatusCode::CONFLICT, error.to_plain_text()))
+        Err(error @ (SendError::Input(InputError::ForeignTip) | SendError::ProxyRequired)) => {
+            let headers = [("qmix-repeated-tip", "0")];
+            Ok((StatusCode::CONFLICT, headers, error.to_string()).into_response())
         }
+        Err(error @ SendError::Input(_)) => Err((StatusCode::BAD_REQUEST, error.to_plain_text())),
+        Err(error @ SendError::Refused(_)) => Err((StatusCode::CONFLICT, error.to_plain_text())),
         Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_plain_text())),
     }
 }

@@ -76,6 +76,7 @@ impl ServeArguments {
     /// the page shows the reason.
     pub async fn run_with_retries(self, handle_url: impl FnOnce(String)) -> anyhow::Result<()> {
         let (config, outbox) = self.client.open_config_and_outbox()?;
+        let outbox = outbox.without_commands();
         let server = self.bind_server(&config, &outbox).await?;
         handle_url(server.get_url());
         serve_page(server, async |state| {

@@ -67,10 +67,12 @@ fn compute_checksum(file: &Value) -> Value {
     json!(hash_bytes("qmix/outbox-checksum", file.to_string().as_bytes()))
 }
 
-/// Returns `None` if there is no file at `path`, or if it is for another network.
+/// Returns `None` if there is no file at `path`, or if it is for another network. With
+/// `has_commands`, a posted tip of an earlier format may be one that `qmix source send` left pending.
 pub(super) fn read_entry_file(
     path: &Path,
     network: Digest,
+    has_commands: bool,
 ) -> Result<Option<Submission>, FileError> {
     let text = match read_text(path) {
         Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
@@ -108,6 +110,11 @@ pub(super) fn read_entry_file(
         return Err(build_error(&"v2_entries has the wrong length"));
     }
     submission.is_route_unknown |= format_version < 3;
+    submission.is_unreported |= has_commands
+        && format_version < 4
+        && submission.packet.is_some()
+        && submission.fingerprint.is_some()
+        && submission.count_parts().1 == 1;
     // Earlier releases also stored this for a cascade that was newer than their directory.
     submission.is_expired &= format_version >= 4;
     Ok((file_network == network).then_some(submission))

@@ -96,6 +96,11 @@ pub enum InputError {
     #[error("the same tip is already saved, as tip {number}, and the newsroom gets it once")]
     SavedTip { number: u32 },
     #[error(
+        "another run of qmix has or had the same tip, and may deliver it; if you have discarded it \
+         there, change the text to send it from here"
+    )]
+    ForeignTip,
+    #[error(
         "the text contains a passphrase of seven words, with which the newsroom could read your \
          answers and write as you; remove those words"
     )]

@@ -8,6 +8,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use super::outbox_entry::EntryName;
+use super::sealed::Fingerprint;
 use super::submission::{PostGate, Submission};
 use super::{ClaimedEntry, ContentKind, OutboxEntry, Pacing, SendError};
 
@@ -33,7 +34,7 @@ pub enum TipState {
     /// The tip waits for [`super::Scheduler::confirm_tip`], because it may have been delivered.
     Expired,
     /// The tip waits for [`super::Scheduler::confirm_tip`], because it may have been written for a
-    /// proxy. See [`SendError::UnknownRoute`].
+    /// proxy, or a run with one has started while only this process had its text. See [`SendError::UnknownRoute`].
     UnknownRoute,
     /// The tip is discarded, but a later run would send it, because its entry cannot be removed yet.
     Undeleted(String),
@@ -121,6 +122,9 @@ pub(super) struct JobQueues {
     pub running: Vec<RunningTip>,
     /// The entries of discarded tips, until they are removed.
     pub discarded: Vec<(TipId, OutboxEntry)>,
+    /// The tips of other processes of which this one has refused a copy. Once such an entry is
+    /// gone, its tip is saved or discarded.
+    pub foreign_tips: Vec<(EntryName, Fingerprint)>,
     /// The highest number that a tip has had in this run.
     pub max_number: u32,
     pub was_last_slot_retry: bool,
@@ -162,17 +166,20 @@ impl JobQueues {
 
     /// Unlocks the waiting entries that another process has bound to its proxy.
     pub fn release_proxy_jobs(&mut self) {
-        let mut keep_job = |job: &Job| {
-            let has_marker = job.claim.entry.has_proxy_marker();
-            self.status.tips.retain(|tip| !has_marker || tip.id != job.id);
-            !has_marker
-        };
-        self.queued.retain(&mut keep_job);
-        self.held.retain(&mut keep_job);
-        self.unsettled.retain(|packet| match packet {
-            UnsettledPacket::Claimed(job) => keep_job(job),
-            UnsettledPacket::Released(_) => true,
-        });
+        let has_marker = |job: &Job| job.claim.entry.has_proxy_marker();
+        let mut jobs = Vec::new();
+        for queue in [&mut self.queued, &mut self.held] {
+            while let Some(index) = queue.iter().position(has_marker) {
+                jobs.extend(queue.remove(index));
+            }
+        }
+        for packet in std::mem::take(&mut self.unsettled) {
+            match packet {
+                UnsettledPacket::Claimed(job) if has_marker(&job) => jobs.push(*job),
+                packet => self.unsettled.push_back(packet),
+            }
+        }
+        jobs.into_iter().for_each(|job| self.add_job(job, Some(SendError::ProxyRequired)));
     }
 
     pub fn build_status(&self) -> SchedulerStatus {
@@ -234,9 +241,19 @@ impl JobQueues {
     }
 
     /// Adds `job` to the list in which it waits after `error`.
-    pub fn add_job(&mut self, job: Job, error: Option<SendError>) {
+    pub fn add_job(&mut self, mut job: Job, error: Option<SendError>) {
         let has_packet = job.claim.submission.packet.is_some();
         let state = match &error {
+            // No other process could send a tip whose only copy is in this one's memory.
+            Some(SendError::ProxyRequired)
+                if !has_packet
+                    && job.claim.submission.sealed.is_none()
+                    && job.claim.tip_id().is_some() =>
+            {
+                job.claim.entry.remove_proxy_marker();
+                job.claim.submission.is_route_unknown = true;
+                TipState::UnknownRoute
+            }
             Some(SendError::ProxyRequired) => {
                 return self.status.tips.retain(|tip| tip.id != job.id);
             }

@@ -57,7 +57,7 @@ mod tip;
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use qmix_protocol::directory::Directory;
@@ -101,6 +101,7 @@ pub struct Source {
     local_address: Option<IpAddr>,
     timing: Timing,
     stamp_hash_count: u32,
+    has_posted: Arc<AtomicBool>,
 }
 
 impl Source {
@@ -131,6 +132,7 @@ impl Source {
             local_address: None,
             timing,
             stamp_hash_count: DEFAULT_HASH_COUNT,
+            has_posted: Arc::default(),
         })
     }
 
@@ -163,10 +165,10 @@ impl Source {
         self.network.clock.get_error_minutes()
     }
 
-    /// Returns whether this source or a clone may have posted a packet. Unlike the result of a tip,
-    /// that does not depend on the recipient.
+    /// Returns whether this source or a clone may have posted a packet, except in
+    /// [`Self::resume_in_background`]. Unlike the result of a tip, that does not depend on the recipient.
     pub fn has_posted(&self) -> bool {
-        self.network.has_posted.load(Ordering::Relaxed)
+        self.has_posted.load(Ordering::Relaxed)
     }
 
     /// Waits for a directory download that continues in the background, so that it is cached.
@@ -256,15 +258,15 @@ impl Source {
         result
     }
 
-    /// Like [`Self::resume`], for a caller that was asked to send another tip. The outbox keeps the
-    /// result until `resume` or a repetition of the entry's tip reports it.
+    /// Like [`Self::resume`], for a caller that was asked to send another tip. The outbox keeps a
+    /// failure, and the receipt of a command's tip, until `resume` or a repetition reports it.
     pub async fn resume_in_background(
         &self,
         mut claim: ClaimedEntry,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        claim.submission.is_unreported |= claim.submission.fingerprint.is_some();
-        self.continue_entry(&mut claim, false, stop).await
+        let source = Self { has_posted: Arc::default(), ..self.clone() };
+        source.continue_entry(&mut claim, false, stop).await
     }
 
     async fn continue_entry(

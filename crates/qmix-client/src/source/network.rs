@@ -28,8 +28,6 @@ pub(super) struct Network {
     view: watch::Sender<Arc<DirectoryView>>,
     /// Whether f+1 members of one entry group have reported an overload of the same request.
     has_overload: AtomicBool,
-    /// Whether any packet, of a tip or of cover, may have been posted.
-    pub has_posted: AtomicBool,
     /// The f+1 members that have last reported an overload, if not all of them were authenticated.
     pub overload_claim: watch::Sender<Option<(CascadeId, MemberSet)>>,
 }
@@ -38,18 +36,9 @@ impl Network {
     /// See [`Mirror::load`] for `late_timeout`.
     pub async fn load(mirror: Mirror, late_timeout: Option<Duration>) -> Result<Self, LoadError> {
         let view = watch::Sender::new(DirectoryView::new(mirror.load(late_timeout).await?));
-        let (clock, search_time, has_overload, has_posted, overload_claim) = Default::default();
+        let (clock, search_time, has_overload, overload_claim) = Default::default();
         let fetch_time = Mutex::new(Instant::now());
-        Ok(Self {
-            mirror,
-            clock,
-            fetch_time,
-            search_time,
-            view,
-            has_overload,
-            has_posted,
-            overload_claim,
-        })
+        Ok(Self { mirror, clock, fetch_time, search_time, view, has_overload, overload_claim })
     }
 
     /// Returns `false` if it returned `true` less than `min_interval` ago.

@@ -14,8 +14,8 @@ use qmix_protocol::directory::Directory;
 
 use super::entry_file::read_entry_file;
 use super::outbox_entry::{
-    EntryName, LockedNames, OutboxEntry, PROXY_MARKER_EXTENSION, reset_access_time,
-    reset_file_times,
+    COMMAND_MARKER_EXTENSION, EntryName, LockedNames, OutboxEntry, PROXY_MARKER_EXTENSION,
+    reset_access_time, reset_file_times,
 };
 use super::sealed::Fingerprint;
 use super::submission::Submission;
@@ -35,6 +35,7 @@ pub struct Outbox {
     path: PathBuf,
     keeps_text: bool,
     allows_direct_route: bool,
+    has_commands: bool,
     pub(super) locked_names: LockedNames,
 }
 
@@ -63,8 +64,13 @@ impl Outbox {
         let result = create_directory(path, 0o700);
         result.map_err(|cause| FileError::Write { path: path.into(), cause })?;
         let locked_names = LockedNames::default();
-        let outbox =
-            Self { path: path.into(), keeps_text: true, allows_direct_route: false, locked_names };
+        let outbox = Self {
+            path: path.into(),
+            keeps_text: true,
+            allows_direct_route: false,
+            has_commands: true,
+            locked_names,
+        };
         outbox.remove_orphaned_files()?;
         Ok(outbox)
     }
@@ -78,6 +84,12 @@ impl Outbox {
     /// Lets the entries of formats 1 and 2, which do not record their route, leave without a proxy.
     pub fn allow_direct_route(self) -> Self {
         Self { allows_direct_route: true, ..self }
+    }
+
+    /// For a program without commands, whose user could not erase the record of a saved tip. An
+    /// entry of an earlier format then counts as a page's.
+    pub fn without_commands(self) -> Self {
+        Self { has_commands: false, ..self }
     }
 
     pub fn keeps_text(&self) -> bool {
@@ -147,6 +159,9 @@ impl Outbox {
         for (name, stored) in &stored_entries {
             let Some(fingerprint) = &stored.fingerprint else { continue };
             let Some(id) = fingerprint.recover_id(&tip) else { continue };
+            if !stored.is_unreported {
+                self.create_marker(*name, COMMAND_MARKER_EXTENSION)?;
+            }
             if let Some(mut claim) = self.claim_entry(*name, network)? {
                 tip.thread.take_if(|thread| !thread.is_follow_up);
                 if let Some(sealed) = &mut claim.submission.sealed {
@@ -196,12 +211,16 @@ impl Outbox {
                 .map_or(true, |stored| stored.is_some_and(|stored| !stored.requires_proxy))
         };
         for name in self.list_entry_names()?.into_iter().filter(needs_marker) {
-            let path = self.get_entry_path(name).with_extension(PROXY_MARKER_EXTENSION);
-            let result = File::create(&path).and_then(|_| sync_directory(&self.path));
-            self.hide_file_times(&path);
-            result.map_err(|cause| FileError::Write { path, cause })?;
+            self.create_marker(name, PROXY_MARKER_EXTENSION)?;
         }
         Ok(())
+    }
+
+    fn create_marker(&self, name: EntryName, extension: &str) -> Result<(), FileError> {
+        let path = self.get_entry_path(name).with_extension(extension);
+        let result = File::create(&path).and_then(|_| sync_directory(&self.path));
+        self.hide_file_times(&path);
+        result.map_err(|cause| FileError::Write { path, cause })
     }
 
     /// Returns the entries of `network`, locked or not, and an error for each unreadable one.
@@ -255,7 +274,7 @@ impl Outbox {
         network: Digest,
     ) -> Result<Option<Submission>, FileError> {
         let path = self.get_entry_path(name);
-        let result = read_entry_file(&path, network);
+        let result = read_entry_file(&path, network, self.has_commands);
         reset_access_time(&path);
         let Some(mut submission) = result? else { return Ok(None) };
         let path = path.with_extension(PROXY_MARKER_EXTENSION);

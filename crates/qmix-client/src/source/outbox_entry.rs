@@ -6,6 +6,7 @@
 //! | `<name>.tmp` | Its next version, during a write |
 //! | `<name>.lock` | Locked by the process that sends the entry. It is empty only at the start of the first attempt of a single send. |
 //! | `<name>.proxy` | Empty. Any process may create it, to make the entry require a proxy. |
+//! | `<name>.command` | Empty. A command has repeated the tip, so [`Submission::is_unreported`] applies. |
 
 use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
@@ -27,6 +28,7 @@ use crate::files::{
 use crate::threads::run_blocking;
 
 pub(super) const PROXY_MARKER_EXTENSION: &str = "proxy";
+pub(super) const COMMAND_MARKER_EXTENSION: &str = "command";
 const TEMPORARY_EXTENSION: &str = "tmp";
 /// Format 2 could have a second file, with further encryptions of the tip in the first.
 const OBSOLETE_TABLE_EXTENSION: &str = "sealed";
@@ -158,6 +160,15 @@ impl OutboxEntry {
         self.path.with_extension(PROXY_MARKER_EXTENSION).exists()
     }
 
+    /// After a failure, the marker has its effect again.
+    pub fn remove_proxy_marker(&self) {
+        drop(fs::remove_file(self.path.with_extension(PROXY_MARKER_EXTENSION)));
+    }
+
+    pub fn has_command_marker(&self) -> bool {
+        self.path.with_extension(COMMAND_MARKER_EXTENSION).exists()
+    }
+
     pub async fn wait_for_proxy_marker(&self) {
         while !self.has_proxy_marker() {
             tokio::time::sleep(MARKER_POLL_INTERVAL).await;
@@ -209,7 +220,7 @@ impl OutboxEntry {
 }
 
 fn remove_side_files(entry_path: &Path) {
-    for extension in [PROXY_MARKER_EXTENSION, OBSOLETE_TABLE_EXTENSION] {
+    for extension in [PROXY_MARKER_EXTENSION, COMMAND_MARKER_EXTENSION, OBSOLETE_TABLE_EXTENSION] {
         drop(fs::remove_file(entry_path.with_extension(extension)));
     }
 }

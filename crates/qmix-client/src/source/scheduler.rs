@@ -106,7 +106,11 @@ impl Scheduler {
         });
         for mut claim in claims {
             let ClaimedEntry { entry, submission } = &mut claim;
-            let lacks_number = submission.number == 0 && submission.kind != ContentKind::Cover;
+            // Another process does not know the numbers of the tips that this one has saved.
+            let is_taken = self.get_status().tips.iter().any(|tip| tip.number == submission.number);
+            let lacks_number =
+                (submission.number == 0 || is_taken) && submission.kind != ContentKind::Cover;
+            self.lock_state().foreign_tips.retain(|(name, _)| *name != entry.name);
             if lacks_number {
                 submission.number = self.find_next_number(&self.outbox.read_entries(network)?.0);
             }
@@ -183,7 +187,7 @@ impl Scheduler {
         Ok(id)
     }
 
-    /// Fails if an earlier run or another process has stored `tip`, and may still deliver it.
+    /// Fails if an earlier run or another process has stored `tip`, or had when this one last saw it.
     fn check_not_stored(
         &self,
         tip: &Tip,
@@ -199,16 +203,17 @@ impl Scheduler {
             stored.fingerprint.as_ref().is_some_and(|item| item.recover_id(tip).is_some())
                 && !has_failed(*name)
         });
-        match equal_entry {
-            None => Ok(()),
-            Some((_, stored)) if stored.get_saved().is_some() => {
-                Err(InputError::SavedTip { number: stored.number }.into())
+        let foreign_tips = &mut self.lock_state().foreign_tips;
+        if let Some((name, stored)) = equal_entry {
+            foreign_tips.retain(|(known_name, _)| known_name != name);
+            foreign_tips.extend(stored.fingerprint.clone().map(|fingerprint| (*name, fingerprint)));
+            if stored.requires_proxy && self.source.proxy.is_none() && stored.get_saved().is_none()
+            {
+                return Err(SendError::ProxyRequired);
             }
-            Some((_, stored)) if stored.requires_proxy && self.source.proxy.is_none() => {
-                Err(SendError::ProxyRequired)
-            }
-            Some((_, stored)) => Err(InputError::RepeatedTip { number: stored.number }.into()),
         }
+        let is_foreign = foreign_tips.iter().any(|(_, item)| item.recover_id(tip).is_some());
+        if is_foreign { Err(InputError::ForeignTip.into()) } else { Ok(()) }
     }
 
     /// Like [`Self::enqueue_tip`], for up to [`Self::get_text_limit`] bytes. Each part takes one slot.

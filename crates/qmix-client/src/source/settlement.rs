@@ -98,7 +98,9 @@ impl Source {
                 submission.packet = None;
                 entry.store(submission).await.map_err(Into::into)
             }
-            (Some(entry), Ok(saved)) if submission.is_unreported && !is_reported => {
+            (Some(entry), Ok(saved))
+                if !is_reported && (submission.is_unreported || entry.has_command_marker()) =>
+            {
                 submission.record_receipt(&saved.receipt);
                 entry.store(submission).await.map_err(Into::into)
             }
@@ -219,7 +221,7 @@ impl Source {
             sleep(self.timing.min_retry_delay).await;
             self.network.update_view();
         };
-        self.network.has_posted.store(true, Ordering::Relaxed);
+        self.has_posted.store(true, Ordering::Relaxed);
         let query = packet.build_query();
         let exchange = Exchange { source: self, cascade: &cascade, packet, query, progress };
         // No gateway takes a packet of format 1, which an outbox of an earlier release may hold.

@@ -3,13 +3,14 @@
 use std::fs;
 use std::path::PathBuf;
 
-use qmix_client::source::{CoverMode, SendError, Tip, TipState};
+use qmix_client::source::{CoverMode, SendError, Tip};
 use serde_json::Value;
 use tokio::time::sleep;
 
 use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, create_tip, wait_until};
 use crate::outbox::{SAMPLE, SAMPLE_NAME, leave_pending_tip, resume_only_entry};
-use crate::scheduler::{create_scheduler, list_states};
+use crate::scheduler::create_scheduler;
+use crate::sealed::run_until_saved;
 
 pub fn find_entry_path(network: &MockNetwork) -> PathBuf {
     let paths = network.root.path().join("outbox").read_dir().unwrap();
@@ -99,13 +100,8 @@ async fn repetition_of_a_pending_tip_that_a_page_has_saved_returns_its_receipt()
         let (id, packet) = leave_pending_tip(&network, &outbox).await;
         if is_format_3 {
             convert_to_format_3(&network, false);
-            let entry = outbox.claim_entries(network.directory.network).unwrap().remove(0);
-            source.resume_in_background(entry, sleep(TIMEOUT)).await.unwrap();
-        } else {
-            let scheduler = create_scheduler(&network, CoverMode::Off).await;
-            let is_saved = || list_states(&scheduler) == [TipState::Saved];
-            scheduler.run(wait_until(is_saved)).await;
         }
+        run_until_saved(&create_scheduler(&network, CoverMode::Off).await).await;
         let saved = source.send_with_outbox(create_tip(), &outbox, sleep(TIMEOUT)).await.unwrap();
         assert_eq!((saved.packet, network.deliver_tips()), (packet, vec![(id, TEXT.into())]));
         assert!(network.read_outbox_files().is_empty());

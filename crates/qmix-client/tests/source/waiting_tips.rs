@@ -225,3 +225,67 @@ async fn long_tip_that_fails_keeps_the_count_of_its_saved_parts() {
     let result = resume_only_entry(&network).await;
     assert!(result.is_err_and(|error| error.to_string().contains("the newsroom gets the first")));
 }
+
+#[tokio::test]
+async fn tip_without_stored_text_waits_for_its_user_after_a_run_with_a_proxy() {
+    let network = MockNetwork::start(&[]).await;
+    network.lock_state().default_behavior = Behavior::Stall;
+    let (source, outbox) = (network.open_source().await, network.open_outbox().without_text());
+    let scheduler = Scheduler::open(source, outbox, CoverMode::Off).await.unwrap();
+    let id = scheduler.enqueue_tip(create_tip()).await.unwrap();
+    network.open_outbox().require_proxy(network.directory.network).unwrap();
+    scheduler.run(wait_until(|| list_states(&scheduler) != [TipState::Queued])).await;
+    assert_eq!(list_states(&scheduler), [TipState::UnknownRoute]);
+    network.lock_state().default_behavior = Behavior::Honest;
+    assert!(scheduler.confirm_tip(id, &[]));
+    run_until_saved(&scheduler).await;
+}
+
+#[tokio::test]
+async fn adopted_tip_gets_a_number_that_no_saved_tip_has() {
+    let network = MockNetwork::start(&[]).await;
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    scheduler.enqueue_text(MAILBOX.into(), "first".into(), None).await.unwrap();
+    run_until_saved(&scheduler).await;
+    leave_sealed_tip(&network).await;
+    scheduler.run(wait_until(|| list_states(&scheduler).len() == 2)).await;
+    assert!(scheduler.get_status().tips.iter().map(|tip| tip.number).eq([1, 2]));
+}
+
+#[tokio::test]
+async fn refused_copy_stays_refused_after_another_process_has_saved_the_tip() {
+    let network = MockNetwork::start(&[]).await;
+    let scheduler = create_scheduler(&network, LONG_INTERVAL).await;
+    let other_scheduler = create_scheduler(&network, CoverMode::Off).await;
+    other_scheduler.enqueue_tip(create_tip()).await.unwrap();
+    scheduler.enqueue_tip(create_tip()).await.unwrap_err();
+    run_until_saved(&other_scheduler).await;
+    scheduler.enqueue_tip(create_tip()).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn page_tip_leaves_a_record_only_if_a_command_has_repeated_it() {
+    for is_repeated in [false, true] {
+        let network = MockNetwork::start(&[]).await;
+        leave_sealed_tip(&network).await;
+        let (source, outbox) = (network.open_source().await, network.open_outbox());
+        if is_repeated {
+            source
+                .send_with_outbox(create_tip(), &outbox, std::future::ready(()))
+                .await
+                .unwrap_err();
+        }
+        let entry = outbox.claim_entries(network.directory.network).unwrap().remove(0);
+        let source = network.open_source().await;
+        source.resume_in_background(entry, sleep(TIMEOUT)).await.unwrap();
+        assert!(
+            !source.has_posted(),
+            "an earlier tip would keep `send` from waiting for the mirror"
+        );
+        assert_eq!(network.read_outbox_files().is_empty(), !is_repeated);
+        if is_repeated {
+            source.send_with_outbox(create_tip(), &outbox, sleep(TIMEOUT)).await.unwrap();
+        }
+        assert_eq!((network.deliver_tips().len(), network.read_outbox_files().len()), (1, 0));
+    }
+}

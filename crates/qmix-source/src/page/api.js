@@ -7,8 +7,8 @@ const GET_TIMEOUT_MS = 3000;
 
 /** The program has refused the request, with the HTTP status in `cause`. After any other error, its outcome is unknown. */
 export class RefusalError extends Error {
-  /** The number of the listed tip that a refused one repeats, or 0. */
-  repeatedTipNumber = 0;
+  /** @type {number | null} The number of the listed tip that a refused one repeats, or 0 for a tip of another process. */
+  repeatedTipNumber = null;
 }
 
 export async function requestApi(method, path, body) {
@@ -17,7 +17,7 @@ export async function requestApi(method, path, body) {
   const response = await fetchVerified(`api/${path}`, { ...options, signal });
   if (!response.ok) {
     const error = new RefusalError(await response.text(), { cause: response.status });
-    error.repeatedTipNumber = Number(response.headers.get("qmix-repeated-tip"));
+    if (response.headers.has("qmix-repeated-tip")) error.repeatedTipNumber = Number(response.headers.get("qmix-repeated-tip"));
     throw error;
   }
   return response.status === 204 ? null : response.json();

@@ -27,7 +27,7 @@ let newPassphrase = null;
 /** The form has one draft for a new tip and one for a follow-up, so that neither is sent as the other. */
 let hiddenDraft = { mailbox: "", text: "" };
 export let isSubmitting = false;
-/** @type {{ text: string, number: number } | null} The refused text in the form, with the number of the waiting tip that it repeats. */
+/** @type {{ mailbox: string, text: string, number: number, runId: number } | null} The refused text in the form, with the number of the waiting tip that it repeats. */
 let repetition = null;
 /** The form is empty because its tip was accepted, so a repeated submission is no error. */
 let isAccepted = false;
@@ -88,6 +88,10 @@ function findFormError() {
   const byteCount = countTipBytes();
   if (!findChosenMailbox()) return [mailboxInput, "Choose a newsroom from the list."];
   if (byteCount === 0) return [textInput, "Write your tip first."];
+  // A later run would not know that another process has delivered it.
+  if (repetition?.number === 0 && repetition.text === textInput.value && repetition.mailbox === findChosenMailbox().name) {
+    return [textInput, "No second copy was sent: another run of the program may deliver this tip. If you have discarded it there, change the text."];
+  }
   const invalidIndex = textInput.value.search(/\p{Surrogate}/u);
   if (invalidIndex >= 0) {
     textInput.setSelectionRange(invalidIndex, invalidIndex + 1);
@@ -105,7 +109,8 @@ function clearDraft(text) {
 
 /** Removes a refused copy from the form once its original has left, since a later run would accept it. */
 function resolveRepetition() {
-  const tip = latestStatus.tips.find(({ number }) => number === repetition?.number);
+  const isRestarted = repetition?.runId !== latestStatus.run_id;
+  const tip = latestStatus.tips.find(({ number, mailbox }) => number === repetition?.number && !(isRestarted && mailbox));
   if (!repetition || tip?.state !== "saved") return;
   clearDraft(repetition.text);
   setOptionalText("form-error", "");
@@ -115,7 +120,7 @@ function resolveRepetition() {
 
 function describeSubmissionError(error) {
   if (!(error instanceof RefusalError)) return NO_ANSWER_TEXT;
-  return `${error.repeatedTipNumber ? "No second copy was sent" : "The tip was not sent"}: ${describeError(error)}`;
+  return `${error.repeatedTipNumber !== null ? "No second copy was sent" : "The tip was not sent"}: ${describeError(error)}`;
 }
 
 async function enqueueTip() {
@@ -126,7 +131,7 @@ async function enqueueTip() {
   const showNewPassphrase = (tipId) => isNewThread && showPassphrase(tip.thread.passphrase, tip.mailbox, tipId);
   const { tip_id } = await requestApi("POST", "tips", tip).catch((error) => {
     if (!(error instanceof RefusalError)) showNewPassphrase(null);
-    else if (error.repeatedTipNumber) repetition = { text: tip.text, number: error.repeatedTipNumber };
+    else if (error.repeatedTipNumber !== null) repetition = { mailbox: tip.mailbox, text: tip.text, number: error.repeatedTipNumber, runId: latestStatus.run_id };
     throw error;
   });
   clearDraft(tip.text);

@@ -47,8 +47,9 @@ const TIP_STATES = {
   },
   unknown_route: {
     label: "Needs a decision", style: "danger", discard: "Discard", confirm: "Continue without Tor",
-    explain: () => "Paused until you answer. An earlier version of the program stored this tip, and did not record whether you " +
-      "wrote it for Tor. If you did, start the Tor edition instead.",
+    explain: (tip) => `Paused until you answer. ${tip.mailbox
+      ? "The program was started with Tor while this tip waited, and only this run has its text. To use Tor, discard it and write it again there."
+      : "An earlier version of the program stored this tip, and did not record whether you wrote it for Tor. If you did, start the Tor edition instead."}`,
   },
   undeleted: {
     label: "Not deleted", style: "danger", discard: "Discard",
