@@ -15,5 +15,6 @@ and never deleted, and counts again if a later read succeeds, so a passing read 
 
 **Test.** `unreadable_archive_is_fetched_again_without_a_query` fails without the fix.
 
-**Other instances.** All other blobs, the records and the secrets are verified at the start and then served from memory.
-Damage to them while the relay runs is found at the next start.
+**Other instances.** All other blobs, the records and the secrets are served from memory, so damage to them showed only
+at the next start, when the copy in memory was gone. The relay now reads them every 20 s, large blobs less often, and
+rewrites a damaged file from memory. `running_member_rewrites_its_damaged_files` tests that.

@@ -10,7 +10,7 @@ use qmix_protocol::driver::Secrets;
 use super::effects::{Effect, EffectExecutor};
 use crate::runtime::scope::Scope;
 use crate::services::Services;
-use crate::storage::{RecordChange, RecordLog, SecretsFile};
+use crate::storage::{REPAIR_INTERVAL, RecordChange, RecordLog, SecretsFile};
 
 /// What one poll of the member writes, and what must wait for those writes.
 #[derive(Default)]
@@ -40,6 +40,7 @@ struct Writer {
     services: Arc<Services>,
     records: RecordLog,
     secrets: SecretsFile,
+    repair_time: Instant,
     executor: Arc<EffectExecutor>,
     pending_action_count: Arc<AtomicUsize>,
     commit_start: Arc<Mutex<Option<Instant>>>,
@@ -65,6 +66,7 @@ impl Committer {
             services,
             records,
             secrets,
+            repair_time: Instant::now() + REPAIR_INTERVAL,
             executor: committer.executor.clone(),
             pending_action_count: committer.pending_action_count.clone(),
             commit_start: committer.commit_start.clone(),
@@ -101,8 +103,12 @@ impl Committer {
 impl Writer {
     /// Returns `None` when the member has stopped.
     fn commit_next_group(&mut self, receiver: &mpsc::Receiver<Transaction>) -> Option<()> {
-        let transactions: Vec<_> =
-            [receiver.recv().ok()?].into_iter().chain(receiver.try_iter()).collect();
+        self.repair_files();
+        let first = match receiver.recv_timeout(self.repair_time - Instant::now()) {
+            Err(mpsc::RecvTimeoutError::Timeout) => return Some(()),
+            result => result.ok()?,
+        };
+        let transactions: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
         *self.commit_start.lock() = Some(Instant::now());
         let mut group = Transaction::default();
         for transaction in transactions {
@@ -128,6 +134,16 @@ impl Writer {
         }
         *self.commit_start.lock() = None;
         Some(())
+    }
+
+    fn repair_files(&mut self) {
+        if Instant::now() < self.repair_time {
+            return;
+        }
+        if let Err(error) = self.records.repair_file().and(self.secrets.repair_file()) {
+            tracing::warn!("cannot repair the records or the secrets: {error}");
+        }
+        self.repair_time = Instant::now() + REPAIR_INTERVAL;
     }
 
     fn commit_group(&mut self, group: Transaction) -> Option<()> {

@@ -23,7 +23,7 @@ use crate::buckets::BucketStore;
 use crate::input_queue::{InputQueue, RETRY_AFTER_MS};
 use crate::runtime::scope::Scope;
 use crate::services::Services;
-use crate::storage::{BlobStore, MemberStorage};
+use crate::storage::{BlobStore, MemberStorage, REPAIR_INTERVAL};
 use crate::transport::{Command, Transport};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
@@ -65,6 +65,7 @@ pub fn start_driver(
     };
     let (status, status_receiver) = watch::channel(Arc::new(initial_status));
     let blobs = Arc::new(storage.blobs);
+    scope.spawn_task(repair_blobs(scope.clone(), blobs.clone()));
     let driver = Driver {
         member,
         start: Instant::now(),
@@ -95,6 +96,22 @@ pub fn start_driver(
     };
     scope.spawn_thread("member", move || driver.run_member())?;
     Ok(status_receiver)
+}
+
+/// Reads the blobs at an average of at most 2 MB/s.
+async fn repair_blobs(scope: Scope, blobs: Arc<BlobStore>) {
+    let mut byte_count = 0;
+    loop {
+        tokio::time::sleep(REPAIR_INTERVAL.max(Duration::from_micros(byte_count / 2))).await;
+        let (blobs, (sender, receiver)) = (blobs.clone(), oneshot::channel());
+        scope.spawn_blocking(move || drop(sender.send(blobs.repair_files())));
+        match receiver.await {
+            Ok(Ok(count)) => byte_count = count,
+            Ok(Err(error)) => tracing::warn!("cannot repair a blob: {error}"),
+            // The scope reports a panic.
+            Err(_) => return,
+        }
+    }
 }
 
 struct Driver {

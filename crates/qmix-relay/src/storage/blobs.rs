@@ -1,11 +1,13 @@
 //! One file for each blob, with the length and digest of every chunk.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use qmix_crypto::{Chunk, Digest, hash_value};
 use qmix_protocol::blob::{Blob, BlobId, Manifest};
 use qmix_protocol::context::encode;
@@ -29,6 +31,8 @@ const INDEX_ENTRY_BYTES: u64 = 4 + 32;
 /// Operations on one blob must not run concurrently.
 pub struct BlobStore {
     directory: PathBuf,
+    /// The stored blobs that the member keeps in memory, with which these share their bytes.
+    loaded_blobs: Mutex<BTreeMap<BlobId, Blob>>,
 }
 
 impl BlobStore {
@@ -46,11 +50,39 @@ impl BlobStore {
             }
         }
         sync_directory(directory)?;
-        Ok(Self { directory: directory.into() })
+        Ok(Self { directory: directory.into(), loaded_blobs: Mutex::new(state.blobs.clone()) })
     }
 
     /// Creates or replaces the blob atomically and durably.
     pub fn store_blob(&self, id: BlobId, blob: &Blob) -> io::Result<()> {
+        self.loaded_blobs.lock().remove(&id);
+        self.write_file(id, blob)?;
+        self.loaded_blobs.lock().extend(id.is_loaded_at_start().then(|| (id, blob.clone())));
+        Ok(())
+    }
+
+    /// Rewrites each loaded blob whose file is damaged, and returns the number of bytes that it read.
+    /// It may run concurrently with any operation.
+    pub fn repair_files(&self) -> io::Result<u64> {
+        let ids = Vec::from_iter(self.loaded_blobs.lock().keys().copied());
+        let mut byte_count = 0;
+        for id in ids {
+            let verify = |file: BlobFile| {
+                byte_count += file.data_length;
+                file.index.iter().try_for_each(|entry| file.read_chunk(entry).map(drop))
+            };
+            // The lock keeps other operations on the blob from starting.
+            if let Err(error) = BlobFile::open(&self.get_path(id), id).and_then(verify)
+                && let Some(blob) = self.loaded_blobs.lock().get(&id)
+            {
+                tracing::warn!("rewriting {}: {error}", self.get_path(id).display());
+                self.write_file(id, blob)?;
+            }
+        }
+        Ok(byte_count)
+    }
+
+    fn write_file(&self, id: BlobId, blob: &Blob) -> io::Result<()> {
         let index = blob.chunks.iter().map(|chunk| (chunk.bytes().len() as u32, chunk.digest()));
         let index: Vec<_> = index.collect();
         let checksum = hash_value(CHECKSUM_DOMAIN, &(id, &index));
@@ -68,6 +100,7 @@ impl BlobStore {
 
     /// A crash may undo the deletion.
     pub fn delete_blob(&self, id: BlobId) -> io::Result<()> {
+        self.loaded_blobs.lock().remove(&id);
         ignore_missing(fs::remove_file(self.get_path(id))).map(drop)
     }
 

@@ -38,6 +38,8 @@ pub use volume::{LocalVolume, Volume};
 ///
 /// Version 2 has the layout of version 1, and more kinds of record.
 const FORMAT_VERSION: u16 = 2;
+/// Minimum time between two comparisons of a running member's files with its memory.
+pub(crate) const REPAIR_INTERVAL: Duration = Duration::from_secs(20);
 const READ_ATTEMPT_COUNT: usize = 3;
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const BLOB_DIRECTORY_NAME: &str = "blobs";

@@ -96,6 +96,23 @@ impl RecordLog {
         Ok(())
     }
 
+    /// Rewrites the log if it is damaged. Another intact log may be that of a volume that was mounted
+    /// late, and is left alone.
+    pub fn repair_file(&mut self) -> io::Result<()> {
+        let path = self.directory.join(FILE_NAME);
+        let is_intact = fs::read(&path).is_ok_and(|bytes| {
+            parse_log(&path, &bytes, &mut BTreeMap::new()).is_ok_and(|layout| {
+                layout.marker != self.file.marker
+                    || layout.end_offset as u64 >= self.file.end_offset
+            })
+        });
+        if !is_intact {
+            tracing::warn!("rewriting {}, which is damaged", path.display());
+            self.compact_log()?;
+        }
+        Ok(())
+    }
+
     pub fn needs_compaction(&self) -> bool {
         self.file.end_offset > self.compaction_offset
     }
@@ -137,27 +154,9 @@ impl LogFile {
         bytes: &[u8],
         records: &mut BTreeMap<RecordKey, Bytes>,
     ) -> Result<Self, StorageError> {
-        let build_error = |offset| StorageError::Corrupt { path: path.into(), offset };
-        let (marker, frames) = strip_preamble(bytes, MAGIC, path)?
-            .split_first_chunk()
-            .ok_or_else(|| build_error(PREAMBLE_BYTES))?;
-        let (mut rest, mut last_frame_offset) = (frames, 0);
-        while let Some((payload, tail)) = split_frame(rest, marker) {
-            last_frame_offset = bytes.len() - rest.len();
-            let changes: Vec<RecordChange> = borsh::from_slice(payload).map_err(|_| {
-                StorageError::InvalidFrame { path: path.into(), offset: last_frame_offset }
-            })?;
-            apply_changes(records, changes);
-            rest = tail;
-        }
-        let end_offset = bytes.len() - rest.len();
-        // The first frame is synced before the file gets its name, so it is never torn.
-        let is_first_frame = rest.len() == frames.len();
-        if is_first_frame || rest.windows(marker.len()).skip(1).any(|window| window == marker) {
-            return Err(build_error(end_offset));
-        }
+        let Layout { marker, last_frame_offset, end_offset } = parse_log(path, bytes, records)?;
         let file = File::options().write(true).open(path)?;
-        let is_torn = rest.iter().any(|&byte| byte != 0);
+        let is_torn = bytes[end_offset..].iter().any(|&byte| byte != 0);
         if is_torn {
             tracing::warn!("removing a torn frame at offset {end_offset} of {}", path.display());
             file.set_len(end_offset as u64)?;
@@ -169,7 +168,7 @@ impl LogFile {
         let has_current_version = bytes.starts_with(&encode_preamble(MAGIC));
         Ok(Self {
             file,
-            marker: *marker,
+            marker,
             end_offset: end_offset as u64,
             allocated_bytes,
             has_current_version,
@@ -190,6 +189,41 @@ impl LogFile {
         (self.end_offset, self.allocated_bytes) = (end_offset, allocated_bytes);
         Ok(())
     }
+}
+
+struct Layout {
+    marker: Marker,
+    last_frame_offset: usize,
+    /// The end of the last intact frame.
+    end_offset: usize,
+}
+
+/// Applies the intact frames of `bytes` to `records`.
+fn parse_log(
+    path: &Path,
+    bytes: &[u8],
+    records: &mut BTreeMap<RecordKey, Bytes>,
+) -> Result<Layout, StorageError> {
+    let build_error = |offset| StorageError::Corrupt { path: path.into(), offset };
+    let (marker, frames) = strip_preamble(bytes, MAGIC, path)?
+        .split_first_chunk()
+        .ok_or_else(|| build_error(PREAMBLE_BYTES))?;
+    let (mut rest, mut last_frame_offset) = (frames, 0);
+    while let Some((payload, tail)) = split_frame(rest, marker) {
+        last_frame_offset = bytes.len() - rest.len();
+        let changes: Vec<RecordChange> = borsh::from_slice(payload).map_err(|_| {
+            StorageError::InvalidFrame { path: path.into(), offset: last_frame_offset }
+        })?;
+        apply_changes(records, changes);
+        rest = tail;
+    }
+    let end_offset = bytes.len() - rest.len();
+    // The first frame is synced before the file gets its name, so it is never torn.
+    let is_first_frame = rest.len() == frames.len();
+    if is_first_frame || rest.windows(marker.len()).skip(1).any(|window| window == marker) {
+        return Err(build_error(end_offset));
+    }
+    Ok(Layout { marker: *marker, last_frame_offset, end_offset })
 }
 
 /// Returns the verified payload of the frame at the start of `bytes`, and the bytes after it.

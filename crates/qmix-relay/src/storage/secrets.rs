@@ -23,6 +23,7 @@ pub struct SecretsFile {
     current_path: PathBuf,
     new_path: PathBuf,
     old_path: PathBuf,
+    content: Secrets,
 }
 
 impl SecretsFile {
@@ -32,38 +33,54 @@ impl SecretsFile {
             current_path: directory.join(FILE_NAME),
             new_path: directory.join("secrets.new"),
             old_path: directory.join("secrets.old"),
+            content: Secrets::default(),
         }
     }
 
     /// Returns empty secrets if the file does not exist.
     pub fn open(directory: &Path) -> Result<(Self, Secrets), StorageError> {
-        let file = Self::new(directory);
+        let mut file = Self::new(directory);
         file.recover_interrupted_write()?;
-        let path = &file.current_path;
+        file.content = file.read_content()?;
+        let content = file.content.clone();
+        Ok((file, content))
+    }
+
+    fn read_content(&self) -> Result<Secrets, StorageError> {
+        let path = &self.current_path;
         let Some(bytes) = read_file(path)?.map(Zeroizing::new) else {
-            return Ok((file, Secrets::default()));
+            return Ok(Secrets::default());
         };
         match strip_preamble(&bytes, MAGIC, path)?.split_first_chunk() {
             Some((checksum, content)) if hash_bytes(CHECKSUM_DOMAIN, content).0 == *checksum => {
-                Ok((file, Secrets(Zeroizing::new(content.to_vec()))))
+                Ok(Secrets(Zeroizing::new(content.to_vec())))
             }
             _ => Err(StorageError::Corrupt { path: path.clone(), offset: PREAMBLE_BYTES }),
         }
     }
 
+    /// Rewrites the file if it is damaged or missing.
+    pub fn repair_file(&mut self) -> io::Result<()> {
+        if !self
+            .read_content()
+            .is_ok_and(|content| !content.0.is_empty() || self.content.0.is_empty())
+        {
+            tracing::warn!("rewriting {}, which is damaged", self.current_path.display());
+            self.write_secrets(&self.content.clone())?;
+        }
+        Ok(())
+    }
+
     pub(super) fn discard(directory: &Path) -> io::Result<()> {
         let file = Self::new(directory);
         file.recover_interrupted_write()?;
-        match erase_file(&file.current_path) {
-            // A bad sector may take no write either.
-            Err(error) if is_device_error(&error) => fs::remove_file(&file.current_path)?,
-            result => result?,
-        }
+        erase_file(&file.current_path)?;
         sync_directory(directory)
     }
 
     /// Replaces the content atomically and durably, and overwrites the old content with zeros.
     pub fn write_secrets(&mut self, secrets: &Secrets) -> io::Result<()> {
+        self.content = secrets.clone();
         self.recover_interrupted_write()?;
         let mut file = create_file(&self.new_path)?;
         file.write_all(&encode_preamble(MAGIC))?;
@@ -92,7 +109,13 @@ fn erase_file(path: &Path) -> io::Result<()> {
     let Some(mut file) = ignore_missing(File::options().write(true).open(path))? else {
         return Ok(());
     };
-    io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-    file.sync_data()?;
+    let mut zeros = io::repeat(0).take(file.metadata()?.len());
+    match io::copy(&mut zeros, &mut file).and_then(|_| file.sync_data()) {
+        // A bad sector takes no write, and must not block all later ones.
+        Err(error) if is_device_error(&error) => {
+            tracing::warn!("cannot overwrite {}: {error}", path.display());
+        }
+        result => result?,
+    }
     fs::remove_file(path)
 }

@@ -257,3 +257,25 @@ async fn member_with_a_hung_disk_refuses_tips() {
     probe.is_disk_blocked.store(false, Ordering::SeqCst);
     wait_until("the end of the refusal", || member.get_status().refusal.is_none()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_member_rewrites_its_damaged_files() {
+    let network = Network::new();
+    let [(relay, probe), _peer] = network.start_pair().await;
+    let secrets = Action::WriteSecrets(Secrets(vec![9; 32].into()));
+    probe.queue_poll([secrets, put_record(1), store_blob(1), emit_event(1)]);
+    wait_until("the writes", || {
+        let stored_count = probe.count_inputs(|input| matches!(input, Input::BlobStored(_)));
+        stored_count + probe.events.lock().len() == 2
+    })
+    .await;
+    let directory = network.build_config(0).data_directory.join("cascade-0");
+    let blob = std::fs::read_dir(directory.join("blobs")).unwrap().next().unwrap().unwrap();
+    let paths = [directory.join("records"), directory.join("secrets"), blob.path()];
+    paths.iter().for_each(|path| std::fs::write(path, "damage").unwrap());
+    let is_repaired = |path| std::fs::read(path).is_ok_and(|bytes| bytes.starts_with(b"qmix-"));
+    wait_until("the repairs", || paths.iter().all(is_repaired)).await;
+    stop_relay(relay).await;
+    let state = load_state(&network);
+    assert_eq!([state.records.len(), state.secrets.0.len(), state.blobs.len()], [1, 32, 1]);
+}

@@ -60,3 +60,19 @@ fn corrupt_secrets_discard_the_records_too() {
     let state = load_state(directory.path());
     assert!(state.records.is_empty() && state.secrets.0.is_empty());
 }
+
+#[test]
+fn repair_leaves_the_files_of_a_volume_that_was_mounted_late() {
+    let [directory, volume] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (mut storage, _) = MemberStorage::open(directory.path()).unwrap();
+    storage.secrets.write_secrets(&Secrets(b"other".to_vec().into())).unwrap();
+    write_secrets(&volume, b"seed");
+    let (mut volume_storage, _) = MemberStorage::open(volume.path()).unwrap();
+    volume_storage.records.append_changes(&[build_change(1, Some(b"vote"))]).unwrap();
+    for name in ["records", "secrets"] {
+        fs::rename(volume.path().join(name), directory.path().join(name)).unwrap();
+    }
+    storage.records.repair_file().and(storage.secrets.repair_file()).unwrap();
+    let state = load_state(directory.path());
+    assert_eq!((state.records.len(), &state.secrets.0[..]), (1, &b"seed"[..]));
+}
