@@ -12,6 +12,12 @@ refuses an outdated draft, a conflict that f+1 members of a group report, and a 
 report their directory's digest, which `qmix status` compares. A chain of digests in the directory was rejected: sources
 without a cache would still accept a fork, and readers on two branches could never meet again.
 
+**Independent check:** A mirror that was restored from the same backup counted as proof while no relay answered. A mirror
+now suffices only if the newest archived file has the inode and time of change that `publish` recorded
+(`mirror_that_is_restored_too_does_not_confirm_a_draft`). Always requiring relays would refuse every change before a
+network's first start. A disk snapshot with its mirror, while no relay of the restored version answers, is still not
+detected.
+
 **Cost:** `publish` needs a network, or `--force`.
 
 **Test:** `next_draft_continues_from_the_version_on_the_mirror`,

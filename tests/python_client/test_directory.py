@@ -25,7 +25,7 @@ def publish_change(path: Path, line: str, signers: list[str]) -> None:
     run_authority(path, line)
     for signer in signers:
         run_authority(path, f"sign --key {signer}.key")
-    run_authority(path, "publish --output directory.bin")
+    run_authority(path, "publish --output directory.bin --force")
 
 
 def test_client_follows_successions_and_refuses_replaced_keys(tmp_path: Path) -> None:
@@ -67,7 +67,7 @@ def test_redirect_is_not_followed(tmp_path: Path) -> None:
 
 def test_replaced_key_is_used_until_the_epoch_names_its_successor(tmp_path: Path) -> None:
     authority = shutil.copytree(SAMPLE, tmp_path / "authority")
-    run_authority(authority, "publish --output directory.bin")
+    run_authority(authority, "publish --output directory.bin --force")
 
     def create_key(name: str) -> str:
         arguments = [BINARY, "newsroom", "keygen", "--key", str(tmp_path / name)]

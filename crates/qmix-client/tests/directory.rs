@@ -224,3 +224,16 @@ async fn mirror_is_reached_through_a_proxy_without_passwords() {
     let config = ClientConfig { proxy, ..mirror.config.clone() };
     assert_eq!(load_directory(&config).await.unwrap().directory.version, 1);
 }
+
+#[tokio::test]
+async fn credentials_in_a_mirrors_url_are_sent() {
+    let serve = async |headers: axum::http::HeaderMap| {
+        let is_authorized =
+            headers.get("authorization").is_some_and(|value| value == "Basic dGlwczphQGI=");
+        is_authorized.then(|| encode_directory(1, AUTHORITY_SEED)).ok_or(StatusCode::UNAUTHORIZED)
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = build_config(&format!("http://tips:a%40b@{}/", listener.local_addr().unwrap()));
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(serve)).into_future());
+    assert_eq!(load_directory(&config).await.unwrap().directory.version, 1);
+}

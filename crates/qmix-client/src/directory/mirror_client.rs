@@ -4,13 +4,16 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty};
-use hyper::Uri;
 use hyper::body::Incoming;
+use hyper::header::AUTHORIZATION;
+use hyper::{Request, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use percent_encoding::percent_decode_str;
 use rustls::client::Resumption;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
@@ -44,6 +47,8 @@ type Connector = BoxCloneSyncService<Uri, TokioIo<TcpStream>, ConnectionError>;
 pub(crate) struct MirrorClient {
     client: Client<HttpsConnector<Connector>, Empty<Bytes>>,
     stall_timeout: Duration,
+    /// The header for the credentials in the server's URL.
+    authorization: Option<String>,
 }
 
 impl MirrorClient {
@@ -65,7 +70,18 @@ impl MirrorClient {
             .https_or_http()
             .enable_http1()
             .wrap_connector(Connector::new(tower::service_fn(connect)));
-        Self { client: Client::builder(TokioExecutor::new()).build(connector), stall_timeout }
+        let authorization = url.authority().rsplit_once('@').map(|_| {
+            let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+            format!(
+                "Basic {}",
+                BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&credentials)))
+            )
+        });
+        Self {
+            client: Client::builder(TokioExecutor::new()).build(connector),
+            stall_timeout,
+            authorization,
+        }
     }
 
     /// Requests `url` from the client's server. Passes the body to `append_chunk` until it ends, or
@@ -76,8 +92,12 @@ impl MirrorClient {
         mut append_chunk: impl FnMut(&[u8]) -> bool,
     ) -> Result<bool, String> {
         let deadline = Instant::now() + DOWNLOAD_TIMEOUT;
-        let uri = url.parse().map_err(describe_error)?;
-        let response = self.wait_for_progress(deadline, self.client.get(uri)).await?;
+        let mut request = Request::get(url);
+        if let Some(authorization) = &self.authorization {
+            request = request.header(AUTHORIZATION, authorization);
+        }
+        let request = request.body(Empty::new()).map_err(describe_error)?;
+        let response = self.wait_for_progress(deadline, self.client.request(request)).await?;
         let response = response.map_err(describe_error)?;
         let status = response.status();
         if status.is_redirection() {

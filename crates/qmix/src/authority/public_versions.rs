@@ -73,9 +73,12 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
          command downloads theirs",
         path.display()
     );
+    // A mirror may be from the same backup as the working directory.
     ensure!(
-        draft.is_none() || has_mirror_answer || is_confirmed(&directory, &answers, |_| true),
-        "cannot tell whether version {version} is still the newest: no mirror and too few relays \
+        draft.is_none()
+            || (has_mirror_answer && workspace.is_original())
+            || is_confirmed(&directory, &answers, |_| true),
+        "cannot tell whether version {version} is still the newest: too few relays \
          answer; publish from a machine that reaches them"
     );
     Ok(())

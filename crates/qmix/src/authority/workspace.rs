@@ -5,10 +5,11 @@
 //! | `client.toml` | The pinned authorities and the directory's URL |
 //! | `draft.bin` | The next version, with the signatures collected so far |
 //! | `versions/<version>.bin` | Every published version |
-//! | `versions/0.bin` | [`FORMAT_MARKER`] |
+//! | `versions/0.bin` | [`FORMAT_MARKER`], and the identity of the file that `publish` last archived |
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -16,6 +17,7 @@ use qmix_client::config::{ClientConfig, DirectoryLocation, RELAY_SCHEME};
 use qmix_client::files::{FileError, read_bytes, write_public_file};
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::CascadeId;
+use qmix_protocol::context::encode;
 use qmix_protocol::directory::{
     AuthorityKey, AuthoritySet, Cascade, CascadeState, Directory, MAX_DIRECTORY_BYTES, Mailbox,
     MailboxState, Parameters, RelayDescriptor, SignedDirectory,
@@ -136,6 +138,19 @@ impl Workspace {
             );
         }
         Ok(true)
+    }
+
+    /// Returns whether `publish` wrote the newest version into this very file. A file from a backup has
+    /// another inode or time of change.
+    pub(super) fn is_original(&self) -> bool {
+        let stored = fs::read(self.get_version_path(0));
+        stored.is_ok_and(|stored| self.build_marker().is_ok_and(|marker| marker == stored))
+    }
+
+    fn build_marker(&self) -> Result<Vec<u8>> {
+        let metadata = self.get_version_path(self.get_published_version()).metadata()?;
+        Ok([FORMAT_MARKER, &encode(&(metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))]
+            .concat())
     }
 
     fn archive_version(&mut self, directory: Directory, bytes: &[u8]) -> Result<()> {
@@ -276,6 +291,7 @@ impl Workspace {
             self.check_draft(&directory)?;
             // The archive comes first, so that a version that may be public is never drafted again.
             self.archive_version(directory, &bytes)?;
+            write_public_file(&self.get_version_path(0), &self.build_marker()?)?;
         }
         let &version = self
             .published_versions

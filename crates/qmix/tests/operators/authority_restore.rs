@@ -1,6 +1,7 @@
 //! An authority whose working directory is restored from an older backup.
 
 use std::fs;
+use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -47,8 +48,27 @@ fn next_draft_continues_from_the_version_on_the_mirror() {
 
     restore_first_version(&operators);
     add_mailbox(&operators, 9);
-    operators.sign_and_publish();
+    sign_draft(&operators);
+    operators.run_authority(&format!("{PUBLISH} --force"));
     assert_eq!(list_mailbox_names(&operators), ["newsroom-0", "newsroom-8", "newsroom-9"]);
+}
+
+#[test]
+fn mirror_that_is_restored_too_does_not_confirm_a_draft() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 1, "");
+    operators.sign_and_publish();
+    let run_shell = |line: &str| {
+        let status = Command::new("sh").args(["-c", line]).current_dir(&operators.root).status();
+        assert!(status.unwrap().success());
+    };
+    run_shell("mkdir backup && cp -a authority www backup");
+    add_mailbox(&operators, 8);
+    operators.sign_and_publish();
+    run_shell("rm -r authority www && mv backup/* .");
+    add_mailbox(&operators, 9);
+    sign_draft(&operators);
+    operators.assert_authority_fails(PUBLISH, "too few relays answer");
 }
 
 #[test]
@@ -89,7 +109,7 @@ fn version_that_only_the_relays_have_is_not_published_again() {
     add_mailbox(operators, 10);
     sign_draft(operators);
     let output = operators.get_output(&format!("authority --dir authority {PUBLISH}"));
-    assert_exit_code(&output, 2, "no mirror and too few relays answer");
+    assert_exit_code(&output, 2, "too few relays answer");
     operators.run_authority(&format!("{PUBLISH} --force"));
     assert_eq!(operators.read_published().version, 3);
 }

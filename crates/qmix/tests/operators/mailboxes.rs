@@ -139,7 +139,7 @@ fn working_directory_of_formats_1_and_2_opens_and_its_next_draft_has_format_3() 
         fs::copy(samples.join(&path), operators.get_path(&path)).unwrap();
     }
     let publish_and_read_format = || {
-        operators.run_authority("publish --output directory.bin");
+        operators.run_authority("publish --output directory.bin --force");
         fs::read(operators.get_path("directory.bin")).unwrap()["QMIXDIR".len()]
     };
     assert_eq!(publish_and_read_format(), 2);
