@@ -139,10 +139,13 @@ impl EpochTimer {
         // A recovering member keeps requesting batches until it gets its epoch end.
         if activity.is_draining() && !view.is_batch_requested && !activity.is_deactivating() {
             // With older keys, a reactivated cascade would take tips for a retired mailbox.
-            let (directory, keys) =
-                (&context.config.directory, view.epoch_keys.get(&activity.epoch));
-            return has_closed_mailbox(directory)
-                && keys.is_some_and(|keys| self.directory_ends.is_end_due(directory, keys));
+            let directory = &context.config.directory;
+            let old_keys = view.epoch_keys.get(&activity.epoch).filter(|keys| {
+                keys.get_min_directory_version() < directory.version
+                    && has_closed_mailbox(directory)
+            });
+            let Some(keys) = old_keys else { return false };
+            return self.directory_ends.is_end_due(directory, keys) || self.is_expired(context);
         }
         self.requested_batch_count =
             view.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));
@@ -155,6 +158,11 @@ impl EpochTimer {
                 .is_some_and(|keys| self.directory_ends.is_end_due(&context.config.directory, keys))
             || (is_end_useful && self.recovery_ends.try_reserve(context, self.opened_at))
             || packet_count >= parameters.epoch_packet_count.into()
-            || context.is_due(self.opened_at + Duration::from_secs(parameters.epoch_seconds.into()))
+            || self.is_expired(context)
+    }
+
+    fn is_expired(&self, context: &mut Context) -> bool {
+        let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
+        context.is_due(self.opened_at + epoch_duration)
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::ConnectInfo;
 use axum::http::header::CONTENT_LENGTH;
-use axum::http::{Request, StatusCode, Version};
+use axum::http::{HeaderMap, Request, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Router};
 use bytes::Bytes;
@@ -92,6 +92,8 @@ const MAX_UPLOAD_BYTES: usize = 4 * MAX_DIRECTORY_BYTES;
 const MAX_HEADER_BYTES: usize = 8192;
 /// The cap on connections bounds the memory of shorter bodies. An HTTP/2 stream counts as this much.
 const MIN_CHARGED_BYTES: u64 = 16 << 10;
+/// The same for requests, whose buffer can have twice their length. A packet is shorter.
+const MIN_CHARGED_REQUEST_BYTES: usize = 4 << 10;
 /// Enough for the long polls of all newsrooms in one process.
 const MAX_STREAM_COUNT: u32 = 16_384;
 
@@ -217,15 +219,14 @@ impl Server {
         budgets: Budgets,
         eviction: CancellationToken,
     ) -> Result<Response, axum::Error> {
-        let charge_body = |budget: &Arc<ResponseBudget>, bytes: Bytes| match bytes.len() as u64 {
-            ..MIN_CHARGED_BYTES => bytes,
-            _ => budget.charge_body(bytes, &eviction),
-        };
         let (max_body_bytes, request_budget) = match request.uri().path() {
             RELAY_FILE_PATH => (MAX_DIRECTORY_BYTES, &budgets.uploads),
             _ => (self.limits.max_body_bytes, &budgets.bodies),
         };
-        let charge_request = |bytes| charge_body(request_budget, bytes);
+        let charge_request = |bytes: Bytes| match bytes.len() {
+            ..MIN_CHARGED_REQUEST_BYTES => bytes,
+            _ => request_budget.charge_body(bytes, &eviction),
+        };
         let mut response =
             self.handle_request(request, max_body_bytes, charge_request).await.into_response();
         // They hold a route's permits until the body is charged, but not until the client reads it.
@@ -242,7 +243,10 @@ impl Server {
             let charges = (budgets.bodies.charge_bytes(bytes.len(), 0, &eviction), stream_charge);
             return Ok(Response::from_parts(parts, self.spool.build_body(bytes, charges).await));
         }
-        let bytes = charge_body(&budgets.bodies, bytes);
+        let bytes = match bytes.len() as u64 {
+            ..MIN_CHARGED_BYTES => bytes,
+            _ => budgets.bodies.charge_body(bytes, &eviction),
+        };
         let body = match stream_charge {
             // hyper would drop an empty body, and so its charge, while the header is still queued.
             Some(charge) if bytes.is_empty() => {
@@ -261,7 +265,9 @@ impl Server {
         charge_body: impl Fn(Bytes) -> Bytes,
     ) -> Result<Response, Response> {
         let ServerLimits { read_timeout, handler_timeout, .. } = self.limits;
-        let (parts, body) = request.into_parts();
+        let (mut parts, body) = request.into_parts();
+        // No route reads them, and they can take 90 bytes for each byte that the client sent.
+        parts.headers = HeaderMap::new();
         let read_body = read_upload(Limited::new(body, max_body_bytes), charge_body);
         let body = match timeout(read_timeout, read_body).await {
             Ok(Ok(body)) => Ok(body),
@@ -296,9 +302,8 @@ async fn read_upload(
     let (mut parts, mut buffer) = (Vec::new(), Vec::new());
     while let Some(frame) = body.frame().await {
         buffer.extend_from_slice(&frame?.into_data().unwrap_or_default());
-        if buffer.len() as u64 >= MIN_CHARGED_BYTES {
-            parts.push(charge_body(Bytes::copy_from_slice(&buffer)));
-            buffer.clear();
+        if buffer.len() >= MIN_CHARGED_REQUEST_BYTES {
+            parts.push(charge_body(std::mem::take(&mut buffer).into_boxed_slice().into()));
         }
     }
     parts.push(buffer.into());

@@ -394,3 +394,13 @@ fn limits_follow_the_memory_from_4_to_16_gb() {
         [(7629, 500_000_000), (7629, 500_000_000), (15_258, 1_000_000_000), (30_000, 1 << 30)]
     );
 }
+
+/// An HTTP/2 header of one byte takes about 90 bytes in a `HeaderMap`.
+#[tokio::test]
+async fn request_keeps_no_header_while_it_waits() {
+    let count_headers = async |headers: axum::http::HeaderMap| vec![headers.len() as u8];
+    let relay =
+        serve_router(Router::new().route("/", post(count_headers)), ServerLimits::new(1024));
+    let mut connection = Connection::open(&relay, None).await.unwrap();
+    assert_eq!(connection.post("/", "tip".into(), 1).await.unwrap(), vec![0]);
+}

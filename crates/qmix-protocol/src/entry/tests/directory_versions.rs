@@ -76,6 +76,22 @@ fn keys_name_a_closure_within_a_minute_even_in_a_drained_cascade() {
 }
 
 #[test]
+fn drained_cascade_ends_epochs_until_a_late_group_has_a_closure() {
+    let mut group = Group::new(35, build_short_epoch_parameters());
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_until(|group| group.get_status(0).is_drained);
+    let (version, last_late_epoch) =
+        (close_mailbox(&mut group), group.get_open_position().epoch.0 + 6);
+    while group.get_open_position().epoch.0 < last_late_epoch {
+        group.run_step();
+        for keys in group.epoch_keys.values_mut() {
+            Arc::make_mut(keys).certificates[0].statement.directory.version = version - 1;
+        }
+    }
+    group.run_until(|group| get_key_version(group) == version);
+}
+
+#[test]
 fn status_names_the_first_epoch_of_the_version_of_the_keys() {
     let mut group = Group::new(33, build_short_epoch_parameters());
     let version = close_mailbox(&mut group);

@@ -85,7 +85,7 @@ pub struct Group {
     pub decisions: Vec<Decision>,
     pub submissions: Vec<Submission>,
     pub reports: BTreeMap<MemberIndex, Report>,
-    epoch_keys: BTreeMap<Epoch, Arc<EpochKeys>>,
+    pub epoch_keys: BTreeMap<Epoch, Arc<EpochKeys>>,
     /// The newest directory version, and the cascade's state in it.
     published: (u64, CascadeState),
     /// Filters the inputs only if a test opens an epoch in it.
