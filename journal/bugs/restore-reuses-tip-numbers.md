@@ -7,4 +7,5 @@
   ones are refused.
 - **Cost:** Numbers of 10 or 11 digits.
 - **Test:** `restored_inbox_reuses_no_number_of_a_tip_or_a_reply`. An earlier test had required the reuse.
-- **Other instances:** A new inbox, or a file that is copied back by hand, still starts from its own count.
+- **Other instances:** A new inbox at the path of a lost one that `fetch` has used skips numbers too
+  (`successor_of_a_lost_inbox_reuses_no_printed_number`). A file that is copied back by hand continues its own count.

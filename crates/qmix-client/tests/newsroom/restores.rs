@@ -12,6 +12,7 @@ use qmix_crypto::{SealedReply, TipId};
 use qmix_protocol::directory::EndedCascade;
 use qmix_protocol::{BatchNumber, CascadeId};
 
+use crate::damage::store_tips;
 use crate::exit_group::{
     CASCADE, MockExitGroup, Workspace, build_entries, get_key, wait_for_error,
 };
@@ -44,6 +45,18 @@ async fn restored_inbox_reuses_no_number_of_a_tip_or_a_reply() {
         });
     assert_eq!(original, [2, 1]);
     assert!(restored.iter().all(|&number| number > 1_000_000_000), "{restored:?}");
+}
+
+#[test]
+fn successor_of_a_lost_inbox_reuses_no_printed_number() {
+    let Workspace { inbox, root } = Workspace::new();
+    store_tips(&inbox, 1, b"tip");
+    inbox.print_new_tips(|_, _| Ok::<_, NewsroomError>(())).unwrap();
+    drop(inbox);
+    fs::remove_file(root.path().join("inbox")).unwrap();
+    let inbox = Inbox::open(&root.path().join("inbox")).unwrap();
+    store_tips(&inbox, 1, b"another tip");
+    assert_eq!(inbox.read_tips(&[1]).unwrap(), []);
 }
 
 /// Exits whose files have every reply, or none, in slot 0.

@@ -69,11 +69,17 @@ impl Inbox {
     /// Opens the inbox at `path`, or creates it, readable by its owner only.
     pub fn open(path: &Path) -> Result<Self, NewsroomError> {
         // Closing a descriptor of an open database would release this process's locks on it.
-        if !path.exists() {
-            let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
-            file.map_err(NewsroomError::for_path(path))?;
+        if path.exists() {
+            return Self::open_existing(path);
         }
-        Self::open_existing(path)
+        let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
+        drop(file.map_err(NewsroomError::for_path(path))?);
+        let inbox = Self::open_existing(path)?;
+        // Printing creates this file, so a lost inbox at `path` has shown its numbers.
+        if inbox.get_sidecar_path("lock").is_some_and(|lock_path| lock_path.exists()) {
+            inbox.run_transaction(recovery::skip_numbers)?;
+        }
+        Ok(inbox)
     }
 
     /// Like [`Inbox::open`], but fails if `path` does not exist.

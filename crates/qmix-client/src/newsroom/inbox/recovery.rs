@@ -62,13 +62,19 @@ pub(in crate::newsroom) fn repair_copy(copy: &Connection) -> rusqlite::Result<Op
 /// Accounts for what the original inbox has done since its backup: it has given the next numbers to
 /// tips, threads and replies, and may have posted the pending replies.
 pub(in crate::newsroom) fn mark_as_restored(copy: &Connection) -> rusqlite::Result<()> {
+    skip_numbers(copy)?;
+    mark_pending_replies_as_posting(copy)
+}
+
+/// Makes the numbers that a lost inbox has printed unknown, so that none names another tip.
+pub(super) fn skip_numbers(connection: &Connection) -> rusqlite::Result<()> {
     let skipped_count = rand::random_range(SKIPPED_STEP_COUNTS) * NUMBER_STEP;
     for table in ["tips", "threads", "replies"] {
         let sql = "INSERT INTO sqlite_sequence SELECT ?1, 0
                    WHERE ?1 NOT IN (SELECT name FROM sqlite_sequence)";
-        copy.execute(sql, [table])?;
+        connection.execute(sql, [table])?;
         let sql = "UPDATE sqlite_sequence SET seq = seq - seq % ?2 + ?3 WHERE name = ?1";
-        copy.execute(sql, (table, NUMBER_STEP, skipped_count))?;
+        connection.execute(sql, (table, NUMBER_STEP, skipped_count))?;
     }
-    mark_pending_replies_as_posting(copy)
+    Ok(())
 }
