@@ -1,5 +1,6 @@
 //! When a member asks to end the epoch.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -8,13 +9,16 @@ use super::view::View;
 use crate::api::EpochKeys;
 use crate::context::Context;
 use crate::directory::{Directory, MailboxState};
-use crate::ids::Time;
+use crate::ids::{MemberIndex, MemberSet, Time};
 use crate::packet_format::PacketFormat;
 use crate::rate_limit::RateLimit;
 
 /// Recovering members and deactivations may each end this many epochs early at once, and one more per
 /// epoch duration. Each epoch costs key certificates, an archive and a reply file.
 const EARLY_END_BURST: u32 = 4;
+/// One member's requests end [`EARLY_END_BURST`] epochs early, and then one more in this many epoch
+/// durations. A cheater could otherwise claim to be recovering for ever, and halve all epochs.
+const REQUEST_INTERVAL_EPOCH_COUNT: u32 = 144;
 /// A recovering member abstains for this many batches. It cannot use an epoch that opens sooner, so
 /// ending the epoch before they are decided would only use up the rate limit.
 const EARLY_END_DELAY_BATCH_COUNT: u32 = 2;
@@ -98,10 +102,47 @@ impl EarlyEnds {
     }
 }
 
+/// Each member's allowance of requests for an early end.
+#[derive(Debug, Default)]
+struct Requesters {
+    limits: BTreeMap<MemberIndex, RateLimit>,
+    /// The members whose request counts in the open epoch.
+    accepted: MemberSet,
+}
+
+impl Requesters {
+    fn compute_cost(context: &Context) -> Duration {
+        let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
+        epoch_duration * REQUEST_INTERVAL_EPOCH_COUNT
+    }
+
+    /// Returns whether one of `members` has allowance left.
+    fn accept_requests(&mut self, context: &Context, members: MemberSet) -> bool {
+        let burst = Self::compute_cost(context) * (EARLY_END_BURST - 1);
+        let has_allowance = |member: &MemberIndex| {
+            self.limits.get(member).is_none_or(|limit| limit.get_ready_time(burst) <= context.now)
+        };
+        let members: MemberSet = members.iter().filter(has_allowance).collect();
+        self.accepted = self.accepted.union(members);
+        !members.is_empty()
+    }
+
+    /// `is_early` is set if the member has asked for this end on behalf of the requesters.
+    fn handle_epoch_end(&mut self, context: &Context, is_early: bool) {
+        for member in mem::take(&mut self.accepted).iter().filter(|_| is_early) {
+            self.limits
+                .entry(member)
+                .or_default()
+                .consume(context.now, Self::compute_cost(context));
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct EpochTimer {
     opened_at: Time,
     recovery_ends: EarlyEnds,
+    requesters: Requesters,
     deactivation_ends: EarlyEnds,
     directory_ends: DirectoryEnds,
     /// The number of batches decided in this epoch since its end was requested.
@@ -123,7 +164,8 @@ impl EpochTimer {
             if !mem::take(&mut self.deactivation_ends.is_reserved) && !is_directory_end {
                 self.recovery_ends.charge_end(context, self.opened_at);
             }
-            self.recovery_ends.is_reserved = false;
+            let is_early = mem::take(&mut self.recovery_ends.is_reserved);
+            self.requesters.handle_epoch_end(context, is_early);
             self.opened_at = context.now;
         }
     }
@@ -147,8 +189,8 @@ impl EpochTimer {
             let Some(keys) = old_keys else { return false };
             return self.directory_ends.is_end_due(directory, keys) || self.is_expired(context);
         }
-        self.requested_batch_count =
-            view.is_epoch_end_requested.then(|| self.requested_batch_count.unwrap_or(0));
+        let is_requested = self.requesters.accept_requests(context, view.abstaining_members);
+        self.requested_batch_count = is_requested.then(|| self.requested_batch_count.unwrap_or(0));
         // With at most f stopped lanes, the others admit the whole rate.
         let is_end_useful = self.requested_batch_count >= Some(EARLY_END_DELAY_BATCH_COUNT)
             || view.stopped_lane_count > context.committee().fault_count();

@@ -58,7 +58,8 @@ const RECOVERY_BATCH_COUNT: u64 = 6;
 /// Returns whether a recovering member asks for `open_batch`, and can use it. During an outage, more
 /// batches would only queue ahead of the next tips.
 fn is_requested_batch_useful(view: &View, open_batch: BatchNumber, lanes: &Lanes) -> bool {
-    let is_entry_recovering = view.is_epoch_end_requested || lanes.get_open_epoch().is_abstaining;
+    let is_entry_recovering =
+        !view.abstaining_members.is_empty() || lanes.get_open_epoch().is_abstaining;
     let max_undelivered_count = if is_entry_recovering { RECOVERY_BATCH_COUNT } else { 1 };
     view.is_batch_requested
         && (view.unavailable.is_none()

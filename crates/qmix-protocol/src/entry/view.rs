@@ -20,8 +20,8 @@ pub struct View<'a> {
     pub is_batch_requested: bool,
     /// The batches that wait for the agreement of the slowest later group.
     pub undecided_batch_count: u8,
-    /// Another entry member is recovering, and needs a new epoch.
-    pub is_epoch_end_requested: bool,
+    /// The other entry members that are recovering, and need a new epoch.
+    pub abstaining_members: MemberSet,
     /// The members whose lanes take packets only in a new epoch, including this one.
     pub stopped_lane_count: usize,
 }

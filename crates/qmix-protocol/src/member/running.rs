@@ -74,7 +74,7 @@ pub fn build_entry_view<'a>(
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
         is_batch_requested: health.cascade().is_batch_requested,
-        is_epoch_end_requested: !abstaining_members.is_empty(),
+        abstaining_members,
         stopped_lane_count: health.count_stopped_lanes(context),
     }
 }

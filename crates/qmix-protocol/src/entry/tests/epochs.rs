@@ -3,7 +3,7 @@ use std::time::Duration;
 use super::group::{Group, MEMBER_COUNT, build_parameters, build_short_epoch_parameters};
 use crate::api::{RefusalReason, SubmitResponse};
 use crate::entry::Message;
-use crate::ids::{Epoch, MemberSet};
+use crate::ids::{Epoch, MemberIndex, MemberSet};
 
 #[test]
 fn idle_epoch_ends_after_two_batches() {
@@ -90,18 +90,21 @@ fn early_epoch_ends_are_rate_limited() {
     assert_eq!(group.get_open_position().epoch, Epoch(4));
 }
 
-#[test]
-fn requests_to_one_member_after_another_do_not_multiply_early_ends() {
+/// Runs only the epoch timers, with one batch every 5 s, and returns the number of epochs that end
+/// early in the second half of 20 epoch durations. `get_requester` gets the elapsed epoch durations.
+fn count_early_ends(get_requester: fn(u64) -> MemberIndex) -> u32 {
     let mut group = Group::new(6, build_parameters());
     let epoch_seconds = u64::from(build_parameters().epoch_seconds);
     let (mut early_end_count, mut opening_seconds) = (0, 0);
-    // Only the epoch timers run, with one batch every 5 s.
     for seconds in (0..20 * epoch_seconds).step_by(5) {
         group.nodes.iter_mut().for_each(|node| node.context.now.0 = Duration::from_secs(seconds));
-        let is_requested = |index| seconds >= index as u64 * epoch_seconds / MEMBER_COUNT as u64;
-        let votes = Vec::from_iter(
-            (0..MEMBER_COUNT).map(|index| group.is_epoch_end_due(index, is_requested(index))),
-        );
+        let votes = Vec::from_iter((0..MEMBER_COUNT).map(|index| {
+            let has_started = seconds >= index as u64 * epoch_seconds / MEMBER_COUNT as u64;
+            group.is_epoch_end_due(
+                index,
+                has_started.then(|| get_requester(seconds / epoch_seconds)),
+            )
+        }));
         // Once the allowances have different phases, f cheaters add their votes to any other.
         let is_end = seconds >= epoch_seconds && votes.contains(&true);
         if is_end {
@@ -112,5 +115,16 @@ fn requests_to_one_member_after_another_do_not_multiply_early_ends() {
             node.entry.epoch_timer.handle_batch_opened(&node.context, is_end);
         }
     }
-    assert!(early_end_count <= 11, "{early_end_count} epochs ended early in 10 epoch durations");
+    early_end_count
+}
+
+#[test]
+fn requests_to_one_member_after_another_do_not_multiply_early_ends() {
+    let count = count_early_ends(|duration_count| MemberIndex((duration_count % 7) as u8));
+    assert!(count <= 11, "{count} epochs ended early in 10 epoch durations");
+}
+
+#[test]
+fn member_that_claims_to_recover_for_ever_stops_shortening_epochs() {
+    assert_eq!(count_early_ends(|_| MemberIndex(3)), 0);
 }

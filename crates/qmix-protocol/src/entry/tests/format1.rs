@@ -114,3 +114,13 @@ fn lane_of_format_1_keeps_to_its_rate() {
     let lane = group.nodes[1].entry.lanes.get_lane(Epoch(0), MemberIndex(0)).unwrap();
     assert_eq!(lane.acknowledged.height, 1);
 }
+
+#[test]
+#[should_panic(expected = "no other source can join the batch")]
+fn known_issue_tip_in_flight_in_format_1_is_the_only_one_of_its_batch() {
+    let mut group = build_group(6);
+    let packet_hash = enqueue_packet(&mut group, 0);
+    let submission = group.submit_new_packet(1);
+    verify_upgrade(&mut group, &[packet_hash]);
+    assert!(group.is_saved(submission), "no other source can join the batch");
+}

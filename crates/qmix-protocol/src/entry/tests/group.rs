@@ -149,7 +149,11 @@ macro_rules! build_view {
             delivered_batch: $group.retired_batch,
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,
-            is_epoch_end_requested: $group.is_batch_requested,
+            abstaining_members: $group
+                .is_batch_requested
+                .then_some(MemberIndex(3))
+                .into_iter()
+                .collect(),
             stopped_lane_count: ($group.nodes.iter())
                 .filter(|node| node.is_running && node.entry.is_lane_stopped())
                 .count(),
@@ -255,9 +259,10 @@ impl Group {
         status
     }
 
-    /// Returns whether the member asks to end the epoch, after a peer has or has not requested that.
-    pub fn is_epoch_end_due(&mut self, index: usize, is_requested: bool) -> bool {
-        let view = View { is_epoch_end_requested: is_requested, ..build_view!(self) };
+    /// Returns whether the member asks to end the epoch, while `requester` claims to be recovering.
+    pub fn is_epoch_end_due(&mut self, index: usize, requester: Option<MemberIndex>) -> bool {
+        let view =
+            View { abstaining_members: requester.into_iter().collect(), ..build_view!(self) };
         let Node { context, entry, .. } = &mut self.nodes[index];
         entry.epoch_timer.is_end_due(context, &view, &entry.activity, 0)
     }
