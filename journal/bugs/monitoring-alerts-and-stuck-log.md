@@ -14,3 +14,7 @@ an error.
 **Cost.** Operators must install the new rule file.
 
 **Test.** `tests/deployment/alerts_test.yml` and `stuck_batch_is_logged_as_an_error`.
+
+**Other instances.** A model tester of the exit group's fixes noticed that the store of a removed cascade had no gauges,
+so its alarms and missing data raised no alert. It has them now. The test is
+`store_of_a_removed_cascade_has_gauges_for_its_problems`.
