@@ -1,5 +1,6 @@
 """The inbox page acts only on what the user has seen, and keeps its state while tips change."""
 
+import itertools
 import sqlite3
 import struct
 from collections.abc import Callable, Iterator
@@ -15,6 +16,8 @@ from .test_inbox_list import export_numbers, get_row, insert_tips
 from .test_inbox_replies import insert_thread_tip
 
 LONG_TEXT = "A line of a long tip.\n" * 100
+# A second inbox of one mailbox gets a notice, which could move the page's buttons during a click.
+MAILBOX_NAMES = (f"newsroom-{index}" for index in itertools.count(200))
 
 
 @dataclass
@@ -27,7 +30,7 @@ class Server:
 @pytest.fixture
 def server(devnet: Devnet, page: Page, tmp_path: Path) -> Iterator[Server]:
     """Opens the page of a new inbox."""
-    arguments = [*devnet.get_newsroom_arguments("newsroom-36")[:-1], tmp_path / "inbox"]
+    arguments = [*devnet.get_newsroom_arguments(next(MAILBOX_NAMES))[:-1], tmp_path / "inbox"]
     with ExitStack() as stack:
 
         def start_process() -> str:
@@ -82,10 +85,11 @@ def test_restart_and_failed_deletion_keep_the_selection_and_the_reply_form(
     expect(page.locator("#counts")).to_have_text("4 tips, 3 unread")
     expect(page.locator("#reply-text")).to_be_visible()
     server.stop_process()
+    # The notice moves the buttons, so a click before it could miss.
+    expect(page.locator("#network-notice")).to_contain_text("open the address that it printed")
     page.locator("#delete").click()
     page.locator("#confirm-delete").click()
     expect(page.locator("#error-notice")).to_be_visible()
-    expect(page.locator("#network-notice")).to_contain_text("open the address that it printed")
     page.locator("#reply-text").press_sequentially("Was it")
 
     insert_tips(server.store, ["later"])
