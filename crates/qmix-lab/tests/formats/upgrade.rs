@@ -1,7 +1,7 @@
 //! Cascades of three groups that were killed under load, as earlier releases left them.
 //!
 //! Each archive has the scenario that `qmix-lab run --data` ran, the indexes of the tips with a receipt,
-//! and the data of 2f+1 members of each group. Every group has open batches of packet format 1.
+//! and the data of 2f+1 members of each group. Every group has open batches.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -23,13 +23,19 @@ use crate::samples::TIMEOUT;
 /// Release 0.1 had no slices.
 #[tokio::test(flavor = "multi_thread")]
 async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade_from_0_1() {
-    verify_upgrade(include_bytes!("in-flight-v1.tar.zst")).await;
+    verify_upgrade(include_bytes!("in-flight-v1.tar.zst"), 1).await;
 }
 
 /// Groups of seven, at the end of an epoch.
 #[tokio::test(flavor = "multi_thread")]
 async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade_from_0_2() {
-    verify_upgrade(include_bytes!("in-flight-v2.tar.zst")).await;
+    verify_upgrade(include_bytes!("in-flight-v2.tar.zst"), 1).await;
+}
+
+/// Groups of seven with packet format 2, of which only the entry group has begun a new epoch.
+#[tokio::test(flavor = "multi_thread")]
+async fn tips_in_flight_in_every_group_are_delivered_after_an_upgrade_from_0_3() {
+    verify_upgrade(include_bytes!("in-flight-v3.tar.zst"), 2).await;
 }
 
 /// Sends the health request of a source that builds packet format 1.
@@ -39,13 +45,13 @@ async fn verify_upgrade_message(gateway: &RelayDescriptor) {
     assert!(error.to_string().contains("upgrade your program"), "{error}");
 }
 
-async fn verify_upgrade(archive: &[u8]) {
+/// `layer_order` is the value that the release gave its cascades.
+async fn verify_upgrade(archive: &[u8], layer_order: u32) {
     let directory = TempDir::new().unwrap();
     let root = directory.path();
     tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(root).unwrap();
     let mut scenario = Scenario::load(&root.join("scenario.toml")).unwrap();
-    // The directory of an earlier release implies this value.
-    scenario.parameters.layer_order = 1;
+    scenario.parameters.layer_order = layer_order;
     let saved_tips: BTreeSet<u64> =
         serde_json::from_slice(&fs::read(root.join("saved-tips.json")).unwrap()).unwrap();
     assert!(saved_tips.len() > 30);

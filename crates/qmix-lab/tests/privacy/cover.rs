@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use curve25519_dalek::MontgomeryPoint;
@@ -77,28 +76,23 @@ fn cover_cannot_be_played_into_an_earlier_batch() {
 #[test]
 fn members_with_an_old_directory_leave_no_new_bucket_without_cover() {
     // The epoch's keys name version 1 and 64 buckets. Five members get a directory with one bucket.
-    let set_directory = |group: &mut Group, version| {
+    for version in [0, 1] {
+        let mut group = Group::start();
         for member in (2..7).map(MemberIndex) {
             let directory = Arc::make_mut(&mut group.nodes[member.index()].config.directory);
             (directory.version, directory.bucket_count) = (version, 1);
             group.restart_member(member);
         }
         group.run_until(|group| group.is_accepting(Epoch(0)));
-    };
-    let mut group = Group::start();
-    set_directory(&mut group, 0);
-    let tip = group.build_tip();
-    group.save_packets(Epoch(0), [(VICTIM_GATEWAY, tip.packet)]);
-    group.run_for(Duration::from_secs(20));
-    assert!(group.list_outputs().is_empty(), "a member with an older version signs no report");
-
-    set_directory(&mut group, 1);
-    group.run_until(|group| !group.list_outputs().is_empty());
-    let entries = &group.list_outputs()[&BatchNumber(1)];
-    let buckets: BTreeSet<_> = entries.iter().map(|entry| get_entry_bucket(entry)).collect();
-    assert_eq!(entries.len(), 1 + MIN_BATCH_SIZE);
-    assert!(buckets.len() > MIN_BATCH_SIZE / 2, "{buckets:?}");
-    assert_eq!(collect_covered_buckets(&mut group), BTreeSet::from_iter(0..BUCKET_COUNT));
+        let tip = group.build_tip();
+        group.save_packets(Epoch(0), [(VICTIM_GATEWAY, tip.packet)]);
+        group.run_until(|group| !group.list_outputs().is_empty());
+        let entries = &group.list_outputs()[&BatchNumber(1)];
+        let buckets: BTreeSet<_> = entries.iter().map(|entry| get_entry_bucket(entry)).collect();
+        assert_eq!(entries.len(), 1 + MIN_BATCH_SIZE);
+        assert!(buckets.len() > MIN_BATCH_SIZE / 2, "{buckets:?}");
+        assert_eq!(collect_covered_buckets(&mut group), BTreeSet::from_iter(0..BUCKET_COUNT));
+    }
 
     // The control uses the bucket count of the five members' directory.
     assert_eq!(collect_covered_buckets(&mut Group::start_with_buckets(1)), BTreeSet::from([0]));
