@@ -18,3 +18,8 @@ peers have deleted it too or the store has no space to retain it.
 **Other instances.** A read error while an output file moved to the backlog counted as damage, and the file was deleted.
 It now stays until its pages are read or refilled (`output_file_is_kept_during_a_read_error`). The backlog and an
 unmounted archive have their own entries.
+
+**Independent check.** A model tester found a deadlock in the first fix. If an acknowledged page was damaged at most
+members, each withheld `DeletedThrough` while it waited for the others. Once a repair has lasted 30 s, pages that are
+damaged for certain count as deleted, and the repair goes on. A read error or an outage never does
+(`retained_file_that_is_damaged_everywhere_blocks_neither_members_nor_inboxes`).

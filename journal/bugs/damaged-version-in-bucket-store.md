@@ -5,12 +5,13 @@ format version 0.
 
 **Cause.** Every version other than 1 counted as a newer format. The field has no checksum.
 
-**Fix.** Version 2 is always refused; no single flipped bit gives it. Versions 3 to 255 are refused unless the rest of
-the file has the current layout. Anything else is damage: an intact output file or backlog is used, and any other is
-refilled. Pages are verified against certificates anyway, so a wrong guess serves nothing wrong.
+**Fix.** Each version of an output file or the backlog is twice the last, so that no single flipped bit gives the next
+one. That one is always refused: 2 for an output file, and 4 for the backlog, which is now at 2. Other values up to 255
+are refused unless the rest of the file has the current layout. Anything else is damage: an intact file is used, and any
+other is refilled. Pages are verified against certificates anyway, so a wrong guess serves nothing wrong.
 
-**Cost.** Damage that writes exactly a 2, or a small value together with a broken layout, still stops the relay, with a
-message that names the file.
+**Cost.** Damage that writes exactly the next version, or a small value together with a broken layout, still stops the
+relay, with a message that names the file.
 
 **Tests.** `flipped_bit_in_a_version_field_loses_nothing`, `output_file_with_an_overwritten_first_sector_is_refilled`.
 

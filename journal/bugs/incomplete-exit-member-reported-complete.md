@@ -26,3 +26,10 @@ charged by the provider. There, damage that keeps an object's size is found when
 **Other instances.** Reply files and retained batches had the same defect, and have their own entries. Reading the code
 showed two more. If the first pages of a repaired object were archived again before its last arrived, that page was
 never stored. And the scan could delete an acknowledged object between its upload and its index entry. Both are fixed.
+
+**Independent check.** A model tester found three more. A member whose `[archive]` table was removed stayed incomplete
+for ever; it now refills acknowledged pages at once, and the others after an hour if they fit
+(`store_whose_archive_is_no_longer_configured_recovers`). So did a member with one object that S3 could not read; an
+object that fails twice between working probes is now refilled
+(`object_that_a_working_s3_server_cannot_read_is_replaced`). And a custodian whose store failed to open was healthy
+(`store_that_cannot_be_opened_is_reported_as_missing`).

@@ -18,3 +18,7 @@ period from then on.
 
 **What remains.** Retention still ends early on a member that is short of space. Acknowledged pages must give way to
 unacknowledged ones, since the cascade would otherwise refuse tips in order to keep second copies.
+
+**Independent check.** A model tester found that a member with a lost backlog skipped the pages that a newsroom had
+fetched after their files expired. A new backlog is now refilled from batch 1, and the bound is saved only after that
+(`lost_backlog_is_refilled_with_pages_that_outlive_their_retained_file`).

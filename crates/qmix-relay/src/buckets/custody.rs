@@ -23,7 +23,11 @@ struct RunningStore {
 }
 
 #[derive(Default)]
-pub(crate) struct Custody(Mutex<BTreeMap<CascadeId, RunningStore>>);
+pub(crate) struct Custody {
+    stores: Mutex<BTreeMap<CascadeId, RunningStore>>,
+    /// The removed cascades that the directory assigns to this relay, whether or not their stores run.
+    assigned_ids: Mutex<Vec<CascadeId>>,
+}
 
 /// Returns the index of `identity` among the relays that serve the buckets of `cascade`.
 pub(crate) fn find_store_index(
@@ -40,11 +44,15 @@ pub(crate) fn find_store_index(
 
 impl Custody {
     pub fn get_store(&self, cascade: CascadeId) -> Option<Arc<BucketStore>> {
-        self.0.lock().get(&cascade).map(|running| running.store.clone())
+        self.stores.lock().get(&cascade).map(|running| running.store.clone())
     }
 
     pub fn get_statuses(&self) -> BTreeMap<CascadeId, BucketStatus> {
-        self.0.lock().iter().map(|(&id, running)| (id, running.store.get_status())).collect()
+        let missing_data = Some("not running its store".into());
+        let closed = BucketStatus { missing_data, ..Default::default() };
+        let get_status = |id| self.get_store(id).map_or(closed.clone(), |store| store.get_status());
+        let ids = self.assigned_ids.lock().clone();
+        ids.into_iter().map(|id| (id, get_status(id))).collect()
     }
 
     /// Runs the stores that `directory` assigns to `identity`, and no other. The members of their
@@ -57,9 +65,11 @@ impl Custody {
         build_config: impl Fn(Arc<Committee>, MemberIndex) -> StoreConfig,
     ) -> Result<()> {
         let find_index = |id| find_store_index(directory, id, identity);
+        let removed_ids = directory.removed_cascades.iter().map(|removed| removed.id);
+        *self.assigned_ids.lock() = removed_ids.filter(|&id| find_index(id).is_some()).collect();
         let has_ended =
             |&id: &_, running: &mut RunningStore| find_index(id) != Some(running.member);
-        let ended: Vec<_> = self.0.lock().extract_if(.., has_ended).collect();
+        let ended: Vec<_> = self.stores.lock().extract_if(.., has_ended).collect();
         for (id, running) in ended {
             running.scope.stop().await;
             if find_index(id).is_none() {
@@ -77,7 +87,7 @@ impl Custody {
                 Ok(store) => {
                     let scope = scope.create_child();
                     scope.spawn_task(store.clone().run());
-                    self.0.lock().insert(id, RunningStore { store, member, scope });
+                    self.stores.lock().insert(id, RunningStore { store, member, scope });
                     tracing::info!("serving the buckets of the removed cascade {id}");
                 }
                 Err(error) => result = Err(error),

@@ -41,6 +41,7 @@ impl BucketStore {
         if let Some(group) = directory.get_bucket_group(self.group.committee.cascade) {
             self.group.update_relays(group.relays);
         }
+        self.load_pending_snapshot()?;
         self.outputs.load_files(|output| self.insert_output(output))?;
         let floors = self.raise_floors(&directory);
         let saved = self.save_state(saved, &floors);

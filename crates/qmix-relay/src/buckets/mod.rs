@@ -19,6 +19,7 @@ mod maintenance;
 mod network;
 mod outputs;
 mod read;
+mod read_errors;
 mod refill;
 mod repair;
 mod replies;
@@ -90,6 +91,13 @@ struct Limits {
     /// Retained files take at most half of the space beyond this. It is twice the free space below
     /// which a relay causes refusals.
     reserved_bytes: u64,
+}
+
+impl Limits {
+    /// A fault that lasts this long counts as permanent.
+    fn get_fault_timeout(&self) -> Duration {
+        self.refill_interval * 3
+    }
 }
 
 const LIMITS: Limits = Limits {
@@ -174,7 +182,10 @@ impl BucketStore {
         let group = first_directory.get_bucket_group(committee.cascade);
         let relays = group.context("the directory does not list the store's cascade")?.relays;
         let outputs = OutputDirectory::open(&path.join("outputs"))?;
-        let mut snapshot = backlog.load_snapshot()?;
+        // After a read error, it is also unknown whether the floors are this network's.
+        let snapshot = backlog.load_snapshot();
+        let is_snapshot_pending = backlog.get_last_read_error_time().is_some();
+        let mut snapshot = if is_snapshot_pending { Default::default() } else { snapshot? };
         snapshot.acknowledgements.retain(|item| item.verify(committee.network, committee.cascade));
         let acknowledgements =
             AcknowledgementTable::new(&directory.borrow(), snapshot.acknowledgements);
@@ -190,7 +201,7 @@ impl BucketStore {
             backlog,
             archive,
             replies: Replies::new(path.join("replies"), signer)?,
-            state: Mutex::new(State::new(snapshot.floors)),
+            state: Mutex::new(State { is_snapshot_pending, ..State::new(snapshot.floors) }),
             acknowledgements: Mutex::new(acknowledgements),
             latest_certificate: watch::Sender::default(),
             read_threads: ThreadPool::new("bucket-read", READ_THREAD_COUNT)?,
@@ -206,16 +217,20 @@ impl BucketStore {
         for path in store.outputs.list_unreadable_paths() {
             tracing::warn!("cannot read {}; fetching its batch from other members", path.display());
         }
-        for certificate in snapshot.certificates {
-            if committee.verify_certificate(&certificate).is_some() {
-                store.insert_certificate(certificate);
+        store.insert_saved_certificates(snapshot.certificates);
+        Ok(Arc::new(store))
+    }
+
+    fn insert_saved_certificates(&self, certificates: Vec<BatchCertificate>) {
+        for certificate in certificates {
+            if self.group.committee.verify_certificate(&certificate).is_some() {
+                self.insert_certificate(certificate);
             }
         }
         // The floors cover a latest certificate that is damaged.
-        let stored_batch = store.group.get_latest_batch().max(store.lock_state().floors.unlisted);
-        store.raise_served_batch(stored_batch);
-        store.lock_state().require_batch(store.group.get_latest_batch());
-        Ok(Arc::new(store))
+        let stored_batch = self.group.get_latest_batch().max(self.lock_state().floors.unlisted);
+        self.raise_served_batch(stored_batch);
+        self.lock_state().require_batch(self.group.get_latest_batch());
     }
 
     /// Makes `output` durable. Blocks.
@@ -249,6 +264,7 @@ impl BucketStore {
             self.run_archive_scan_loop(),
             self.run_refill_loop(),
             self.run_repair_loop(),
+            self.run_read_error_loop(),
             self.run_verification_loop(),
             self.run_reply_loops(),
             futures_util::future::join_all(sync_loops),

@@ -7,6 +7,7 @@ use qmix_protocol::committee::Committee;
 use qmix_protocol::mailbox::Page;
 
 use super::backlog::Backlog;
+use super::outputs::is_read_error;
 
 const BACKLOG_NAME: &str = "backlog.sqlite";
 
@@ -22,7 +23,9 @@ pub fn open_own_backlog(path: &Path, committee: &Committee) -> Result<(PathBuf, 
         let backlog = open_backlog(path)?;
         let replacements = backlog.watch_replacements();
         match is_foreign(&backlog, committee) {
-            Err(error) if !replacements.has_changed()? => return Err(error),
+            Err(error) if !replacements.has_changed()? && !is_read_error(&error) => {
+                return Err(error);
+            }
             Ok(true) => {}
             _ => return Ok((path.into(), backlog)),
         }

@@ -181,7 +181,11 @@ impl BucketStore {
         match self.backlog.find_page(bucket, batch, page_index)? {
             Some((record, Some(encoding))) => match decode_page(&record, &encoding) {
                 Some(page) => Ok(Lookup::Found(page.into())),
-                None if self.report_damage(record.range, "the backlog") => Ok(Lookup::Unavailable),
+                None if self.report_damage(record.range, "the backlog")
+                    && self.is_repair_expected() =>
+                {
+                    Ok(Lookup::Unavailable)
+                }
                 None => Ok(absence),
             },
             Some((object, None)) => match read_retained() {
@@ -193,7 +197,8 @@ impl BucketStore {
             None => match read_retained() {
                 Ok(page) => Ok(page.map_or(absence, |page| Lookup::Found(page.into()))),
                 Err(error) => {
-                    let is_pending = self.report_file_damage(bucket, batch, &error)?;
+                    let is_pending = self.report_file_damage(bucket, batch, &error)?
+                        && self.is_repair_expected();
                     Ok(if is_pending || is_read_error(&error) {
                         Lookup::Unavailable
                     } else {

@@ -156,7 +156,9 @@ impl BucketStore {
         let (retained, evicted_batch) = self.retained_files.list_batches(*batches.start());
         stored.extend(retained);
         stored.retain(|batch| batches.contains(batch));
-        let evicted_batch = evicted_batch.max(self.backlog.get_evicted_batch()?);
+        // Pages that were acknowledged late outlive their file, so a new backlog starts at batch 1.
+        let saved_batch = self.backlog.get_evicted_batch()?;
+        let evicted_batch = saved_batch.map_or(BatchNumber(0), |batch| batch.max(evicted_batch));
         let (mut spans, mut start) = (Vec::new(), evicted_batch.next().max(*batches.start()));
         for batch in stored.into_iter().chain([batches.end().next()]) {
             spans.extend(batch.previous().filter(|&end| start <= end).map(|end| start..=end));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
+use tokio::time::sleep;
 
 use super::BucketStore;
 use super::refill::{Purpose, run_concurrently};
@@ -44,6 +45,12 @@ impl BucketStore {
             && self.report_damage(range, &format!("an output file ({error:#})")))
     }
 
+    /// Returns whether readers should wait for the repair of pages that are damaged for certain. If
+    /// these are lost at most members, each would otherwise wait for the others' repairs.
+    pub(super) fn is_repair_expected(&self) -> bool {
+        !self.lock_state().is_repair_late
+    }
+
     pub(super) async fn run_repair_loop(self: &Arc<Self>) {
         loop {
             self.wait_for_state(|state| !state.damaged_ranges.is_empty()).await;
@@ -54,9 +61,20 @@ impl BucketStore {
     }
 
     async fn repair_range(self: &Arc<Self>, range: BucketRange) -> Result<()> {
-        let is_repaired = self.download_range(range, Purpose::Repair).await?;
+        let report_delay = async {
+            sleep(self.limits.get_fault_timeout()).await;
+            self.lock_state().is_repair_late = true;
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            result = self.download_range(range, Purpose::Repair) => result,
+            never = report_delay => never,
+        };
         let mut state = self.lock_state();
+        state.is_repair_late |= result.is_err();
+        let is_repaired = result?;
         state.damaged_ranges.remove(&range);
+        state.is_repair_late &= !state.damaged_ranges.is_empty();
         if !is_repaired {
             state.abandoned_ranges.insert(range);
         }

@@ -180,7 +180,14 @@ impl BucketStore {
         self.backlog.release_records(&floors, now)?;
         self.backlog.expire_records(&floors, horizon.unwrap_or(now))?;
         let evicted_batch = self.retained_files.index.lock().evicted_batch;
-        if evicted_batch > self.backlog.get_evicted_batch()? {
+        let is_refilled = || {
+            let state = self.lock_state();
+            state.survey.is_complete(self.peers)
+                && state.is_measured
+                && state.retained_batch >= state.required_batch
+        };
+        if self.backlog.get_evicted_batch()?.map_or_else(is_refilled, |saved| saved < evicted_batch)
+        {
             self.backlog.save_evicted_batch(evicted_batch)?;
         }
         Ok(())

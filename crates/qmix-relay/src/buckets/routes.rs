@@ -78,6 +78,7 @@ impl BucketStore {
                 Ok(encode(&reply.map_err(|error| self.hide_error("reading pages", error))?))
             }
             "sync" => Ok(encode(&self.answer_sync(&decode_request(body)?))),
+            "is-complete" => Ok(encode(&self.get_status().missing_data.is_none())),
             "last-certificates" => {
                 let first_version = decode_request(body)?;
                 let list = move |store: &Self| store.list_last_certificates(first_version);

@@ -89,6 +89,10 @@ pub struct State {
     pub survey: PeerSurvey,
     /// For directory versions, a batch whose verified certificate names that version.
     pub last_batches: BTreeMap<u64, BatchNumber>,
+    /// A repair has lasted long, perhaps because the peers wait for the same pages.
+    pub is_repair_late: bool,
+    /// The saved state could not be read at the start, and must not be overwritten yet.
+    pub is_snapshot_pending: bool,
     /// Whether `status` is set, and the first checks of this disk and of the archive have ended.
     pub is_measured: bool,
     pub is_disk_verified: bool,

@@ -98,11 +98,13 @@ impl BucketStore {
     fn find_unchecked_data(&self, state: &State, has_replies: bool) -> Option<&'static str> {
         let has_alarm = |tasks: &[&str]| tasks.iter().any(|task| state.alarms.contains_key(task));
         let has_objects = state.status.archived_bytes > 0;
+        let has_read_error = state.is_snapshot_pending || self.find_recent_read_error().is_some();
         let reasons = [
+            (has_read_error, "unable to read its backlog"),
             (has_alarm(&[MEASUREMENT_TASK, VERIFICATION_TASK]), "unable to check its stored pages"),
             (!state.is_disk_verified, "checking its stored pages"),
             (
-                has_objects && self.archive.is_none(),
+                has_objects && self.archive.is_none() && !state.is_archive_verified,
                 "missing the [archive] table for its archived pages",
             ),
             (has_objects && has_alarm(&OUTAGE_TASKS), "unable to use its archive"),
@@ -164,7 +166,7 @@ impl BucketStore {
         let has_replies = self.has_all_reply_files();
         let mut state = self.lock_state();
         let (complete_batch, missing_data) = self.assess_completeness(&state, has_replies);
-        state.is_measured = true;
+        state.is_measured = !state.is_snapshot_pending;
         let files = state.recent.values().filter_map(|recent| recent.output.as_ref());
         state.status = BucketStatus {
             stored_bytes: local_bytes + files.map(|file| file.byte_count).sum::<u64>(),

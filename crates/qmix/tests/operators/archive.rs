@@ -186,6 +186,24 @@ fn relay_starts_despite_a_refusal_that_its_archive_settings_do_not_cause() {
     }
 }
 
+#[test]
+fn object_that_a_working_s3_server_cannot_read_is_replaced() {
+    let network = Network::create(1);
+    network.operators.sign_and_publish();
+    let server = S3Server::start(network.operators.get_path("s3"));
+    fs::create_dir(server.directory.join("tips")).unwrap();
+    network.configure_archive(0, "s3://tips/qmix");
+    network.spawn_relay(0, server.configure_command(network.create_relay_command(0)));
+    (1..4).for_each(|index| network.start_relay(index));
+    wait_until(|| network.send_tip(0, "for an absent newsroom".into()) == 0);
+    wait_until(|| network.has_first_batch(&server.directory.join("tips/qmix"), 0));
+    server.outage.are_pages_unreadable.store(true, SeqCst);
+    let read_log = || fs::read_to_string(network.operators.get_path("relay-0/relay.log")).unwrap();
+    wait_until(|| read_log().contains("will be fetched from other members"));
+    server.outage.are_pages_unreadable.store(false, SeqCst);
+    wait_until(|| network.serves_first_batch(0));
+}
+
 /// Starts relay 0 with the location `s3://tips/relay-0`. The same credentials reach an object of member 1
 /// below `other_location`. Returns whether the relay reports that.
 fn is_shared_account_reported(other_location: &str) -> bool {

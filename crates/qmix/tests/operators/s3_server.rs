@@ -21,6 +21,8 @@ pub struct Outage {
     pub is_active: AtomicBool,
     /// The failed downloads of archived pages.
     pub download_count: AtomicUsize,
+    /// Downloads of archived pages get status 500.
+    pub are_pages_unreadable: AtomicBool,
     /// Every request gets status 403 with this error code.
     pub refusal_code: Mutex<Option<&'static str>>,
 }
@@ -41,15 +43,17 @@ impl S3Server {
         let (service, outage) = (builder.build(), Arc::<Outage>::default());
         let (state, root) = (outage.clone(), directory.clone());
         let serve_request = async move |request: Request| {
+            let is_download = request.method() == "GET" && request.uri().path().ends_with(".pages");
             if state.is_active.load(SeqCst) {
-                let is_download =
-                    request.method() == "GET" && request.uri().path().ends_with(".pages");
                 state.download_count.fetch_add(is_download.into(), SeqCst);
                 return StatusCode::SERVICE_UNAVAILABLE.into_response();
             }
             if let Some(code) = *state.refusal_code.lock().unwrap() {
                 let body = format!("<Error><Code>{code}</Code></Error>");
                 return (StatusCode::FORBIDDEN, body).into_response();
+            }
+            if is_download && state.are_pages_unreadable.load(SeqCst) {
+                return StatusCode::INTERNAL_SERVER_ERROR.into_response();
             }
             // Unlike S3, the library would create a missing bucket.
             if !root.join(request.uri().path().split('/').nth(1).unwrap()).exists() {

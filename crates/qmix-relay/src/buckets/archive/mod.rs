@@ -188,7 +188,8 @@ impl BucketStore {
             Ok(pages) => Some(pages),
             Err(error) if error.is::<DamagedObject>() => {
                 let report = move |store: &Self| store.report_object_damage(object, &error);
-                (!self.run_blocking(report).await.ok()?).then(Vec::new)
+                let is_pending = self.run_blocking(report).await.ok()?;
+                (!is_pending || !self.is_repair_expected()).then(Vec::new)
             }
             Err(error) => {
                 self.record_archive_outcome(READ_TASK, Err(error));

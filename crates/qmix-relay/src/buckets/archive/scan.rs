@@ -47,7 +47,8 @@ struct ScanProgress {
 
 impl BucketStore {
     pub(in crate::buckets) async fn run_archive_scan_loop(self: &Arc<Self>) {
-        let Some(archive) = &self.archive else { return };
+        self.wait_for_state(|state| state.is_measured).await;
+        let Some(archive) = &self.archive else { return self.run_orphaned_index_loop().await };
         let (cursor, remaining_bytes) = (RecordCursor::default(), S3_FIRST_ROUND_BYTES);
         let mut progress = ScanProgress { last_listing: None, cursor, remaining_bytes };
         loop {
@@ -61,6 +62,43 @@ impl BucketStore {
             self.record_archive_outcome(SCAN_TASK, outcome);
             sleep(delay).await;
         }
+    }
+
+    /// Replaces the objects of an archive that the configuration no longer has. Unacknowledged ones may
+    /// be large, so the operator first gets one scan interval to restore the table.
+    async fn run_orphaned_index_loop(self: &Arc<Self>) {
+        let start_time = Instant::now();
+        loop {
+            let is_due = start_time.elapsed() >= self.limits.archive_scan_interval;
+            let outcome = self.run_blocking(move |store| store.report_orphaned_index(is_due)).await;
+            self.record_outcome(SCAN_TASK, outcome);
+            sleep(self.limits.refill_interval).await;
+        }
+    }
+
+    fn report_orphaned_index(&self, is_due: bool) -> Result<()> {
+        let mut usage = self.backlog.get_usage()?;
+        usage.retain(|_, usage| usage.archived_bytes > 0);
+        let byte_count: u64 = usage.values().map(|usage| usage.archived_bytes).sum();
+        let has_space =
+            self.volume.measure_free_bytes()? >= self.limits.reserved_bytes + byte_count;
+        let (error, mut is_reported) = (anyhow!("the configuration has no archive"), true);
+        for bucket in usage.into_keys() {
+            let floor = self.lock_state().floors.get(bucket);
+            let expired_batch = self.backlog.get_expired_batch(bucket)?.min(floor);
+            let mut objects = self.backlog.list_oldest_records(bucket, true, usize::MAX)?;
+            let expired = objects.extract_if(.., |object| object.range.last_batch <= expired_batch);
+            self.backlog.delete_objects(&Vec::from_iter(expired))?;
+            for object in objects {
+                if object.range.last_batch <= floor || (is_due && has_space) {
+                    self.report_object_damage(object, &error)?;
+                } else {
+                    is_reported = false;
+                }
+            }
+        }
+        self.lock_state().is_archive_verified = is_reported;
+        Ok(())
     }
 
     async fn scan_archive(
@@ -176,10 +214,7 @@ impl BucketStore {
             |result: &Result<_>| result.as_ref().is_err_and(|error| !error.is::<DamagedObject>());
         let mut pages = archive.download_object(&object).await;
         if is_outage(&pages) {
-            if !archive.requests.is_directory() {
-                return pages.map(drop);
-            }
-            // A file that stays unreadable on a working disk is on a bad sector.
+            // An object that stays unreadable in a working archive counts as damaged.
             archive.probe_location().await?;
             pages = archive.download_object(&object).await;
             archive.probe_location().await?;

@@ -6,6 +6,7 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::time::Instant;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
@@ -27,6 +28,8 @@ pub struct Database {
     path: PathBuf,
     /// `None` before the first operation on the current file.
     connection: Mutex<Option<Connection>>,
+    /// The time of the last failed read of the current file.
+    pub last_read_error: parking_lot::Mutex<Option<Instant>>,
     /// Signals each replacement of the file at `path`. The new file may lack pages.
     pub replacements: watch::Sender<()>,
 }
@@ -34,7 +37,8 @@ pub struct Database {
 impl Database {
     pub fn new(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        Ok(Self { path, connection: Mutex::default(), replacements: watch::Sender::default() })
+        let (connection, last_read_error, replacements) = Default::default();
+        Ok(Self { path, connection, last_read_error, replacements })
     }
 
     /// If `operation` fails because the file is damaged, the next one gets an empty database.
@@ -44,17 +48,22 @@ impl Database {
     ) -> Result<T> {
         let mut slot = self.connection.lock().expect("no code panics under the lock");
         let is_new = slot.is_none();
-        let connection = slot.take().map_or_else(|| Connection::open(&self.path), Ok)?;
-        let connection = slot.insert(connection);
+        let connection = match slot.take().map_or_else(|| Connection::open(&self.path), Ok) {
+            Ok(connection) => slot.insert(connection),
+            Err(error) => {
+                let read_error = find_read_error(None);
+                return Err(read_error.map_or(error.into(), |error| self.record_read_error(error)));
+            }
+        };
         let preparation = if is_new { self.prepare_connection(connection) } else { Ok(()) };
         let is_prepared = preparation.is_ok();
         let result = preparation.and_then(|()| operation(connection));
-        let read_error = result.is_err().then(|| find_read_error(connection)).flatten();
+        let read_error = result.is_err().then(|| find_read_error(Some(connection))).flatten();
         if !is_prepared || read_error.is_some() {
             *slot = None;
         }
         if let Some(error) = read_error {
-            return Err(error).with_context(|| format!("cannot read {}", self.path.display()));
+            return Err(self.record_read_error(error));
         }
         let Some(error) = result.as_ref().err().and_then(|error| error.downcast_ref()) else {
             return result;
@@ -79,6 +88,24 @@ impl Database {
         result
     }
 
+    fn record_read_error(&self, error: io::Error) -> anyhow::Error {
+        *self.last_read_error.lock() = Some(Instant::now());
+        anyhow::Error::new(error).context(format!("cannot read {}", self.path.display()))
+    }
+
+    /// Treats a file that stays unreadable like a damaged one.
+    pub fn replace_unreadable_file(&self) -> Result<()> {
+        let mut slot = self.connection.lock().expect("no code panics under the lock");
+        *slot = None;
+        let new_path = self.rename_damaged_file()?;
+        tracing::error!(
+            "{} stays unreadable; renamed it to {} to refill the backlog from other members",
+            self.path.display(),
+            new_path.display()
+        );
+        Ok(())
+    }
+
     fn prepare_connection(&self, connection: &mut Connection) -> Result<()> {
         // A rollback journal, unlike a write-ahead log, writes new pages only once. Entries are
         // ciphertext, so deleted ones are not overwritten.
@@ -90,7 +117,8 @@ impl Database {
         ))?;
         let version: i32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
         if version as u32 != FORMAT_VERSION {
-            let is_current = version != 0 && has_current_schema(connection)?;
+            // `OPTIONAL_SCHEMA` migrates version 1.
+            let is_current = version == 1 || (version != 0 && has_current_schema(connection)?);
             refuse_newer_format(&self.path, version as u32, FORMAT_VERSION, is_current)?;
             let transaction = connection.transaction()?;
             if !is_current {
@@ -138,6 +166,7 @@ impl Database {
         let mut paths = (1..).map(|index| append_suffix(&self.path, &format!(".corrupt-{index}")));
         let new_path = paths.find(|path| !path.exists()).expect("the range is unbounded");
         fs::rename(&self.path, &new_path)?;
+        *self.last_read_error.lock() = None;
         self.replacements.send_replace(());
         // If a crash leaves the journal behind, SQLite discards it because the database is empty.
         let journal_path = append_suffix(&self.path, "-journal");
@@ -170,13 +199,13 @@ fn has_current_schema(connection: &Connection) -> Result<bool> {
 /// Returns the failed read that caused the last error of `connection`, if one did. SQLite reports
 /// such a read as `SQLITE_CORRUPT`. It records the `errno` of the database, but not of the journal.
 #[allow(unsafe_code)]
-fn find_read_error(connection: &Connection) -> Option<io::Error> {
+fn find_read_error(connection: Option<&Connection>) -> Option<io::Error> {
     let thread_errno = io::Error::last_os_error().raw_os_error().unwrap_or_default();
     let mut file_errno: c_int = 0;
-    // SAFETY: The handle is open, and this opcode writes one `int` through the pointer.
-    unsafe {
+    if let Some(connection) = connection {
         let (opcode, output) = (ffi::SQLITE_FCNTL_LAST_ERRNO, (&raw mut file_errno).cast());
-        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), opcode, output);
+        // SAFETY: The handle is open, and this opcode writes one `int` through the pointer.
+        unsafe { ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), opcode, output) };
     }
     let mut errors = [Errno::IO, Errno::NXIO, Errno::RANGE].into_iter();
     errors.find(|error| [file_errno, thread_errno].contains(&error.raw_os_error())).map(Into::into)

@@ -5,6 +5,7 @@ mod releases;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::Result;
 use borsh::BorshDeserialize;
@@ -16,11 +17,12 @@ use qmix_protocol::mailbox::{Acknowledgement, Page};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 use tokio::sync::watch;
 
+use super::outputs::is_read_error;
 use super::state::{BucketRange, Floors};
 use database::{Database, run_in_steps};
 
-/// The database header's `user_version`.
-const FORMAT_VERSION: u32 = 1;
+/// The database header's `user_version`. The next must be 4; see `version`. Version 1 lacks `evictions`.
+const FORMAT_VERSION: u32 = 2;
 /// Free database pages of 8 KiB that are kept for reuse. Each commit releases up to as many.
 const SPARE_PAGE_COUNT: usize = 8192;
 /// A row of `records` is either one page (`page`), or the index entry of an archived object.
@@ -100,11 +102,12 @@ pub struct Backlog(Database);
 
 impl Backlog {
     /// Returns an empty backlog if the file at `path` is missing or too damaged to load a snapshot.
+    /// A file that cannot be read is left to later operations.
     pub fn open(path: &Path) -> Result<Self> {
         let backlog = Self(Database::new(path)?);
         let replacements = backlog.watch_replacements();
         match backlog.load_snapshot() {
-            Err(error) if !replacements.has_changed()? => Err(error),
+            Err(error) if !replacements.has_changed()? && !is_read_error(&error) => Err(error),
             _ => Ok(backlog),
         }
     }
@@ -112,6 +115,14 @@ impl Backlog {
     /// Returns a receiver that changes whenever the backlog loses its content.
     pub fn watch_replacements(&self) -> watch::Receiver<()> {
         self.0.replacements.subscribe()
+    }
+
+    pub fn get_last_read_error_time(&self) -> Option<Instant> {
+        *self.0.last_read_error.lock()
+    }
+
+    pub fn replace_unreadable_file(&self) -> Result<()> {
+        self.0.replace_unreadable_file()
     }
 
     fn run_transaction<T>(&self, operation: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {

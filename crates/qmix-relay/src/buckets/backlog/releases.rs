@@ -102,12 +102,14 @@ impl Backlog {
         })
     }
 
-    /// Returns the highest batch whose retained file was deleted. It is stored twice, since a damaged
-    /// value would prevent a refill.
-    pub fn get_evicted_batch(&self) -> Result<BatchNumber> {
+    /// Returns the highest batch whose retained file was deleted, or `None` until this backlog has been
+    /// refilled. It is stored twice, since a damaged value would prevent a refill.
+    pub fn get_evicted_batch(&self) -> Result<Option<BatchNumber>> {
         self.0.run_operation(|connection| {
-            let select = "SELECT coalesce(min(last_batch), 0) FROM evictions";
-            Ok(BatchNumber(connection.query_row(select, [], |row| row.get(0))?))
+            let select = "SELECT min(last_batch) FROM evictions";
+            Ok(connection
+                .query_row(select, [], |row| row.get::<_, Option<u64>>(0))?
+                .map(BatchNumber))
         })
     }
 

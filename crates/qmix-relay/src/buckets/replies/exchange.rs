@@ -58,7 +58,7 @@ impl BucketStore {
         status
     }
 
-    pub(super) async fn query_peer<T: BorshDeserialize>(
+    pub(in crate::buckets) async fn query_peer<T: BorshDeserialize>(
         &self,
         peer: MemberIndex,
         operation: &str,

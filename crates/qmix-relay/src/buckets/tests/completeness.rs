@@ -183,3 +183,30 @@ async fn store_keeps_its_archive_when_its_index_changes() {
         group.expect_page(0, batch).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_whose_archive_is_no_longer_configured_recovers() {
+    let mut group = Group::prepare_with_archive();
+    group.limits.retention = LIMITS.retention;
+    let mut group = group.start_with_two_batches().await;
+    group.fetch_and_acknowledge(0).await;
+    group.add_batch(&[(0, 3)]);
+    let is_archived = |store: &BucketStore| {
+        store
+            .backlog
+            .list_oldest_records(BucketIndex(0), true, 9)
+            .unwrap()
+            .last()
+            .is_some_and(|object| object.range.last_batch.0 == 3)
+    };
+    group.wait_for_stores("the last batch is archived", [0], is_archived).await;
+    group.stop_store(0).await;
+    fs::remove_dir_all(group.get_path(0).join("retained")).unwrap();
+    group.archive = None;
+    group.limits.archive_scan_interval = group.limits.refill_interval;
+    group.start_store(0);
+    group.wait_until_complete(0, 3).await;
+    for batch in 1..=3 {
+        group.expect_page(0, batch).await;
+    }
+}

@@ -115,9 +115,9 @@ fn invalid_parameter_and_newer_format_version_do_not_replace_the_file() {
     let path = directory.path().join("backlog.sqlite");
     let backlog = Backlog::open(&path).unwrap();
     assert!(backlog.find_page(BucketIndex(0), BatchNumber(u64::MAX), 0).is_err());
-    Connection::open(&path).unwrap().pragma_update(None, "user_version", 2).unwrap();
+    Connection::open(&path).unwrap().pragma_update(None, "user_version", 4).unwrap();
     let error = Backlog::open(&path).err().unwrap();
-    assert!(error.to_string().contains("format version 2"), "{error}");
+    assert!(error.to_string().contains("format version 4"), "{error}");
     let paths = list_files(directory.path());
     assert!(paths.iter().all(|path| path.file_stem().unwrap() == "backlog"), "{paths:?}");
 }

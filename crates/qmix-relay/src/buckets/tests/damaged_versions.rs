@@ -30,11 +30,16 @@ async fn flipped_bit_in_a_version_field_loses_nothing() {
             && store.backlog.load_snapshot().unwrap().floors.unlisted.0 == 3
     };
     group.wait_for_stores("the certificate is saved", [0], has_saved_batch).await;
-    for version in [0, 1, 2, 7, 8, 31].map(|bit| 1u32 ^ (1 << bit)) {
+    for mask in [0, 1, 2, 7, 8, 31].map(|bit| 1u32 << bit) {
         group.stop_store(0).await;
-        overwrite_bytes(&group.get_path(0).join("outputs/3.output"), 0, &version.to_le_bytes());
-        if version != 0 {
-            overwrite_bytes(&group.get_path(0).join("backlog.sqlite"), 60, &version.to_be_bytes());
+        overwrite_bytes(&group.get_path(0).join("outputs/3.output"), 0, &(1 ^ mask).to_le_bytes());
+        // Version 0 is that of an empty database. Such a file is replaced and refilled.
+        if mask != 2 {
+            overwrite_bytes(
+                &group.get_path(0).join("backlog.sqlite"),
+                60,
+                &(2 ^ mask).to_be_bytes(),
+            );
         }
         group.start_store(0);
         for batch in 1..=3 {

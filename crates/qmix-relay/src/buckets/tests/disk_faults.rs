@@ -1,5 +1,5 @@
 //! The backlog on a disk that fails reads or is full. Hooks in SQLite's system calls inject the
-//! faults, on the calling thread only.
+//! faults.
 #![cfg(target_os = "linux")]
 #![allow(unsafe_code)]
 
@@ -7,21 +7,26 @@ use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
 use std::fs;
 use std::os::fd::BorrowedFd;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Once;
 use std::time::SystemTime;
 
+use parking_lot::Mutex;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{BucketTable, Page};
 use rusqlite::ffi;
 use rustix::io::Errno;
 
-use super::harness::Group;
+use super::harness::{ALL_MEMBERS, Group};
 use crate::buckets::backlog::{Backlog, Record};
 use crate::buckets::state::Floors;
 
 const BUCKET_COUNT: u32 = 8;
 const BATCH_COUNT: u64 = 500;
+
+/// Only the start of these files can be read, on any thread.
+static UNREADABLE_INODES: Mutex<Vec<u64>> = Mutex::new(Vec::new());
 
 thread_local! {
     /// The number of reads that succeed before all others fail.
@@ -48,6 +53,11 @@ unsafe extern "C" fn read_bytes(
     length: usize,
     offset: i64,
 ) -> isize {
+    // SAFETY: SQLite keeps `file` open during the call.
+    let inode = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(file) }).unwrap().st_ino;
+    if offset > 0 && UNREADABLE_INODES.lock().contains(&inode) {
+        return fail_call(Errno::IO);
+    }
     match READ_LIMIT.replace(READ_LIMIT.get().saturating_sub(1)) {
         0 => fail_call(Errno::IO),
         // SAFETY: SQLite passes valid arguments of `pread64`.
@@ -156,4 +166,27 @@ async fn full_disk_does_not_prevent_archiving() {
     IS_DISK_FULL.set(true);
     backlog.insert_objects(&objects).unwrap();
     assert_eq!(count_local_bytes(&backlog), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unreadable_backlog_is_replaced_only_while_the_peers_are_complete() {
+    install_hooks();
+    let mut group = Group::prepare(1).start_with_two_batches().await;
+    let paths = ALL_MEMBERS.map(|member| group.get_path(member).join("backlog.sqlite"));
+    let paths = Vec::from_iter(paths);
+    let inodes = Vec::from_iter(paths.iter().map(|path| path.metadata().unwrap().ino()));
+    let is_replaced = |member: usize| paths[member].with_added_extension("corrupt-1").exists();
+    for member in ALL_MEMBERS {
+        group.stop_store(member).await;
+    }
+    UNREADABLE_INODES.lock().extend(&inodes);
+    ALL_MEMBERS.for_each(|member| group.start_store(member));
+    group.expect_incomplete(0, 1).await;
+    assert!(!ALL_MEMBERS.into_iter().any(is_replaced));
+
+    UNREADABLE_INODES.lock().retain(|inode| !inodes[1..].contains(inode));
+    group.wait_until_complete(0, 2).await;
+    UNREADABLE_INODES.lock().retain(|&inode| inode != inodes[0]);
+    assert_eq!(Vec::from_iter(ALL_MEMBERS.filter(|&member| is_replaced(member))), [0]);
+    group.expect_page(0, 1).await;
 }

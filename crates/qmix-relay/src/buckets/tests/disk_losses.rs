@@ -52,6 +52,8 @@ async fn restored_inbox_gets_its_tips_after_disk_losses_in_turn() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn expired_batch_is_not_refilled_from_members_that_still_have_it() {
     let mut group = start_with_retained_files(2).await;
+    let is_refilled = |store: &BucketStore| store.backlog.get_evicted_batch().unwrap().is_some();
+    group.wait_for_stores("the first refill is recorded", [0], is_refilled).await;
     set_modified_time(&group, 1, SystemTime::now() - LIMITS.retention * 2);
     for _ in 0..2 {
         group.stop_store(0).await;
@@ -133,4 +135,35 @@ async fn output_file_is_retained_only_once_its_certificate_is_durable() {
     std::os::unix::fs::symlink("/dev/null", &path).unwrap();
     assert!(store.retain_file(&file, &certificate).is_err());
     assert!(list_files(&group.get_path(0).join("retained")).is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retained_file_that_is_damaged_everywhere_blocks_neither_members_nor_inboxes() {
+    let mut group = start_with_retained_files(2).await;
+    for member in ALL_MEMBERS {
+        group.stop_store(member).await;
+        fs::write(group.get_path(member).join("retained/1.output"), []).unwrap();
+    }
+    ALL_MEMBERS.for_each(|member| group.start_store(member));
+    for member in ALL_MEMBERS {
+        group.wait_until_complete(member, 2).await;
+    }
+    let chunk = group.read_to_end(&mut group.start_reader(group.connect_client(), 1)).await;
+    assert_eq!((chunk.gaps, chunk.pages.len()), (vec![BatchNumber(1)..=BatchNumber(1)], 1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_backlog_is_refilled_with_pages_that_outlive_their_retained_file() {
+    let mut group = Group::prepare(1);
+    group.limits.retention = LIMITS.retention;
+    let mut group = group.start_with_two_batches().await;
+    group.fetch_and_acknowledge(0).await;
+    let is_acknowledged = |store: &BucketStore| store.get_status().acknowledged_batch.0 == 2;
+    group.wait_for_stores("the batches are acknowledged", ALL_MEMBERS, is_acknowledged).await;
+    group.stop_store(0).await;
+    set_modified_time(&group, 1, SystemTime::now() - LIMITS.retention * 2);
+    fs::remove_file(group.get_path(0).join("backlog.sqlite")).unwrap();
+    group.start_store(0);
+    group.wait_until_complete(0, 2).await;
+    group.expect_page(0, 1).await;
 }

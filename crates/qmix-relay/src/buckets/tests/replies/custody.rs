@@ -7,6 +7,9 @@ use qmix_protocol::directory::RemovedCascade;
 use qmix_protocol::{BatchNumber, CascadeId};
 
 use super::*;
+use crate::buckets::StoreConfig;
+use crate::buckets::custody::Custody;
+use crate::runtime::scope::Scope;
 
 const NEW_MEMBER: usize = 6;
 
@@ -75,4 +78,27 @@ async fn damaged_and_deleted_reply_files_are_written_again_without_a_restart() {
     flip_last_bytes(&paths[0], 1);
     fs::remove_file(&paths[1]).unwrap();
     wait_until("the files are repaired", || read_files() == expected_contents).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_that_cannot_be_opened_is_reported_as_missing() {
+    let mut group = Group::start_with_replies();
+    replace_member(&mut group).await;
+    let path = group.root.path().join("file");
+    fs::write(&path, []).unwrap();
+    let (secret, directory) = (&group.configs[0].signer.secret, group.directory.borrow().clone());
+    let build_config = |committee, member| StoreConfig {
+        path: path.clone(),
+        committee,
+        member,
+        secret: secret.clone(),
+        archive: None,
+        retention_hours: None,
+        directory: group.directory.subscribe(),
+        volume: group.members[0].clone(),
+    };
+    let (custody, scope, identity) =
+        (Custody::default(), Scope::create_root(), secret.get_public());
+    assert!(custody.update_stores(&scope, &directory, &identity, build_config).await.is_err());
+    assert!(custody.get_statuses()[&CASCADE].missing_data.is_some());
 }
