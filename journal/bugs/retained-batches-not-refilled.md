@@ -22,3 +22,7 @@ unacknowledged ones, since the cascade would otherwise refuse tips in order to k
 **Independent check.** A model tester found that a member with a lost backlog skipped the pages that a newsroom had
 fetched after their files expired. A new backlog is now refilled from batch 1, and the bound is saved only after that
 (`lost_backlog_is_refilled_with_pages_that_outlive_their_retained_file`).
+
+The same tester suspected that a new custodian, which has no files, refills expired pages at each restart. A test
+reproduced it. An expired release now raises the bound too
+(`refilled_pages_that_have_expired_are_not_refilled_after_a_restart`).

@@ -49,7 +49,7 @@ const SCHEMA: &str = "
     CREATE TABLE floors (value BLOB NOT NULL);
     CREATE TABLE certificates (value BLOB NOT NULL);";
 /// Tables that a file of the current format may lack. `last_certificates` has the last batch that
-/// names each directory version, and `evictions` the highest batch whose retained file was deleted.
+/// names each directory version, and `evictions` the highest batch whose retention has ended.
 const OPTIONAL_SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS last_certificates (
         directory_version INTEGER PRIMARY KEY, batch INTEGER NOT NULL, value BLOB NOT NULL

@@ -9,6 +9,7 @@ use std::time::SystemTime;
 use anyhow::Result;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::replies::REPLY_BUCKET;
 
 use super::Backlog;
 use super::database::run_in_steps;
@@ -90,7 +91,15 @@ impl Backlog {
             let mut expire = connection.prepare_cached(
                 "UPDATE releases SET unix_seconds = 0 WHERE unix_seconds BETWEEN 1 AND ?1",
             )?;
-            Ok(expire.execute([get_unix_seconds(horizon)])?)
+            expire.execute([get_unix_seconds(horizon)])?;
+            // A refilled batch has no file, so its release marks its end.
+            let mut raise_evicted = connection.prepare_cached(
+                "UPDATE evictions SET last_batch = expired.batch
+                 FROM (SELECT max(last_batch) AS batch FROM releases
+                       WHERE unix_seconds = 0 AND bucket != ?1) AS expired
+                 WHERE last_batch < expired.batch",
+            )?;
+            Ok(raise_evicted.execute([REPLY_BUCKET.0])?)
         })?;
         self.delete_pages(floors, &format!("min(?2, ({SELECT_EXPIRED_BATCH}))"))?;
         self.run_transaction(|connection| {
@@ -102,7 +111,7 @@ impl Backlog {
         })
     }
 
-    /// Returns the highest batch whose retained file was deleted, or `None` until this backlog has been
+    /// Returns the highest batch whose retention has ended, or `None` until this backlog has been
     /// refilled. It is stored twice, since a damaged value would prevent a refill.
     pub fn get_evicted_batch(&self) -> Result<Option<BatchNumber>> {
         self.0.run_operation(|connection| {

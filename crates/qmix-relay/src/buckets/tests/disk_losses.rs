@@ -1,7 +1,7 @@
 //! What acknowledged data survives: disk losses in turn, a power loss, and a clock that was ahead.
 
 use std::fs;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use qmix_protocol::BatchNumber;
 
@@ -166,4 +166,25 @@ async fn lost_backlog_is_refilled_with_pages_that_outlive_their_retained_file() 
     group.start_store(0);
     group.wait_until_complete(0, 2).await;
     group.expect_page(0, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refilled_pages_that_have_expired_are_not_refilled_after_a_restart() {
+    let mut group = start_with_retained_files(2).await;
+    group.stop_store(0).await;
+    fs::remove_dir_all(group.get_path(0)).unwrap();
+    group.start_store(0);
+    let is_refilled = |store: &BucketStore| store.backlog.get_evicted_batch().unwrap().is_some();
+    group.wait_for_stores("the first refill is recorded", [0], is_refilled).await;
+    for retention in [Duration::ZERO, LIMITS.retention] {
+        group.stop_store(0).await;
+        group.limits.retention = retention;
+        group.start_store(0);
+        group.wait_until_complete(0, 2).await;
+        group.wait_until_settled([0]).await;
+        if retention.is_zero() {
+            group.wait_until_empty([0]).await;
+        }
+    }
+    assert_eq!(group.get_store(0).get_status().stored_bytes, 0);
 }
