@@ -61,8 +61,14 @@ impl SocketLayer for LargeMtuSocket {
     fn send_batch(&self, transmit: &Transmit) -> io::Result<()> {
         let Some(segment_size) = transmit.segment_size else { return self.0.try_send(transmit) };
         let batch_bytes = usize::from(MAX_PAYLOAD_BYTES) / segment_size * segment_size;
-        for (index, contents) in transmit.contents.chunks(batch_bytes).enumerate() {
-            let result = self.0.try_send(&Transmit { contents, ..*transmit });
+        // The kernel refuses a whole batch that exceeds the interface's MTU. quinn lowers its MTU only
+        // if no short datagram is lost with the long ones, so a short last one goes separately.
+        let full_bytes = transmit.contents.len() / segment_size * segment_size;
+        let (full_datagrams, last_datagram) = transmit.contents.split_at(full_bytes);
+        let batches = full_datagrams.chunks(batch_bytes).chain(last_datagram.chunks(segment_size));
+        for (index, contents) in batches.enumerate() {
+            let segment_size = (contents.len() > segment_size).then_some(segment_size);
+            let result = self.0.try_send(&Transmit { contents, segment_size, ..*transmit });
             // After an error quinn repeats the whole transmission, so later batches count as lost.
             if index == 0 {
                 result?;
@@ -132,5 +138,52 @@ impl AsyncUdpSocket for LayeredSocket {
 
     fn may_fragment(&self) -> bool {
         self.0.get_inner_socket().may_fragment()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    const MTU: usize = 1252;
+
+    /// Discards a batch with a datagram above `MTU`, as the kernel does, and records the other lengths.
+    struct SmallMtuInterface(Arc<dyn AsyncUdpSocket>, Mutex<Vec<usize>>);
+
+    impl SocketLayer for SmallMtuInterface {
+        fn get_inner_socket(&self) -> &Arc<dyn AsyncUdpSocket> {
+            &self.0
+        }
+
+        fn send_batch(&self, transmit: &Transmit) -> io::Result<()> {
+            let datagram_bytes = transmit.segment_size.unwrap_or(transmit.contents.len());
+            if datagram_bytes <= MTU {
+                self.1.lock().extend(transmit.contents.chunks(datagram_bytes).map(<[u8]>::len));
+            }
+            Ok(())
+        }
+    }
+
+    #[tokio::test]
+    async fn short_datagram_is_not_lost_with_those_above_the_interfaces_mtu() {
+        let destination = "127.0.0.1:0".parse().unwrap();
+        for (segment_size, expected) in [(1400, &[200][..]), (1000, &[1000, 1000, 1000])] {
+            let interface =
+                Arc::new(SmallMtuInterface(bind_socket(destination).unwrap(), Mutex::default()));
+            let socket = LargeMtuSocket(build_layered_socket(interface.clone()));
+            let (contents, segment_size) = (&[0; 3000], Some(segment_size));
+            socket
+                .send_batch(&Transmit {
+                    destination,
+                    ecn: None,
+                    contents,
+                    segment_size,
+                    src_ip: None,
+                })
+                .unwrap();
+            assert_eq!(*interface.1.lock(), expected);
+        }
     }
 }
