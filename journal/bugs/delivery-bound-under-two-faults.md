@@ -23,6 +23,12 @@ unknown size when that peer resynchronizes after exceeding its budget. Slowest t
 These used `--scale` 20 and 200, which rounds the rate down to a multiple of the scale. Batches of 1.5 s under load would
 be faster, but [make long tips traceable](long-tip-on-a-busy-cascade.md). Charging a peer for junk shards is not built.
 
+At the final rates the three files take 26.8, 26.6 and 28.0 s (`--scale` 20, 125 and 125). Searches of about 10 rounds at
+1,330 tips/s on 1,000 Mbit/s then found 27.2 s with fixed members, and 32.5 s with moving ones
+(`worst-moving-flood.toml`). There, the false freeze announcements of successive flooders added up to more than f, so
+batches were cut at once and the epoch's last one waited for 12 s. A member's later announcement now replaces its
+earlier one, which gives 26.1 s.
+
 **Cost.** The rate falls from 364 to 166 on 200 Mbit/s, and from 3,541 to 1,515 on 1,000 Mbit/s. A quiet cascade mixes 43%
 more cover.
 

@@ -7,6 +7,7 @@ use qmix_lab::simulator::{Specification, run_scenario};
 const SLOW_LINKS: &str = include_str!("../../../../scenarios/simulated/worst-slow-links.toml");
 const FIXED_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-fixed-pair.toml");
 const MOVING_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-derived-rate.toml");
+const MOVING_FLOOD: &str = include_str!("../../../../scenarios/simulated/worst-moving-flood.toml");
 
 fn verify_deadline(scenario: &Scenario, scale: u32) -> Report {
     let specification = Specification { scale: scale.try_into().unwrap(), ..Default::default() };
@@ -46,4 +47,9 @@ fn worst_attack_of_a_fixed_pair_causes_no_refusal_below_the_rate() {
 #[test]
 fn worst_attack_of_a_moving_pair_keeps_the_deadline() {
     verify_deadline(&Scenario::parse(MOVING_PAIR).unwrap(), 125);
+}
+
+#[test]
+fn flood_that_moves_between_three_pairs_keeps_the_deadline() {
+    verify_deadline(&Scenario::parse(MOVING_FLOOD).unwrap(), 125);
 }

@@ -76,8 +76,8 @@ impl Freezes {
         open_batch: BatchNumber,
     ) {
         let batch = batch.min(BatchNumber(open_batch.0 + MAX_ANNOUNCED_BATCH_COUNT));
-        let known_batch = self.peer_batches.entry(from).or_default();
-        *known_batch = batch.max(*known_batch);
+        // A member that was Byzantine withdraws its false claim with a lower one.
+        self.peer_batches.insert(from, batch);
     }
 
     /// Returns the last batch that `member_count` other members have frozen.
@@ -92,8 +92,6 @@ impl Freezes {
     }
 
     pub fn resend(&self, context: &mut Context, member: MemberIndex) {
-        if let Some((&batch, _)) = self.certificates.last_key_value() {
-            context.send_to_member(member, Message::Frozen(batch));
-        }
+        context.send_to_member(member, Message::Frozen(self.last_batch));
     }
 }
