@@ -11,6 +11,9 @@ relays, because a cascade's parameters never change. Pages send every 1.25 s, an
 three alerts, a page asks those gateways again on authenticated connections, and slows down only if all report it. The
 model takes the batch interval from the product, varies each batch's end by a link delay, and has rows for Tor.
 
+Where pages must miss batches, the page holds later parts and follow-ups instead of only warning: in an overload, at a
+longer interval, and with several active cascades, which the old promise had overlooked.
+
 Mean candidates of 200 with two censoring gateways, in 100 to 200 trials with seed 1:
 
 | Interval, ms | 1,400 | 1,300 | **1,250** | 1,200 |
@@ -29,4 +32,5 @@ load, a tip waits up to 2 s longer, in a larger batch.
 
 **Tests.** `batches_are_3500_ms_apart_at_every_load`,
 `default_page_interval_leaves_150_of_200_candidates_and_the_controls_do_not`, and
-`refused_handshakes_slow_a_page_only_if_the_gateways_report_an_overload`.
+`refused_handshakes_slow_a_page_only_if_the_gateways_report_an_overload`. For held packets,
+`crates/qmix-client/tests/source/tracing_risk.rs` and `test_later_part_is_held_until_the_source_chooses_to_send_it`.

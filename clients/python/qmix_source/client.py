@@ -139,20 +139,23 @@ def choose_offer(directory: Directory, accepts_proof: bool) -> Offer:
     for cascade in sorted(shuffle_items(directory.cascades), key=lambda item: item.is_standby):
         group = cascade.groups[0]
         votes: Counter[int] = Counter()
-        failure_count = 0
+        failure_count, has_outage_claim = 0, False
         reason = f"cascade {cascade.id}: the entry members disagree on the epoch"
         for member in shuffle_items(group.members):
             try:
                 offer = request_offer(cascade, member)
             except MEMBER_ERRORS as error:
                 reason = f"cascade {cascade.id}: {error}"
-                failure_count += 1
+                # A member whose lane is stopped says nothing about the others.
+                failure_count += "NotReady" not in str(error)
+                # A cheating gateway may deny an outage.
+                has_outage_claim |= any(name in str(error) for name in ("NoQuorum", "DiskLow"))
                 if failure_count > group.fault_count:
                     break
                 continue
             votes[offer.epoch] += 1
             is_proven = accepts_proof and cascade.is_active and offer.is_proven_open
-            if is_proven or votes[offer.epoch] > group.fault_count:
+            if (is_proven and not has_outage_claim) or votes[offer.epoch] > group.fault_count:
                 return offer
     raise NoCascadeError(reason)
 

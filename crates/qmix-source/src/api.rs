@@ -72,6 +72,7 @@ pub fn build_router(state: Arc<ServerState>) -> Router {
         .route("/api/mailboxes", get(list_mailboxes))
         .route("/api/tips", get(get_status).post(enqueue_tip))
         .route("/api/tips/{id}", delete(cancel_tip).post(confirm_tip))
+        .route("/api/tips/{id}/risk", post(accept_tracing_risk))
         .route("/api/passphrases", post(generate_passphrase))
         .route("/api/passphrases/{id}", delete(forget_passphrase))
         .route("/api/replies", post(find_replies))
@@ -199,7 +200,17 @@ async fn confirm_tip(
     Path(id): Path<TipId>,
     Json(excluded_names): Json<Vec<String>>,
 ) -> ApiResult<StatusCode> {
-    let is_changed = state.scheduler.confirm_tip(id, &excluded_names);
+    report_change(state.scheduler.confirm_tip(id, &excluded_names))
+}
+
+async fn accept_tracing_risk(
+    Loaded(state): Loaded,
+    Path(id): Path<TipId>,
+) -> ApiResult<StatusCode> {
+    report_change(state.scheduler.accept_tracing_risk(id))
+}
+
+fn report_change(is_changed: bool) -> ApiResult<StatusCode> {
     let build_error = || (StatusCode::CONFLICT, "the tip is no longer waiting".into());
     is_changed.then_some(StatusCode::NO_CONTENT).ok_or_else(build_error)
 }

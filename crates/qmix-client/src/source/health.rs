@@ -120,6 +120,7 @@ impl Source {
         overload_policy: OverloadPolicy,
     ) -> Result<Admission, RefusalError> {
         let start_time = Instant::now();
+        let evidence = if self.requires_votes { EpochEvidence::Votes } else { evidence };
         let needs_stamps = overload_policy == OverloadPolicy::UseStamps;
         let fault_count = cascade.entry_committee().fault_count();
         let mut unqueried_members = members.iter().copied();

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::outbox_entry::EntryName;
 use super::sealed::Fingerprint;
 use super::submission::{PostGate, Submission};
-use super::{ClaimedEntry, ContentKind, OutboxEntry, Pacing, SendError};
+use super::{ClaimedEntry, ContentKind, OutboxEntry, Pacing, SendError, TracingRisk};
 
 /// Each claim holds an open file, so further cover waits without one. Dropping it instead would show
 /// gateways which packets are tips.
@@ -23,6 +23,9 @@ pub enum TipState {
     Queued,
     /// Like `Queued`, after the network refused the tip's last slot.
     Refused(String),
+    /// The tip's next packet can be linked to an earlier one. It waits until the risk ends, or for
+    /// [`super::Scheduler::accept_tracing_risk`].
+    Traceable(TracingRisk),
     /// A packet of the tip may have been posted, and has no receipt yet.
     Pending,
     Saved,
@@ -71,6 +74,8 @@ pub struct SchedulerStatus {
     pub tip_interval_seconds: Option<f64>,
     /// The interval is longer than configured, because of an overload.
     pub is_slowed: bool,
+    /// While there is one, a tip's later parts and follow-ups wait.
+    pub tracing_risk: Option<TracingRisk>,
     /// The number of stored tips that this scheduler does not send, because they require a proxy.
     pub proxy_tip_count: usize,
     /// The number of stored tips that another process is sending.
@@ -88,12 +93,28 @@ pub(super) struct Job {
     pub id: TipId,
     pub mailbox: Option<String>,
     pub claim: ClaimedEntry,
+    /// The user has chosen to send the tip's remaining packets despite a [`TracingRisk`].
+    pub accepts_tracing_risk: bool,
 }
 
 impl Job {
     pub fn new(claim: ClaimedEntry) -> Self {
         let mailbox = claim.submission.tip.as_ref().map(|tip| tip.mailbox.clone());
-        Self { id: claim.tip_id().unwrap_or(TipId(claim.entry.name)), mailbox, claim }
+        Self {
+            id: claim.tip_id().unwrap_or(TipId(claim.entry.name)),
+            mailbox,
+            claim,
+            accepts_tracing_risk: false,
+        }
+    }
+
+    /// Returns whether the next packet waits during a [`TracingRisk`]. The outbox does not record
+    /// whether a tip is a follow-up, so each one of an earlier run may be.
+    fn is_held_by_risk(&self) -> bool {
+        let submission = &self.claim.submission;
+        let may_be_follow_up = (submission.tip.as_ref())
+            .is_none_or(|tip| tip.thread.as_ref().is_some_and(|thread| thread.is_follow_up));
+        !self.accepts_tracing_risk && (may_be_follow_up || submission.count_parts().0 > 0)
     }
 }
 
@@ -133,6 +154,8 @@ pub(super) struct JobQueues {
     pub next_slot_time: Option<Instant>,
     /// Earlier slots take no tip from `queued`.
     pub next_tip_time: Option<Instant>,
+    /// Until then, other pages may be slowed by an overload.
+    pub overload_end_time: Option<Instant>,
     pub status: SchedulerStatus,
 }
 
@@ -187,6 +210,10 @@ impl JobQueues {
         for tip in &mut status.tips {
             if self.running.iter().any(|item| item.id == tip.id && item.post_gate.is_posted()) {
                 tip.state = TipState::Pending;
+            } else if let Some(risk) = self.status.tracing_risk
+                && self.queued.iter().any(|job| job.id == tip.id && job.is_held_by_risk())
+            {
+                tip.state = TipState::Traceable(risk);
             }
         }
         if let Some(pacing) = &self.pacing {
@@ -199,6 +226,13 @@ impl JobQueues {
             status.is_slowed = pacing.is_slowed();
         }
         status
+    }
+
+    /// Removes the first queued tip that may take a slot now.
+    pub fn take_due_tip(&mut self) -> Option<Job> {
+        let is_held = |job: &Job| self.status.tracing_risk.is_some() && job.is_held_by_risk();
+        let index = self.queued.iter().position(|job| !is_held(job))?;
+        (self.next_tip_time <= Some(Instant::now())).then(|| self.queued.remove(index))?
     }
 
     /// Records that `job` has a slot. A tip without a packet can be discarded until it is posted.

@@ -54,6 +54,7 @@ mod submission;
 mod thread;
 mod timing;
 mod tip;
+mod tracing_risk;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -76,6 +77,7 @@ pub use submission::{ContentKind, Packet, Saved};
 pub use thread::Thread;
 pub use timing::Timing;
 pub use tip::{MAX_TEXT_BYTES, Tip};
+pub use tracing_risk::TracingRisk;
 
 use crate::config::ClientConfig;
 use crate::connection::{ConnectOptions, Connection, ConnectionError};
@@ -102,6 +104,7 @@ pub struct Source {
     timing: Timing,
     stamp_hash_count: u32,
     has_posted: Arc<AtomicBool>,
+    requires_votes: bool,
 }
 
 impl Source {
@@ -133,6 +136,7 @@ impl Source {
             timing,
             stamp_hash_count: DEFAULT_HASH_COUNT,
             has_posted: Arc::default(),
+            requires_votes: false,
         })
     }
 
@@ -149,6 +153,13 @@ impl Source {
     /// the tip. This is for load generators: gateways can tell a source with another count apart.
     pub fn with_stamp_hash_count(self, stamp_hash_count: u32) -> Self {
         Self { stamp_hash_count, ..self }
+    }
+
+    /// Posts only after f+1 members accept. A Byzantine gateway can otherwise deny an outage, which
+    /// leaves the packet pending until its end. It is for a single tip: a page would need three times
+    /// the connections in every slot.
+    pub fn with_required_votes(self) -> Self {
+        Self { requires_votes: true, ..self }
     }
 
     pub fn get_directory(&self) -> Arc<Directory> {

@@ -26,6 +26,7 @@ use super::outbox_entry::EntryName;
 use super::sealed::{Fingerprint, SealedTip};
 use super::submission::Submission;
 use super::thread::check_replies;
+use super::tracing_risk::{OVERLOAD_INTERVAL_COUNT, TracingRisk};
 use super::{
     ClaimedEntry, ContentKind, CoverMode, InputError, MAX_TEXT_BYTES, Outbox, OutboxScan, Pacing,
     RefusalError, SendError, Source, Thread, Tip,
@@ -298,6 +299,14 @@ impl Scheduler {
         true
     }
 
+    /// Lets the remaining packets of a tip in the state `Traceable` leave in this run. Returns `false`
+    /// if `id` is not queued.
+    pub fn accept_tracing_risk(&self, id: TipId) -> bool {
+        let state = &mut *self.lock_state();
+        let job = state.queued.iter_mut().find(|job| job.id == id);
+        job.map(|job| job.accepts_tracing_risk = true).is_some()
+    }
+
     pub fn get_status(&self) -> SchedulerStatus {
         self.lock_state().build_status()
     }
@@ -337,6 +346,7 @@ impl Scheduler {
 
     fn schedule_first_slot(&self) -> Instant {
         let (state, now) = (&mut *self.lock_state(), Instant::now());
+        self.update_tracing_risk(state, false);
         if state.queued.iter().any(|job| job.mailbox.is_none()) {
             state.next_tip_time = state.pacing.map(|pacing| now + pacing.get_resume_delay());
         }
@@ -354,11 +364,31 @@ impl Scheduler {
         let state = &mut *self.lock_state();
         state.pacing = (Pacing::select(self.cover_mode, &directory, has_proxy).zip(state.pacing))
             .map(|(pacing, previous)| pacing.adjust_for_overload(&previous, was_overloaded));
+        self.update_tracing_risk(state, was_overloaded);
         let delay = match state.pacing {
             Some(pacing) => pacing.draw_slot_delay(&mut rand::rng()),
             None => RETRY_INTERVAL.mul_f64(rand::random_range(0.0..2.0)),
         };
         *state.next_slot_time.insert(Instant::now() + delay)
+    }
+
+    /// With another `cover_mode` than `Directory`, the user has chosen the interval.
+    fn update_tracing_risk(&self, state: &mut JobQueues, was_overloaded: bool) {
+        let (Some(pacing), now) = (state.pacing, Instant::now()) else { return };
+        if was_overloaded {
+            let end_time = now + pacing.get_slot_interval() * OVERLOAD_INTERVAL_COUNT;
+            state.overload_end_time = state.overload_end_time.max(Some(end_time));
+        }
+        state.status.tracing_risk = if pacing.is_slowed() || state.overload_end_time > Some(now) {
+            Some(TracingRisk::Overload)
+        } else if self.cover_mode == CoverMode::Directory {
+            TracingRisk::find_in_directory(
+                &self.source.get_directory(),
+                self.source.proxy.is_some(),
+            )
+        } else {
+            None
+        };
     }
 
     fn fill_slot(&self) -> Vec<Job> {
@@ -385,8 +415,8 @@ impl Scheduler {
             state.was_last_slot_retry = true;
             return Some(job);
         }
-        if !state.queued.is_empty() && state.next_tip_time <= Some(Instant::now()) {
-            return state.queued.pop_front();
+        if let Some(job) = state.take_due_tip() {
+            return Some(job);
         }
         let entry = self.outbox.create_entry(self.source.get_directory().network, true);
         let entry = entry

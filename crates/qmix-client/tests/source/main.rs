@@ -16,5 +16,6 @@ mod scheduler;
 mod sealed;
 mod stale_directory;
 mod threads;
+mod tracing_risk;
 mod traffic;
 mod waiting_tips;

@@ -82,3 +82,26 @@ async fn refused_handshakes_slow_a_page_only_if_the_gateways_report_an_overload(
     };
     scheduler.run(steps).await;
 }
+
+#[tokio::test]
+async fn two_gateways_that_deny_an_outage_get_no_packet_of_a_source_that_requires_votes() {
+    let network = MockNetwork::start(&[Honest, Honest]).await;
+    network.lock_state().default_behavior = DiskLow;
+    let source = network.open_source().await.with_required_votes();
+    let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
+    assert!(matches!(get_reason(error), RefusalReason::DiskLow { .. }));
+    assert!(network.lock_state().posts.is_empty());
+}
+
+/// The honest members sign no receipt for it, so the packet stays pending until the outage ends.
+#[tokio::test]
+#[should_panic(expected = "a packet was posted during the outage")]
+async fn known_issue_page_posts_nothing_to_a_first_gateway_that_denies_an_outage() {
+    let network = MockNetwork::start(&[Honest]).await;
+    network.lock_state().default_behavior = DiskLow;
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    scheduler.enqueue_tip(create_tip()).await.unwrap();
+    let has_posts = || !network.lock_state().posts.is_empty();
+    scheduler.run(wait_until(|| has_posts() || scheduler.get_status().refusal.is_some())).await;
+    assert!(!has_posts(), "a packet was posted during the outage");
+}

@@ -13,6 +13,11 @@ const COVER_ON_TEXT =
   "The program sends packets at regular intervals, and a tip replaces one of them. Someone who watches " +
   "your connection can see that you run it, but not whether you sent a tip or read an answer. Leave it running before and after.";
 const COVER_OFF_TEXT = "Cover is off. Someone who watches your connection can see when you send a tip.";
+export const TRACING_RISK_TEXTS = {
+  overload: "the network is overloaded and everyone sends less often",
+  several_cascades: "the network spreads its users over several sets of relays",
+  long_interval: "the network’s operator has everyone send less often",
+};
 
 /** @type {any} The JSON of the program's last status, or null before the first. */
 export let latestStatus = null;
@@ -52,11 +57,12 @@ export async function pollStatus() {
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-function describeProblems({ refusal, is_slowed, proxy_tip_count, locked_tip_count, unreported_tip_count, outbox_errors, clock_error_minutes }) {
+function describeProblems({ refusal, tracing_risk, proxy_tip_count, locked_tip_count, unreported_tip_count, outbox_errors, clock_error_minutes }) {
   const hours = Math.round(Math.abs(clock_error_minutes) / 60);
   return [
     refusal && `Tips cannot leave right now: ${refusal}.`,
-    is_slowed && "The network is overloaded, so everyone sends less often. That makes a long tip or a follow-up easier to trace.",
+    tracing_risk && `A long tip or a follow-up is easier to trace now, because ${TRACING_RISK_TEXTS[tracing_risk]}. ` +
+      "The program holds back later parts and follow-ups unless you choose to send them.",
     proxy_tip_count > 0 && `The Tor edition of the program has ${formatCount(proxy_tip_count, "unsent tip")} on this computer. ` +
       "This edition does not use Tor, so start that one to continue.",
     locked_tip_count > 0 && `Another copy of the program has ${formatCount(locked_tip_count, "unsaved tip")}. ` +

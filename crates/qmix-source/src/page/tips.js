@@ -3,7 +3,7 @@
 import { describeError, requestApi } from "./api.js";
 import { cloneTemplate, getElement, selectElement, setOptionalText, setText } from "./dom.js";
 import { closeTipPassphrase } from "./passphrases.js";
-import { addStatusListener, isStopped, latestStatus, refreshStatus } from "./status.js";
+import { addStatusListener, isStopped, latestStatus, refreshStatus, TRACING_RISK_TEXTS } from "./status.js";
 import { formatDuration } from "./text.js";
 
 /** For each tip state: the badge's text and style, the explanation, and the labels of its buttons. */
@@ -20,6 +20,11 @@ const TIP_STATES = {
   refused: {
     label: "Refused", style: "danger", discard: "Discard",
     explain: (tip) => `Not sent: ${tip.reason}. The program tries again ${describeWait(tip)}.`,
+  },
+  traceable: {
+    label: "Held back", style: "danger", discard: "Discard", confirm: "Send it anyway", confirmPath: "/risk",
+    explain: (tip) => `Not sent, because ${TRACING_RISK_TEXTS[tip.reason]}. A newsroom that works with someone who watches ` +
+      "the network could then trace a long tip or a follow-up to you. It leaves by itself when that is over.",
   },
   saved: {
     label: "Saved", style: "success",
@@ -145,12 +150,13 @@ function renderTip(tip) {
     tipElements.set(tip.id, element);
   }
   const element = tipElements.get(tip.id);
-  const { label, style, discard, confirm } = TIP_STATES[tip.state];
+  const { label, style, discard, confirm, confirmPath } = TIP_STATES[tip.state];
   const badge = selectElement(element, ".badge");
   setText(badge, label);
   badge.className = `badge ${style}`;
   setText(selectElement(element, "p"), describeTip(tip));
-  renderButton(selectElement(element, ".confirm"), confirm, (event) => changeTip(event, "POST", tip.id, tip.reason ?? []));
+  renderButton(selectElement(element, ".confirm"), confirm,
+    (event) => changeTip(event, "POST", tip.id + (confirmPath ?? ""), tip.reason ?? []));
   renderButton(selectElement(element, ".discard"), discard, (event) => discardTip(event, tip));
 }
 

@@ -135,6 +135,23 @@ fn byzantine_member_cannot_choose_the_senders_while_only_some_members_have_the_v
     assert_enough_senders(&mut group, victim);
 }
 
+/// Member 3 acknowledges nothing without the version, so member 0 decides which blocks are certified.
+#[test]
+#[should_panic(expected = "has 0 other senders")]
+fn known_issue_byzantine_member_cannot_choose_the_senders_while_one_member_lacks_an_activation() {
+    let mut group = build_group(8);
+    group.set_cascade_state(0..MEMBER_COUNT, Standby);
+    group.run_until(|group| group.get_open_position().epoch == Epoch(2));
+    group.set_cascade_state(0..3, Active);
+    group.run_until(|group| group.get_status(0).refusal.is_none());
+    group.link_filter = Box::new(|from, _, message| {
+        from != 0 || !matches!(message, Message::AcknowledgeBlock { .. })
+    });
+    let (victim, batch) = (group.submit_new_packet(0), group.get_open_position().number);
+    run_senders_until_batch(&mut group, batch.0 + 1);
+    assert_enough_senders(&mut group, victim);
+}
+
 #[test]
 fn epoch_end_does_not_shorten_the_first_batch_after_an_activation() {
     let mut group = build_group(8);

@@ -1,0 +1,23 @@
+"""The source's page on a network whose pages miss batches."""
+
+from pathlib import Path
+
+from playwright.sync_api import Page, expect
+
+from ..conftest import StartServer, run_until_ready
+from .source_page import fill_form, start_source
+
+
+def test_later_part_is_held_until_the_source_chooses_to_send_it(
+    page: Page, start_server: StartServer, tmp_path: Path
+) -> None:
+    network, options = tmp_path / "devnet", ["--cascades", "2", "--groups", "1"]
+    with run_until_ready("devnet", "up", "--dir", network, *options):
+        page.goto(start_source(start_server, network / "client.toml", tmp_path / "outbox"))
+        expect(page.locator("#network-notice")).to_contain_text("easier to trace")
+        fill_form(page, "newsroom-0", "x" * 3000)
+        page.get_by_role("button", name="Send tip").click()
+        expect(page.locator("#tips .badge")).to_have_text("Held back")
+        expect(page.locator("#tips")).to_contain_text("Part 2 of 2: Not sent, because")
+        page.get_by_role("button", name="Send it anyway").click()
+        expect(page.locator("#tips .badge")).to_have_text("Saved")
