@@ -175,10 +175,12 @@ async fn cancel_tip(
     Path(id): Path<TipId>,
     Query(SeenProgress { saved_part_count }): Query<SeenProgress>,
 ) -> ApiResult<StatusCode> {
+    let tips = state.scheduler.get_status().tips;
+    let has_left = saved_part_count > 0 || tips.iter().any(|tip| tip.id == id && tip.has_packet);
     match state.scheduler.cancel_remaining_parts(id, saved_part_count).await {
         Ok(true) => {
             let mut passphrases = state.lock_passphrases();
-            let is_void = |item: &&mut NewPassphrase| item.tip_id == id && saved_part_count == 0;
+            let is_void = |item: &&mut NewPassphrase| item.tip_id == id && !has_left;
             passphrases.iter_mut().filter(is_void).for_each(|item| item.passphrase = None);
             Ok(StatusCode::NO_CONTENT)
         }

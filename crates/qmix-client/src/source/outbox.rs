@@ -284,9 +284,14 @@ impl Outbox {
         Ok(Some(submission))
     }
 
+    /// For an entry that could not be claimed.
     fn is_locked_as_pending(&self, name: EntryName) -> bool {
         let path = self.get_entry_path(name).with_extension("lock");
-        fs::metadata(path).is_ok_and(|lock| lock.len() > 0)
+        match fs::metadata(path) {
+            Ok(lock) => lock.len() > 0,
+            // The holder has just released the entry, which is pending unless it is gone.
+            Err(_) => self.get_entry_path(name).exists(),
+        }
     }
 
     /// A file that cannot be removed stays for the next run.

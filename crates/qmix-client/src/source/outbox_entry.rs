@@ -180,8 +180,10 @@ impl OutboxEntry {
         let content = encode_entry_file(self.network, submission);
         self.run_exclusively(move |path| {
             // The name is fixed, so that the next holder of the lock finds the file after a kill.
+            let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
+            drop(fs::remove_file(&temporary_path));
             let mut file = tempfile::Builder::new()
-                .prefix(path.with_extension(TEMPORARY_EXTENSION).file_name().unwrap_or_default())
+                .prefix(temporary_path.file_name().unwrap_or_default())
                 .rand_bytes(0)
                 .tempfile_in(get_parent_directory(path))?;
             file.write_all(&content)?;

@@ -32,7 +32,15 @@ pub async fn leave_pending_tip(network: &MockNetwork, outbox: &Outbox) -> (TipId
 }
 
 pub async fn resume_only_entry(network: &MockNetwork) -> Result<Saved, SendError> {
-    let outbox = network.open_outbox().allow_direct_route();
+    resume_only_entry_of(network, network.open_outbox()).await
+}
+
+/// For formats 1 and 2, which leave directly only with their user's consent.
+async fn resume_old_entry(network: &MockNetwork) -> Result<Saved, SendError> {
+    resume_only_entry_of(network, network.open_outbox().allow_direct_route()).await
+}
+
+async fn resume_only_entry_of(network: &MockNetwork, outbox: Outbox) -> Result<Saved, SendError> {
     let [entry] = outbox.claim_entries(network.directory.network).unwrap().try_into().unwrap();
     let result = network.open_source().await.resume(entry, sleep(TIMEOUT)).await;
     assert_eq!(std::fs::read_dir(outbox.path()).unwrap().count(), 0);
@@ -165,7 +173,7 @@ async fn sample_of_format_1_is_resumed_with_or_without_being_sealed_first() {
             create_scheduler(&network, LONG_INTERVAL).await;
             network.assert_outbox_lacks(&[b"sample"]);
         }
-        resume_only_entry(&network).await.unwrap();
+        resume_old_entry(&network).await.unwrap();
         // No gateway takes the stored packet's format, so only its replacement is posted.
         let path = |(path, _): &(String, usize)| path.rsplit('/').next().unwrap().to_owned();
         assert_eq!(network.lock_state().requests.first().map(path).as_deref(), Some("inclusion"));
@@ -204,7 +212,7 @@ async fn pending_packet_of_release_0_2_is_saved_once() {
             assert!(state.requests.iter().all(|(path, _)| path.ends_with("/inclusion")));
             state.epoch = Epoch(5001);
         };
-        let saved = tokio::join!(resume_only_entry(&network), close_epoch).0.unwrap();
+        let saved = tokio::join!(resume_old_entry(&network), close_epoch).0.unwrap();
         assert_eq!(saved.packet == packet, is_included);
         assert_eq!(network.count_distinct_packets(), usize::from(!is_included));
         assert_eq!(network.lock_state().included, [saved.packet]);

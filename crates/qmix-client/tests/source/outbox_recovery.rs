@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use qmix_client::source::{CoverMode, SendError, Tip};
+use qmix_crypto::hash_bytes;
 use serde_json::Value;
 use tokio::time::sleep;
 
@@ -141,4 +142,23 @@ async fn known_issue_outbox_confirms_a_guess_of_a_waiting_tip() {
     let (id, _) = leave_pending_tip(&network, &network.open_outbox()).await;
     let guess = network.open_outbox().claim_tip(create_tip(), network.directory.network).unwrap();
     assert!(guess.tip_id() != id, "the outbox confirms a guess of the tip");
+}
+
+#[tokio::test]
+async fn entry_of_a_newer_format_is_refused_and_kept() {
+    let network = MockNetwork::start(&[]).await;
+    let outbox = network.open_outbox();
+    leave_pending_tip(&network, &outbox).await;
+    let path = find_entry_path(&network);
+    let mut entry: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    entry.as_object_mut().unwrap().remove("checksum");
+    entry["format_version"] = 5.into();
+    entry.sort_all_objects();
+    let checksum = hash_bytes("qmix/outbox-checksum", entry.to_string().as_bytes());
+    entry["checksum"] = serde_json::json!(checksum);
+    fs::write(&path, entry.to_string()).unwrap();
+    let scan = outbox.scan_entries(network.directory.network).unwrap();
+    assert!(scan.claims.is_empty());
+    assert!(scan.errors[0].to_string().ends_with("format_version is 5; expected 1 to 4"));
+    assert_eq!(network.read_outbox_files(), [entry.to_string()]);
 }

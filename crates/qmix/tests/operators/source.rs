@@ -62,9 +62,10 @@ fn edit_entry(network: &Network, outbox: &str, field: &str, value: Value) {
     let path = paths.find(|path| path.extension() == Some("json".as_ref())).unwrap();
     let mut entry: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     *entry.pointer_mut(field).unwrap() = value;
-    // Format 3 has no checksum.
     entry.as_object_mut().unwrap().remove("checksum");
-    entry["format_version"] = 3.into();
+    entry.sort_all_objects();
+    let checksum = qmix_crypto::hash_bytes("qmix/outbox-checksum", entry.to_string().as_bytes());
+    entry["checksum"] = json!(checksum);
     fs::write(path, entry.to_string()).unwrap();
 }
 
