@@ -58,8 +58,8 @@ impl Group {
         let trace = Trace::default();
         for (member, trace) in ALL_MEMBERS.map(|member| (member, trace.clone())) {
             self.set_rewriter(member, move |operation, body, response| {
-                let peer_operations =
-                    "sync read certificate before reply-status reply-expiry reply-refill";
+                let peer_operations = "sync read certificate before last-certificates \
+                    reply-status reply-expiry reply-refill";
                 if !peer_operations.split(' ').any(|name| name == operation) {
                     trace.lock().unwrap().insert((operation.into(), body.into()));
                 }
@@ -170,7 +170,7 @@ async fn requests_do_not_show_who_has_a_reply_but_the_passphrase_does() {
             reply_counts.push(seed.map_or(0, |seed| reader.open_replies(seed).len() as u64));
             traces.push(std::mem::take(&mut *trace.lock().unwrap()));
         }
-        assert!(traces.iter().all(|trace| !trace.is_empty() && *trace == traces[0]));
+        assert!(traces.iter().all(|trace| !trace.is_empty() && *trace == traces[0]), "{traces:?}");
         assert_eq!(reply_counts, [0, 0, epoch]);
     }
 }
