@@ -39,10 +39,13 @@ async fn start_with_two_files() -> Group {
     let mut group = Group::prepare(2);
     group.limits.verification_interval = group.limits.refill_interval;
     ALL_MEMBERS.for_each(|member| group.start_store(member));
+    // `replace_member` changes this member's key in the committee, so no other may use its signature.
+    group.set_rewriter(NEW_MEMBER, |_, _, _| Vec::new());
     group.enable_replies();
     group.add_epoch(0, &[build_reply(0, 0, "published")]);
     group.add_epoch(1, &[]);
     group.wait_for_file(ALL_MEMBERS, 1).await;
+    group.clear_rewriters();
     group
 }
 
