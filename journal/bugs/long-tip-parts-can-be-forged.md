@@ -14,3 +14,5 @@
   release 0.3, which sends nothing that the thief lacks.
 - **Test:** the tests in `crates/qmix-client/tests/newsroom/forged_parts.rs`, and
   `every_part_of_a_long_tip_has_the_same_manifest`.
+- **Check:** A checker found that a tip changed its `tip_id` when a part with a manifest joined one without. It now keeps
+  it. An incomplete tip that release 0.3 has printed still changes it at the upgrade, since that one is the secret.

@@ -41,7 +41,9 @@ def test_stale_tab_deletes_no_tip_of_another_inbox(
         expect(page.locator("#counts")).to_have_text("1 tip, 0 unread")
         # A background tab may not poll before the user's next click.
         page.route("**/api/status*", lambda route: route.abort())
-    (tmp_path / "inbox").unlink()
+    # Without the second file, the next inbox uses the same numbers.
+    for name in ["inbox", "inbox-acknowledged"]:
+        (tmp_path / name).unlink(missing_ok=True)
 
     # Another path has another token, and a new inbox at the same path has the same one.
     for name, message in [("other", "another program uses"), ("inbox", "nothing was changed")]:

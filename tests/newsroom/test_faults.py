@@ -7,14 +7,16 @@ import signal
 import sqlite3
 import subprocess
 import time
-from contextlib import closing
+import urllib.error
+import urllib.request
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 
 from ..browser.test_inbox_list import insert_tips
 from ..browser.test_inbox_replies import insert_thread_tip
-from ..conftest import BINARY, Devnet
+from ..conftest import BINARY, REPOSITORY, Devnet
 
 Argument = str | Path
 
@@ -209,3 +211,37 @@ def test_successor_of_a_lost_key_is_backed_up_before_it_is_listed(
     key, store = tmp_path / "restored.key", tmp_path / "restored"
     run_successfully("restore", "--input", tmp_path / "backup", "--key", key, "--store", store)
     assert run_successfully("public-key", "--key", key) == public_key
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_inbox_of_an_earlier_format_does_not_open_on_a_full_disk(
+    tmp_path: Path,
+) -> None:
+    sample = REPOSITORY / "crates/qmix/tests/samples/newsroom-v2/inbox"
+    (tmp_path / "inbox").write_bytes(sample.read_bytes())
+    assert run_command("list", "--store", tmp_path / "inbox", max_file_bytes=0).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_tip_cannot_be_deleted_on_a_full_disk(
+    devnet: Devnet, files: list[Argument], tmp_path: Path
+) -> None:
+    insert_tips(tmp_path / "inbox", ["junk"])
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    # The small file system exists only in the mount namespace of this one process.
+    script = """mount -t tmpfs -o size=1m tmpfs disk; cp inbox disk
+                head -c 2M /dev/zero >disk/filler || exec "$@" """
+    serve = [BINARY, "newsroom", "serve", "--config", devnet.config, *files[:3], disk / "inbox"]
+    command = ["unshare", "--mount", "sh", "-ec", script, "sh", *serve]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            _, url = next(iter(process.stdout or [])).split()
+            headers = {"origin": "/".join(url.split("/")[:3])}
+            request = urllib.request.Request(f"{url}api/tips/1", method="DELETE", headers=headers)
+            with suppress(urllib.error.HTTPError):
+                urllib.request.urlopen(request).close()
+            with urllib.request.urlopen(f"{url}api/status") as response:
+                assert json.load(response)["total_count"] == 0
+        finally:
+            process.terminate()

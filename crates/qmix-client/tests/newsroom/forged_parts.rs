@@ -128,8 +128,10 @@ async fn replaced_key_counts_as_older_although_the_inbox_got_it_later() {
 #[tokio::test(flavor = "multi_thread")]
 async fn part_that_was_stored_without_its_manifest_is_joined() {
     let mut delivery = Delivery::new();
-    delivery.deliver_entry(seal_unlisted_part(&get_key(), TIP_ID, build_header(0, 2), "a")).await;
+    let entry = seal_unlisted_part(&get_key(), TIP_ID, build_header(0, 2), "a");
+    let shown_id = delivery.deliver_entry(entry).await[0].tip_id;
     let tips = delivery.deliver_entry(seal_part_of(&get_key(), &["a", "b"], 1)).await;
+    assert_eq!(tips[0].tip_id, shown_id);
     assert_eq!(Vec::from_iter(tips.iter().map(|tip| &tip.body[..])), [b"ab"]);
 }
 

@@ -59,6 +59,36 @@ fn successor_of_a_lost_inbox_reuses_no_printed_number() {
     assert_eq!(inbox.read_tips(&[1]).unwrap(), []);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn successor_of_an_inbox_that_never_printed_reuses_no_number() {
+    let (group, workspace) = (MockExitGroup::start(&[build_entries(1, 1)]).await, Workspace::new());
+    group.run_follower(Follower::start, &workspace.inbox).await;
+    let [lost_path, new_path] =
+        ["inbox", "new"].map(|name| workspace.root.path().join(format!("{name}-acknowledged")));
+    fs::rename(lost_path, new_path).unwrap();
+    let inbox = Inbox::open(&workspace.root.path().join("new")).unwrap();
+    assert!(inbox.get_last_sequence().unwrap() > 1);
+}
+
+#[test]
+#[should_panic(expected = "a tip is printed again without a mark")]
+fn known_issue_restored_inbox_prints_the_tips_since_its_backup_again_unmarked() {
+    let workspace = Workspace::new();
+    back_up_inbox(&workspace);
+    let [_, may_repeat] =
+        [workspace.inbox.clone(), restore_copy(&workspace, "copy")].map(|inbox| {
+            inbox.store_tips(CASCADE, BatchNumber(1), &[(TipId([1; 16]), b"tip".into())]).unwrap();
+            let mut is_marked = false;
+            let record_mark = |_: &_, may_repeat| {
+                is_marked = may_repeat;
+                Ok::<_, NewsroomError>(())
+            };
+            inbox.print_new_tips(record_mark).unwrap();
+            is_marked
+        });
+    assert!(may_repeat, "a tip is printed again without a mark");
+}
+
 /// Exits whose files have every reply, or none, in slot 0.
 struct SearchedChannel {
     channel: MockChannel,

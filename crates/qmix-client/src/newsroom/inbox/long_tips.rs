@@ -95,8 +95,10 @@ impl Inbox {
             }
             None => self.select_thread(transaction, long_tip_digest, part, earlier_thread_id)?,
         };
+        let public_id =
+            earlier_tip.as_ref().map_or_else(|| compute_public_id(*id, manifest), |tip| tip.tip_id);
         // A part can equal its own marker, so an earlier, equal body does not make this a repeat.
-        self.insert_tip(transaction, compute_public_id(*id, manifest), thread_id, &body)?;
+        self.insert_tip(transaction, public_id, thread_id, &body)?;
         let sequence = transaction.last_insert_rowid() as u64;
         let (long_tip_id, ranges) = (ranges.contains(&None))
             .then(|| (self.blind_digest(long_tip_digest), encode(&ranges)))

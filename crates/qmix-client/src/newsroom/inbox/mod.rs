@@ -75,8 +75,9 @@ impl Inbox {
         let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
         drop(file.map_err(NewsroomError::for_path(path))?);
         let inbox = Self::open_existing(path)?;
-        // Printing creates this file, so a lost inbox at `path` has shown its numbers.
-        if inbox.get_sidecar_path("lock").is_some_and(|lock_path| lock_path.exists()) {
+        // Printing and following create these files, so a lost inbox at `path` has shown its numbers.
+        let has_sidecar = |suffix| inbox.get_sidecar_path(suffix).is_some_and(|path| path.exists());
+        if has_sidecar("lock") || has_sidecar("acknowledged") {
             inbox.run_transaction(recovery::skip_numbers)?;
         }
         Ok(inbox)
