@@ -37,3 +37,6 @@ more cover.
 
 **Open.** The simulator has no loss and no router queues. `scenarios/links/flood-*.toml` have both, and need an idle
 machine.
+
+`worst-moving-flood.toml` also refuses 4% of its tips, for a reason that is not analysed. Its test is
+`known_issue_flood_that_moves_between_three_pairs_causes_no_refusal`.

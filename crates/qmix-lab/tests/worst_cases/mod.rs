@@ -53,3 +53,10 @@ fn worst_attack_of_a_moving_pair_keeps_the_deadline() {
 fn flood_that_moves_between_three_pairs_keeps_the_deadline() {
     verify_deadline(&Scenario::parse(MOVING_FLOOD).unwrap(), 125);
 }
+
+#[test]
+#[should_panic(expected = "tips were refused below the rate")]
+fn known_issue_flood_that_moves_between_three_pairs_causes_no_refusal() {
+    let report = verify_deadline(&Scenario::parse(MOVING_FLOOD).unwrap(), 125);
+    assert!(report.tips.refused == 0, "tips were refused below the rate: {report}");
+}
