@@ -16,7 +16,7 @@ without a cache would still accept a fork, and readers on two branches could nev
 now suffices only if the newest archived file has the inode and time of change that `publish` recorded
 (`mirror_that_is_restored_too_does_not_confirm_a_draft`). Always requiring relays would refuse every change before a
 network's first start. A disk snapshot with its mirror, while no relay of the restored version answers, is still not
-detected.
+detected (`known_issue_disk_snapshot_with_its_mirror_forks_the_directory_while_no_relay_answers`).
 
 **Cost:** `publish` needs a network, or `--force`.
 

@@ -72,6 +72,25 @@ fn mirror_that_is_restored_too_does_not_confirm_a_draft() {
 }
 
 #[test]
+#[should_panic(expected = "version 2 was published twice")]
+fn known_issue_disk_snapshot_with_its_mirror_forks_the_directory_while_no_relay_answers() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 1, "");
+    operators.sign_and_publish();
+    let paths =
+        ["authority/versions/0.bin", "www/directory.bin"].map(|path| operators.get_path(path));
+    let snapshot = paths.map(|path| (fs::read(&path).unwrap(), path));
+    add_mailbox(&operators, 8);
+    operators.sign_and_publish();
+    restore_first_version(&operators);
+    snapshot.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    add_mailbox(&operators, 9);
+    sign_draft(&operators);
+    let output = operators.get_output(&format!("authority --dir authority {PUBLISH}"));
+    assert!(!output.status.success(), "version 2 was published twice");
+}
+
+#[test]
 fn version_that_only_the_relays_have_is_not_published_again() {
     let network = Network::create(1);
     let operators = &network.operators;
