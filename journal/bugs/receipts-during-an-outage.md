@@ -25,3 +25,7 @@ ends, where it used to get a receipt.
 `two_gateways_that_deny_an_outage_get_no_packet_after_a_refusal`,
 `two_gateways_that_deny_an_outage_get_no_packet_of_a_source_that_requires_votes`, and for the page
 `known_issue_page_posts_nothing_to_a_first_gateway_that_denies_an_outage`.
+
+**Independent check:** A member halted on its own view alone, while the other gateways still counted it. With three entry
+members cut off from the middle group, 0 of 16 tips were saved and 13 stayed pending; release 0.3 saved 15. A member now
+halts only if at most f members see no outage (`members_acknowledge_blocks_while_more_than_f_see_no_outage`).

@@ -13,6 +13,8 @@ pub struct View<'a> {
     pub filter: &'a EpochHashes,
     /// Set while a group lacks a quorum or disk space.
     pub unavailable: Option<RefusalReason>,
+    /// The reachable members of the group for which `unavailable` is not set.
+    pub available_member_count: usize,
     pub reachable_members: MemberSet,
     /// The highest batch that the exit group has certified.
     pub delivered_batch: BatchNumber,

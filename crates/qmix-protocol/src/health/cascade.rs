@@ -24,6 +24,12 @@ impl Health {
         }
     }
 
+    /// Returns the number of members of this group that see no outage.
+    pub fn count_available_members(&self, context: &Context) -> usize {
+        let heartbeats = self.iter_heartbeats(context, context.own_group());
+        heartbeats.filter(|heartbeat| heartbeat.cascade.unavailable.is_none()).count()
+    }
+
     pub(super) fn evaluate_cascade(&self, context: &Context) -> CascadeHealth {
         let mut own_group = self.iter_heartbeats(context, context.own_group());
         let mut health = CascadeHealth {

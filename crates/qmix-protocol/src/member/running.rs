@@ -70,6 +70,7 @@ pub fn build_entry_view<'a>(
         epoch_keys: keys.epoch_keys(),
         filter: &mixer.history.hashes,
         unavailable: health.cascade().unavailable.clone(),
+        available_member_count: health.count_available_members(context),
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,

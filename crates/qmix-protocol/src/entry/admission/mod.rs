@@ -203,8 +203,7 @@ impl Admission {
         self.refund_duplicates(view.filter);
         // The second agreement time covers the grace of an epoch's last batch, with a margin.
         let max_decision_time = self.interval.max + 2 * MAX_AGREEMENT_TIME;
-        let is_unavailable = view.unavailable.is_some();
-        self.progress.poll_group(context, is_unavailable, has_waiting_packets, max_decision_time);
+        self.progress.poll_group(context, view, has_waiting_packets, max_decision_time);
         // The window's clock stops during an outage or a pause of this process, because that time
         // would lower the measured delivery rate.
         let is_measurable = view.unavailable.is_none() && elapsed < RATE_TIME_CONSTANT;

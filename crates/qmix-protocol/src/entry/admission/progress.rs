@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::entry::View;
 use crate::entry::lanes::STALL_TIMEOUT;
 use crate::ids::{Epoch, Time};
 
@@ -34,17 +35,19 @@ impl Progress {
     pub fn poll_group(
         &mut self,
         context: &mut Context,
-        is_unavailable: bool,
+        view: &View,
         has_waiting_packets: bool,
         max_decision_time: Duration,
     ) {
-        let now = context.now;
+        let (now, is_unavailable) = (context.now, view.unavailable.is_some());
         self.unavailable_since = is_unavailable.then(|| self.unavailable_since.unwrap_or(now));
         self.undecided_since =
             (has_waiting_packets && !is_unavailable).then(|| self.undecided_since.unwrap_or(now));
         let stall_time = self.undecided_since.map(|since| since + max_decision_time);
         self.is_agreement_stalled = stall_time.is_some_and(|time| context.is_due(time));
-        self.is_halted = (self.unavailable_since.or(stall_time))
+        // If more members see no outage, honest gateways take packets and need this acknowledgement.
+        let is_outage_confirmed = view.available_member_count <= context.committee().fault_count();
+        self.is_halted = (self.unavailable_since.filter(|_| is_outage_confirmed).or(stall_time))
             .is_some_and(|time| context.is_due(time + OUTAGE_GRACE));
     }
 

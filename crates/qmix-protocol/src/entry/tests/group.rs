@@ -78,6 +78,8 @@ pub struct Group {
     pub paused_reporters: MemberSet,
     pub is_batch_requested: bool,
     pub unavailable: Option<RefusalReason>,
+    /// The members that deny that outage.
+    pub available_member_count: usize,
     pub undecided_batch_count: u8,
     /// Batches are retired and delivered once every running member has popped them.
     pub is_retiring: bool,
@@ -143,6 +145,7 @@ macro_rules! build_view {
             epoch_keys: &$group.epoch_keys,
             filter: &$group.filter,
             unavailable: $group.unavailable.clone(),
+            available_member_count: $group.available_member_count,
             reachable_members: ((0..).map(MemberIndex).zip(&$group.nodes))
                 .filter_map(|(member, node)| node.is_running.then_some(member))
                 .collect(),
@@ -224,6 +227,7 @@ impl Group {
             undecided_batch_count: 0,
             is_batch_requested: false,
             unavailable: None,
+            available_member_count: 0,
             is_retiring: true,
             decisions: Vec::new(),
             submissions: Vec::new(),

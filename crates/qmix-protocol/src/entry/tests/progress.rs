@@ -38,6 +38,17 @@ fn byzantine_gateway_gets_no_acknowledgement_during_an_outage() {
 }
 
 #[test]
+fn members_acknowledge_blocks_while_more_than_f_see_no_outage() {
+    for (available_member_count, expected_count) in [(1, 0), (2, 3)] {
+        let mut group = Group::new(1, build_parameters());
+        group.unavailable = Some(RefusalReason::NoQuorum { group: GroupIndex(1) });
+        group.available_member_count = available_member_count;
+        group.run_for_ms(1000);
+        assert_eq!(send_byzantine_block(&mut group)(), expected_count);
+    }
+}
+
+#[test]
 fn group_that_decides_no_batch_signs_no_receipts_until_it_does() {
     let mut group = Group::new(1, build_parameters());
     group.paused_reporters = MemberSet(0b0110);
