@@ -223,6 +223,18 @@ def test_known_issue_inbox_of_an_earlier_format_does_not_open_on_a_full_disk(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_inbox_is_converted_while_an_earlier_release_has_it_open(
+    tmp_path: Path,
+) -> None:
+    sample = REPOSITORY / "crates/qmix/tests/samples/newsroom-v2/inbox"
+    (tmp_path / "inbox").write_bytes(sample.read_bytes())
+    with closing(sqlite3.connect(tmp_path / "inbox")) as old_program:
+        old_version = old_program.execute("PRAGMA user_version").fetchall()
+        run_command("list", "--store", tmp_path / "inbox")
+        assert old_program.execute("PRAGMA user_version").fetchall() == old_version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_known_issue_tip_cannot_be_deleted_on_a_full_disk(
     devnet: Devnet, files: list[Argument], tmp_path: Path
 ) -> None:

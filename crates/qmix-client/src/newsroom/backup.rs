@@ -58,6 +58,10 @@ pub fn write_backup(
         let path = inbox.path().display();
         format!("{path} is damaged ({damage}), and the backup has its readable rows; restore it")
     });
+    // SQLite's own check does not see a changed text.
+    let damage = damage.or_else(|| {
+        inbox.visit_tips(|_| Ok::<_, NewsroomError>(())).err().map(|error| error.to_string())
+    });
     let errors = drain_error.map(|error| error.to_string());
     Ok(damage.into_iter().chain(errors).collect())
 }

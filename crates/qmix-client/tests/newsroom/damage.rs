@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use qmix_client::newsroom::{Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase};
+use qmix_client::newsroom::{Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase, write_backup};
 use qmix_crypto::TipId;
 use qmix_protocol::BatchNumber;
 use rusqlite::Connection;
@@ -50,6 +50,47 @@ fn backup_of_an_inbox_with_a_flipped_read_state_restores() {
     });
     back_up_inbox(&workspace);
     assert_eq!(restore_copy(&workspace, "copy").list_tips(0, 9).unwrap().len(), 3);
+}
+
+#[test]
+fn backup_reports_a_changed_tip() {
+    let workspace = create_damaged_inbox(|page| {
+        page[page.windows(3).position(|text| text == b"tip").unwrap()] ^= 1;
+    });
+    let path = workspace.root.path().join("backup");
+    assert_eq!(write_backup(&get_key(), &workspace.inbox, &path, drop).unwrap().len(), 1);
+}
+
+/// Returns an inbox of 6 tips, in which the row id 3 has turned into 2.
+fn create_inbox_with_repeated_row_id() -> Workspace {
+    let Workspace { inbox, root } = Workspace::new();
+    store_tips(&inbox, 6, b"tip");
+    let path = inbox.path().to_owned();
+    drop(inbox);
+    modify_root_page(&path, "tips", |page| {
+        let offset = usize::from(u16::from_be_bytes([page[12], page[13]])) + 1;
+        assert_eq!(page[offset], 3);
+        page[offset] ^= 1;
+    });
+    Workspace { inbox: Inbox::open(&path).unwrap(), root }
+}
+
+#[test]
+fn repeated_row_id_is_reported() {
+    let workspace = create_inbox_with_repeated_row_id();
+    let error = workspace.inbox.visit_tips(|_| Ok::<_, NewsroomError>(())).unwrap_err();
+    assert!(matches!(error, NewsroomError::DamagedTip { .. }), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "no backup was written")]
+fn known_issue_inbox_with_a_repeated_row_id_has_no_backup() {
+    let workspace = create_inbox_with_repeated_row_id();
+    let path = workspace.root.path().join("backup");
+    assert!(
+        write_backup(&get_key(), &workspace.inbox, &path, drop).is_ok(),
+        "no backup was written"
+    );
 }
 
 #[test]

@@ -259,6 +259,23 @@ async fn member_with_a_hung_disk_refuses_tips() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the member still takes tips")]
+async fn known_issue_member_with_a_hung_blob_write_takes_tips() {
+    let network = Network::new();
+    let [(relay, probe), _peer] = network.start_pair().await;
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    *probe.status.lock() = Some(Default::default());
+    wait_until("the status", || member.get_status().refusal.is_none()).await;
+    probe.is_disk_blocked.store(true, Ordering::SeqCst);
+    probe.queue_poll([store_blob(1)]);
+    // A refusal is due within 5 s.
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    let refusal = member.get_status().refusal.clone();
+    probe.is_disk_blocked.store(false, Ordering::SeqCst);
+    assert!(refusal.is_some(), "the member still takes tips");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn running_member_rewrites_its_damaged_files() {
     let network = Network::new();
     let [(relay, probe), _peer] = network.start_pair().await;

@@ -206,7 +206,14 @@ impl Inbox {
         );
         self.run(|connection| {
             let snapshot = connection.transaction()?;
-            let read_row = |row: &Row| self.verify_tip(&snapshot, row, after.saturating_add(1)..);
+            let mut previous_sequence = after;
+            let read_row = |row: &Row| {
+                let mut tip = self.verify_tip(&snapshot, row, after.saturating_add(1)..)?;
+                // A damaged row id repeats one tip in place of another.
+                tip.is_damaged |=
+                    std::mem::replace(&mut previous_sequence, tip.sequence) == tip.sequence;
+                Ok(tip)
+            };
             snapshot.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect()
         })
     }
