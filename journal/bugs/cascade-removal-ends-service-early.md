@@ -10,6 +10,10 @@ ended the service at once. A restored inbox then lacked a saved tip, and reporte
 **Fix:** The service ends only once 2f+1 complete stores retain none of the cascade's batches. The directory keeps its
 identifier and last batch, from which an inbox reports a gap.
 
+**Later failure:** The first test then failed once, because the command succeeded. A store that has not seen the
+acknowledgements counts its pages as unfetched and not as retained, and so counted as having none. That cause is from
+reading. Such a store no longer counts (`retention_ends_only_with_five_stores_that_have_the_acknowledgements`).
+
 **Cost:** A cascade without a custodian runs for a week after its last fetch. A directory with an ended cascade has
 format 4, which release 0.3 cannot read.
 

@@ -251,9 +251,10 @@ fn check_retention_ended(
     fault_count: usize,
     last_batch: BatchNumber,
 ) -> Result<()> {
-    // A store that is still loading or refilling, or is of release 0.3, reports no retained batch.
+    // A store also reports no retained batch while it loads, refills or lacks the acknowledgements, or
+    // if it is of release 0.3.
     let has_ended = |store: &&&BucketStatus| {
-        store.complete_batch >= last_batch
+        store.complete_batch.min(store.acknowledged_batch) >= last_batch
             && store
                 .oldest_retained_batch
                 .map_or(store.retained_bytes == 0, |batch| batch > last_batch)
@@ -313,6 +314,18 @@ mod tests {
             &relays.map(|relay| (relay.identity.signing_key, Ok(status.clone()))).collect();
         let removed = RemovedCascade { id, exit_identities: Vec::new(), last_batch, custodian: id };
         Removal { published, answers, is_forced }.find_custodian(&draft, &holder, &removed)
+    }
+
+    #[test]
+    fn retention_ends_only_with_five_stores_that_have_the_acknowledgements() {
+        let batch = BatchNumber(9);
+        let unacknowledged = BucketStatus { complete_batch: batch, ..Default::default() };
+        let expired = BucketStatus { acknowledged_batch: batch, ..unacknowledged.clone() };
+        let has_ended = |expired_count| {
+            let stores = [vec![&expired; expired_count], vec![&unacknowledged; 7 - expired_count]];
+            check_retention_ended(&stores.concat(), 2, batch).is_ok()
+        };
+        assert_eq!([4, 5].map(has_ended), [false, true]);
     }
 
     #[test]
