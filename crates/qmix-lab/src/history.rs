@@ -29,8 +29,14 @@ pub enum Event {
         lane: Option<u8>,
         height: Option<u32>,
     },
-    /// The source gave up without a receipt. The tip may arrive nevertheless.
+    /// The source gave up before it posted a packet, so the tip must not arrive.
     Refusal {
+        time: f64,
+        tip: u64,
+        reason: String,
+    },
+    /// The source posted a packet and gave up without a receipt, so the tip may arrive.
+    Pending {
         time: f64,
         tip: u64,
         reason: String,

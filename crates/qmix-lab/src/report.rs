@@ -20,8 +20,9 @@ pub struct Report {
     pub tips: TipCounts,
     /// `tips.unchecked` as a share of the scenario's tips.
     pub unchecked_percent: f64,
-    /// Tips without a receipt, by reason.
+    /// The refused and the pending tips, by reason.
     pub refusal_reasons: BTreeMap<String, u64>,
+    pub pending_reasons: BTreeMap<String, u64>,
     /// Delivered tips divided by the scenario's duration.
     pub delivered_per_second: f64,
     /// Scheduled submission to receipt.
@@ -196,6 +197,7 @@ pub enum ViolationKind {
     Duplicated,
     Altered,
     Forged,
+    DeliveredAfterRefusal,
     Late,
     LateInclusion,
     InsufficientSigners,
@@ -214,8 +216,10 @@ pub struct TipCounts {
     /// Without the tips whose source's machine failed before their outcome.
     pub offered: u64,
     pub saved: u64,
-    /// Offered tips without a receipt.
+    /// Offered tips of which no packet was posted.
     pub refused: u64,
+    /// The other offered tips without a receipt. They may arrive.
+    pub pending: u64,
     pub delivered: u64,
     pub lost: u64,
     pub duplicated: u64,
@@ -277,6 +281,7 @@ impl fmt::Display for Report {
             offered,
             saved,
             refused,
+            pending,
             delivered,
             lost,
             duplicated,
@@ -286,11 +291,15 @@ impl fmt::Display for Report {
         } = self.tips;
         writeln!(
             formatter,
-            "tips: {offered} offered, {saved} saved, {refused} refused, {delivered} delivered, \
-             {lost} lost, {duplicated} duplicated, {altered} altered, {forged} forged"
+            "tips: {offered} offered, {saved} saved, {refused} refused, {pending} pending, \
+             {delivered} delivered, {lost} lost, {duplicated} duplicated, {altered} altered, \
+             {forged} forged"
         )?;
         for (reason, count) in &self.refusal_reasons {
             writeln!(formatter, "  {count} refused: {reason}")?;
+        }
+        for (reason, count) in &self.pending_reasons {
+            writeln!(formatter, "  {count} pending: {reason}")?;
         }
         if let machines @ [_, ..] = &self.measurements.failed_machines[..] {
             writeln!(

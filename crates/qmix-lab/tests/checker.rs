@@ -59,10 +59,15 @@ fn correct_history_passes() {
 }
 
 #[test]
-fn refused_tip_may_arrive_once() {
+fn pending_tip_may_arrive_once_and_refused_tip_never() {
     let delivery = r#"{"event":"delivery","time":90,"tip":2,"mailbox":4,"sha256":"cc"}"#;
-    assert!(check_history("", &format!("{HISTORY}{delivery}")).passed);
-    assert_violation(&format!("{HISTORY}{delivery}\n{delivery}"), ViolationKind::Duplicated);
+    assert_violation(&format!("{HISTORY}{delivery}"), ViolationKind::DeliveredAfterRefusal);
+
+    let history = HISTORY.replace("refusal", "pending");
+    let report = check_history("", &format!("{history}{delivery}"));
+    assert!(report.passed, "{report}");
+    assert_eq!((report.tips.refused, report.tips.pending), (0, 1));
+    assert_violation(&format!("{history}{delivery}\n{delivery}"), ViolationKind::Duplicated);
 }
 
 #[test]

@@ -122,7 +122,10 @@ fn missing_history_hides_only_the_tips_of_its_machine() {
     let lost_count = checked.iter().filter(|tip| is_dropped(tip)).count() as u64;
     assert!(lost_count > 0);
     assert_eq!(list_violations(&report), [(ViolationKind::Lost, lost_count)]);
-    assert_eq!((report.tips.unchecked, report.tips.refused), (hidden.len() as u64, 0));
+    assert_eq!(
+        (report.tips.unchecked, report.tips.saved),
+        (hidden.len() as u64, report.tips.offered)
+    );
     let failed = report.measurements.failed_machines.iter();
     let failed = Vec::from_iter(failed.map(|item| (item.machine, item.relays.len())));
     assert_eq!(failed, [(1, 3), (CLIENT, 0)]);

@@ -204,10 +204,9 @@ fn machine_histories_merge() {
     fs::remove_file(machines.get_history_path(5)).unwrap();
     let partial_report = machines.merge_histories(1);
     assert_eq!(partial_report["incomplete_machines"], json!([5]));
-    assert_eq!(
-        (&partial_report["tips"]["lost"], &partial_report["tips"]["refused"]),
-        (&json!(0), &json!(0))
-    );
+    for name in ["lost", "refused", "pending"] {
+        assert_eq!(partial_report["tips"][name], 0, "{name}");
+    }
     let violations = partial_report["violations"].to_string();
     assert!(violations.contains("max_unchecked_percent is 0"), "{violations}");
 }

@@ -23,6 +23,7 @@ pub struct Checker<'a> {
     pages: BTreeMap<u64, Vec<TipState>>,
     batches: Batches,
     refusal_reasons: BTreeMap<String, u64>,
+    pending_reasons: BTreeMap<String, u64>,
     violations: Violations,
 }
 
@@ -36,6 +37,7 @@ struct TipState {
     position: ReceiptPosition,
     is_submitted: bool,
     is_saved: bool,
+    is_refused: bool,
     delivery_count: u8,
     is_altered: bool,
     is_from_busiest_source: bool,
@@ -88,6 +90,7 @@ impl<'a> Checker<'a> {
             pages: BTreeMap::new(),
             batches: Batches::default(),
             refusal_reasons: BTreeMap::new(),
+            pending_reasons: BTreeMap::new(),
             violations: Violations::default(),
         }
     }
@@ -128,8 +131,12 @@ impl<'a> Checker<'a> {
                     state.position = ReceiptPosition { cascade, epoch, height, lane };
                 }
             }
-            Event::Refusal { ref reason, .. } => {
+            Event::Refusal { tip, ref reason, .. } => {
+                self.get_tip(tip).is_refused = true;
                 *self.refusal_reasons.entry(reason.clone()).or_default() += 1;
+            }
+            Event::Pending { ref reason, .. } => {
+                *self.pending_reasons.entry(reason.clone()).or_default() += 1;
             }
             Event::Delivery { time, tip: Some(tip), mailbox, ref sha256 } => {
                 let state = self.get_tip(tip);
@@ -170,6 +177,7 @@ impl<'a> Checker<'a> {
         let mut report = Report {
             name: self.scenario.name.clone(),
             refusal_reasons: self.refusal_reasons,
+            pending_reasons: self.pending_reasons,
             measurements,
             ..Report::default()
         };

@@ -83,6 +83,11 @@ impl<'a> Summary<'a> {
                 format!("tip {tip} arrived with another sha256 or in another mailbox")
             });
         }
+        if state.is_refused && is_delivered {
+            violations.add(ViolationKind::DeliveredAfterRefusal, || {
+                format!("tip {tip} was refused, and arrived at {} s", state.delivery_time)
+            });
+        }
         if state.failed_observer == Some(Observer::Source) {
             return;
         }
@@ -90,6 +95,10 @@ impl<'a> Summary<'a> {
         self.get_second(state.submit_time).offered += 1;
         if state.is_saved {
             self.check_saved_tip(tip, state, violations);
+        } else if state.is_refused {
+            self.tips.refused += 1;
+        } else {
+            self.tips.pending += 1;
         }
     }
 
@@ -154,7 +163,6 @@ impl<'a> Summary<'a> {
 
     pub fn fill_report(mut self, report: &mut Report, violations: &Violations) {
         report.tips = TipCounts {
-            refused: self.tips.offered - self.tips.saved,
             lost: violations.get_count(ViolationKind::Lost),
             duplicated: violations.get_count(ViolationKind::Duplicated),
             altered: violations.get_count(ViolationKind::Altered),

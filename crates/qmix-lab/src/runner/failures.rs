@@ -87,7 +87,7 @@ pub fn build_faults(machines: &[FailedMachine]) -> impl Iterator<Item = Fault> {
 #[derive(Clone, Copy)]
 struct TipTimes {
     is_saved: bool,
-    /// The time of the receipt or the refusal.
+    /// The time of the receipt, or at which the source gave up.
     outcome_seconds: f32,
     delivery_seconds: f32,
 }
@@ -104,7 +104,9 @@ impl UncheckedTips {
 
     pub fn observe_event(&mut self, event: &Event) {
         match *event {
-            Event::Receipt { time, tip, .. } | Event::Refusal { time, tip, .. } => {
+            Event::Receipt { time, tip, .. }
+            | Event::Refusal { time, tip, .. }
+            | Event::Pending { time, tip, .. } => {
                 let times = &mut self.0[tip as usize];
                 times.is_saved |= matches!(event, Event::Receipt { .. });
                 times.outcome_seconds = time as f32;

@@ -161,6 +161,9 @@ fn expand_source_record(workload: &Workload, record: &Record) -> Result<Vec<Even
         Record::Refusals { reason, table } => expand_table(workload, table, |time, tip, _| {
             Event::Refusal { time, tip, reason: reason.clone() }
         }),
+        Record::Pending { reason, table } => expand_table(workload, table, |time, tip, _| {
+            Event::Pending { time, tip, reason: reason.clone() }
+        }),
         _ => Ok(Vec::new()),
     }
 }

@@ -21,6 +21,7 @@ const TABLE_ROW_COUNT: usize = 1 << 15;
 enum TableKind {
     Receipts,
     Refusals(String),
+    Pending(String),
     Deliveries,
 }
 
@@ -69,9 +70,16 @@ impl Outcomes {
                 self.push_row(TableKind::Receipts, row);
             }
             Err(error) => {
-                progress.add_counts(Counts { refused: 1, ..Counts::default() });
+                let reason = error.to_string();
+                let (counts, kind) = match error {
+                    SendError::Pending { .. } | SendError::Expired => {
+                        (Counts { pending: 1, ..Counts::default() }, TableKind::Pending(reason))
+                    }
+                    _ => (Counts { refused: 1, ..Counts::default() }, TableKind::Refusals(reason)),
+                };
+                progress.add_counts(counts);
                 self.is_settled[tip.index as usize].store(true, Relaxed);
-                self.push_row(TableKind::Refusals(error.to_string()), row);
+                self.push_row(kind, row);
             }
         }
     }
@@ -115,6 +123,7 @@ impl Outcomes {
         self.agent.recorder.record(match kind {
             TableKind::Receipts => Record::Receipts(table),
             TableKind::Refusals(reason) => Record::Refusals { reason, table },
+            TableKind::Pending(reason) => Record::Pending { reason, table },
             TableKind::Deliveries => Record::Deliveries(table),
         });
     }

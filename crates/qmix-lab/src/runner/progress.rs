@@ -11,6 +11,7 @@ pub struct Counts {
     pub offered: u64,
     pub saved: u64,
     pub refused: u64,
+    pub pending: u64,
     pub delivered: u64,
     /// The longest time from submission to receipt.
     pub max_receipt_ms: u32,
@@ -38,6 +39,7 @@ impl Progress {
         counts.offered += increment.offered;
         counts.saved += increment.saved;
         counts.refused += increment.refused;
+        counts.pending += increment.pending;
         counts.delivered += increment.delivered;
         counts.max_receipt_ms = counts.max_receipt_ms.max(increment.max_receipt_ms);
         counts.max_end_to_end_ms = counts.max_end_to_end_ms.max(increment.max_end_to_end_ms);
@@ -56,13 +58,13 @@ impl Progress {
     /// Formats the counts and resets the latency maximums.
     pub fn take_line(&self, seconds: f64) -> String {
         let State { counts, certified_batches, .. } = &mut *self.lock_state();
-        let Counts { offered, saved, refused, delivered, .. } = *counts;
+        let Counts { offered, saved, refused, pending, delivered, .. } = *counts;
         let mut line = format!("{seconds:5.0} s");
         if offered > 0 {
             let take_seconds = |maximum: &mut u32| f64::from(std::mem::take(maximum)) / 1e3;
             line += &format!(
-                "  offered {offered}  saved {saved}  refused {refused}  delivered {delivered}  \
-                 slowest receipt {:.1} s, tip {:.1} s",
+                "  offered {offered}  saved {saved}  refused {refused}  pending {pending}  \
+                 delivered {delivered}  slowest receipt {:.1} s, tip {:.1} s",
                 take_seconds(&mut counts.max_receipt_ms),
                 take_seconds(&mut counts.max_end_to_end_ms),
             );

@@ -92,6 +92,10 @@ pub enum Record {
         reason: String,
         table: Table,
     },
+    Pending {
+        reason: String,
+        table: Table,
+    },
     /// Tips that arrived in the expected mailbox with the expected body.
     Deliveries(Table),
     UnexpectedDelivery {
@@ -156,6 +160,7 @@ impl Recorder {
                     | Record::FaultStarted { .. }
                     | Record::Receipts(_)
                     | Record::Refusals { .. }
+                    | Record::Pending { .. }
                     | Record::Deliveries(_)
                     | Record::UnexpectedDelivery { .. }
                     | Record::Failure(_) => encoder.flush()?,

@@ -129,7 +129,8 @@ fn late_batches_of_mostly_cover_cause_an_alarm_and_no_refusal() {
                 network.bandwidth_mbit = 60\nnetwork.declared_bandwidth_mbit = 1000";
     let (report, _) = run_cascade(text, &["silent"], SILENT_PAIR, 100);
     assert_only_late_tips(&report);
-    assert!(report.delivery_seconds.max > 30.0 && report.tips.refused == 0, "{report}");
+    assert!(report.delivery_seconds.max > 30.0, "{report}");
+    assert_eq!(report.tips.saved, report.tips.offered, "{report}");
     let alarms = Vec::from_iter(report.measurements.alarms.keys());
     assert!(matches!(alarms[..], [text] if text.contains("delivers late")), "{alarms:?}");
 }

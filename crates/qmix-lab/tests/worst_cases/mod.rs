@@ -21,7 +21,7 @@ fn verify_no_refusal_below_the_rate(text: &str, load: u32, scale: u32) {
     let rate = Scenario::parse(text).unwrap().parameters.admission_rate;
     let text = text.replace(&format!("[[0, {load}]]"), &format!("[[0, {}]]", rate * 88 / 100));
     let report = verify_deadline(&Scenario::parse(&text).unwrap(), scale);
-    assert_eq!(report.tips.refused, 0, "{report}");
+    assert_eq!(report.tips.saved, report.tips.offered, "{report}");
 }
 
 #[test]
@@ -58,5 +58,5 @@ fn flood_that_moves_between_three_pairs_keeps_the_deadline() {
 #[should_panic(expected = "tips were refused below the rate")]
 fn known_issue_flood_that_moves_between_three_pairs_causes_no_refusal() {
     let report = verify_deadline(&Scenario::parse(MOVING_FLOOD).unwrap(), 125);
-    assert!(report.tips.refused == 0, "tips were refused below the rate: {report}");
+    assert!(report.tips.saved == report.tips.offered, "tips were refused below the rate: {report}");
 }

@@ -212,7 +212,11 @@ impl<'a> Load<'a> {
     fn build_outcome(&self, submission: &Submission, tip: u64) -> Event {
         let Some((time, receipt)) = &submission.receipt else {
             let time = to_load_seconds(submission.next_attempt);
-            return Event::Refusal { time, tip, reason: submission.last_failure.clone() };
+            let reason = submission.last_failure.clone();
+            return match submission.first_post_time {
+                None => Event::Refusal { time, tip, reason },
+                Some(_) => Event::Pending { time, tip, reason },
+            };
         };
         let statement = receipt.as_ref().map(|receipt| &receipt.certificate.statement);
         Event::Receipt {
