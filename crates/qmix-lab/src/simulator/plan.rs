@@ -114,6 +114,9 @@ pub struct Plan {
     pub source_times: Vec<Time>,
     /// Until this time, a source posts its packet once and gets no response.
     pub source_outage_end: Time,
+    /// Whether faulty gateways take invalid copies of every source's packets, or only of the first
+    /// source's. Such a block stops the lane, which leaves the lane's other attacks less time.
+    pub has_copies_of_every_source: bool,
 }
 
 pub fn draw_duration(rng: &mut Random, milliseconds: Range<u64>) -> Duration {
@@ -160,6 +163,7 @@ impl Plan {
             poll_interval: Duration::from_millis(draw_item(rng, &[5, 20, 20, 40])),
             max_link_delay: Duration::from_millis(draw_item(rng, &[20, 100, 250])),
             heal_time: Time(draw_duration(rng, 4000..12_000) * time_scale),
+            has_copies_of_every_source: seed % 4 == 3,
             ..Self::default()
         };
         plan.source_times = (0..rng.random_range(3..10)).map(|_| plan.draw_time(rng)).collect();

@@ -122,17 +122,27 @@ impl Sources {
             let rng = &mut world.rng;
             source.next_attempt = world.now.max(self.outage_end) + draw_duration(rng, 300..1500);
             source.remaining_replay_count -= usize::from(source.is_saved);
-            // A cheating gateway puts a modified copy into its lane ahead of the packet, or a copy
-            // into its lane of the next epoch. An honest gateway's driver refuses both.
+            // An eavesdropper posts a modified copy ahead of the packet, or a copy in the next epoch.
             let copy = match rng.random_range(0..8) {
-                0 => Some(build_post(query.epoch, flip_bit(rng, bytes))),
-                1 => Some(build_post(query.epoch.next(), bytes.clone())),
+                0 => Some((query.epoch, flip_bit(rng, bytes))),
+                1 => Some((query.epoch.next(), bytes.clone())),
                 _ => None,
             };
-            // Such a block stops the lane for the epoch, so only one source's packets are used.
-            let is_target = source_index == 0 && !world.nodes[gateway].is_following_protocol();
-            if let Some(request) = copy.filter(|_| is_target) {
-                self.send_request(world, gateway, request);
+            if let Some((epoch, packet)) = copy {
+                let is_target = source_index == 0 || world.plan.has_copies_of_every_source;
+                // A faulty gateway can omit the check that its relay makes before the member's.
+                let request = match is_target && !world.nodes[gateway].is_following_protocol() {
+                    true => Ok(build_post(epoch, packet)),
+                    false => Request::verify_submission(
+                        &world.deployment.committees[0],
+                        epoch,
+                        packet,
+                        0,
+                    ),
+                };
+                if let Ok(request) = request {
+                    self.send_request(world, gateway, request);
+                }
             }
             self.post_packet(world, source_index, gateway);
         }
