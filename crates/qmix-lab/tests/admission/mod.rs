@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use qmix_crypto::LayerLayout;
 use qmix_lab::history::{Event, HistoryWriter, read_history};
@@ -90,7 +91,8 @@ fn ramp_is_not_refused_with_two_flooding_lanes() {
 /// Every tip must be in time, and the rate must hold without the initial burst.
 #[test]
 fn overload_of_links_with_their_true_bandwidth_keeps_90_percent_in_time() {
-    let rate = derive_rate(400);
+    // The manual's figure, so that a lower derived rate fails the test.
+    let rate = 503.0;
     let text = format!(
         "duration_seconds = 100\ntraffic.rate = [[0, {}]]\nnetwork.bandwidth_mbit = 400",
         2.0 * compute_tip_capacity(400)
@@ -100,25 +102,39 @@ fn overload_of_links_with_their_true_bandwidth_keeps_90_percent_in_time() {
     assert!(report.passed && saved_rate > 0.9 * rate, "{saved_rate} tips/s: {report}");
 }
 
+static FALSE_BANDWIDTH_RUN: LazyLock<(Report, Vec<SavedTip>)> = LazyLock::new(|| {
+    let text = format!(
+        "duration_seconds = 170\ntraffic.rate = [[0, {}]]\n\
+         network.bandwidth_mbit = 400\nnetwork.declared_bandwidth_mbit = 10000",
+        2.0 * compute_tip_capacity(400)
+    );
+    run_cascade(&text, &["silent"], SILENT_PAIR, 200)
+});
+
+#[test]
+#[should_panic(expected = "a tip that was saved before the false bandwidth showed is late")]
+fn known_issue_overload_of_links_with_a_false_bandwidth_makes_no_saved_tip_late() {
+    let (report, _) = &*FALSE_BANDWIDTH_RUN;
+    assert!(
+        report.passed,
+        "a tip that was saved before the false bandwidth showed is late: {report}"
+    );
+}
+
 /// Only a late batch shows that the descriptors are false, so the tips before it are late too.
 #[test]
 fn overload_of_links_with_a_false_bandwidth_keeps_90_percent_in_time() {
     let capacity = compute_tip_capacity(400);
-    let text = format!(
-        "duration_seconds = 170\ntraffic.rate = [[0, {}]]\n\
-         network.bandwidth_mbit = 400\nnetwork.declared_bandwidth_mbit = 10000",
-        2.0 * capacity
-    );
-    let (report, tips) = run_cascade(&text, &["silent"], SILENT_PAIR, 200);
-    assert_only_late_tips(&report);
+    let (report, tips) = &*FALSE_BANDWIDTH_RUN;
+    assert_only_late_tips(report);
     assert!(report.measurements.alarms.keys().any(|text| text.contains("limits new tips")));
     let late_tips = tips.iter().filter(|tip| tip.delivery_time - tip.receipt_time > 30.0);
     let last_receipt_time = late_tips.map(|tip| tip.receipt_time).fold(0.0, f64::max);
     assert!(last_receipt_time < 50.0, "a tip that was saved at {last_receipt_time} s is late");
-    let saved_rate = measure_saved_rate(&tips, 90.0..170.0);
+    let saved_rate = measure_saved_rate(tips, 90.0..170.0);
     assert!(saved_rate > 0.9 * capacity, "{saved_rate} of {capacity} tips/s");
     for start in (90..170).step_by(10).map(f64::from) {
-        let ratio = measure_saved_rate(&tips, start..start + 10.0) / saved_rate;
+        let ratio = measure_saved_rate(tips, start..start + 10.0) / saved_rate;
         assert!((0.75..1.25).contains(&ratio), "the rate at {start} s is {ratio} times its mean");
     }
 }

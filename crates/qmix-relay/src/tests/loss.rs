@@ -12,8 +12,20 @@ use crate::net::parity::LossReport;
 
 const DELAY: Duration = Duration::from_millis(600);
 
-/// Returns the duration of each of 18 bursts of 1 MB, and the share of parity in the sent bytes.
-async fn measure_bursts(loss_percent: f64, bandwidth_mbit: u32) -> (Vec<Duration>, f64) {
+struct Burst {
+    duration: Duration,
+    quic_bytes: u64,
+    parity_bytes: u64,
+}
+
+fn compute_parity_share(bursts: &[Burst]) -> f64 {
+    let parity_bytes: u64 = bursts.iter().map(|burst| burst.parity_bytes).sum();
+    let quic_bytes: u64 = bursts.iter().map(|burst| burst.quic_bytes).sum();
+    parity_bytes as f64 / (quic_bytes + parity_bytes) as f64
+}
+
+/// Sends 18 bursts of 1 MB. The first 3 have the parity of a new connection.
+async fn measure_bursts(loss_percent: f64, bandwidth_mbit: u32) -> Vec<Burst> {
     let network = Network::new();
     let (_receiver, probe) = network.start_relay(1).await;
     let delay_ms = [("relay-1".into(), DELAY.as_millis() as u32)].into();
@@ -22,37 +34,41 @@ async fn measure_bursts(loss_percent: f64, bandwidth_mbit: u32) -> (Vec<Duration
     config.bandwidth_mbit = bandwidth_mbit.try_into().unwrap();
     let (sender, sender_probe) = start_probed_relay(config, links).await;
     wait_until("the link", || sender_probe.count_connections(1) > 0).await;
-    let mut durations = Vec::new();
+    let (mut bursts, mut previous_counts) = (Vec::new(), [0; 2]);
     for number in 0..18 {
         let start = Instant::now();
         sender_probe.queue_poll([send_to(1, build_message(number, Some(1_000_000)))]);
         wait_until("the burst", || probe.list_received(0, true).contains(&number)).await;
-        durations.push(start.elapsed());
+        let counts = sender.get_handle().get_link_byte_counts();
+        let [quic_bytes, parity_bytes] = [0, 1].map(|index| counts[index] - previous_counts[index]);
+        bursts.push(Burst { duration: start.elapsed(), quic_bytes, parity_bytes });
+        previous_counts = counts;
     }
-    let [quic_bytes, parity_bytes] = sender.get_handle().get_link_byte_counts();
-    (durations, parity_bytes as f64 / (quic_bytes + parity_bytes) as f64)
+    bursts
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn measured_loss_costs_no_round_trip() {
-    let (durations, parity_share) = measure_bursts(1.5, 1000).await;
-    // Each burst loses about 12 datagrams, and a retransmission arrives after 3 delays. The first
-    // 3 bursts have the parity of a new connection, which needs no measurement.
+    let bursts = measure_bursts(1.5, 1000).await;
+    // Each burst loses about 12 datagrams, and a retransmission arrives after 3 delays.
+    let durations = Vec::from_iter(bursts.iter().map(|burst| burst.duration));
     assert!(durations[3..6].iter().any(|&duration| duration < 3 * DELAY), "{durations:?}");
-    assert!((0.05..0.35).contains(&parity_share), "{parity_share}");
+    let parity_share = compute_parity_share(&bursts);
+    assert!((0.05..0.2).contains(&parity_share), "{parity_share}");
 }
 
 /// At 40 Mbit/s, the bursts take about half of the receiver's share of the link.
 #[tokio::test(flavor = "multi_thread")]
 async fn parity_continues_on_a_loaded_link() {
-    let (_, parity_share) = measure_bursts(1.5, 40).await;
+    let parity_share = compute_parity_share(&measure_bursts(1.5, 40).await);
     assert!((0.05..0.35).contains(&parity_share), "{parity_share}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn parity_costs_under_5_percent_on_a_clean_link() {
-    let (_, parity_share) = measure_bursts(0.0, 1000).await;
-    assert!(parity_share < 0.05, "{parity_share}");
+    let bursts = measure_bursts(0.0, 1000).await;
+    let shares = [&bursts[..6], &bursts[4..]].map(compute_parity_share);
+    assert!(shares[0] < 0.05 && shares[1] < 0.001, "{shares:?}");
 }
 
 /// At 8 Mbit/s, the parity for a peer is limited to 64 kB/s, with a burst of 8 s.
