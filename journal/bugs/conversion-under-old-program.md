@@ -7,7 +7,10 @@ printed it twice.
 
 **Cause:** The conversion does not look for other processes, and 0.3 does not know the new digests of parts.
 
-**Fix:** None yet, and no attempt was made. The conversion could require an exclusive lock. The changelog says to stop
-`serve` first.
+**Fix:** The conversion takes SQLite's exclusive lock, which any open connection of another process prevents. It retries
+for 3 s, since two new processes block each other too, and then fails with exit code 1 and says to stop the old program.
+It also checks the passphrase first.
 
-**Test:** `test_known_issue_inbox_is_converted_while_an_earlier_release_has_it_open`, which is expected to fail.
+**Cost:** No command of the new release works until the old one has stopped.
+
+**Test:** `test_inbox_is_not_converted_while_an_earlier_release_has_it_open`, `concurrent_commands_convert_one_inbox`.

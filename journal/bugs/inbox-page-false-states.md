@@ -9,6 +9,8 @@
 - **Fix:** Drafts are compared without surrounding white space. Failed drafts have their own notice. The tab says that
   no program answers at its address, and what to do. The empty result is hidden while a search is pending. The second
   click is discarded.
-- **Cost:** A tab still has to be reopened after nine restarts, and its badge says Stopped.
+- **Cost:** A tab still has to be reopened after nine restarts, and its badge says Unreachable instead of Stopped,
+  since a tab cannot tell a stopped program from one at another port.
 - **Test:** `test_reply_form_shows_whether_a_draft_was_sent`, `test_pending_search_does_not_claim_that_nothing_matches`,
-  `test_double_click_in_the_dialog_opens_no_tip`.
+  `test_double_click_in_the_dialog_opens_no_tip`,
+  `test_tab_at_a_forgotten_port_does_not_claim_that_the_program_is_stopped`.

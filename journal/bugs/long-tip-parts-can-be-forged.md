@@ -15,4 +15,10 @@
 - **Test:** the tests in `crates/qmix-client/tests/newsroom/forged_parts.rs`, and
   `every_part_of_a_long_tip_has_the_same_manifest`.
 - **Check:** A checker found that a tip changed its `tip_id` when a part with a manifest joined one without. It now keeps
-  it. An incomplete tip that release 0.3 has printed still changes it at the upgrade, since that one is the secret.
+  it. See also `printed-long-tip-changes-its-id.md`.
+- **Open, and no fix is possible:** For a source of 0.3, a part is a function of public keys, fresh randomness, its
+  text, and the identifier, count and reply key that every part repeats. The thief reads those three in the first part,
+  and so can produce exactly the entry that the source would for any text. The network hides the sender. So any inbox
+  that joins the source's part also joins the thief's. Joining neither would split every such tip, which
+  `parts_for_two_keys_join_in_a_thread_of_the_replaced_key_and_keep_their_replies` forbids, and the forged part would
+  still arrive beside it. The test is `known_issue_thief_of_the_replaced_key_forges_a_part_for_a_source_of_0_3`.

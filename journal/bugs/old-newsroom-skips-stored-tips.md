@@ -8,7 +8,15 @@ get it either.
 **Cause:** An outbox must seal a tip before its epoch is known, which needs seal version 2. Release 0.1 opens only
 version 1.
 
-**Fix:** None yet, and no attempt was coded. The source cannot tell: its outbox hides the recipient. The upgraded inbox
-could rewind its cursors and fetch the relays' last 7 days again.
+**Fix:** The conversion of an inbox of 0.1 starts a rescan: a second cursor, from batch 0. The hashes of the stored tips
+discard the repeats. Resetting the only cursor was rejected: every batch that the relays have deleted would be reported
+as a gap, and the inbox's own acknowledgement as that of a thief.
 
-**Test:** `known_issue_newsroom_of_0_1_skips_a_tip_from_an_outbox`, which is expected to fail.
+**Cost:** One more download of the relays' retention, behind which new tips wait. Inbox format 5.
+
+**Test:** `converted_inbox_of_0_1_gets_the_tips_that_it_has_skipped`.
+
+**Open:** Once the relays have deleted an acknowledged batch, no copy of its tips exists. An inbox that another release
+has converted no longer shows that it was one of 0.1. The source cannot avoid seal version 2: its outbox hides the
+recipient, and version 1 needs the recipient's key in the epoch of the post. The test is
+`known_issue_newsroom_of_0_1_skips_a_tip_from_an_outbox`.

@@ -2,11 +2,16 @@
 
 **Found by:** a model tester of the newsroom's fixes.
 
-**Symptom:** `list` printed one tip twice, omitted another and exited with 0. `backup` writes no file for such an inbox.
+**Symptom:** `list` printed one tip twice, omitted another and exited with 0. `backup` wrote no file for such an inbox.
 
 **Cause:** The checks compared only counts and ranges. `VACUUM` keeps the rows' order, so the repair of the copy fails.
 
 **Fix:** A row with its predecessor's id is reported as damaged. Other damage to ids and cell pointers may still go
-unnoticed. The backup is not fixed, and no attempt was made.
+unnoticed. If `VACUUM` leaves damage in a backup's copy, every table is created again and filled row by row. Two tips
+whose ids are out of order both get new numbers, since either may be the wrong one.
 
-**Test:** `repeated_row_id_is_reported`; `known_issue_inbox_with_a_repeated_row_id_has_no_backup` is expected to fail.
+**Cost:** Those two tips move to the end of their threads.
+
+**Test:** `repeated_row_id_is_reported`, `backup_of_an_inbox_with_a_repeated_row_id_has_every_tip_and_no_wrong_number`.
+
+**Other instances:** A hash out of order prevented the backup too (`backup_of_an_inbox_with_a_hash_out_of_order_restores`).

@@ -7,4 +7,5 @@
 - **Fix:** Threads are ordered by the sequence of each tip's first part. The first remaining tip carries the pending
   replies to deleted ones.
 - **Cost:** A column and a partial index in inbox format 4.
-- **Test:** `reply_keeps_its_position_and_its_mark_when_a_part_arrives_or_a_tip_is_deleted`.
+- **Test:** `reply_keeps_its_position_and_its_mark_when_a_part_arrives_or_a_tip_is_deleted`, and in both browsers
+  `test_reply_keeps_its_mark_and_its_position_after_a_part_and_a_deletion`.

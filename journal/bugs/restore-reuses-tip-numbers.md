@@ -10,5 +10,3 @@
 - **Other instances:** A new inbox at the path of a lost one skips numbers too, also after `serve` alone, which a
   checker found missing
   (`successor_of_a_lost_inbox_reuses_no_printed_number`). A file that is copied back by hand continues its own count.
-- **Open:** A restored inbox prints the tips since its backup again without a mark
-  (`known_issue_restored_inbox_prints_the_tips_since_its_backup_again_unmarked`). No fix was tried.

@@ -195,3 +195,46 @@ def test_thread_is_shown_although_the_read_state_cannot_be_stored(
     get_row(page, 1).click()
     expect(page.locator("#error-notice")).to_contain_text("full")
     expect(page.locator("#thread")).to_contain_text("Correction")
+
+
+def test_tab_at_a_forgotten_port_does_not_claim_that_the_program_is_stopped(
+    server: Server, page: Page
+) -> None:
+    expect(page.locator("#counts")).to_contain_text("0 tips")
+    server.stop_process()
+    # The ninth restart removes the tab's port from this file.
+    server.store.with_name("inbox.page.toml").unlink()
+    server.start_process()
+    expect(page.locator("#network-notice")).to_contain_text("open the address that it printed")
+    assert page.locator("#connection").text_content() == "Unreachable"
+
+
+def test_reply_keeps_its_mark_and_its_position_after_a_part_and_a_deletion(
+    server: Server, page: Page
+) -> None:
+    insert_long_tip(server.store)
+    get_row(page, 1).click()
+    page.locator("#reply-text").fill("Who signed it?")
+    page.locator("#send-reply").click()
+    expect(get_row(page, 1).locator(".thread-state")).to_have_text("Reply pending")
+    add_part(server.store)
+    expect(page.locator("#reader-title")).to_contain_text("Tip 2")
+    expect(get_row(page, 2).locator(".thread-state")).to_have_text("Reply pending")
+    expect(page.locator("#open-message + .reply .tip-text")).to_have_text("Who signed it?")
+
+    insert_thread_tip(server.store, 1, "A follow-up.")
+    expect(get_row(page, 3).locator(".thread-state")).to_have_text("Follow-up")
+    page.locator("#delete").click()
+    page.locator("#confirm-delete").click()
+    expect(page.locator(".thread-state")).to_have_text(["Reply pending"])
+
+
+def test_search_keeps_a_hebrew_acronym_whole_in_both_spellings(server: Server, page: Page) -> None:
+    acronyms = ['צה"ל', "צה\u05f4ל"]
+    insert_tips(server.store, [*acronyms, "צהריים טובים לכולם"])
+    for acronym in acronyms:
+        page.get_by_label("Search tips").fill("")
+        expect(page.locator(".tip-row")).to_have_count(3)
+        page.get_by_label("Search tips").fill(acronym)
+        expect(page.locator(".preview mark")).to_have_text(acronyms[::-1])
+        expect(page.locator(".tip-row")).to_have_count(2)

@@ -80,7 +80,7 @@ def test_arrival_search_read_state_and_deletion_by_keyboard(
         page.keyboard.press("Escape")
         page.get_by_label("Unread only").check()
         expect(rows).to_have_count(3)
-    expect(page.locator("#connection")).to_have_text("Stopped")
+    expect(page.locator("#connection")).to_have_text("Unreachable")
 
     page.goto(start_server("newsroom", "serve", *arguments))
     expect(counts).to_have_text("4 tips, 3 unread")

@@ -7,9 +7,8 @@ import signal
 import sqlite3
 import subprocess
 import time
-import urllib.error
 import urllib.request
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -19,6 +18,11 @@ from ..browser.test_inbox_replies import insert_thread_tip
 from ..conftest import BINARY, REPOSITORY, Devnet
 
 Argument = str | Path
+
+# Copies the inbox to a small file system, which exists only in the mount namespace of the command.
+FULL_DISK_SCRIPT = """mount -t tmpfs -o size=2m tmpfs disk; cp -R inbox* disk
+                      head -c 3M /dev/zero >disk/filler || exec "$@" """
+FULL_DISK_COMMAND = ["unshare", "--mount", "sh", "-ec", FULL_DISK_SCRIPT, "sh"]
 
 
 def run_command(
@@ -213,46 +217,82 @@ def test_successor_of_a_lost_key_is_backed_up_before_it_is_listed(
     assert run_successfully("public-key", "--key", key) == public_key
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_inbox_of_an_earlier_format_does_not_open_on_a_full_disk(
-    tmp_path: Path,
-) -> None:
-    sample = REPOSITORY / "crates/qmix/tests/samples/newsroom-v2/inbox"
-    (tmp_path / "inbox").write_bytes(sample.read_bytes())
-    assert run_command("list", "--store", tmp_path / "inbox", max_file_bytes=0).returncode == 0
+def copy_earlier_inbox(directory: Path) -> bytes:
+    """Creates the files `key` and `inbox` of release 0.1, and returns the bytes of the latter."""
+    for name in ["key", "inbox"]:
+        sample = REPOSITORY / "crates/qmix/tests/samples/newsroom-v2" / name
+        (directory / name).write_bytes(sample.read_bytes())
+    return (directory / "inbox").read_bytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_inbox_is_converted_while_an_earlier_release_has_it_open(
-    tmp_path: Path,
-) -> None:
-    sample = REPOSITORY / "crates/qmix/tests/samples/newsroom-v2/inbox"
-    (tmp_path / "inbox").write_bytes(sample.read_bytes())
+def test_inbox_of_an_earlier_format_is_readable_on_a_full_disk(tmp_path: Path) -> None:
+    content = copy_earlier_inbox(tmp_path)
+    result = run_command("list", "--store", tmp_path / "inbox", max_file_bytes=0)
+    assert (result.returncode, "A stored tip." in result.stdout) == (0, True), result.stderr
+    assert (tmp_path / "inbox").read_bytes() == content
+    result = run_command(
+        "delete-reply", "--store", tmp_path / "inbox", "--reply=1", max_file_bytes=0
+    )
+    assert (result.returncode, "until it is converted" in result.stderr) == (1, True)
+
+    (tmp_path / "disk").mkdir()
+    backup = [BINARY, "newsroom", "backup", "--key=key", "--store=disk/inbox", "--output=backup"]
+    subprocess.run([*FULL_DISK_COMMAND, *backup], cwd=tmp_path, check=True)
+    restored = ["--store", tmp_path / "restored"]
+    run_successfully(
+        "restore", "--input", tmp_path / "backup", "--key", tmp_path / "key", *restored
+    )
+    assert "A stored tip." in run_successfully("list", *restored)
+
+
+def test_inbox_is_not_converted_while_an_earlier_release_has_it_open(tmp_path: Path) -> None:
+    copy_earlier_inbox(tmp_path)
     with closing(sqlite3.connect(tmp_path / "inbox")) as old_program:
         old_version = old_program.execute("PRAGMA user_version").fetchall()
-        run_command("list", "--store", tmp_path / "inbox")
+        result = run_command("list", "--store", tmp_path / "inbox")
+        assert (result.returncode, "stop that release's" in result.stderr) == (1, True)
         assert old_program.execute("PRAGMA user_version").fetchall() == old_version
+    assert "A stored tip." in run_successfully("list", "--store", tmp_path / "inbox")
+
+
+def test_fetch_marks_tips_as_repeats_until_a_restored_inbox_has_caught_up(
+    devnet: Devnet, files: list[Argument], tmp_path: Path
+) -> None:
+    run_successfully("backup", *files, "--output", tmp_path / "backup")
+    (tmp_path / "inbox").unlink()
+    run_successfully("restore", "--input", tmp_path / "backup", *files)
+    for is_marked in [True, False]:
+        insert_tips(tmp_path / "inbox", ["tip"])
+        output = run_successfully("fetch", "--json", "--config", devnet.config, *files)
+        assert json.loads(output).get("may_repeat", False) == is_marked
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_tip_cannot_be_deleted_on_a_full_disk(
+def test_known_issue_fetch_with_wait_disconnects_at_its_first_tip(
     devnet: Devnet, files: list[Argument], tmp_path: Path
 ) -> None:
-    insert_tips(tmp_path / "inbox", ["junk"])
+    insert_tips(tmp_path / "inbox", ["tip"])
+    start_time = time.monotonic()
+    run_command("fetch", "--config", devnet.config, *files, "--wait=120").check_returncode()
+    # Without a tip, the connections stay open for the whole time.
+    assert time.monotonic() - start_time >= 120
+
+
+@pytest.mark.parametrize(("tip_count", "path"), [(1, "tips/1"), (24, "tips?text=junk&before=99")])
+def test_tips_are_deleted_on_a_full_disk(
+    devnet: Devnet, files: list[Argument], tmp_path: Path, tip_count: int, path: str
+) -> None:
+    insert_tips(tmp_path / "inbox", ["junk" * 4000] * tip_count)
     disk = tmp_path / "disk"
     disk.mkdir()
-    # The small file system exists only in the mount namespace of this one process.
-    script = """mount -t tmpfs -o size=1m tmpfs disk; cp inbox disk
-                head -c 2M /dev/zero >disk/filler || exec "$@" """
     serve = [BINARY, "newsroom", "serve", "--config", devnet.config, *files[:3], disk / "inbox"]
-    command = ["unshare", "--mount", "sh", "-ec", script, "sh", *serve]
+    command = [*FULL_DISK_COMMAND, *serve]
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as process:
         try:
             _, url = next(iter(process.stdout or [])).split()
             headers = {"origin": "/".join(url.split("/")[:3])}
-            request = urllib.request.Request(f"{url}api/tips/1", method="DELETE", headers=headers)
-            with suppress(urllib.error.HTTPError):
-                urllib.request.urlopen(request).close()
+            request = urllib.request.Request(f"{url}api/{path}", method="DELETE", headers=headers)
+            urllib.request.urlopen(request).close()
             with urllib.request.urlopen(f"{url}api/status") as response:
                 assert json.load(response)["total_count"] == 0
         finally:

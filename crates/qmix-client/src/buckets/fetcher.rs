@@ -125,6 +125,10 @@ impl Fetcher {
         let mut ticks = interval(HEDGE_CHECK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            // Each hedge to a member that drops all packets would double the delay before the next.
+            if attempt_count > attempts.len() {
+                waiting.make_contiguous().sort_by_cached_key(|item| self.group.is_silent(item.0));
+            }
             let start_count = attempt_count.saturating_sub(attempts.len()).min(waiting.len());
             attempts.extend(waiting.drain(..start_count).map(|(member, time)| {
                 let duration = REQUEST_TIMEOUT * backoff_factor;

@@ -14,6 +14,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::connection::MultiplexedConnection;
+use super::latencies::MIN_HEDGE_DELAY;
 use crate::connection::{ConnectionError, decode_body};
 
 /// One attempt to connect, whose result all concurrent requests share.
@@ -24,6 +25,7 @@ struct Endpoint {
     relay: RelayDescriptor,
     connection: SharedConnection,
     received_bytes: Arc<AtomicU64>,
+    first_request_time: Option<Instant>,
     /// The last certificate request got no answer, and no batch has arrived since.
     has_failed: bool,
 }
@@ -50,6 +52,7 @@ impl ExitGroup {
                 relay: relay.clone(),
                 connection: Arc::default(),
                 received_bytes: Arc::default(),
+                first_request_time: None,
                 has_failed: false,
             })
         };
@@ -81,6 +84,13 @@ impl ExitGroup {
     pub fn list_received_bytes(&self) -> Vec<u64> {
         let load = |member| self.lock_endpoint(member).received_bytes.load(Ordering::Relaxed);
         self.committee.members().iter().map(load).collect()
+    }
+
+    /// Returns whether `member` has sent no byte since its first request, and that is late.
+    pub(super) fn is_silent(&self, member: MemberIndex) -> bool {
+        let endpoint = self.lock_endpoint(member);
+        endpoint.received_bytes.load(Ordering::Relaxed) == 0
+            && endpoint.first_request_time.is_some_and(|time| time.elapsed() >= MIN_HEDGE_DELAY)
     }
 
     /// Returns false if more than f members did not answer their last certificate request, and no
@@ -139,6 +149,7 @@ impl ExitGroup {
             let body = connection.post(&path, encode(request).into()).await?;
             decode_body(&body)
         };
+        self.lock_endpoint(member).first_request_time.get_or_insert_with(Instant::now);
         let shared = self.get_connection(member);
         let is_reused = shared.initialized();
         match send_request(shared.clone()).await {

@@ -104,7 +104,7 @@ impl Requests {
         lock(&self.latencies).record_failure(member);
     }
 
-    /// Returns every member, responsive ones first. With `is_striped`, those are ordered by their
+    /// Returns every member, responsive ones first and silent ones last. With `is_striped`, those are ordered by their
     /// number of unanswered requests.
     pub fn list_members(&self, is_striped: bool) -> Vec<MemberIndex> {
         let responsive = lock(&self.latencies).list_responsive_members();
@@ -117,6 +117,7 @@ impl Requests {
                 (!responsive.contains(member), request_count)
             });
         }
+        members.sort_by_cached_key(|&member| self.group.is_silent(member));
         members
     }
 

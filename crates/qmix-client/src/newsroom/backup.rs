@@ -9,6 +9,7 @@ use zeroize::Zeroizing;
 use super::inbox::encryption::unlock_cipher;
 use super::inbox::recovery::{mark_as_restored, repair_copy};
 use super::inbox::schema::{APPLICATION_ID, FORMAT_VERSION, read_format};
+use super::passphrase::Cipher;
 use super::{Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase, drain_spool};
 use crate::files::{FileError, TemporaryFile, create_secret_file, persist_new_file};
 
@@ -32,14 +33,19 @@ pub fn write_backup(
     inbox.verify_owner(&keys)?;
     // The relays may have deleted the spooled entries.
     let drain_error = drain_spool(keys.clone(), inbox).err();
+    // SQLite's own check does not see a changed text. This one also requests such a tip again, so it
+    // precedes the copy.
+    let tip_error = inbox.visit_tips(|_| Ok::<_, NewsroomError>(())).err();
     let (file, to_error) = (create_secret_file(path)?, NewsroomError::for_database(path));
     let copy = inbox.run(|source| Ok(copy_database(source, &file, report_progress)))?;
     let copy = copy.map_err(&to_error)?;
     // This completes the erasure of the tips that were deleted during the copy.
     inbox.truncate_log();
-    let damage = repair_copy(&copy).map_err(|cause| match cause.sqlite_error_code() {
-        Some(ErrorCode::DatabaseCorrupt) => NewsroomError::for_database(inbox.path())(cause),
-        _ => to_error(cause),
+    let damage = repair_copy(&copy, inbox.cipher.as_deref()).map_err(|cause| {
+        match cause.sqlite_error_code() {
+            Some(ErrorCode::DatabaseCorrupt) => NewsroomError::for_database(inbox.path())(cause),
+            _ => to_error(cause),
+        }
     })?;
     let write_keys = || {
         copy.pragma_update(None, "application_id", BACKUP_APPLICATION_ID)?;
@@ -58,10 +64,7 @@ pub fn write_backup(
         let path = inbox.path().display();
         format!("{path} is damaged ({damage}), and the backup has its readable rows; restore it")
     });
-    // SQLite's own check does not see a changed text.
-    let damage = damage.or_else(|| {
-        inbox.visit_tips(|_| Ok::<_, NewsroomError>(())).err().map(|error| error.to_string())
-    });
+    let damage = damage.or(tip_error.map(|error| error.to_string()));
     let errors = drain_error.map(|error| error.to_string());
     Ok(damage.into_iter().chain(errors).collect())
 }
@@ -109,7 +112,7 @@ pub fn restore_inbox(
     let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
     let mut backup = Connection::open_with_flags(absolute_path, OpenFlags::SQLITE_OPEN_READ_ONLY)
         .map_err(&to_error)?;
-    let keys = read_keys(&backup, path, passphrase)?;
+    let (keys, cipher) = read_keys(&backup, path, passphrase)?;
     if existing_keys.is_some_and(|existing| !keys.keys.iter().all(|key| existing.contains_key(key)))
     {
         return Err(FileError::Exists { path: key_path.into() }.into());
@@ -123,7 +126,7 @@ pub fn restore_inbox(
         let copy = copy_database(&mut backup, &file, report_progress)?;
         copy.pragma_update(None, "application_id", APPLICATION_ID)?;
         copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE secret_key")?;
-        if let Some(damage) = repair_copy(&copy)? {
+        if let Some(damage) = repair_copy(&copy, cipher.as_ref())? {
             tracing::warn!("{} is damaged ({damage}); restoring its readable rows", path.display());
         }
         mark_as_restored(&copy)
@@ -134,6 +137,9 @@ pub fn restore_inbox(
     })?;
     persist_new_file(file, inbox_path)?;
     let inbox = Inbox::unlock(inbox_path, passphrase)?;
+    if let Err(error) = inbox.delete_withdrawn_replies() {
+        tracing::warn!("withdrawn replies are deleted before the next post: {error}");
+    }
     match existing_keys.and_then(|existing| existing.passphrase.as_ref()) {
         Some(current) if keys.passphrase.as_ref() != Some(current) => inbox.set_passphrase(current),
         _ => Ok(inbox),
@@ -144,7 +150,7 @@ fn read_keys(
     backup: &Connection,
     path: &Path,
     passphrase: Option<&Passphrase>,
-) -> Result<KeyRing, NewsroomError> {
+) -> Result<(KeyRing, Option<Cipher>), NewsroomError> {
     let to_error = NewsroomError::for_database(path);
     let cipher = match read_format(backup).map_err(&to_error)? {
         (BACKUP_APPLICATION_ID, 1 | 2) => None,
@@ -170,7 +176,8 @@ fn read_keys(
     let keys: Option<Vec<_>> = read_rows().map_err(to_error)?.chunks(2).map(decode_key).collect();
     let keys = (keys.filter(|keys| !keys.is_empty()))
         .ok_or_else(|| FileError::invalid(path, "a key in the backup is damaged"))?;
-    Ok(KeyRing { keys, passphrase: cipher.and(passphrase.cloned()), path: None })
+    let passphrase = cipher.as_ref().and(passphrase.cloned());
+    Ok((KeyRing { keys, passphrase, path: None }, cipher))
 }
 
 /// Copies one snapshot of `source` into `file`, and returns a connection to the copy.

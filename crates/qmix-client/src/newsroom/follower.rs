@@ -10,7 +10,7 @@ use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::sink::{Recipient, Sink};
 use super::spool::Spool;
@@ -97,6 +97,7 @@ impl Follower {
             buckets.push(mailbox.bucket);
             added_version = added_version.min(mailbox.added_version);
             let inbox = inbox.bind_key(&directory, mailbox)?.inbox;
+            inbox.reserve_deletion_space();
             returned_sequences.push(inbox.get_last_sequence()?);
             recipients.push(Recipient { key, inbox, arrival: Notify::new() });
         }
@@ -243,16 +244,32 @@ impl FollowerMonitor {
 
     /// Waits until the follower has downloaded every batch that the members report now, and has
     /// stored their tips if it opens entries. Returns the cascades from which no pages arrived, not
-    /// even in part, for `stall_timeout` before that.
+    /// even in part, for `stall_timeout` before that, and those of which at most f members answer.
     pub async fn wait_until_caught_up(&self, stall_timeout: Duration) -> Vec<CascadeId> {
         let wait_for_cascade = |subscription: Arc<Subscription>| async move {
             let mut stored_batch = subscription.stored_batch.subscribe();
             let catch_up = async {
                 let (group, members) =
                     (&subscription.group, subscription.group.committee.members());
-                let refresh = group.refresh_latest_batch();
+                // On a slow link the answers can wait behind a backlog. New batches extend no wait,
+                // since one member can send them for ever.
+                let wait_for_backlog = async {
+                    sleep(stall_timeout).await;
+                    let known_batch = group.get_latest_batch().max(BatchNumber(1));
+                    if *stored_batch.borrow() < known_batch {
+                        stored_batch.wait_for(|&batch| batch >= known_batch).await.ok();
+                        sleep(stall_timeout).await;
+                    }
+                };
+                let refresh = async {
+                    tokio::select! {
+                        biased;
+                        batch = group.refresh_latest_batch() => Some(batch),
+                        () = wait_for_backlog => None,
+                    }
+                };
                 let latest_batch =
-                    group.run_while_receiving(members, stall_timeout, refresh).await?;
+                    group.run_while_receiving(members, stall_timeout, refresh).await??;
                 while *stored_batch.borrow_and_update() < latest_batch {
                     group
                         .run_while_receiving(members, stall_timeout, stored_batch.changed())

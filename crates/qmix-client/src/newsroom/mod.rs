@@ -106,6 +106,15 @@ pub enum NewsroomError {
     WrongPassphrase { path: PathBuf },
     #[error("another process has {path} open; stop it first")]
     InUse { path: PathBuf },
+    #[error(
+        "{path} has the format of an earlier release, and another process has it open; stop that \
+         release's `serve` or `fetch`, so that this one can convert the file"
+    )]
+    OpenInEarlierRelease { path: PathBuf },
+    #[error(
+        "{path} has the format of an earlier release, and is read-only until it is converted: {cause}"
+    )]
+    NotConverted { path: PathBuf, cause: String },
     #[error("directory version {directory_version} lists no mailbox with this key")]
     UnknownMailbox { directory_version: u64 },
     #[error(transparent)]
@@ -145,10 +154,14 @@ pub enum NewsroomError {
     WrongOwner { path: PathBuf },
     #[error(
         "the inbox {path} is damaged: tip {sequence} has changed since it was stored (damaged tips: \
-         {damaged_count}); the inbox page shows what remains of each"
+         {damaged_count}); the inbox page shows what remains of each, and they are downloaded again \
+         if the relays still have them"
     )]
     DamagedTip { path: PathBuf, sequence: u64, damaged_count: usize },
-    #[error("the inbox {path} is damaged: it has lost tips (count: {tip_count}); restore a backup")]
+    #[error(
+        "the inbox {path} is damaged: it has lost tips (count: {tip_count}); they are downloaded again \
+         if the relays still have them; make a backup and restore it, or an earlier one"
+    )]
     LostTips { path: PathBuf, tip_count: u64 },
     #[error(
         "the download {path} is damaged; its tips arrive in the next run if the relays still have \
@@ -160,6 +173,11 @@ pub enum NewsroomError {
          downloaded again if the relays still have them, and are lost otherwise"
     )]
     MissingSegment { path: PathBuf, cascade: CascadeId, batch: BatchNumber },
+    #[error(
+        "the inbox {path} lacks tips of earlier batches; they are downloaded again if the relays \
+         still have them"
+    )]
+    RescanPending { path: PathBuf },
     #[error(
         "the free disk space limits one download into {path} to {} MiB; the relays keep the rest \
          for the next scheduled run, and more free space raises the limit",
@@ -209,9 +227,24 @@ impl NewsroomError {
             Self::DiskFull { .. }
             | Self::DiskLow { .. }
             | Self::InUse { .. }
+            | Self::NotConverted { .. }
+            | Self::OpenInEarlierRelease { .. }
             | Self::PlaintextRemains { .. }
             | Self::Replaced { .. } => true,
             _ => false,
+        }
+    }
+
+    /// SQLite reports an exhausted quota like any other failed write.
+    fn may_be_full_disk(&self) -> bool {
+        match self {
+            Self::Database { cause, .. } => {
+                cause.sqlite_error_code() == Some(rusqlite::ErrorCode::SystemIoFailure)
+            }
+            Self::Access { cause, .. } => {
+                matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            }
+            _ => matches!(self, Self::DiskFull { .. }),
         }
     }
 

@@ -147,6 +147,8 @@ pub async fn run_reply_round(
     channel: &impl ReplyChannel,
     inbox: &Inbox,
 ) -> Result<(), NewsroomError> {
+    let handle = inbox.clone();
+    run_blocking(move || handle.delete_withdrawn_replies()).await?;
     let replies = load_replies(inbox).await?;
     let checks =
         join_all(replies.iter().map(|reply| check_publication(channel, inbox, reply))).await;

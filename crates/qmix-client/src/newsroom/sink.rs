@@ -35,6 +35,8 @@ pub(super) struct Sink {
     has_drain_task: bool,
     /// The cursors of each recipient when the follower started.
     start_cursors: Vec<Cursors>,
+    /// Like `start_cursors`, but lower for a cascade that is being rescanned.
+    download_cursors: Vec<Cursors>,
     /// The cursors that the inbox must reach when the spool is drained.
     spooled_cursors: Mutex<Cursors>,
     /// Grows with each appended segment. 1 stands for the segments of earlier runs.
@@ -51,15 +53,24 @@ impl Sink {
         has_drain_task: bool,
     ) -> Result<Self, NewsroomError> {
         let read_cursors = |recipient: &Recipient| match &spool {
-            Some(spool) => spool.read_cursors(),
-            None => recipient.inbox.list_cursors(),
+            Some(spool) => spool.read_all_cursors(),
+            None => Ok((recipient.inbox.list_cursors()?, recipient.inbox.list_rescan_cursors()?)),
         };
-        let start_cursors = recipients.iter().map(read_cursors).collect::<Result<Vec<_>, _>>()?;
+        let (mut start_cursors, mut download_cursors) = (Vec::new(), Vec::new());
+        for recipient in &recipients {
+            let (cursors, rescans) = read_cursors(recipient)?;
+            let rewind = |(cascade, cursor): (&CascadeId, &BucketPosition)| {
+                (*cascade, *rescans.get(cascade).unwrap_or(cursor).min(cursor))
+            };
+            download_cursors.push(Cursors::from_iter(cursors.iter().map(rewind)));
+            start_cursors.push(cursors);
+        }
         let capacity_bytes = spool.as_ref().map_or(0, |spool| spool.capacity_bytes);
         Ok(Self {
             network,
-            spooled_cursors: Mutex::new(start_cursors[0].clone()),
+            spooled_cursors: Mutex::new(download_cursors[0].clone()),
             start_cursors,
+            download_cursors,
             recipients,
             spool: spool.map(Arc::new),
             spool_model: Mutex::new(SpoolModel::new(capacity_bytes, Instant::now())),
@@ -70,8 +81,12 @@ impl Sink {
     }
 
     pub fn get_start_cursor(&self, cascade: CascadeId) -> BucketPosition {
-        let cursors = self.start_cursors.iter().map(|cursors| cursors.get(&cascade).copied());
-        cursors.min().flatten().unwrap_or_default()
+        find_lowest_cursor(&self.start_cursors, cascade)
+    }
+
+    /// Returns the position at which the download starts.
+    pub fn get_download_cursor(&self, cascade: CascadeId) -> BucketPosition {
+        find_lowest_cursor(&self.download_cursors, cascade)
     }
 
     /// Returns the acknowledgement key whose use by another inbox is reported. Without a spool, as
@@ -229,6 +244,11 @@ impl Sink {
         }
         Ok(is_drained)
     }
+}
+
+fn find_lowest_cursor(cursor_maps: &[Cursors], cascade: CascadeId) -> BucketPosition {
+    let cursors = cursor_maps.iter().map(|cursors| cursors.get(&cascade).copied());
+    cursors.min().flatten().unwrap_or_default()
 }
 
 #[cfg(test)]

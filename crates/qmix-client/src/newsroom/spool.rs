@@ -120,6 +120,11 @@ impl Spool {
 
     /// Returns the position of each cascade up to which the spool or the inbox has every tip.
     pub fn read_cursors(&self) -> Result<Cursors, NewsroomError> {
+        self.read_all_cursors().map(|(cursors, _)| cursors)
+    }
+
+    /// Like [`Spool::read_cursors`], and also returns the position of each rescan.
+    pub fn read_all_cursors(&self) -> Result<(Cursors, Cursors), NewsroomError> {
         let mut ranges = Vec::new();
         for path in self.list_segments()? {
             match ignore_missing_file(fs::read(&path), &path)?.map(Segment::decode) {
@@ -131,16 +136,20 @@ impl Spool {
             }
         }
         let mut cursors = self.inbox.list_cursors()?;
+        let mut rescans = self.inbox.list_rescan_cursors()?;
         for range in &ranges {
             let cursor = cursors.entry(range.cascade).or_default();
             *cursor = range.advance_cursor(*cursor);
+            rescans
+                .entry(range.cascade)
+                .and_modify(|cursor| *cursor = range.advance_cursor(*cursor));
         }
         if let Some(range) = ranges.iter().find(|range| range.start > cursors[&range.cascade]) {
             let (path, cascade) = (self.inbox.path().into(), range.cascade);
             let batch = cursors[&cascade].completed_batch.next();
             tracing::warn!("{}", NewsroomError::MissingSegment { path, cascade, batch });
         }
-        Ok(cursors)
+        Ok((cursors, rescans))
     }
 
     fn measure_free_bytes(&self) -> u64 {

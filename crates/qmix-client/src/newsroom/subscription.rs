@@ -41,7 +41,7 @@ pub(super) struct Subscription {
 
 impl Subscription {
     pub fn new(group: Arc<ExitGroup>, sink: Arc<Sink>) -> Self {
-        let start_cursor = sink.get_start_cursor(group.committee.cascade);
+        let start_cursor = sink.get_download_cursor(group.committee.cascade);
         let stored_batch = watch::Sender::new(start_cursor.completed_batch);
         Self {
             group,
@@ -61,7 +61,7 @@ impl Subscription {
     ) -> Result<(), NewsroomError> {
         let interval =
             MAX_ACKNOWLEDGEMENT_INTERVAL.min(ACKNOWLEDGEMENT_INTERVAL_PER_CASCADE * cascade_count);
-        let position = self.sink.get_start_cursor(self.group.committee.cascade);
+        let position = self.sink.get_download_cursor(self.group.committee.cascade);
         let (group, first_batch) = (self.group.clone(), position.completed_batch.next());
         let reader = BucketReader::start_for_mailbox(
             group,
@@ -96,9 +96,10 @@ impl Subscription {
                 }
             };
             let Some(chunk) = chunk else { return Ok(()) };
-            // A gap is durable before a cursor passes it.
-            for gap in &chunk.gaps {
-                let (first_batch, last_batch) = (gap.start().0, gap.end().0);
+            // A gap is durable before a cursor passes it. The deleted batches of a rescan are none.
+            let first_new_batch = self.sink.get_start_cursor(cascade).completed_batch.next();
+            for gap in chunk.gaps.iter().filter(|gap| *gap.end() >= first_new_batch) {
+                let (first_batch, last_batch) = (gap.start().0.max(first_new_batch.0), gap.end().0);
                 let notice = Notice::Gap { cascade: cascade.0, first_batch, last_batch };
                 self.sink.clone().record_notice(notice).await?;
             }

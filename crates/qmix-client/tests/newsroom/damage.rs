@@ -14,7 +14,7 @@ use crate::restores::{back_up_inbox, restore_copy};
 
 const PAGE_BYTES: usize = 4096;
 /// The offset of the low byte of the cell count in a page of SQLite.
-const CELL_COUNT_OFFSET: usize = 4;
+pub const CELL_COUNT_OFFSET: usize = 4;
 
 pub fn store_tips(inbox: &Inbox, tip_count: usize, body: &[u8]) {
     let tips = Vec::from_iter((0..tip_count).map(|_| (TipId(rand::random()), body.to_vec())));
@@ -64,7 +64,7 @@ fn backup_reports_a_changed_tip() {
 /// Returns an inbox of 6 tips, in which the row id 3 has turned into 2.
 fn create_inbox_with_repeated_row_id() -> Workspace {
     let Workspace { inbox, root } = Workspace::new();
-    store_tips(&inbox, 6, b"tip");
+    (1..=6).for_each(|number| store_tips(&inbox, 1, &[number]));
     let path = inbox.path().to_owned();
     drop(inbox);
     modify_root_page(&path, "tips", |page| {
@@ -83,14 +83,32 @@ fn repeated_row_id_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "no backup was written")]
-fn known_issue_inbox_with_a_repeated_row_id_has_no_backup() {
+fn backup_of_an_inbox_with_a_repeated_row_id_has_every_tip_and_no_wrong_number() {
     let workspace = create_inbox_with_repeated_row_id();
     let path = workspace.root.path().join("backup");
+    assert_eq!(write_backup(&get_key(), &workspace.inbox, &path, drop).unwrap().len(), 1);
+    let restored = restore_copy(&workspace, "copy");
+    let tips = restored.list_tips(0, 9).unwrap();
+    assert_eq!(Vec::from_iter(tips.iter().map(|tip| tip.body[0])), [1, 4, 5, 6, 2, 3]);
     assert!(
-        write_backup(&get_key(), &workspace.inbox, &path, drop).is_ok(),
-        "no backup was written"
+        tips.iter().all(|tip| tip.sequence == u64::from(tip.body[0]) || tip.sequence > 1_000_000)
     );
+    let revision = restored.get_revision().unwrap();
+    restored.delete_tips(&[1]).unwrap();
+    assert!(restored.get_revision().unwrap() > revision, "the table has lost its triggers");
+}
+
+#[test]
+fn backup_of_an_inbox_with_a_hash_out_of_order_restores() {
+    let Workspace { inbox, root } = Workspace::new();
+    store_tips(&inbox, 6, b"tip");
+    let path = inbox.path().to_owned();
+    drop(inbox);
+    // This swaps the pointers to the first two cells.
+    modify_root_page(&path, "tip_digests", |page| page[8..12].rotate_left(2));
+    let workspace = Workspace { inbox: Inbox::open(&path).unwrap(), root };
+    back_up_inbox(&workspace);
+    assert_eq!(restore_copy(&workspace, "copy").list_tips(0, 9).unwrap().len(), 6);
 }
 
 #[test]

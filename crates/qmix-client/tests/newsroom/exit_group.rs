@@ -1,7 +1,7 @@
 //! An exit group that serves a fixed backlog from memory and records what it observes.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -57,6 +57,10 @@ pub struct Requests {
     pub read_queries: Mutex<Vec<ReadQuery>>,
     /// The next request for reply files gets no response.
     pub is_next_download_stalled: AtomicBool,
+    /// Every member has deleted the batches up to this one.
+    pub deleted_batch: AtomicU64,
+    /// This many of the last batches do not exist yet.
+    pub hidden_batch_count: watch::Sender<usize>,
     reply_files: Mutex<Vec<Arc<ReplyFile>>>,
 }
 
@@ -131,11 +135,23 @@ async fn serve_request(
             let Some(pages) = backlog.batches.get(query.batch.index() - 1) else {
                 return std::future::pending().await;
             };
+            let deleted_batch = BatchNumber(backlog.requests.deleted_batch.load(Ordering::SeqCst));
+            if query.batch <= deleted_batch {
+                return encode(&ReadReply::DeletedThrough(deleted_batch));
+            }
+            let later_count = backlog.batches.len() - query.batch.index();
+            let mut hidden_count = backlog.requests.hidden_batch_count.subscribe();
+            hidden_count.wait_for(|&count| count <= later_count).await.unwrap();
             (backlog.observations)
                 .send_modify(|item| item.read_batch = item.read_batch.max(query.batch.0));
             encode(&ReadReply::Pages(vec![pages[query.page_index as usize].clone()]))
         }
-        "certificate" => encode(&backlog.batches.last().map(|pages| &pages[0].certificate)),
+        "certificate" => {
+            let hidden_count = *backlog.requests.hidden_batch_count.borrow();
+            let latest_pages = backlog.batches.iter().nth_back(hidden_count);
+            encode(&latest_pages.map(|pages| &pages[0].certificate))
+        }
+        "before" => encode(&None::<()>),
         "reply-status" => {
             let files = backlog.requests.reply_files.lock().unwrap();
             let head = files.last().map(|file| file.certificate.clone());

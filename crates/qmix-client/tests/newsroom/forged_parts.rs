@@ -103,6 +103,17 @@ async fn thief_of_the_replaced_key_cannot_add_or_suppress_a_part() {
     assert!(tips[1..].iter().all(|forged| forged.tip_id != tips[0].tip_id));
 }
 
+/// The thief reads all that the first part says, so its entry and the source's differ only in the text.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the thief has completed the tip")]
+async fn known_issue_thief_of_the_replaced_key_forges_a_part_for_a_source_of_0_3() {
+    let mut delivery = Delivery::new();
+    let seal = |key, index, text| seal_unlisted_part(&key, TIP_ID, build_header(index, 2), text);
+    delivery.deliver_entry(seal(get_key(), 0, "paid by ")).await;
+    let tips = delivery.deliver_entry(seal(get_new_key(), 1, "BOB")).await;
+    assert!(tips.iter().all(|tip| tip.body != b"paid by BOB"), "the thief has completed the tip");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn tip_whose_reply_key_is_for_the_replaced_key_starts_no_thread_of_the_new_key() {
     for keys in [Delivery::new().keys, KeyRing::from(&get_new_key())] {
@@ -208,6 +219,7 @@ async fn samples_of_format_version_3_open_and_complete_their_long_tip() {
             Ok::<_, NewsroomError>(())
         };
         delivery.get_inbox().print_new_tips(record_tip).unwrap();
-        assert_eq!(printed_tips, [(b"unprinted".to_vec(), false), (b"ab".to_vec(), false)]);
+        // The inbox from which the backup was made may have printed both.
+        assert_eq!(printed_tips, [(b"unprinted".to_vec(), is_backup), (b"ab".to_vec(), is_backup)]);
     }
 }

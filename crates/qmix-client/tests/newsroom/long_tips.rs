@@ -89,6 +89,21 @@ async fn abandoned_tip_is_printed_again_when_its_parts_resume() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the first part is printed twice")]
+async fn known_issue_long_tip_that_pauses_for_hours_is_printed_again() {
+    let mut delivery = Delivery { workspace: Workspace::new(), batches: Vec::new() };
+    let database = rusqlite::Connection::open(delivery.workspace.inbox.path()).unwrap();
+    let mut bodies = Vec::new();
+    for (index, text) in [(0, "start"), (1, " middle")] {
+        delivery.deliver_part(index, text).await;
+        database.execute("UPDATE tips SET received_at = received_at - 7200", []).unwrap();
+        bodies.extend(delivery.print_new_tips());
+    }
+    let output_count = bodies.iter().filter(|body| body.starts_with(b"start")).count();
+    assert!(output_count <= 1, "the first part is printed twice");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn parts_for_two_keys_join_in_a_thread_of_the_replaced_key_and_keep_their_replies() {
     let keys = [get_key(), NewsroomKey::from_seed([2; 32])];
     let mut ring = KeyRing::from(&keys[0]);

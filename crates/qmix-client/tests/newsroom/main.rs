@@ -1,5 +1,6 @@
 //! Tests of the newsroom library. Those with real bucket stores are in `qmix-relay`.
 
+mod conversion;
 mod damage;
 mod exit_group;
 mod forged_parts;
@@ -9,8 +10,10 @@ mod inbox;
 mod long_tips;
 mod lost_segments;
 mod low_disk;
+mod outages;
 mod reply_files;
 mod reply_rounds;
+mod rescans;
 mod restores;
 mod search;
 mod slow_link;

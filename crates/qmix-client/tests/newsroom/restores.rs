@@ -18,6 +18,7 @@ use crate::exit_group::{
 };
 use crate::reply_rounds::{MockChannel, get_reply_key};
 use crate::threads::receive_tips;
+use crate::unprinted_tips::print_new_tips;
 
 pub fn back_up_inbox(workspace: &Workspace) {
     write_backup(&get_key(), &workspace.inbox, &workspace.root.path().join("backup"), drop)
@@ -57,6 +58,7 @@ fn successor_of_a_lost_inbox_reuses_no_printed_number() {
     let inbox = Inbox::open(&root.path().join("inbox")).unwrap();
     store_tips(&inbox, 1, b"another tip");
     assert_eq!(inbox.read_tips(&[1]).unwrap(), []);
+    assert!(print_new_tips(&inbox)[0].1, "the lost inbox may have printed this tip");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -71,22 +73,64 @@ async fn successor_of_an_inbox_that_never_printed_reuses_no_number() {
 }
 
 #[test]
-#[should_panic(expected = "a tip is printed again without a mark")]
-fn known_issue_restored_inbox_prints_the_tips_since_its_backup_again_unmarked() {
+fn restored_inbox_marks_every_tip_that_the_lost_one_may_have_printed() {
     let workspace = Workspace::new();
+    store_tips(&workspace.inbox, 1, b"printed before the backup");
+    print_new_tips(&workspace.inbox);
+    store_tips(&workspace.inbox, 1, b"stored before the backup");
     back_up_inbox(&workspace);
-    let [_, may_repeat] =
-        [workspace.inbox.clone(), restore_copy(&workspace, "copy")].map(|inbox| {
-            inbox.store_tips(CASCADE, BatchNumber(1), &[(TipId([1; 16]), b"tip".into())]).unwrap();
-            let mut is_marked = false;
-            let record_mark = |_: &_, may_repeat| {
-                is_marked = may_repeat;
-                Ok::<_, NewsroomError>(())
-            };
-            inbox.print_new_tips(record_mark).unwrap();
-            is_marked
-        });
-    assert!(may_repeat, "a tip is printed again without a mark");
+    let restored = restore_copy(&workspace, "copy");
+    let print_marks = || Vec::from_iter(print_new_tips(&restored).iter().map(|tip| tip.1));
+    store_tips(&restored, 1, b"downloaded again");
+    assert_eq!(print_marks(), [true, true]);
+    store_tips(&restored, 1, b"downloaded by the run that catches up");
+    restored.end_repeat_marks().unwrap();
+    store_tips(&restored, 1, b"new");
+    assert_eq!(print_marks(), [true, false]);
+}
+
+/// Returns a workspace whose backup has three queued replies. The first two were then withdrawn,
+/// one by itself and one with its thread.
+async fn withdraw_replies_after_backup() -> Workspace {
+    let workspace = receive_tips([0, 1, 2].map(get_reply_key)).await;
+    (1..=3).for_each(|sequence| drop(workspace.inbox.queue_reply(sequence, "text").unwrap()));
+    back_up_inbox(&workspace);
+    workspace.inbox.delete_reply(1).unwrap();
+    workspace.inbox.delete_tips(&[2]).unwrap();
+    workspace
+}
+
+/// Returns the number of replies that each of the three sources gets.
+async fn count_posted_replies(inbox: &Inbox) -> [usize; 3] {
+    let channel = MockChannel::default();
+    channel.run_round(inbox).await;
+    [0, 1, 2].map(|index| channel.open_replies(index).len())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reply_that_was_withdrawn_after_a_backup_is_not_posted_after_a_restore() {
+    for is_copied_by_hand in [false, true] {
+        let workspace = withdraw_replies_after_backup().await;
+        drop(restore_copy(&workspace, "copy"));
+        let Workspace { inbox, root } = workspace;
+        drop(inbox);
+        let [backup, key, copy, path] =
+            ["backup", "key", "copy", "inbox"].map(|name| root.path().join(name));
+        fs::remove_file(&path).unwrap();
+        let inbox = match is_copied_by_hand {
+            true => fs::rename(copy, &path).map(|()| Inbox::open(&path)).unwrap(),
+            false => restore_backup(&backup, &key, &path, drop),
+        };
+        assert_eq!(count_posted_replies(&inbox.unwrap()).await, [0, 0, 1]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a withdrawn reply is posted")]
+async fn known_issue_reply_that_was_withdrawn_after_a_backup_is_posted_from_another_disk() {
+    let workspace = withdraw_replies_after_backup().await;
+    let counts = count_posted_replies(&restore_copy(&workspace, "copy")).await;
+    assert_eq!(counts[..2], [0, 0], "a withdrawn reply is posted");
 }
 
 /// Exits whose files have every reply, or none, in slot 0.

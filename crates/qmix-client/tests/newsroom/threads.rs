@@ -122,6 +122,12 @@ async fn passphrase_and_backup_cover_threads_and_replies() {
     let part = TipPart { index: 0, count: 1, reply_key: get_reply_key(0) };
     let batches = [0, 1].map(|index| build_entry(index, part));
     let Workspace { inbox, .. } = &receive_batches(&batches[..1]).await;
+    let channel = MockChannel::default();
+    inbox.queue_reply(1, "confidential greeting").unwrap();
+    channel.run_round(inbox).await;
+    channel.advance_epoch(1);
+    assert_eq!(channel.run_round(inbox).await, ["published"]);
+    let published_state = inbox.list_replies().unwrap()[0].state;
     inbox.queue_reply(1, "confidential question").unwrap();
     let (root, passphrase) =
         (tempfile::tempdir().unwrap(), Passphrase::new("correct horse battery"));
@@ -134,25 +140,29 @@ async fn passphrase_and_backup_cover_threads_and_replies() {
     let encrypted = copy_inbox(inbox, "first").set_passphrase(&passphrase).unwrap();
     encrypted.queue_reply(1, "confidential remark").unwrap();
     let restored = copy_inbox(&encrypted, "second");
+    // A restore changes only the states of the pending replies, which may have been posted since.
     let mut expected_thread = encrypted.read_thread(1).unwrap().unwrap();
-    expected_thread.replies.iter_mut().for_each(|reply| reply.state = ReplyState::Posting);
+    let states = Vec::from_iter(expected_thread.replies.iter().map(|reply| reply.state));
+    assert_eq!(states, [published_state, ReplyState::Posting, ReplyState::Queued]);
+    expected_thread.replies[2].state = ReplyState::Posting;
     assert_eq!(restored.read_thread(1).unwrap(), Some(expected_thread));
     MockExitGroup::start(&batches).await.run_follower(Follower::start, &restored).await;
     assert_eq!(list_thread_ids(&restored), [Some(1); 2]);
-    let sequence = restored.get_last_sequence().unwrap();
+    // Each of the two restores has skipped whole millions, and the inbox has stored one tip since.
+    let sequence = restored.read_thread(1).unwrap().unwrap().sequences[1];
+    assert_eq!((sequence % 1_000_000, restored.get_last_sequence().unwrap()), (1, sequence));
     assert_eq!(
         restored.queue_reply(sequence, "confidential thanks").unwrap().state,
         ReplyState::Queued
     );
 
-    let channel = MockChannel::default();
     for _ in 0..3 {
         channel.run_round(&restored).await;
         channel.advance_epoch(1);
     }
     assert_eq!(
         channel.open_replies(0),
-        ["confidential question", "confidential remark", "confidential thanks"]
+        ["greeting", "question", "remark", "thanks"].map(|word| format!("confidential {word}"))
     );
     let find_traces = || {
         [&b"confidential"[..], &part.reply_key]

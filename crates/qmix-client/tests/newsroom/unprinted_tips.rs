@@ -8,7 +8,7 @@ use crate::damage::{modify_root_page, store_tips};
 use crate::exit_group::Workspace;
 
 /// Returns the sequence and `may_repeat` of each printed tip.
-fn print_new_tips(inbox: &Inbox) -> Vec<(u64, bool)> {
+pub fn print_new_tips(inbox: &Inbox) -> Vec<(u64, bool)> {
     let mut tips = Vec::new();
     let record_tip = |tip: &StoredTip, may_repeat| {
         tips.push((tip.sequence, may_repeat));

@@ -2,6 +2,9 @@
 //!
 //! A cursor that is too high would skip and acknowledge tips, so each row has a checksum. A damaged
 //! row counts as missing, and the follower then downloads all that the relays still have.
+//!
+//! A rescan downloads the batches before a cursor again, for tips that the inbox has skipped or lost.
+//! It has a cursor of its own until it reaches the other one.
 
 use std::collections::BTreeMap;
 
@@ -15,10 +18,51 @@ use crate::newsroom::position::{BucketPosition, PageRange};
 
 pub(in crate::newsroom) type Cursors = BTreeMap<CascadeId, BucketPosition>;
 
+const MAIN_TABLE: &str = "cursors";
+const RESCAN_TABLE: &str = "rescan_cursors";
+
+/// Makes the next followers download every batch that the relays still have. Unlike after
+/// [`Inbox::reset_cursors`], a batch that they have deleted is no gap.
+pub(super) fn start_rescan(transaction: &Connection) -> rusqlite::Result<()> {
+    let rows: Vec<Option<(i64, u32)>> = (transaction
+        .prepare("SELECT key_id, cascade FROM cursors")?)
+    .query_map([], |row| Ok(row.try_into().ok()))?
+    .collect::<Result<_, _>>()?;
+    for (key_id, cascade) in rows.into_iter().flatten() {
+        let cursor = BucketPosition::default();
+        write_cursor(transaction, RESCAN_TABLE, key_id, CascadeId(cascade), cursor)?;
+    }
+    transaction.execute("UPDATE keys SET is_complete = 0", []).map(drop)
+}
+
+fn write_cursor(
+    transaction: &Connection,
+    table: &'static str,
+    key_id: i64,
+    cascade: CascadeId,
+    cursor: BucketPosition,
+) -> rusqlite::Result<()> {
+    let (batch, checksum) = (cursor.completed_batch.0, compute_checksum(cascade, cursor));
+    let values = params![key_id, cascade.0, batch, cursor.page_count, checksum];
+    let sql = format!("REPLACE INTO {table} VALUES (?1, ?2, ?3, ?4, ?5)");
+    transaction.prepare_cached(&sql)?.execute(values).map(drop)
+}
+
 impl Inbox {
     /// Returns the batch up to which the inbox has every tip from `cascade` for its first key.
     pub fn get_cursor(&self, cascade: CascadeId) -> Result<BatchNumber, NewsroomError> {
-        Ok(self.run(|connection| self.read_cursor(connection, cascade))?.completed_batch)
+        let cursor = self.run(|connection| self.read_cursor(connection, MAIN_TABLE, cascade))?;
+        Ok(cursor.unwrap_or_default().completed_batch)
+    }
+
+    /// Like [`Inbox::get_cursor`], but during a rescan it returns how far that has got.
+    pub(in crate::newsroom) fn get_download_cursor(
+        &self,
+        cascade: CascadeId,
+    ) -> Result<BatchNumber, NewsroomError> {
+        let rescan = self.run(|connection| self.read_cursor(connection, RESCAN_TABLE, cascade))?;
+        let batch = self.get_cursor(cascade)?;
+        Ok(rescan.map_or(batch, |cursor| batch.min(cursor.completed_batch)))
     }
 
     /// Call this after draining a spool that had every tip of `cascade` up to `spooled_batch`. It
@@ -33,11 +77,14 @@ impl Inbox {
             let (path, batch) = (self.path.to_path_buf(), stored_batch.next());
             return Err(NewsroomError::MissingSegment { path, cascade, batch });
         }
+        if self.get_download_cursor(cascade)? < spooled_batch {
+            return Err(NewsroomError::RescanPending { path: self.path.to_path_buf() });
+        }
         Ok(())
     }
 
     pub(in crate::newsroom) fn list_cursors(&self) -> Result<Cursors, NewsroomError> {
-        let rows = self.run(|connection| self.read_cursor_rows(connection))?;
+        let rows = self.run(|connection| self.read_cursor_rows(connection, MAIN_TABLE))?;
         let damaged_count = rows.iter().filter(|row| row.is_none()).count();
         if damaged_count > 0 {
             tracing::warn!(
@@ -46,6 +93,11 @@ impl Inbox {
                 self.path.display()
             );
         }
+        Ok(rows.into_iter().flatten().collect())
+    }
+
+    pub(in crate::newsroom) fn list_rescan_cursors(&self) -> Result<Cursors, NewsroomError> {
+        let rows = self.run(|connection| self.read_cursor_rows(connection, RESCAN_TABLE))?;
         Ok(rows.into_iter().flatten().collect())
     }
 
@@ -60,26 +112,38 @@ impl Inbox {
         transaction: &Connection,
         range: PageRange,
     ) -> rusqlite::Result<()> {
-        let cursor = range.advance_cursor(self.read_cursor(transaction, range.cascade)?);
-        let (batch, checksum) = (cursor.completed_batch.0, compute_checksum(range.cascade, cursor));
-        let values = params![self.key_id, range.cascade.0, batch, cursor.page_count, checksum];
-        let sql = "REPLACE INTO cursors VALUES (?1, ?2, ?3, ?4, ?5)";
-        transaction.prepare_cached(sql)?.execute(values).map(drop)
+        let cascade = range.cascade;
+        let cursor = self.read_cursor(transaction, MAIN_TABLE, cascade)?;
+        let cursor = range.advance_cursor(cursor.unwrap_or_default());
+        write_cursor(transaction, MAIN_TABLE, self.key_id, cascade, cursor)?;
+        let rescan = self.read_cursor(transaction, RESCAN_TABLE, cascade)?;
+        match rescan.map(|rescan| range.advance_cursor(rescan)) {
+            None => Ok(()),
+            Some(rescan) if rescan < cursor => {
+                write_cursor(transaction, RESCAN_TABLE, self.key_id, cascade, rescan)
+            }
+            Some(_) => {
+                let sql = "DELETE FROM rescan_cursors WHERE key_id = ?1 AND cascade = ?2";
+                transaction.execute(sql, params![self.key_id, cascade.0]).map(drop)
+            }
+        }
     }
 
     fn read_cursor(
         &self,
         connection: &Connection,
+        table: &'static str,
         cascade: CascadeId,
-    ) -> rusqlite::Result<BucketPosition> {
-        let mut rows = self.read_cursor_rows(connection)?.into_iter().flatten();
-        Ok(rows.find(|row| row.0 == cascade).map(|row| row.1).unwrap_or_default())
+    ) -> rusqlite::Result<Option<BucketPosition>> {
+        let mut rows = self.read_cursor_rows(connection, table)?.into_iter().flatten();
+        Ok(rows.find(|row| row.0 == cascade).map(|row| row.1))
     }
 
     /// Returns `None` for each damaged row.
     fn read_cursor_rows(
         &self,
         connection: &Connection,
+        table: &'static str,
     ) -> rusqlite::Result<Vec<Option<(CascadeId, BucketPosition)>>> {
         let parse_row = |row: &Row| {
             let (cascade, batch, page_count, checksum): (_, _, _, [u8; 32]) =
@@ -88,9 +152,10 @@ impl Inbox {
             let cursor = BucketPosition { completed_batch: BatchNumber(batch), page_count };
             (compute_checksum(cascade, cursor) == checksum).then_some((cascade, cursor))
         };
-        let sql = "SELECT cascade, batch, page_count, checksum FROM cursors WHERE key_id = ?1";
+        let sql =
+            format!("SELECT cascade, batch, page_count, checksum FROM {table} WHERE key_id = ?1");
         connection
-            .prepare_cached(sql)?
+            .prepare_cached(&sql)?
             .query_map([self.key_id], |row| Ok(parse_row(row)))?
             .collect()
     }

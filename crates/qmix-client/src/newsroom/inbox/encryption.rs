@@ -90,6 +90,9 @@ impl Inbox {
         let mut insert = transaction.prepare("INSERT INTO tip_digests VALUES (?1)")?;
         digests.into_iter().try_for_each(|digest| insert.execute([digest]).map(drop))?;
 
+        let blind_digest = |digest| self.blind_digest(Digest(digest));
+        convert_column(transaction, ["tip_entries", "digest"], blind_digest)?;
+
         let sequences = (transaction.prepare("SELECT sequence FROM tips ORDER BY sequence")?)
             .query_map([], |row| row.get(0))?
             .collect::<Result<Vec<u64>, _>>()?;
@@ -169,7 +172,7 @@ fn convert_column<T: FromSql + ToSql>(
 }
 
 /// Locks the database until `connection` closes. Returns false if another process has it open.
-fn try_lock_exclusively(connection: &mut Connection) -> rusqlite::Result<bool> {
+pub(super) fn try_lock_exclusively(connection: &mut Connection) -> rusqlite::Result<bool> {
     connection.busy_timeout(TRUNCATION_TIMEOUT)?;
     match connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT") {
         Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => Ok(false),

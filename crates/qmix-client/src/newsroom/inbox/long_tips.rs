@@ -14,9 +14,13 @@ use qmix_crypto::{Digest, OpenedTip, PartManifest, TipId, TipPart, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
+use super::missing_entries::move_entries;
+use super::print_cursor::hash_print_event;
 use super::threads::{UNKNOWN_KEY_ID, find_thread, merge_empty_thread};
+use super::tips::hash_tip;
 use super::{Inbox, StoredTip};
 use crate::newsroom::NewsroomError;
+use crate::newsroom::passphrase::Cipher;
 
 /// The byte range of each part in the body of an incomplete tip.
 type PartRanges = Vec<Option<(usize, usize)>>;
@@ -32,6 +36,48 @@ pub(super) fn count_missing_parts(part_ranges: &[u8]) -> Option<usize> {
 pub(super) fn compute_public_id(tip_id: TipId, manifest: Option<&PartManifest>) -> TipId {
     let digest = hash_value("qmix/long-tip-id", &(tip_id, manifest));
     TipId(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// Makes each incomplete tip of format version 3 keep the source's identifier if `fetch` may have
+/// printed it. That identifier is no longer secret, and scripts expect the further parts under it.
+pub(super) fn keep_printed_ids(
+    transaction: &Connection,
+    cipher: Option<&Cipher>,
+) -> rusqlite::Result<()> {
+    let sql = "SELECT sequence, part_ranges FROM tips WHERE long_tip_id IS NOT NULL";
+    let read_row = |row: &Row| {
+        let ranges = borsh::from_slice::<PartRanges>(&row.get::<_, Vec<u8>>(1).unwrap_or_default());
+        Ok((row.get(0)?, ranges.unwrap_or_default().iter().flatten().count()))
+    };
+    let tips: Vec<(u64, usize)> =
+        transaction.prepare(sql)?.query_map([], read_row)?.collect::<Result<_, _>>()?;
+    let is_printed = |sequence| {
+        let digest = hash_print_event(sequence, false);
+        let digest = cipher.map_or(digest, |cipher| cipher.blind_digest(digest));
+        transaction
+            .prepare_cached("SELECT 1 FROM tip_digests WHERE digest = ?1")?
+            .exists([digest.0])
+    };
+    // A tip with several parts had earlier sequences, which no row records. Each sequence has a
+    // hash, so their count bounds a damaged one.
+    let last_sequence = tips.iter().filter(|tip| tip.1 > 1).map(|tip| tip.0).max().unwrap_or(0);
+    let digest_count =
+        transaction.query_row("SELECT count(*) FROM tip_digests", [], |row| row.get(0))?;
+    let mut select_tip = transaction.prepare("SELECT 1 FROM tips WHERE sequence = ?1")?;
+    let mut first_replaced_sequence = u64::MAX;
+    for sequence in 1..last_sequence.min(digest_count) {
+        if is_printed(sequence)? && !select_tip.exists([sequence])? {
+            first_replaced_sequence = sequence;
+            break;
+        }
+    }
+    for (sequence, part_count) in tips {
+        if is_printed(sequence)? || (part_count > 1 && first_replaced_sequence < sequence) {
+            let sql = "UPDATE tips SET first_sequence = sequence WHERE sequence = ?1";
+            transaction.execute(sql, [sequence])?;
+        }
+    }
+    Ok(())
 }
 
 impl Inbox {
@@ -50,16 +96,19 @@ impl Inbox {
     ) -> rusqlite::Result<bool> {
         let part_digest = hash_value("qmix/stored-part", &(id, part, body));
         if part.count == 1 {
-            if !self.insert_digest(transaction, part_digest)? {
+            if !self.admit_entry(transaction, part_digest)? {
                 return Ok(false);
             }
             let thread_id = self.ensure_thread(transaction, self.key_id, part.reply_key)?;
-            return self.store_whole_tip(transaction, *id, thread_id, body);
+            let Some(sequence) = self.store_whole_tip(transaction, *id, thread_id, body)? else {
+                return Ok(false);
+            };
+            return self.record_entry(transaction, sequence, part_digest).map(|()| true);
         }
         // Format version 3 stored `part_digest`. A copy without the manifest must not suppress a part.
         let listed_digest = hash_value("qmix/stored-listed-part", &(part_digest, manifest));
         if self.has_digest(transaction, part_digest)?
-            || !self.insert_digest(transaction, listed_digest)?
+            || !self.admit_entry(transaction, listed_digest)?
         {
             return Ok(false);
         }
@@ -98,8 +147,12 @@ impl Inbox {
         let public_id =
             earlier_tip.as_ref().map_or_else(|| compute_public_id(*id, manifest), |tip| tip.tip_id);
         // A part can equal its own marker, so an earlier, equal body does not make this a repeat.
-        self.insert_tip(transaction, public_id, thread_id, &body)?;
-        let sequence = transaction.last_insert_rowid() as u64;
+        self.insert_digest(transaction, hash_tip(public_id, thread_id, &body))?;
+        let sequence = self.insert_row(transaction, public_id, thread_id, &body)?;
+        self.record_entry(transaction, sequence, listed_digest)?;
+        if let Some(tip) = &earlier_tip {
+            move_entries(transaction, tip.sequence, sequence)?;
+        }
         let (long_tip_id, ranges) = (ranges.contains(&None))
             .then(|| (self.blind_digest(long_tip_digest), encode(&ranges)))
             .unzip();

@@ -1,9 +1,12 @@
 //! A newsroom's tips and cursors, in one SQLite database.
 
+mod conversion;
 mod cursors;
+mod deletion;
 pub(super) mod encryption;
 mod keys;
 mod long_tips;
+mod missing_entries;
 mod notices;
 mod print_cursor;
 pub(super) mod recovery;
@@ -20,14 +23,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
+use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 
 use super::passphrase::Cipher;
 use super::{NewsroomError, Passphrase};
+use conversion::{FileAccess, open_and_convert};
 pub(super) use cursors::Cursors;
 pub use notices::Notice;
 pub use replies::{ReplyRefusal, ReplySlot, ReplyState, StoredReply};
-use schema::{APPLICATION_ID, FORMAT_VERSION, migrate_database, read_format};
+use schema::{APPLICATION_ID, FORMAT_VERSION, is_empty_database, migrate_database, read_format};
 use search::SearchCache;
 pub use search::TipFilter;
 pub use threads::{Thread, ThreadPosition};
@@ -42,7 +46,7 @@ const FIRST_KEY_ID: i64 = 1;
 /// The value of `auto_vacuum` with which a database can return its free pages to the file system.
 const INCREMENTAL_VACUUM: u8 = 2;
 /// Limits the size of the log while free pages are released.
-const VACUUM_STEP_PAGE_COUNT: u64 = 256;
+const VACUUM_STEP_PAGE_COUNT: usize = 256;
 /// Exceeds the size of the shared index of the log.
 const SHARED_INDEX_BYTES: u64 = 1 << 20;
 
@@ -58,6 +62,8 @@ pub struct Inbox {
     file_id: Option<(u64, u64)>,
     /// The disk had no room for the log's shared index, so the connection locks the file instead.
     is_exclusive: Arc<AtomicBool>,
+    /// Why the file could not be converted. The connection then has a read-only copy.
+    conversion_error: Option<Arc<str>>,
     /// The key whose cursors this handle uses.
     key_id: i64,
     pub(super) cipher: Option<Arc<Cipher>>,
@@ -69,7 +75,7 @@ impl Inbox {
     /// Opens the inbox at `path`, or creates it, readable by its owner only.
     pub fn open(path: &Path) -> Result<Self, NewsroomError> {
         // Closing a descriptor of an open database would release this process's locks on it.
-        if path.exists() {
+        if path.try_exists().map_err(NewsroomError::for_path(path))? {
             return Self::open_existing(path);
         }
         let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
@@ -78,7 +84,7 @@ impl Inbox {
         // Printing and following create these files, so a lost inbox at `path` has shown its numbers.
         let has_sidecar = |suffix| inbox.get_sidecar_path(suffix).is_some_and(|path| path.exists());
         if has_sidecar("lock") || has_sidecar("acknowledged") {
-            inbox.run_transaction(recovery::skip_numbers)?;
+            inbox.run_transaction(recovery::mark_as_restored)?;
         }
         Ok(inbox)
     }
@@ -92,7 +98,7 @@ impl Inbox {
     pub fn unlock(path: &Path, passphrase: Option<&Passphrase>) -> Result<Self, NewsroomError> {
         // SQLite would read a relative path that starts with `file:` as a URI.
         let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
-        let inbox = Self::initialize(path.into(), Some(absolute_path.into()))?;
+        let inbox = Self::initialize(path.into(), Some(absolute_path.into()), passphrase)?;
         let cipher = inbox
             .run(|connection| Ok(encryption::unlock_cipher(connection, path, passphrase)))??;
         Ok(Self { cipher: cipher.map(Arc::new), ..inbox })
@@ -100,19 +106,27 @@ impl Inbox {
 
     /// Returns an inbox that is lost with the process, for tests and measurements.
     pub fn open_in_memory() -> Result<Self, NewsroomError> {
-        Self::initialize(":memory:".into(), None)
+        Self::initialize(":memory:".into(), None, None)
     }
 
-    fn initialize(path: PathBuf, absolute_path: Option<Arc<Path>>) -> Result<Self, NewsroomError> {
+    fn initialize(
+        path: PathBuf,
+        absolute_path: Option<Arc<Path>>,
+        passphrase: Option<&Passphrase>,
+    ) -> Result<Self, NewsroomError> {
         let file_id = absolute_path.as_deref().map(read_file_id).transpose();
         let file_id = file_id.map_err(NewsroomError::for_path(&path))?;
-        let (connection, is_exclusive) = open_connection(&path, absolute_path.as_deref())?;
+        let (connection, access) = open_and_convert(&path, absolute_path.as_deref(), passphrase)?;
         let inbox = Self {
             connection: Arc::new(Mutex::new(connection)),
             path: path.into(),
             absolute_path,
             file_id,
-            is_exclusive: Arc::new(is_exclusive.into()),
+            is_exclusive: Arc::new(matches!(access, FileAccess::Exclusive).into()),
+            conversion_error: match access {
+                FileAccess::ReadOnlyCopy(cause) => Some(cause.into()),
+                _ => None,
+            },
             key_id: FIRST_KEY_ID,
             cipher: None,
             search_cache: Arc::default(),
@@ -194,6 +208,10 @@ impl Inbox {
         &self,
         operation: impl FnOnce(&Connection) -> rusqlite::Result<T>,
     ) -> Result<T, NewsroomError> {
+        if let Some(cause) = &self.conversion_error {
+            let (path, cause) = (self.path.to_path_buf(), cause.to_string());
+            return Err(NewsroomError::NotConverted { path, cause });
+        }
         self.verify_path()?;
         self.end_exclusive_lock()?;
         let result = self.run(|connection| {
@@ -231,7 +249,7 @@ impl Inbox {
     /// Returns the space of deleted tips to the file system, where the spool needs it. After a
     /// failure, the next deletion tries again.
     fn release_free_pages(&self) {
-        let release_step = || {
+        let release_step = |page_count: usize| {
             let has_more = self.run(|connection| {
                 let read_pragma =
                     |name| connection.pragma_query_value(None, name, |row| row.get(0));
@@ -243,14 +261,17 @@ impl Inbox {
                         .transpose()
                         .map(|_| false);
                 }
-                let page_count = VACUUM_STEP_PAGE_COUNT;
                 connection.pragma(None, "incremental_vacuum", page_count, |_| Ok(()))?;
-                Ok(read_pragma("freelist_count")? < free_count && free_count > page_count)
+                Ok(read_pragma("freelist_count")? < free_count && free_count > page_count as u64)
             })?;
             Ok::<_, NewsroomError>(self.try_truncate_log()? && has_more)
         };
         let log_error = |error: &_| tracing::warn!("the inbox keeps its size: {error}");
-        while release_step().inspect_err(log_error).unwrap_or(false) {}
+        let mut page_count = VACUUM_STEP_PAGE_COUNT;
+        while (self.retry_on_full_disk(&mut page_count, release_step))
+            .inspect_err(log_error)
+            .unwrap_or(false)
+        {}
     }
 
     /// Returns false if another process still uses the log after [`TRUNCATION_TIMEOUT`].
@@ -280,6 +301,13 @@ fn enable_incremental_vacuum(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch("VACUUM")
 }
 
+/// Opens a database in memory if `absolute_path` is `None`.
+fn connect_to_file(absolute_path: Option<&Path>) -> rusqlite::Result<Connection> {
+    let flags = OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE;
+    absolute_path
+        .map_or_else(Connection::open_in_memory, |path| Connection::open_with_flags(path, flags))
+}
+
 /// Returns a connection to an inbox of the current format, and whether it locks the file.
 fn open_connection(
     path: &Path,
@@ -287,11 +315,7 @@ fn open_connection(
 ) -> Result<(Connection, bool), NewsroomError> {
     let to_error = NewsroomError::for_database(path);
     let open = |is_exclusive| {
-        let flags = OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE;
-        let connection = absolute_path.map_or_else(Connection::open_in_memory, |path| {
-            Connection::open_with_flags(path, flags)
-        });
-        let mut connection = connection.map_err(&to_error)?;
+        let mut connection = connect_to_file(absolute_path).map_err(&to_error)?;
         match configure_connection(&mut connection, is_exclusive).map_err(&to_error)? {
             (APPLICATION_ID, FORMAT_VERSION) => Ok((connection, is_exclusive)),
             (APPLICATION_ID, version) => Err(NewsroomError::FormatVersion {
@@ -303,22 +327,12 @@ fn open_connection(
         }
     };
     match open(false) {
-        Err(NewsroomError::DiskFull { .. }) => open(true),
-        // A quota has the same effect as a full disk.
-        Err(NewsroomError::Database { cause, .. })
-            if cause.sqlite_error_code() == Some(ErrorCode::SystemIoFailure) =>
-        {
-            open(true)
-        }
+        Err(error) if error.may_be_full_disk() => open(true),
         result => result,
     }
 }
 
-/// Returns the format. It writes only to a new database and to an inbox of an earlier version.
-fn configure_connection(
-    connection: &mut Connection,
-    is_exclusive: bool,
-) -> rusqlite::Result<(i32, i32)> {
+fn set_connection_options(connection: &Connection, is_exclusive: bool) -> rusqlite::Result<()> {
     connection.busy_timeout(BUSY_TIMEOUT)?;
     if is_exclusive {
         connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
@@ -327,14 +341,24 @@ fn configure_connection(
     connection.pragma_update(None, "fullfsync", true)?;
     connection.pragma_update(None, "cache_size", -PAGE_CACHE_KIB)?;
     connection.pragma_update(None, "secure_delete", true)?;
-    connection.pragma_update(None, "temp_store", "MEMORY")?;
-    let original_format = read_format(connection)?;
-    if original_format != (APPLICATION_ID, FORMAT_VERSION) {
+    connection.pragma_update(None, "temp_store", "MEMORY")
+}
+
+/// Returns the format. It writes only to a new database.
+fn configure_connection(
+    connection: &mut Connection,
+    is_exclusive: bool,
+) -> rusqlite::Result<(i32, i32)> {
+    set_connection_options(connection, is_exclusive)?;
+    if is_empty_database(connection)? {
         if connection.pragma_query_value(None, "page_count", |row| row.get::<_, u64>(0))? == 0 {
             connection.pragma_update(None, "auto_vacuum", INCREMENTAL_VACUUM)?;
         }
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        migrate_database(&transaction)?;
+        // Another process, of any release, may have created the tables meanwhile.
+        if is_empty_database(&transaction)? {
+            migrate_database(&transaction, None)?;
+        }
         transaction.commit()?;
     }
     let format = read_format(connection)?;
@@ -346,10 +370,6 @@ fn configure_connection(
              PRAGMA synchronous = FULL; SELECT count(*) FROM sqlite_schema;
              PRAGMA wal_checkpoint(PASSIVE);",
         )?;
-        if matches!(original_format, (APPLICATION_ID, ..FORMAT_VERSION)) {
-            // Without room for this, a large deletion repeats it.
-            enable_incremental_vacuum(connection).ok();
-        }
     }
     Ok(format)
 }

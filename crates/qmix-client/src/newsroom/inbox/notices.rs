@@ -54,8 +54,8 @@ impl fmt::Display for Notice {
             ),
             Self::LostTips { tip_count } => write!(
                 formatter,
-                "tips are missing: damage to the inbox's file has removed {tip_count}; look for them \
-                 in an earlier backup"
+                "tips are missing: damage to the inbox's file has removed {tip_count}; those that \
+                 the relays no longer have may be in an earlier backup"
             ),
             Self::OtherInbox => formatter.write_str(
                 "another inbox has acknowledged tips with this mailbox's key; unless you run a \

@@ -17,6 +17,8 @@ const PART_TIMEOUT_SECONDS: u64 = 2 * 3600;
 /// A run fsyncs after each of its first tips, and then after this fraction of the printed ones.
 const SYNC_INTERVAL_DIVISOR: u64 = 16;
 const CHECKSUM_DOMAIN: &str = "qmix/print-cursor";
+/// Exceeds every sequence. See [`Inbox::end_repeat_marks`].
+pub(super) const UNKNOWN_REPEAT_END: u64 = i64::MAX as u64;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 struct PrintCursor {
@@ -88,10 +90,50 @@ pub(super) fn migrate_to_version_4(
     cursor.write_row(transaction)
 }
 
+/// Returns the hash that records the start or the end of the output of an incomplete tip.
+pub(super) fn hash_print_event(sequence: u64, is_end: bool) -> Digest {
+    hash_value("qmix/printed-tip", &(sequence, is_end))
+}
+
+/// Records that any tip up to `sequence` may have been printed by another inbox, or under another
+/// sequence. The record is not in the [`PrintCursor`], which a running `fetch` overwrites.
+pub(super) fn mark_repeats_through(
+    transaction: &Connection,
+    sequence: u64,
+) -> rusqlite::Result<()> {
+    let sequence = sequence.max(read_repeat_end(transaction)?);
+    let sql = "REPLACE INTO repeat_end (rowid, sequence) VALUES (1, ?1)";
+    transaction.prepare_cached(sql)?.execute([sequence]).map(drop)
+}
+
+fn read_repeat_end(connection: &Connection) -> rusqlite::Result<u64> {
+    let read_row = |row: &Row| Ok(row.get(0).unwrap_or(UNKNOWN_REPEAT_END));
+    let mut select = connection.prepare_cached("SELECT sequence FROM repeat_end")?;
+    Ok(select.query_row([], read_row).optional()?.unwrap_or(0))
+}
+
 impl Inbox {
+    /// A restored inbox prints every tip as a possible repeat until this call. Make it once the inbox
+    /// has caught up with every cascade: the lost inbox cannot have printed a later tip.
+    pub fn end_repeat_marks(&self) -> Result<(), NewsroomError> {
+        if self
+            .run(|connection| Ok(read_repeat_end(connection)? <= read_last_sequence(connection)?))?
+        {
+            return Ok(());
+        }
+        self.run_transaction(|transaction| {
+            let sql = "UPDATE repeat_end SET sequence = ?1";
+            transaction.execute(sql, [read_last_sequence(transaction)?]).map(drop)
+        })
+    }
+
+    fn may_be_printed_elsewhere(&self, sequence: u64) -> Result<bool, NewsroomError> {
+        Ok(sequence <= self.run(|connection| read_repeat_end(connection))?)
+    }
+
     /// Calls `print` with each tip for which no earlier call, in any process, has succeeded, unless
     /// the tip has had a part recently and lacks others. Concurrent calls wait for each other. The
-    /// second argument of `print` is true for a tip that may have been printed before a crash.
+    /// second argument of `print` is true for a tip that may have been printed before a crash or a restore.
     ///
     /// A `print` that fails must not complete its output later.
     pub fn print_new_tips<E: From<NewsroomError>>(
@@ -122,7 +164,8 @@ impl Inbox {
                 self.run_transaction(|transaction| running.write_row(transaction))?;
                 has_started = true;
             }
-            print(tip, cursor.may_repeat || tip.sequence <= cursor.repeat_end)?;
+            let may_repeat = cursor.may_repeat || tip.sequence <= cursor.repeat_end;
+            print(tip, may_repeat || self.may_be_printed_elsewhere(tip.sequence)?)?;
             printed_count += 1;
             (cursor.sequence, cursor.may_repeat) = (tip.sequence, false);
             Ok(self.write_without_sync(&PrintCursor { may_repeat: true, ..cursor.clone() })?)
@@ -162,7 +205,7 @@ impl Inbox {
         sequences.sort();
         for sequence in sequences {
             let [start_digest, end_digest] =
-                [false, true].map(|is_end| hash_value("qmix/printed-tip", &(sequence, is_end)));
+                [false, true].map(|is_end| hash_print_event(sequence, is_end));
             if self.run(|connection| self.has_digest(connection, end_digest))? {
                 continue;
             }
@@ -170,7 +213,8 @@ impl Inbox {
                 self.run_transaction(|transaction| self.insert_digest(transaction, digest))
             };
             if let Some(tip) = self.read_tips(&[sequence])?.pop().filter(|tip| !tip.is_damaged) {
-                print(&tip, !insert_digest(start_digest)?)?;
+                let may_repeat = !insert_digest(start_digest)?;
+                print(&tip, may_repeat || self.may_be_printed_elsewhere(sequence)?)?;
                 sync_output()?;
                 insert_digest(end_digest)?;
             }

@@ -4,10 +4,13 @@ use std::ops::Range;
 
 use rusqlite::Connection;
 
+use super::missing_entries::request_entries;
+use super::print_cursor::{UNKNOWN_REPEAT_END, mark_repeats_through};
 use super::replies::mark_pending_replies_as_posting;
 use super::schema::migrate_database;
 use super::{Inbox, Notice};
 use crate::newsroom::NewsroomError;
+use crate::newsroom::passphrase::Cipher;
 
 /// A restore skips a random one of these multiples of [`NUMBER_STEP`], so that two restores of one
 /// backup use different numbers too.
@@ -19,7 +22,10 @@ impl Inbox {
     pub fn verify_tip_count(&self, after: u64) -> Result<(), NewsroomError> {
         match self.run(|connection| count_lost_tips(connection, after))? {
             0 => Ok(()),
-            tip_count => Err(NewsroomError::LostTips { path: self.path.to_path_buf(), tip_count }),
+            tip_count => {
+                self.request_tips(&self.run(|connection| list_lost_tips(connection))?);
+                Err(NewsroomError::LostTips { path: self.path.to_path_buf(), tip_count })
+            }
         }
     }
 }
@@ -32,6 +38,12 @@ fn count_lost_tips(connection: &Connection, after: u64) -> rusqlite::Result<u64>
     connection.query_row(sql, [after], |row| row.get(0))
 }
 
+fn list_lost_tips(connection: &Connection) -> rusqlite::Result<Vec<u64>> {
+    let sql = "SELECT +sequence FROM tips INDEXED BY tips_by_read_state WHERE +sequence > 0
+               EXCEPT SELECT +sequence FROM tips NOT INDEXED";
+    connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
+}
+
 /// Returns the first finding of SQLite's integrity check.
 fn find_damage(connection: &Connection) -> rusqlite::Result<Option<String>> {
     let result: String =
@@ -41,33 +53,89 @@ fn find_damage(connection: &Connection) -> rusqlite::Result<Option<String>> {
 
 /// Converts a `copy` of an inbox to the current format, and rebuilds it from its rows if it is
 /// damaged. Returns a description of that damage. Fails if damage remains.
-pub(in crate::newsroom) fn repair_copy(copy: &Connection) -> rusqlite::Result<Option<String>> {
-    let Some(damage) = find_damage(copy)? else { return migrate_database(copy).map(|()| None) };
+pub(in crate::newsroom) fn repair_copy(
+    copy: &Connection,
+    cipher: Option<&Cipher>,
+) -> rusqlite::Result<Option<String>> {
+    let Some(damage) = find_damage(copy)? else {
+        return migrate_database(copy, cipher).map(|()| None);
+    };
     // The count fails if the index itself is unreadable.
-    let tip_count = count_lost_tips(copy, 0).unwrap_or(0);
+    let mut tip_count = count_lost_tips(copy, 0).unwrap_or(0);
+    let lost_sequences = if tip_count > 0 { list_lost_tips(copy)? } else { Vec::new() };
     // The first rebuild replaces damaged pages, on which the second could fail.
     copy.execute_batch("PRAGMA temp_store = MEMORY; VACUUM").ok();
-    copy.execute_batch("REINDEX; VACUUM")?;
+    if copy.execute_batch("REINDEX; VACUUM").is_err() || find_damage(copy)?.is_some() {
+        tip_count += rebuild_tables(copy)?;
+    }
     if let Some(damage) = find_damage(copy)? {
         let code = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_CORRUPT);
         return Err(rusqlite::Error::SqliteFailure(code, Some(format!("it is damaged: {damage}"))));
     }
-    migrate_database(copy)?;
+    migrate_database(copy, cipher)?;
+    request_entries(copy, &lost_sequences)?;
     if tip_count > 0 {
         Notice::LostTips { tip_count }.insert_row(copy)?;
     }
     Ok(Some(damage))
 }
 
+/// `VACUUM` keeps the order of the rows, even if a damaged key violates it. This inserts them one by
+/// one, and returns the number of tips that no longer fit their table.
+fn rebuild_tables(copy: &Connection) -> rusqlite::Result<u64> {
+    let count_tips =
+        || copy.query_row("SELECT count(*) FROM tips NOT INDEXED", [], |row| row.get::<_, u64>(0));
+    let original_count = count_tips()?;
+    // The original inbox continues to assign the next numbers.
+    skip_numbers(copy)?;
+    let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name != 'sqlite_sequence'";
+    let tables: Vec<String> =
+        copy.prepare(sql)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+    tables.iter().try_for_each(|table| rebuild_table(copy, table))?;
+    copy.execute_batch("VACUUM")?;
+    Ok(original_count.saturating_sub(count_tips()?))
+}
+
+/// Either of two rows whose ids are out of order may be the damaged one. Both get new ids, so that
+/// no printed number names another tip.
+fn rebuild_table(copy: &Connection, name: &str) -> rusqlite::Result<()> {
+    let quote = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+    let sql = "SELECT group_concat(sql, ';' ORDER BY type != 'table'),
+                      (SELECT name FROM pragma_table_info(?1) WHERE cid = 0),
+                      (SELECT max(seq) FROM sqlite_sequence WHERE name = ?1)
+               FROM sqlite_schema WHERE tbl_name = ?1";
+    let (definitions, first_column, last_id): (String, String, Option<i64>) =
+        copy.query_row(sql, [name], |row| row.try_into())?;
+    let (table, id) = (quote(name), quote(&first_column));
+    copy.execute_batch(&format!(
+        "CREATE TABLE old_rows AS SELECT * FROM {table} NOT INDEXED; DROP TABLE {table};
+         {definitions}"
+    ))?;
+    if let Some(last_id) = last_id {
+        copy.execute("INSERT INTO sqlite_sequence VALUES (?1, ?2)", (name, last_id))?;
+        copy.execute_batch(&format!(
+            "UPDATE old_rows SET {id} = NULL WHERE rowid IN (SELECT position FROM (
+                 SELECT rowid AS position,
+                        {id} <= lag({id}) OVER stored OR {id} >= lead({id}) OVER stored AS is_misplaced
+                 FROM old_rows WINDOW stored AS (ORDER BY rowid)
+             ) WHERE is_misplaced)"
+        ))?;
+    }
+    copy.execute_batch(&format!(
+        "INSERT OR IGNORE INTO {table} SELECT * FROM old_rows WHERE true; DROP TABLE old_rows"
+    ))
+}
+
 /// Accounts for what the original inbox has done since its backup: it has given the next numbers to
-/// tips, threads and replies, and may have posted the pending replies.
+/// tips, threads and replies, and may have printed further tips and posted the pending replies.
 pub(in crate::newsroom) fn mark_as_restored(copy: &Connection) -> rusqlite::Result<()> {
     skip_numbers(copy)?;
+    mark_repeats_through(copy, UNKNOWN_REPEAT_END)?;
     mark_pending_replies_as_posting(copy)
 }
 
 /// Makes the numbers that a lost inbox has printed unknown, so that none names another tip.
-pub(super) fn skip_numbers(connection: &Connection) -> rusqlite::Result<()> {
+fn skip_numbers(connection: &Connection) -> rusqlite::Result<()> {
     let skipped_count = rand::random_range(SKIPPED_STEP_COUNTS) * NUMBER_STEP;
     for table in ["tips", "threads", "replies"] {
         let sql = "INSERT INTO sqlite_sequence SELECT ?1, 0

@@ -224,9 +224,12 @@ impl Inbox {
     /// does not withdraw one that was posted.
     pub fn delete_reply(&self, reply_id: u64) -> Result<Option<ReplyState>, NewsroomError> {
         let sql = "DELETE FROM replies WHERE reply_id = ?1 RETURNING *";
-        let reply = self.run_transaction(|transaction| {
+        let delete_row = |transaction: &Connection| {
             transaction.query_row(sql, [reply_id], |row| self.read_reply(row)).optional()
-        })?;
-        self.erase_log().map(|()| reply.map(|reply| reply.state))
+        };
+        self.use_reserved_space(|| {
+            let reply = self.retry_on_full_disk(&mut 1, |_| self.run_deletion(delete_row))?;
+            self.erase_log().map(|()| reply.map(|reply| reply.state))
+        })
     }
 }

@@ -3,12 +3,13 @@
 use rusqlite::Connection;
 
 use super::keys::COMPLETE_MARK;
-use super::{cursors, print_cursor};
+use super::{cursors, long_tips, print_cursor};
+use crate::newsroom::passphrase::Cipher;
 
 /// The database header's `application_id`: "qmxi".
 pub const APPLICATION_ID: i32 = 0x716d_7869;
 /// The database header's `user_version`.
-pub const FORMAT_VERSION: i32 = 4;
+pub const FORMAT_VERSION: i32 = 5;
 
 /// `tip_digests` never loses a row, because an entry can be replayed in any later epoch.
 const VERSION_1_SCHEMA: &str = "
@@ -103,13 +104,38 @@ const VERSION_4_MIGRATION: &str = "
     CREATE TABLE data_key_copy (ciphertext BLOB NOT NULL);
     INSERT INTO data_key_copy SELECT ciphertext FROM data_key;";
 
+const VERSION_5_MIGRATION: &str = "
+    ALTER TABLE tips ADD starts_thread INTEGER;
+
+    CREATE TABLE rescan_cursors (
+        key_id INTEGER NOT NULL,
+        cascade INTEGER NOT NULL,
+        batch INTEGER NOT NULL,
+        page_count INTEGER NOT NULL,
+        checksum BLOB NOT NULL,
+        PRIMARY KEY (key_id, cascade)
+    ) WITHOUT ROWID;
+
+    CREATE TABLE tip_entries (
+        sequence INTEGER NOT NULL,
+        digest BLOB NOT NULL,
+        is_missing INTEGER NOT NULL DEFAULT 0
+    );
+    CREATE INDEX entries_by_tip ON tip_entries (sequence);
+    CREATE INDEX missing_entries ON tip_entries (digest) WHERE is_missing;
+
+    CREATE TABLE repeat_end (sequence INTEGER NOT NULL);";
+
 /// The number of consecutive sequences that share a row of `block_revisions`.
 pub const BLOCK_SEQUENCE_COUNT: u64 = 1024;
 
 /// Creates the tables in an empty database, and converts an inbox of an earlier version. Leaves any
-/// other database unchanged.
-pub fn migrate_database(transaction: &Connection) -> rusqlite::Result<()> {
-    if !transaction.prepare("SELECT 1 FROM sqlite_schema")?.exists([])? {
+/// other database unchanged. `cipher` is that of an inbox with a passphrase.
+pub(in crate::newsroom) fn migrate_database(
+    transaction: &Connection,
+    cipher: Option<&Cipher>,
+) -> rusqlite::Result<()> {
+    if is_empty_database(transaction)? {
         transaction.execute_batch(VERSION_1_SCHEMA)?;
         transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
         transaction.pragma_update(None, "user_version", 1)?;
@@ -128,9 +154,22 @@ pub fn migrate_database(transaction: &Connection) -> rusqlite::Result<()> {
         transaction
             .execute("UPDATE keys SET is_complete = ?1 WHERE is_complete", [COMPLETE_MARK])?;
         print_cursor::migrate_to_version_4(transaction, original_version)?;
+        long_tips::keep_printed_ids(transaction, cipher)?;
         transaction.pragma_update(None, "user_version", 4)?;
     }
+    if read_format(transaction)? == (APPLICATION_ID, 4) {
+        transaction.execute_batch(VERSION_5_MIGRATION)?;
+        if original_version <= 2 {
+            // Release 0.1 skipped the entries of seal version 2.
+            cursors::start_rescan(transaction)?;
+        }
+        transaction.pragma_update(None, "user_version", 5)?;
+    }
     Ok(())
+}
+
+pub fn is_empty_database(connection: &Connection) -> rusqlite::Result<bool> {
+    connection.prepare("SELECT 1 FROM sqlite_schema")?.exists([]).map(|has_row| !has_row)
 }
 
 /// Returns the application id and the format version.

@@ -9,6 +9,7 @@ use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
 
 use super::Inbox;
 use super::long_tips::{compute_public_id, count_missing_parts};
+use super::missing_entries::forget_entries;
 use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
 use crate::newsroom::position::{BucketPosition, PageRange};
@@ -87,7 +88,7 @@ impl Inbox {
             for tip in tips {
                 new_count += usize::from(match tip.part {
                     Some(part) => self.store_part(connection, tip, part)?,
-                    None => self.store_whole_tip(connection, tip.id, None, &tip.body)?,
+                    None => self.store_whole_tip(connection, tip.id, None, &tip.body)?.is_some(),
                 });
             }
             self.advance_cursor(connection, range)?;
@@ -95,44 +96,34 @@ impl Inbox {
         })
     }
 
-    /// Returns whether the inbox has never held this tip.
+    /// Returns the sequence of the tip, unless the inbox has held it before.
     pub(super) fn store_whole_tip(
         &self,
         transaction: &Connection,
         tip_id: TipId,
         thread_id: Option<u64>,
         body: &[u8],
-    ) -> rusqlite::Result<bool> {
-        let is_new = self.insert_digest(transaction, hash_tip(tip_id, thread_id, body))?;
-        if is_new {
-            self.insert_row(transaction, tip_id, thread_id, body)?;
+    ) -> rusqlite::Result<Option<u64>> {
+        let digest = hash_tip(tip_id, thread_id, body);
+        if !self.admit_entry(transaction, digest)? {
+            return Ok(None);
         }
-        Ok(is_new)
+        let sequence = self.insert_row(transaction, tip_id, thread_id, body)?;
+        self.record_entry(transaction, sequence, digest).map(|()| Some(sequence))
     }
 
-    /// Like [`Inbox::store_whole_tip`], but also stores a tip that the inbox has held before.
-    pub(super) fn insert_tip(
+    /// Returns the sequence of the new row. It counts as damaged without the hash of [`hash_tip`].
+    pub(super) fn insert_row(
         &self,
         transaction: &Connection,
         tip_id: TipId,
         thread_id: Option<u64>,
         body: &[u8],
-    ) -> rusqlite::Result<()> {
-        self.insert_digest(transaction, hash_tip(tip_id, thread_id, body))?;
-        self.insert_row(transaction, tip_id, thread_id, body)
-    }
-
-    fn insert_row(
-        &self,
-        transaction: &Connection,
-        tip_id: TipId,
-        thread_id: Option<u64>,
-        body: &[u8],
-    ) -> rusqlite::Result<()> {
+    ) -> rusqlite::Result<u64> {
         let (tip_id, body) = self.encode_columns(tip_id, body);
         let sql = "INSERT INTO tips (tip_id, received_at, body, thread_id) VALUES (?1, ?2, ?3, ?4)";
         let values = params![tip_id.0, get_current_hour(), body, thread_id];
-        transaction.prepare_cached(sql)?.execute(values).map(drop)
+        Ok(transaction.prepare_cached(sql)?.insert(values)? as u64)
     }
 
     /// Returns whether `digest` is new.
@@ -182,7 +173,8 @@ impl Inbox {
         let sql = "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)";
         let digest = hash_tip(tip.tip_id, tip.thread_id, &tip.body);
         tip.is_damaged |= !transaction.prepare_cached(sql)?.exists([self.blind_digest(digest)])?;
-        // Format version 3 stored the source's identifier, and no `first_sequence`.
+        // Format version 3 stored the source's identifier, and no `first_sequence`. See
+        // `keep_printed_ids`.
         if tip.missing_part_count > 0 && row.get::<_, u64>(7).is_err() {
             tip.tip_id = compute_public_id(tip.tip_id, None);
         }
@@ -204,18 +196,22 @@ impl Inbox {
             "SELECT {TIP_COLUMNS} FROM tips WHERE sequence > ?1 AND long_tip_id IS NULL
              ORDER BY sequence"
         );
-        self.run(|connection| {
+        let mut changed_sequences = Vec::new();
+        let tips = self.run(|connection| {
             let snapshot = connection.transaction()?;
             let mut previous_sequence = after;
             let read_row = |row: &Row| {
                 let mut tip = self.verify_tip(&snapshot, row, after.saturating_add(1)..)?;
+                changed_sequences.extend(tip.is_damaged.then_some(tip.sequence));
                 // A damaged row id repeats one tip in place of another.
                 tip.is_damaged |=
                     std::mem::replace(&mut previous_sequence, tip.sequence) == tip.sequence;
                 Ok(tip)
             };
             snapshot.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect()
-        })
+        });
+        self.request_tips(&changed_sequences);
+        tips
     }
 
     /// Calls `visit` with every complete tip, oldest first, without holding them all in memory. A
@@ -273,12 +269,15 @@ impl Inbox {
 
     /// Returns the tips with those of `sequences` that exist, in that order, including damaged ones.
     pub fn read_tips(&self, sequences: &[u64]) -> Result<Vec<StoredTip>, NewsroomError> {
-        self.run(|connection| {
+        let tips: Vec<StoredTip> = self.run(|connection| {
             let snapshot = connection.transaction()?;
             let tips =
                 sequences.iter().map(|&sequence| self.read_verified_tip(&snapshot, sequence));
             tips.filter_map(Result::transpose).collect()
-        })
+        })?;
+        let damaged_tips = tips.iter().filter(|tip| tip.is_damaged);
+        self.request_tips(&Vec::from_iter(damaged_tips.map(|tip| tip.sequence)));
+        Ok(tips)
     }
 
     /// Returns the highest sequence that any tip has had, or 0.
@@ -312,27 +311,41 @@ impl Inbox {
 
     /// Like [`Inbox::delete_tips`], and returns the number of `sequences` that existed.
     pub fn delete_and_count_tips(&self, sequences: &[u64]) -> Result<usize, NewsroomError> {
-        let mut deleted_count = 0;
-        for (index, chunk) in sequences.chunks(CHUNK_TIP_COUNT).enumerate() {
+        self.use_reserved_space(|| self.delete_in_chunks(sequences))
+    }
+
+    fn delete_in_chunks(&self, sequences: &[u64]) -> Result<usize, NewsroomError> {
+        let (mut deleted_count, mut chunk_size) = (0, CHUNK_TIP_COUNT);
+        let mut remainder = sequences;
+        while !remainder.is_empty() {
             // On a nearly full disk, the log has no room for all chunks.
-            if index > 0 {
+            if remainder.len() < sequences.len() {
                 self.truncate_log();
             }
-            self.run_transaction(|connection| {
-                let sql = "DELETE FROM tips WHERE sequence = ?1 RETURNING thread_id";
-                let mut delete = connection.prepare_cached(sql)?;
-                chunk.iter().try_for_each(|sequence| {
-                    let row = delete.query_row([sequence], |row| Ok(row.get(0).ok())).optional()?;
-                    deleted_count += usize::from(row.is_some());
-                    row.flatten().map_or(Ok(()), |id| delete_empty_thread(connection, id))
-                })
+            chunk_size = chunk_size.min(remainder.len());
+            deleted_count += self.retry_on_full_disk(&mut chunk_size, |tip_count| {
+                self.run_deletion(|transaction| delete_rows(transaction, &remainder[..tip_count]))
             })?;
+            remainder = &remainder[chunk_size..];
         }
         // The zeros must reach the file before it is shortened.
         self.erase_log()?;
         self.release_free_pages();
         Ok(deleted_count)
     }
+}
+
+/// Returns the number of `sequences` that existed.
+fn delete_rows(transaction: &Connection, sequences: &[u64]) -> rusqlite::Result<usize> {
+    let sql = "DELETE FROM tips WHERE sequence = ?1 RETURNING thread_id";
+    let (mut delete, mut deleted_count) = (transaction.prepare_cached(sql)?, 0);
+    for &sequence in sequences {
+        let row = delete.query_row([sequence], |row| Ok(row.get(0).ok())).optional()?;
+        deleted_count += usize::from(row.is_some());
+        forget_entries(transaction, sequence)?;
+        row.flatten().map_or(Ok(()), |id| delete_empty_thread(transaction, id))?;
+    }
+    Ok(deleted_count)
 }
 
 pub(super) fn read_last_sequence(connection: &Connection) -> rusqlite::Result<u64> {
@@ -346,7 +359,7 @@ pub(super) fn get_current_hour() -> u64 {
     now - now % ARRIVAL_RESOLUTION_SECONDS
 }
 
-fn hash_tip(tip_id: TipId, thread_id: Option<u64>, body: &[u8]) -> Digest {
+pub(super) fn hash_tip(tip_id: TipId, thread_id: Option<u64>, body: &[u8]) -> Digest {
     match thread_id {
         Some(thread_id) => hash_value("qmix/stored-thread-tip", &(tip_id, thread_id, body)),
         None => hash_value("qmix/stored-tip", &(tip_id, body)),

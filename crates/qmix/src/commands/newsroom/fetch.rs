@@ -131,6 +131,9 @@ impl Arguments {
         let progress = download_result?;
         drain_result?;
         progress.complete_retired_keys()?;
+        if key_result.is_ok() {
+            mailbox.inbox.end_repeat_marks()?;
+        }
         key_result.and(printer.result).and(notice_result).and(reply_result)
     }
 

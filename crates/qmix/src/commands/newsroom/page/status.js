@@ -24,7 +24,8 @@ function describeFailure(error) {
     return ["Disconnected", "danger", "another program uses this port now; open the address that qmix newsroom serve prints"];
   }
   if (error.cause) return ["Error", "danger", `the inbox cannot be read: ${error.message}`];
-  return ["Stopped", "danger", "no program answers at this tab’s address; if qmix newsroom serve runs, open the address that it printed, and otherwise new tips wait at the relays"];
+  // The program may be stopped, or run at another address.
+  return ["Unreachable", "danger", "no program answers at this tab’s address; if qmix newsroom serve runs, open the address that it printed, and otherwise new tips wait at the relays"];
 }
 
 /** Yields the most important condition first. */

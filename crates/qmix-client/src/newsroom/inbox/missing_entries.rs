@@ -1,0 +1,87 @@
+//! Gets damaged and lost tips from the relays again.
+//!
+//! The inbox discards an entry whose hash it has, so that a deleted tip stays deleted. The table
+//! `tip_entries` lists those hashes for each tip, and so tells a lost tip from a deleted one.
+
+use qmix_crypto::Digest;
+use rusqlite::{Connection, params};
+
+use super::Inbox;
+use super::cursors::start_rescan;
+use super::print_cursor::mark_repeats_through;
+use super::tips::read_last_sequence;
+
+/// Makes the next follower download the relays' batches again, and store the tips with `sequences`.
+pub(super) fn request_entries(transaction: &Connection, sequences: &[u64]) -> rusqlite::Result<()> {
+    let sql = "UPDATE tip_entries SET is_missing = 1 WHERE sequence = ?1 AND NOT is_missing";
+    let mut row_count = 0;
+    for sequence in sequences {
+        row_count += transaction.prepare_cached(sql)?.execute([sequence])?;
+    }
+    if row_count > 0 { start_rescan(transaction) } else { Ok(()) }
+}
+
+/// Assigns the entries of the incomplete tip `sequence` to its successor.
+pub(super) fn move_entries(
+    transaction: &Connection,
+    sequence: u64,
+    successor_sequence: u64,
+) -> rusqlite::Result<()> {
+    let sql = "UPDATE tip_entries SET sequence = ?2 WHERE sequence = ?1";
+    transaction.prepare_cached(sql)?.execute([sequence, successor_sequence]).map(drop)
+}
+
+/// A user may delete a damaged tip before its replacement arrives, so requested entries stay.
+pub(super) fn forget_entries(transaction: &Connection, sequence: u64) -> rusqlite::Result<()> {
+    let sql = "DELETE FROM tip_entries WHERE sequence = ?1 AND NOT is_missing";
+    transaction.prepare_cached(sql)?.execute([sequence]).map(drop)
+}
+
+impl Inbox {
+    /// Returns whether the entry with `digest` is new, or belongs to a damaged or lost tip. The
+    /// caller must then store it as the next tip, and call [`Inbox::record_entry`].
+    pub(super) fn admit_entry(
+        &self,
+        transaction: &Connection,
+        digest: Digest,
+    ) -> rusqlite::Result<bool> {
+        if self.insert_digest(transaction, digest)? {
+            return Ok(true);
+        }
+        let sql = "DELETE FROM tip_entries WHERE is_missing AND digest = ?1";
+        let is_missing = transaction.prepare_cached(sql)?.execute([self.blind_digest(digest)])? > 0;
+        if is_missing {
+            mark_repeats_through(transaction, read_last_sequence(transaction)? + 1)?;
+        }
+        Ok(is_missing)
+    }
+
+    pub(super) fn record_entry(
+        &self,
+        transaction: &Connection,
+        sequence: u64,
+        digest: Digest,
+    ) -> rusqlite::Result<()> {
+        let sql = "INSERT INTO tip_entries (sequence, digest) VALUES (?1, ?2)";
+        let values = params![sequence, self.blind_digest(digest)];
+        transaction.prepare_cached(sql)?.execute(values).map(drop)
+    }
+
+    /// Calls [`request_entries`] unless it would change nothing. The caller reports the damage, and
+    /// after a failure the next report tries again.
+    pub(super) fn request_tips(&self, sequences: &[u64]) {
+        let request = || {
+            let sql = "SELECT 1 FROM tip_entries WHERE sequence = ?1 AND NOT is_missing";
+            for sequence in sequences {
+                if self.run(|connection| connection.prepare_cached(sql)?.exists([sequence]))? {
+                    return self
+                        .run_transaction(|transaction| request_entries(transaction, sequences));
+                }
+            }
+            Ok(())
+        };
+        if let Err(error) = request() {
+            tracing::warn!("damaged tips are not downloaded again yet: {error}");
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! A follower that reaches only f members of its exit group.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use qmix_client::newsroom::Follower;
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+
+use crate::exit_group::{CASCADE, MockExitGroup, TIMEOUT, Workspace, build_entries};
+
+/// Gives all members but one the address of the result, which never answers.
+async fn silence_three_members(group: &MockExitGroup) -> TcpListener {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    group.modify_directory(|directory| {
+        for relay in &mut directory.cascades[0].groups[0][1..] {
+            relay.public_address = listener.local_addr().unwrap().to_string();
+        }
+    });
+    listener
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_batches_from_one_member_do_not_delay_the_report_of_an_outage() {
+    const BATCH_COUNT: usize = 150;
+    let group = MockExitGroup::start(&vec![build_entries(4, 0); BATCH_COUNT]).await;
+    // Unlike a silent member, one that refuses connections delays no page.
+    drop(silence_three_members(&group).await);
+    let (workspace, hidden_count) = (Workspace::new(), &group.requests.hidden_batch_count);
+    hidden_count.send_replace(BATCH_COUNT - 1);
+    let follower = group.start_follower(Follower::start_download, &workspace.inbox);
+    let publish_batches = async {
+        while *hidden_count.borrow() > 0 {
+            sleep(Duration::from_millis(200)).await;
+            hidden_count.send_modify(|count| *count -= 1);
+        }
+    };
+    let monitor = follower.get_monitor();
+    tokio::select! {
+        cascades = monitor.wait_until_caught_up(Duration::from_secs(2)) => assert_eq!(cascades, [CASCADE]),
+        () = publish_batches => panic!("the wait lasts as long as batches arrive"),
+    }
+}
+
+/// Each follower asks the members in its own random order.
+#[tokio::test(flavor = "multi_thread")]
+async fn members_that_never_answer_are_asked_for_pages_last() {
+    let group = MockExitGroup::start(&[(); 8].map(|()| build_entries(1, 1))).await;
+    let _listener = silence_three_members(&group).await;
+    let workspaces = [(); 12].map(|()| Workspace::new());
+    let download = async |workspace: &Workspace| {
+        let follower = group.start_follower(Follower::start_download, &workspace.inbox);
+        let monitor = follower.get_monitor();
+        while monitor.get_progress()[0].stored_batch.0 < 8 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TIMEOUT / 6, join_all(workspaces.iter().map(download))).await.unwrap();
+}

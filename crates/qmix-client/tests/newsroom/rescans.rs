@@ -1,0 +1,145 @@
+//! The inbox gets skipped, changed and lost tips from the relays again, and no others.
+
+use std::fs;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use qmix_client::newsroom::{Follower, Inbox, Notice, Passphrase};
+use qmix_crypto::{TipId, TipPart, seal_part, seal_tip, seal_tip_v2};
+use qmix_protocol::BatchNumber;
+use rusqlite::Connection;
+use tempfile::TempDir;
+
+use crate::damage::{CELL_COUNT_OFFSET, modify_root_page};
+use crate::exit_group::{CASCADE, CONTEXT, MockExitGroup, Workspace, get_key, wait_for_error};
+use crate::restores::{back_up_inbox, restore_copy};
+use crate::unprinted_tips::print_new_tips;
+
+fn seal_text(text: &str) -> Bytes {
+    let (key, id) = (get_key().get_public().sealing_key, TipId(rand::random()));
+    seal_tip_v2(&mut rand::rng(), CONTEXT.network, 0, &key, id, text.as_bytes()).unwrap().into()
+}
+
+fn seal_parts(texts: &[&str]) -> Bytes {
+    let (key, id) = (get_key().get_public().sealing_key, TipId(rand::random()));
+    let seal = |(index, text): (u8, &&str)| {
+        let part = TipPart { index, count: texts.len() as u8, reply_key: [9; 32] };
+        seal_part(&mut rand::rng(), CONTEXT.network, 0, &key, id, part, text.as_bytes()).unwrap()
+    };
+    (0..).zip(texts).flat_map(seal).collect()
+}
+
+/// Returns the texts of the intact tips, in alphabetical order.
+fn list_texts(inbox: &Inbox) -> Vec<String> {
+    let tips = inbox.search_tips(&Default::default(), 99).unwrap().into_iter();
+    let tips = tips.filter(|tip| !tip.is_damaged);
+    let mut texts = Vec::from_iter(tips.map(|tip| String::from_utf8(tip.body).unwrap()));
+    texts.sort();
+    texts
+}
+
+/// Release 0.1 has stored and acknowledged batch 1, of which it could open one tip.
+#[tokio::test(flavor = "multi_thread")]
+async fn converted_inbox_of_0_1_gets_the_tips_that_it_has_skipped() {
+    let gap = Notice::Gap { cascade: 0, first_batch: 2, last_batch: 2 };
+    for (deleted_batch, expected_texts, expected_notices) in [
+        (0, &["A stored tip.", "last", "later", "skipped"][..], &[][..]),
+        (1, &["A stored tip.", "last", "later"], &[]),
+        (2, &["A stored tip.", "last"], &[(1, gap)]),
+    ] {
+        let (root, key) = (TempDir::new().unwrap(), get_key().get_public().sealing_key);
+        let path = root.path().join("inbox");
+        fs::copy("../qmix/tests/samples/newsroom-v2/inbox", &path).unwrap();
+        let database = Connection::open(&path).unwrap();
+        let sql = "UPDATE owner SET (network, sealing_key) = (?1, ?2)";
+        database.execute(sql, [CONTEXT.network.0, key.0]).unwrap();
+        let id =
+            TipId(database.query_row("SELECT tip_id FROM tips", [], |row| row.get(0)).unwrap());
+        drop(database);
+        let stored = seal_tip(&mut rand::rng(), &CONTEXT, 0, &key, id, b"A stored tip.").unwrap();
+        let first_batch = [stored.into(), seal_text("skipped")].concat().into();
+        let group =
+            MockExitGroup::start(&[first_batch, seal_text("later"), seal_text("last")]).await;
+        group.requests.deleted_batch.store(deleted_batch, Ordering::SeqCst);
+        group.acknowledgement.send_replace(Some(get_key().acknowledgement_secret().sign(
+            CONTEXT.network,
+            CASCADE,
+            BatchNumber(1),
+        )));
+
+        let inbox = Inbox::open(&path).unwrap();
+        group.run_follower(Follower::start, &inbox).await;
+        assert_eq!(list_texts(&inbox), expected_texts);
+        assert_eq!(inbox.list_notices().unwrap(), expected_notices);
+        group.requests.read_queries.lock().unwrap().clear();
+        group.run_follower(Follower::start, &inbox).await;
+        assert!(group.requests.read_queries.lock().unwrap().iter().all(|query| query.batch.0 > 3));
+    }
+}
+
+/// Returns an inbox with a whole tip, a tip with a reply key and a long tip, and one deleted tip.
+async fn receive_three_tips() -> (MockExitGroup, Workspace) {
+    let batches = [
+        seal_text("deleted"),
+        seal_text("whole"),
+        seal_parts(&["thread"]),
+        seal_parts(&["long ", "tip"]),
+    ];
+    let (group, workspace) = (MockExitGroup::start(&batches).await, Workspace::new());
+    group.run_follower(Follower::start, &workspace.inbox).await;
+    workspace.inbox.delete_tips(&[1]).unwrap();
+    print_new_tips(&workspace.inbox);
+    (group, workspace)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_rows_are_downloaded_again_once_and_a_deleted_tip_is_not() {
+    for is_restored in [false, true] {
+        let (group, Workspace { inbox, root }) = receive_three_tips().await;
+        let path = inbox.path().to_owned();
+        drop(inbox);
+        modify_root_page(&path, "tips", |page| page[CELL_COUNT_OFFSET] ^= 2);
+        let workspace = Workspace { inbox: Inbox::open(&path).unwrap(), root };
+        let inbox = if is_restored {
+            back_up_inbox(&workspace);
+            restore_copy(&workspace, "copy")
+        } else {
+            workspace.inbox.verify_tip_count(0).unwrap_err();
+            workspace.inbox.clone()
+        };
+        for _ in 0..2 {
+            group.run_follower(Follower::start, &inbox).await;
+            assert_eq!(list_texts(&inbox), ["long tip", "thread", "whole"]);
+            inbox.verify_tip_count(0).ok();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changed_tips_are_downloaded_again_and_printed_as_repeats() {
+    let (group, workspace) = receive_three_tips().await;
+    let inbox = workspace.inbox.set_passphrase(&Passphrase::new("passphrase")).unwrap();
+    let database = Connection::open(inbox.path()).unwrap();
+    database.execute("UPDATE tips SET body = zeroblob(length(body))", []).unwrap();
+    assert_eq!(list_texts(&inbox), [""; 0]);
+    // The user does not wait for the replacement of this one.
+    inbox.delete_tips(&[2]).unwrap();
+    group.run_follower(Follower::start, &inbox).await;
+    assert_eq!(list_texts(&inbox), ["long tip", "thread", "whole"]);
+    assert_eq!(print_new_tips(&inbox), [(6, true), (7, true), (9, true)]);
+    crate::damage::store_tips(&inbox, 1, b"later");
+    assert_eq!(print_new_tips(&inbox), [(10, false)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_follower_stops_so_that_its_successor_gets_a_changed_tip() {
+    let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+    let follower = group.start_follower(Follower::start, &inbox);
+    let database = Connection::open(inbox.path()).unwrap();
+    database.execute("UPDATE tips SET body = x'00' WHERE sequence = 2", []).unwrap();
+    inbox.read_tips(&[2]).unwrap();
+    let later_group = MockExitGroup::start(&[(); 5].map(|()| seal_text("later"))).await;
+    group.directory.send_replace(later_group.directory.borrow().clone());
+    let error = wait_for_error(follower).await;
+    assert!(error.to_string().contains("lacks tips of earlier batches"), "{error}");
+}

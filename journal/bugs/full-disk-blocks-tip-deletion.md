@@ -1,0 +1,12 @@
+# No tip could be deleted on a full disk
+
+- **Found by:** a model tester of the newsroom's fixes.
+- **How it showed:** The page got status 500, and 24 of 24 tips remained, also after a restart.
+- **Cause:** A deletion writes to the log first, and the log is always truncated.
+- **Fix:** Each follower keeps a file of 512 KiB beside the inbox. A deletion that finds no room removes it, halves its
+  transactions until they fit, and creates the file again at the end. Writing in place without a log was rejected: a
+  kill would then corrupt the inbox.
+- **Cost:** 512 KiB. Another program that takes the freed space at once still makes the deletion fail.
+- **Test:** `test_tips_are_deleted_on_a_full_disk`. Its predecessor moved only the database to the full disk, without
+  the files beside it, and so left no deletion that survives a kill any room.
+- **Other instances:** Deleting a reply and releasing free pages use the same reserve.
