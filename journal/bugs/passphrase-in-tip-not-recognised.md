@@ -9,4 +9,5 @@ and c", reached the newsroom.
 Allowing any short tokens would find passphrases in ordinary sentences, since one run of seven listed words in 256
 passes the checksum.
 
-**Test.** `passphrase_is_found_in_scripts_without_spaces_and_in_enumerations`. The page and the command share this code.
+**Test.** `passphrase_is_found_in_scripts_without_spaces_and_in_enumerations`. The page and the command share this code:
+`test_passphrase_in_a_text_without_spaces_or_in_a_list_is_refused`.

@@ -34,6 +34,7 @@ class ProxyHandler(socketserver.BaseRequestHandler):
         return int.from_bytes(self.read_bytes(2))
 
     def handle(self) -> None:
+        self.server.is_running.wait()
         with (
             suppress(OSError),
             socket.create_connection(("127.0.0.1", self.negotiate_port())) as relay,
@@ -54,6 +55,8 @@ class CountingProxy(socketserver.ThreadingTCPServer):
     connection_count = 0
     # A connection is cut when its client has sent more bytes.
     max_sent_length = math.inf
+    # New connections wait while it is clear.
+    is_running: threading.Event
 
     def verify_request(self, request: object, client_address: object) -> bool:
         self.connection_count += 1
@@ -63,6 +66,8 @@ class CountingProxy(socketserver.ThreadingTCPServer):
 @contextmanager
 def run_proxy() -> Iterator[CountingProxy]:
     with CountingProxy(("127.0.0.1", 0), ProxyHandler) as proxy:
+        proxy.is_running = threading.Event()
+        proxy.is_running.set()
         threading.Thread(target=proxy.serve_forever).start()
         try:
             yield proxy

@@ -1,12 +1,16 @@
 """Steps on the page of qmix source serve."""
 
+import shutil
+import socket
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from playwright.sync_api import Page, expect
 
-from ..conftest import StartServer
+from ..conftest import BINARY, Devnet, StartServer
 
 # No slot occurs during a test.
 LONG_INTERVAL = "30000000"
@@ -45,3 +49,52 @@ def enter_passphrase(page: Page, passphrase: str) -> None:
     page.get_by_role("button", name="Read answers").click()
     page.get_by_label("Your passphrase").fill(passphrase)
     page.get_by_role("button", name="Show answers").click()
+
+
+def send_from_page(page: Page, mailbox: str, text: str) -> None:
+    fill_form(page, mailbox, text)
+    # One repeated click precedes the program's response, and one follows it.
+    page.get_by_role("button", name="Send tip").evaluate(
+        "button => { button.click(); button.click(); }"
+    )
+    expect(page.get_by_label("Your tip", exact=True)).to_have_value("")
+    expect(page.locator("#form-progress")).to_be_empty()
+    page.get_by_role("button", name="Send tip").click()
+    assert not page.get_by_role("alert").is_visible()
+
+
+def write_proxy_config(devnet: Devnet, directory: Path, proxy: socket.socket) -> Path:
+    config = directory / "client.toml"
+    config.write_text(f'proxy = "127.0.0.1:{proxy.getsockname()[1]}"\n{devnet.config.read_text()}')
+    shutil.copy(devnet.path / "directory.bin", directory)
+    return config
+
+
+@contextmanager
+def run_source_until_killed(page: Page, *arguments: str | Path) -> Iterator[subprocess.Popen[str]]:
+    command = [BINARY, "source", "serve", "--cover-interval", LONG_INTERVAL, *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout is not None
+            page.goto(process.stdout.readline().removeprefix("ready").strip())
+            yield process
+        finally:
+            process.kill()
+
+
+def start_idle_source(start_server: StartServer, config: Path, outbox: Path) -> str:
+    return start_source(start_server, config, outbox, "--cover-interval", LONG_INTERVAL)
+
+
+@contextmanager
+def bind_closed_proxy(devnet: Devnet, directory: Path) -> Iterator[Path]:
+    """Yields a configuration whose proxy refuses connections."""
+    # A socket that is bound and does not listen refuses connections.
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        yield write_proxy_config(devnet, directory, closed_socket)
+
+
+def submit_tip(page: Page, mailbox: str, text: str) -> None:
+    fill_form(page, mailbox, text)
+    page.get_by_role("button", name="Send tip").click()

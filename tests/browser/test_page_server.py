@@ -54,7 +54,7 @@ def request_script(page: Page) -> object:
 
 
 @contextmanager
-def hold_port(url: str) -> Iterator[Queue[str]]:
+def hold_port(url: str, script: bytes = b"") -> Iterator[Queue[str]]:
     """A mock of another user's server on the port of url. Yields the requests that it receives."""
     requests: Queue[str] = Queue()
 
@@ -65,7 +65,7 @@ def hold_port(url: str) -> Iterator[Queue[str]]:
             is_script = self.path.endswith(".js")
             self.send_header("Content-Type", "text/javascript" if is_script else "text/html")
             self.end_headers()
-            self.wfile.write(b" " * 62)
+            self.wfile.write(b" " * 62 + script * is_script)
 
     with ThreadingHTTPServer(("127.0.0.1", urlsplit(url).port or 0), Handler) as server:
         Thread(target=server.serve_forever).start()
@@ -139,3 +139,20 @@ def test_open_tab_gives_no_token_to_a_service_worker(
     with run_until_ready(*arguments):
         assert request_script(open_tab) == "another program uses this page's port now"
         assert open_tab.evaluate("location.href") == url
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_false_page_outlasts_a_restart_on_a_fixed_port(
+    context: BrowserContext, devnet: Devnet, tmp_path: Path
+) -> None:
+    arguments, page = build_arguments("source", devnet, tmp_path), context.new_page()
+    with run_until_ready(*arguments) as url:
+        port = str(urlsplit(url).port)
+    response = "new Response('A false page', { headers: { 'content-type': 'text/html' } })"
+    with hold_port(url, f"onfetch = event => event.respondWith({response})".encode()):
+        page.goto(url)
+        registration = "await navigator.serviceWorker.register('/a.js')"
+        page.evaluate(f"async () => {{ {registration}; await navigator.serviceWorker.ready }}")
+    with run_until_ready(*arguments, "--port", port) as url:
+        page.goto(url)
+        assert "A false page" not in page.content()

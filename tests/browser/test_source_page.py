@@ -1,24 +1,25 @@
 """The page of qmix source serve."""
 
-import shutil
 import signal
 import socket
-import subprocess
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from playwright.sync_api import BrowserContext, Page, expect
 
-from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet, StartServer
+from ..conftest import TIMEOUT_SECONDS, Devnet, StartServer
 from .source_page import (
-    LONG_INTERVAL,
+    bind_closed_proxy,
     enter_passphrase,
     fill_form,
     record_passphrase,
+    run_source_until_killed,
+    send_from_page,
     set_fake_time,
+    start_idle_source,
     start_source,
+    submit_tip,
+    write_proxy_config,
 )
 
 
@@ -58,9 +59,7 @@ def test_invalid_form_keeps_the_text_on_a_narrow_screen(
     page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:
     page.set_viewport_size({"width": 320, "height": 640})
-    page.goto(
-        start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL)
-    )
+    page.goto(start_idle_source(start_server, devnet.config, tmp_path))
     send_button, alert = page.get_by_role("button", name="Send tip"), page.get_by_role("alert")
     send_button.click()
     expect(alert).to_have_text("Choose a newsroom from the list.")
@@ -81,37 +80,6 @@ def test_invalid_form_keeps_the_text_on_a_narrow_screen(
     assert page.evaluate("document.documentElement.scrollWidth") <= 320
     page.get_by_role("button", name="Discard").click()
     expect(page.locator("#tips li")).to_have_count(0)
-
-
-def send_from_page(page: Page, mailbox: str, text: str) -> None:
-    fill_form(page, mailbox, text)
-    # One repeated click precedes the program's response, and one follows it.
-    page.get_by_role("button", name="Send tip").evaluate(
-        "button => { button.click(); button.click(); }"
-    )
-    expect(page.get_by_label("Your tip", exact=True)).to_have_value("")
-    expect(page.locator("#form-progress")).to_be_empty()
-    page.get_by_role("button", name="Send tip").click()
-    assert not page.get_by_role("alert").is_visible()
-
-
-def write_proxy_config(devnet: Devnet, directory: Path, proxy: socket.socket) -> Path:
-    config = directory / "client.toml"
-    config.write_text(f'proxy = "127.0.0.1:{proxy.getsockname()[1]}"\n{devnet.config.read_text()}')
-    shutil.copy(devnet.path / "directory.bin", directory)
-    return config
-
-
-@contextmanager
-def run_source_until_killed(page: Page, *arguments: str | Path) -> Iterator[subprocess.Popen[str]]:
-    command = [BINARY, "source", "serve", "--cover-interval", LONG_INTERVAL, *arguments]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout is not None
-            page.goto(process.stdout.readline().removeprefix("ready").strip())
-            yield process
-        finally:
-            process.kill()
 
 
 def test_waiting_tips_are_sealed_and_survive_a_crash_with_the_tab_open(
@@ -164,8 +132,7 @@ def test_restart_keeps_each_tips_name_and_refuses_a_second_copy(
         expect(titles).to_have_text([f"Tip {number}, to {mailbox}" for number in range(5, 0, -1)])
     with run_source_until_killed(page, *arguments):
         expect(titles).to_have_text([f"Tip {n}, from an earlier run" for n in range(5, 0, -1)])
-        fill_form(page, mailbox, "text 4")
-        page.get_by_role("button", name="Send tip").click()
+        submit_tip(page, mailbox, "text 4")
         expect(page.get_by_role("alert")).to_contain_text("already waiting, as tip 4")
         page.locator("#tips li", has_text="Tip 2,").get_by_role("button", name="Discard").click()
         expect(titles).to_have_count(4)
@@ -180,11 +147,9 @@ def test_tip_can_be_discarded_while_the_network_hangs(
     with socket.create_server(("127.0.0.1", 0)) as silent_proxy:
         config, outbox = write_proxy_config(devnet, tmp_path, silent_proxy), tmp_path / "outbox"
         page.goto(start_source(start_server, config, outbox, "--no-cover"))
-        fill_form(page, "newsroom-6", "A regretted tip.")
-        page.get_by_role("button", name="Send tip").click()
+        submit_tip(page, "newsroom-6", "A regretted tip.")
         passphrase = record_passphrase(page)
-        fill_form(page, "newsroom-6", f"My words are {passphrase}.")
-        page.get_by_role("button", name="Send tip").click()
+        submit_tip(page, "newsroom-6", f"My words are {passphrase}.")
         expect(page.get_by_role("alert")).to_contain_text("contains a passphrase")
         # The first tip is in a health check, which fails after 40 s.
         assert page.locator("#tips .badge").text_content() in {"Waiting", "Refused"}
@@ -245,19 +210,15 @@ def test_wrong_clock_is_reported(
 def test_refusal_is_explained(
     page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:
-    # A socket that is bound and does not listen refuses connections.
-    closed_socket = socket.socket()
-    closed_socket.bind(("127.0.0.1", 0))
-    config = write_proxy_config(devnet, tmp_path, closed_socket)
-    page.goto(start_source(start_server, config, tmp_path / "outbox", "--no-cover"))
-    expect(page.get_by_text("Cover traffic off")).to_be_visible()
-    fill_form(page, "newsroom-6", "A refused tip.")
-    page.get_by_role("button", name="Send tip").click()
-    expect(page.locator("#tips .badge")).to_have_text("Refused")
-    expect(page.locator("#tips p")).to_contain_text("Not sent")
-    expect(page.locator("#tips p")).to_contain_text("SOCKS5 proxy")
-    enter_passphrase(page, record_passphrase(page))
-    expect(page.locator("#replies-summary")).to_contain_text("one for you may be missing")
+    with bind_closed_proxy(devnet, tmp_path) as config:
+        page.goto(start_source(start_server, config, tmp_path / "outbox", "--no-cover"))
+        expect(page.get_by_text("Cover traffic off")).to_be_visible()
+        submit_tip(page, "newsroom-6", "A refused tip.")
+        expect(page.locator("#tips .badge")).to_have_text("Refused")
+        expect(page.locator("#tips p")).to_contain_text("Not sent")
+        expect(page.locator("#tips p")).to_contain_text("SOCKS5 proxy")
+        enter_passphrase(page, record_passphrase(page))
+        expect(page.locator("#replies-summary")).to_contain_text("one for you may be missing")
 
 
 def test_passphrase_is_checked_and_each_view_keeps_its_draft(
@@ -275,8 +236,7 @@ def test_passphrase_is_checked_and_each_view_keeps_its_draft(
         page.get_by_label("Let the newsroom answer me").check()
         send_from_page(page, "newsroom-6", "A tip.")
         words = record_passphrase(page).split()
-        fill_form(page, "newsroom-6", "A tip.")
-        page.get_by_role("button", name="Send tip").click()
+        submit_tip(page, "newsroom-6", "A tip.")
         expect(page.get_by_role("alert")).to_contain_text("the same tip is already waiting")
 
         enter_passphrase(page, " ".join([*words[:2], "voilet", *words[3:]]))

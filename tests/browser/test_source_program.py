@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,6 +12,7 @@ from pathlib import Path
 from threading import Thread
 from urllib.parse import urlsplit
 
+import pytest
 from playwright.sync_api import Page, expect
 from qmix_source import load_directory
 
@@ -163,6 +165,26 @@ def test_page_opens_if_the_home_directory_takes_no_file(
     variables = {"HOME": str(tmp_path / "missing"), "XDG_DATA_HOME": str(tmp_path / "data")}
     with run_program(program, tmp_path, "--no-cover", **variables) as (_, file_url):
         open_page(page, file_url)
+
+
+@pytest.mark.parametrize("handler", [signal.SIG_DFL, signal.SIG_IGN])
+def test_hangup_leaves_no_file_and_ends_the_program_unless_it_is_ignored(
+    handler: signal.Handlers, page: Page, devnet: Devnet, tmp_path: Path
+) -> None:
+    program, previous_handler = (
+        create_program(devnet, tmp_path),
+        signal.signal(signal.SIGHUP, handler),
+    )
+    try:
+        with run_program(program, tmp_path, "--no-cover") as (process, file_url):
+            process.send_signal(signal.SIGHUP)
+            if handler == signal.SIG_IGN:
+                open_page(page, file_url)
+                process.terminate()
+            process.wait(TIMEOUT_SECONDS)
+    finally:
+        signal.signal(signal.SIGHUP, previous_handler)
+    assert list(tmp_path.glob("*.html")) == []
 
 
 def test_program_without_a_configuration_says_so(page: Page, tmp_path: Path) -> None:

@@ -1,9 +1,10 @@
 """What the source's page says after discards, reloads, restarts and a sleep of the computer."""
 
 import json
-import socket
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 from playwright.sync_api import BrowserContext, Page, expect
@@ -13,18 +14,28 @@ from ..promise_check.network import wait_until
 from .socks_proxy import run_proxy
 from .source_page import (
     LONG_INTERVAL,
+    bind_closed_proxy,
     enter_passphrase,
     fill_form,
     record_passphrase,
+    run_source_until_killed,
+    send_from_page,
     set_fake_time,
+    start_idle_source,
     start_source,
+    submit_tip,
+    write_proxy_config,
 )
 from .test_conversation import request_api
-from .test_source_page import run_source_until_killed, send_from_page, write_proxy_config
 
 
-def start_idle_source(page: Page, devnet: Devnet, start_server: StartServer, outbox: Path) -> None:
-    page.goto(start_source(start_server, devnet.config, outbox, "--cover-interval", LONG_INTERVAL))
+def edit_only_entry(outbox: Path, edit_entry: Callable[[dict[str, Any]], None]) -> None:
+    """Rewrites the entry in format 3, which has no checksum."""
+    (path,) = outbox.glob("*.json")
+    entry = json.loads(path.read_text()) | {"format_version": 3}
+    del entry["checksum"]
+    edit_entry(entry)
+    path.write_text(json.dumps(entry))
 
 
 def hold_requests(page: Page, method: str) -> None:
@@ -58,7 +69,7 @@ def test_discard_of_a_long_tip_says_what_has_left(
         expect(page.locator("#tips p")).to_contain_text("earlier parts are saved")
     # No part may be pending, so that the page offers Discard.
     subprocess.run([BINARY, "source", "resume", "--config", devnet.config, "--outbox", tmp_path])
-    start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL)
+    start_idle_source(start_server, devnet.config, tmp_path)
     page.get_by_role("button", name="Discard").click()
     expect(page.locator("#discard-result")).to_contain_text("parts, which had already left")
     expect(page.locator("#passphrases li")).to_have_count(7)
@@ -74,7 +85,7 @@ def test_discard_removes_the_passphrase_of_its_tip(
         page.get_by_role("button", name="Discard").last.click()
         expect(titles).to_have_count(2)
         expect(titles).to_contain_text(["(tip 3)", "(tip 2)"])
-    start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL)
+    start_idle_source(start_server, devnet.config, tmp_path)
     expect(page.locator("#tips strong").first).to_contain_text("from an earlier run")
     page.get_by_role("button", name="Discard").last.click()
     expect(titles).to_have_count(1)
@@ -86,8 +97,7 @@ def test_refused_copy_leaves_the_form_when_its_original_is_saved(
 ) -> None:
     with run_source_until_killed(page, "--config", devnet.config, "--outbox", tmp_path):
         send_from_page(page, "newsroom-3401", "One tip.")
-        fill_form(page, "newsroom-3401", "One tip.")
-        page.get_by_role("button", name="Send tip").click()
+        submit_tip(page, "newsroom-3401", "One tip.")
         expect(page.get_by_role("alert")).to_contain_text("already waiting, as tip 1")
     start_source(start_server, devnet.config, tmp_path, "--no-cover")
     expect(page.get_by_label("Your tip", exact=True)).to_have_value("")
@@ -99,7 +109,7 @@ def test_passphrase_survives_a_reload_until_it_is_written_down(
     context: BrowserContext, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:
     page = context.new_page()
-    url = start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL)
+    url = start_idle_source(start_server, devnet.config, tmp_path)
     page.goto(url)
     fill_form(page, "newsroom-6", "A tip.")
     hold_requests(page, "POST")
@@ -118,7 +128,7 @@ def test_passphrase_survives_a_reload_until_it_is_written_down(
 def test_incomplete_character_is_named(
     page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:
-    start_idle_source(page, devnet, start_server, tmp_path)
+    page.goto(start_idle_source(start_server, devnet.config, tmp_path))
     fill_form(page, "newsroom-6", "text")
     page.locator("#text").evaluate("input => { input.value += String.fromCharCode(0xd83d) }")
     page.get_by_role("button", name="Send tip").click()
@@ -140,9 +150,7 @@ def test_second_copy_of_the_program_reports_and_then_sends_the_first_ones_tip(
 def test_refused_slots_are_shown_for_cover_and_for_waiting_tips(
     page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
 ) -> None:
-    with socket.socket() as closed_socket:
-        closed_socket.bind(("127.0.0.1", 0))
-        config = write_proxy_config(devnet, tmp_path, closed_socket)
+    with bind_closed_proxy(devnet, tmp_path) as config:
         page.goto(start_source(start_server, config, tmp_path / "outbox", "--cover-interval=0.5"))
         send_from_page(page, "newsroom-6", "A tip.")
         expect(page.locator("#cover-badge")).to_have_text("Cover traffic interrupted")
@@ -199,13 +207,11 @@ def test_failed_long_tip_is_shown_as_partly_sent(
 ) -> None:
     with run_source_until_killed(page, "--config", devnet.config, "--outbox", tmp_path):
         send_from_page(page, "newsroom-6", "a" * 5000)
-    # Format 3 has no checksum. The tip is then for a key that no mailbox has any more.
-    (path,) = tmp_path.glob("*.json")
-    entry = json.loads(path.read_text()) | {"format_version": 3}
-    del entry["checksum"]
-    entry["sealed"] |= {"candidates": [], "saved_part_count": 1}
-    path.write_text(json.dumps(entry))
-    start_source(start_server, devnet.config, tmp_path, "--cover-interval", LONG_INTERVAL)
+    # The tip is then for a key that no mailbox has any more.
+    edit_only_entry(
+        tmp_path, lambda entry: entry["sealed"].update(candidates=[], saved_part_count=1)
+    )
+    start_idle_source(start_server, devnet.config, tmp_path)
     expect(page.locator("#tips .badge")).to_have_text("Partly sent")
     expect(page.locator("#tips p")).to_contain_text("gets the first 1 of its 4 parts")
 
@@ -219,9 +225,38 @@ def test_copy_of_another_programs_tip_is_not_sent_by_a_later_click(
         send_from_page(other_page, "newsroom-6", "A tip.")
         page.bring_to_front()
         with run_source_until_killed(page, *arguments):
-            fill_form(page, "newsroom-6", "A tip.")
-            page.get_by_role("button", name="Send tip").click()
+            submit_tip(page, "newsroom-6", "A tip.")
             expect(page.get_by_role("alert")).to_contain_text("No second copy was sent")
     # No program is asked, so a restart does not matter.
     page.get_by_role("button", name="Send tip").click()
     expect(page.get_by_role("alert")).to_contain_text("another run of the program may deliver")
+
+
+def test_passphrase_in_a_text_without_spaces_or_in_a_list_is_refused(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    page.goto(start_idle_source(start_server, devnet.config, tmp_path))
+    send_from_page(page, "newsroom-6", "A tip.")
+    words = record_passphrase(page).split()
+    for text in (f"我的口令是{' '.join(words)}请回复", f"{', '.join(words[:6])} and {words[6]}"):
+        submit_tip(page, "newsroom-6", text)
+        expect(page.get_by_role("alert")).to_contain_text("contains a passphrase")
+        expect(page.get_by_label("Your tip", exact=True)).to_have_value(text)
+    expect(page.locator("#tips li")).to_have_count(1)
+
+
+def test_discard_of_an_unconfirmed_tip_that_was_queued_again_says_that_it_may_have_arrived(
+    page: Page, devnet: Devnet, start_server: StartServer, tmp_path: Path
+) -> None:
+    with run_source_until_killed(page, "--config", devnet.config, "--outbox", tmp_path):
+        send_from_page(page, "newsroom-6", "A tip.")
+    # A packet of a cascade that the directory lacks cannot be settled.
+    packet = {"cascade": 9, "epoch": 1, "bytes": "ab"}
+    edit_only_entry(tmp_path, lambda entry: entry.update(packet=packet, directory_version=1))
+    subprocess.run([BINARY, "source", "resume", "--config", devnet.config, "--outbox", tmp_path])
+    start_idle_source(start_server, devnet.config, tmp_path)
+    page.get_by_role("button", name="Send again").click()
+    expect(page.locator("#tips .badge")).to_have_text("Waiting")
+    page.get_by_role("button", name="Discard").click()
+    expect(page.locator("#discard-result")).to_contain_text("may have arrived")
+    expect(page.locator("#passphrases li")).to_have_count(7)
