@@ -7,4 +7,8 @@ whether that text is waiting. Whoever has the disk can run the same program on a
 guess, and a shorter one refuses unrelated tips. A tip that arrives twice is the worse failure, so the hash stays, and
 `--no-stored-text` omits it.
 
+Two designs avoid that decision, and each breaks another promise. Refusing every new tip while an earlier one waits lets
+the copy through once the original is saved. Letting the inbox merge copies sends the tip in two batches, whose senders
+a newsroom and an observer can intersect.
+
 **Test.** `known_issue_outbox_confirms_a_guess_of_a_waiting_tip`.
