@@ -9,8 +9,8 @@ with 0. A mirror and a cheating gateway could cause the same for 20 minutes.
 Keys named a closure only after two regular epochs.
 
 **Fix:** The source asks the other members, and refuses the tip if f+1 offer a version that does not arrive. Epochs end
-early until the keys name a closure. For that minute, a mirror and a cheating gateway together can still conceal it; the
-relays keep such tips. Closing that window would take a refusal of all tips after every closure.
+early until the keys name a closure. In that minute, the source relies on
+[the versions of f+1 members](one-gateway-decides-health-check.md).
 
 **Other instances:** The Python client had the same rule (`test_version_that_three_members_offer_is_required`).
 

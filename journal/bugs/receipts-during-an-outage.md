@@ -10,8 +10,7 @@ own gateway looked at the cascade's state. The admission window timed only decid
 **Fix.** A heartbeat says whether its sender hears a quorum of its group and f+1 members of the previous one, and a
 change is sent at once. A gateway also refuses once packets have waited for 15 s without a decision. In both cases
 members acknowledge no block from 0.8 s later. A source that has heard of an outage needs f+1 acceptances,
-and `source send` always does. A page that asks a cheater first still posts to it, and its packet stays pending without a
-receipt: three connections in every slot would take nearly four Tor circuits a second.
+and `source send` always does. For the page, see [its health check](one-gateway-decides-health-check.md).
 
 The second rule cannot act within 5 s: a batch's wait and an agreement with two stalling leaders take 10 s.
 
@@ -23,8 +22,7 @@ ends, where it used to get a receipt.
 `byzantine_gateway_gets_no_acknowledgement_during_an_outage`,
 `group_that_decides_no_batch_signs_no_receipts_until_it_does`,
 `two_gateways_that_deny_an_outage_get_no_packet_after_a_refusal`,
-`two_gateways_that_deny_an_outage_get_no_packet_of_a_source_that_requires_votes`, and for the page
-`known_issue_page_posts_nothing_to_a_first_gateway_that_denies_an_outage`.
+`two_gateways_that_deny_an_outage_get_no_packet_of_a_source_that_requires_votes`.
 
 **Independent check:** A member halted on its own view alone, while the other gateways still counted it. With three entry
 members cut off from the middle group, 0 of 16 tips were saved and 13 stayed pending; release 0.3 saved 15. A member now

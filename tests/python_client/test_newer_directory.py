@@ -27,3 +27,18 @@ def test_version_that_three_members_offer_is_required(monkeypatch: pytest.Monkey
     choose_offer(monkeypatch, 2)
     with pytest.raises(client.RefusedError, match="after version 1"):
         choose_offer(monkeypatch, 3)
+
+
+@pytest.mark.parametrize("honest_index", range(3))
+def test_two_members_cannot_conceal_a_version(
+    monkeypatch: pytest.MonkeyPatch, honest_index: int
+) -> None:
+    cascade = Mock(groups=[Mock(members=range(7), fault_count=2)])
+    offers = [
+        Mock(epoch=1, directory_versions=[1], gateway_directory_version=1 + (index == honest_index))
+        for index in range(3)
+    ]
+    monkeypatch.setattr(client, "request_offer", Mock(side_effect=offers))
+    monkeypatch.setattr(client, "fetch_newer_directory", Mock(side_effect=LookupError))
+    with pytest.raises(LookupError):
+        client.send_tip(Mock(version=1, cascades=[cascade]), "desk", b"tip")

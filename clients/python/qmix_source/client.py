@@ -6,7 +6,7 @@ import random
 import secrets
 import struct
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TypeVar
@@ -59,9 +59,9 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
     if not 1 <= len(tip) <= MAX_TIP_BYTES:
         raise ValueError(f"the tip has {len(tip)} bytes; expected 1 to {MAX_TIP_BYTES}")
     tip_id, deadline = os.urandom(16), time.monotonic() + timeout_seconds
-    accepts_proof = True
     while True:
-        directory, offer = choose_directory_and_offer(directory, accepts_proof)
+        # One member could deny an outage, conceal a version, or offer a forgotten epoch.
+        directory, offer = choose_directory_and_offer(directory, accepts_proof=False)
         known_version, offer_time = min(offer.directory_versions), time.monotonic()
         mailbox = directory.find_mailbox_at(name, known_version)
         if (
@@ -74,7 +74,6 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
             wait_for_post_time(offer_time)
             with contextlib.suppress(PendingError):
                 if settle_packet(offer.cascade, offer.epoch, cover, deadline) is None:
-                    accepts_proof = False
                     continue
             if not mailbox:
                 raise ValueError(f"mailbox {name!r} is unknown or retired")
@@ -83,7 +82,6 @@ def send_tip(directory: Directory, name: str, tip: bytes, timeout_seconds: float
         wait_for_post_time(offer_time)
         if result := settle_packet(offer.cascade, offer.epoch, packet, deadline):
             return Saved(tip_id, offer.cascade, offer.epoch, packet, *result)
-        accepts_proof = False
 
 
 def wait_for_post_time(offer_time: float) -> None:
@@ -138,7 +136,7 @@ def choose_offer(directory: Directory, accepts_proof: bool) -> Offer:
     # Standby cascades come last, for relays that do not have this directory version yet.
     for cascade in sorted(shuffle_items(directory.cascades), key=lambda item: item.is_standby):
         group = cascade.groups[0]
-        votes: Counter[int] = Counter()
+        votes: defaultdict[int, list[Offer]] = defaultdict(list)
         failure_count, has_outage_claim = 0, False
         reason = f"cascade {cascade.id}: the entry members disagree on the epoch"
         for member in shuffle_items(group.members):
@@ -153,10 +151,10 @@ def choose_offer(directory: Directory, accepts_proof: bool) -> Offer:
                 if failure_count > group.fault_count:
                     break
                 continue
-            votes[offer.epoch] += 1
+            votes[offer.epoch].append(offer)
             is_proven = accepts_proof and cascade.is_active and offer.is_proven_open
-            if (is_proven and not has_outage_claim) or votes[offer.epoch] > group.fault_count:
-                return offer
+            if (is_proven and not has_outage_claim) or len(votes[offer.epoch]) > group.fault_count:
+                return max(votes[offer.epoch], key=lambda item: item.gateway_directory_version)
     raise NoCascadeError(reason)
 
 

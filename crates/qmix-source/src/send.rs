@@ -11,8 +11,8 @@ use futures_util::stream::FuturesUnordered;
 use qmix_client::files::{FileError, is_standard_input, open_input};
 use qmix_client::shutdown::wait_for_shutdown;
 use qmix_client::source::{
-    ClaimedEntry, ContentKind, InputError, Outbox, OutboxScan, Passphrase, Saved, SendError,
-    Source, Thread, Tip, TipClaim, UnclaimedTip,
+    ClaimedEntry, ContentKind, InputError, Outbox, OutboxScan, Passphrase, RefusalError, Saved,
+    SendAttempt, SendError, Source, Thread, Tip, TipClaim, UnclaimedTip,
 };
 use qmix_crypto::packet::{POSTED_PACKET_BYTES, hash_posted_element};
 use qmix_crypto::{MAX_TIP_BYTES, TipId, hash_packet};
@@ -102,19 +102,32 @@ impl SendArguments {
         } else {
             new_passphrase.clone()
         };
+        // From here on, a signal must not end the process before it has removed the attempt's files.
+        let stop = create_stop_token();
+        let attempt = SendAttempt::start(&outbox);
         // Argon2id runs before the first request, so that its duration does not show in the traffic.
         if let Some(passphrase) = passphrase {
             let network = config.authorities.network;
             tip = (tip.with_thread(Thread::derive(passphrase, network, self.follow_up).await))
                 .with_exit_status(ExitStatus::BadInput)?;
         }
-        let source = open_source(&config, Some(self.common.timeout)).await?;
-        let stop = create_stop_token(self.common.timeout);
+        let (registration, attempt) = match attempt {
+            Ok(attempt) => (attempt.register_tip(&tip), Some(attempt)),
+            Err(error) => (Err(error), None),
+        };
+        let source = stop.run_until_cancelled(open_source(&config, Some(self.common.timeout)));
+        let source = source.await.ok_or(SendError::from(RefusalError::Stopped));
+        let source = source.with_exit_status(ExitStatus::Refused)??;
+        cancel_after(&stop, self.common.timeout);
         let directory = source.get_directory();
         let name = directory.match_mailbox(&self.to).map_or(&self.to, |mailbox| &mailbox.name);
         let claim = outbox.claim_tip(tip.with_mailbox(name), directory.network);
         let claim = claim.context("this run has posted nothing")?;
         let is_new = matches!(claim, TipClaim::New(_));
+        // A stored tip is continued, so only a new one can be a second copy.
+        if is_new {
+            registration.context("this run has posted nothing")?;
+        }
         let mut earlier_claims = if is_new { claim_entries(&source, &outbox)? } else { Vec::new() };
         earlier_claims.retain(|claim| !claim.is_saved());
         if new_passphrase.take_if(|_| !is_new).is_some() {
@@ -136,6 +149,7 @@ impl SendArguments {
             } else if new_passphrase.is_some() && !matches!(result, Err(SendError::Expired)) {
                 errln!("No tip was sent with that passphrase. The next attempt prints a new one.");
             }
+            drop(attempt);
             // A run that has posted cover instead of the tip must end like one that saved the tip.
             let mut grace_period = RESUME_GRACE_PERIOD;
             if !source.has_posted() && result.is_err() {
@@ -158,7 +172,8 @@ impl ResumeArguments {
         let Self { common, not_to } = self;
         let (config, outbox) = common.client.open_config_and_outbox()?;
         let source = open_source(&config, Some(common.timeout)).await?;
-        let stop = create_stop_token(common.timeout);
+        let stop = create_stop_token();
+        cancel_after(&stop, common.timeout);
         let scan = outbox.scan_entries(config.authorities.network);
         let OutboxScan { mut claims, unclaimed_tips, errors } =
             scan.with_exit_status(ExitStatus::BadInput)?;
@@ -364,13 +379,12 @@ async fn show_progress<T>(future: impl Future<Output = T>) -> T {
     }
 }
 
-/// Returns a token that is cancelled after `timeout`, or by SIGINT or SIGTERM.
-fn create_stop_token(timeout: Duration) -> CancellationToken {
+/// Returns a token that is cancelled by SIGINT or SIGTERM.
+fn create_stop_token() -> CancellationToken {
     let stop = CancellationToken::new();
-    cancel_after(&stop, timeout);
-    let token = stop.clone();
+    let (token, shutdown) = (stop.clone(), wait_for_shutdown());
     tokio::spawn(async move {
-        wait_for_shutdown().await;
+        shutdown.await;
         token.cancel();
     });
     stop

@@ -110,7 +110,8 @@ impl<'a> ExitClient<'a> {
 
     /// Downloads the files of the ascending `epochs`. Each request goes to the member that has taken
     /// the least time so far, and a member that fails is not asked again. While a request is late,
-    /// up to f further members get it too, so that stalled ones delay it only by seconds.
+    /// up to f further members get it too, so that stalled ones delay it only by seconds. On a link
+    /// that is too slow for a whole response, it requests fewer files at a time.
     pub async fn fetch_files(
         &self,
         log: &mut ReplyLog,
@@ -118,7 +119,10 @@ impl<'a> ExitClient<'a> {
     ) -> Result<(), ReplyError> {
         let mut members = Vec::from_iter(self.relays.iter().map(|relay| (Duration::ZERO, relay)));
         let (mut hedge_delay, mut hedge_count) = (MIN_HEDGE_DELAY, log.committee.fault_count());
-        while let Some((&epoch, &last_epoch)) = epochs.first().zip(epochs.last()) {
+        let mut max_file_count = epochs.len();
+        while let Some(&epoch) = epochs.first() {
+            let file_count = max_file_count.min(epochs.len());
+            let last_epoch = epochs[file_count - 1];
             if members.is_empty() {
                 return Err(ReplyError::MissingFile { cascade: self.cascade, epoch });
             }
@@ -143,6 +147,9 @@ impl<'a> ExitClient<'a> {
                 // Even the honest member was late, so the local link is too slow for several copies.
                 hedge_count = 0;
                 continue;
+            } else if response.is_err() && file_count > 1 {
+                max_file_count = 1;
+                continue;
             }
             insert_files(log, response.ok().flatten().unwrap_or_default()).await;
             epochs.retain(|&epoch| log.is_missing(epoch));
@@ -150,6 +157,9 @@ impl<'a> ExitClient<'a> {
                 members.remove(index);
             } else {
                 hedge_delay = MIN_HEDGE_DELAY.max(2 * durations[index]);
+                if durations[index] < REQUEST_TIMEOUT / 4 {
+                    max_file_count = max_file_count.saturating_mul(2);
+                }
             }
         }
         Ok(())

@@ -1,9 +1,10 @@
 //! The choice of an epoch and a gateway. Neither depends on the recipient.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::SystemTime;
 
 use futures_util::StreamExt;
 use futures_util::future::{join_all, select_ok};
@@ -119,13 +120,15 @@ impl Source {
         evidence: EpochEvidence,
         overload_policy: OverloadPolicy,
     ) -> Result<Admission, RefusalError> {
-        let start_time = Instant::now();
-        let evidence = if self.requires_votes { EpochEvidence::Votes } else { evidence };
+        let (start_time, system_start_time) = (Instant::now(), SystemTime::now());
         let needs_stamps = overload_policy == OverloadPolicy::UseStamps;
         let fault_count = cascade.entry_committee().fault_count();
+        let has_votes = self.reuses_votes && cascade.history.count_recent_votes() > fault_count;
+        let evidence =
+            if self.requires_votes && !has_votes { EpochEvidence::Votes } else { evidence };
         let mut unqueried_members = members.iter().copied();
         let mut requests = FuturesUnordered::new();
-        let mut votes = BTreeMap::<Epoch, usize>::new();
+        let mut votes = BTreeMap::<Epoch, Vec<(MemberIndex, u64, Connection)>>::new();
         let (mut failures, mut proven_minutes) = (Failures::new(cascade), Vec::new());
         let (mut awaited, mut suspects) = (MemberSet::EMPTY, MemberSet::EMPTY);
         let mut hedge_time = start_time + self.timing.health_hedge_delay;
@@ -169,14 +172,24 @@ impl Source {
                 }) => {
                     suspects.remove(member);
                     proven_minutes.extend(proven_minute);
-                    let vote_count = votes.entry(epoch.epoch).or_default();
-                    *vote_count += 1;
-                    if *vote_count > fault_count
+                    if directory_version <= self.network.get_version() {
+                        cascade.history.record_vote(member, system_start_time);
+                    }
+                    let voters = votes.entry(epoch.epoch).or_default();
+                    voters.push((member, directory_version, connection));
+                    if voters.len() > fault_count
                         || (is_proven_open
                             && evidence == EpochEvidence::ProofOrVotes
                             && !failures.has_outage_claim())
                     {
                         self.network.clock.adjust_time(&proven_minutes, fault_count);
+                        // The highest claim is at least that of an honest voter. The order of the
+                        // answers would let a member choose to be the gateway.
+                        let rank_voter = |(member, version, _): &(MemberIndex, u64, _)| {
+                            (Reverse(*version), members.iter().position(|item| item == member))
+                        };
+                        let (member, directory_version, connection) =
+                            voters.drain(..).min_by_key(rank_voter).expect("it has this voter");
                         let gateway = Some((member, connection));
                         return Ok(Admission {
                             epoch,
@@ -190,7 +203,7 @@ impl Source {
                             gateway_directory_version: directory_version,
                         });
                     }
-                    let expected_count = *vote_count + awaited.difference(overdue).len();
+                    let expected_count = voters.len() + awaited.difference(overdue).len();
                     new_request_count = (fault_count + 1).saturating_sub(expected_count);
                     // The cascade is not overloaded, and the awaited members may be silent.
                     hedge_time = hedge_time.min(Instant::now() + self.timing.health_hedge_delay);
@@ -206,6 +219,9 @@ impl Source {
                     new_request_count = 1;
                 }
             }
+        }
+        if !failures.includes_honest_member(HealthFailure::is_overload) {
+            cascade.history.clear_votes();
         }
         if failures.includes_honest_member(HealthFailure::is_authenticated_overload) {
             self.network.record_overload();
@@ -242,18 +258,20 @@ impl Source {
     }
 
     /// Like [`Self::check_health`] with `Votes`, but gives up if f+1 random members refuse or are slow.
-    /// It then remembers that, because a draining cascade stays listed for days after it has closed.
+    /// It then skips some checks, because a draining cascade stays listed for days after it has closed.
     pub(super) async fn check_draining_health(&self, cascade: &CascadeView) -> Option<Admission> {
-        if cascade.is_closed.load(Ordering::Relaxed) {
+        if cascade.history.is_skipped() {
             return None;
         }
         let committee = cascade.entry_committee();
         let members = shuffle_members(committee.members());
         let requests = (members[..=committee.fault_count()].iter())
             .map(|&member| Box::pin(self.request_offer(cascade, member, false)));
-        if !matches!(timeout(self.timing.health_hedge_delay, select_ok(requests)).await, Ok(Ok(_)))
-        {
-            cascade.is_closed.store(true, Ordering::Relaxed);
+        let result = timeout(self.timing.health_hedge_delay, select_ok(requests)).await;
+        let has_offer = matches!(result, Ok(Ok(_)));
+        drop(result);
+        cascade.history.record_draining_check(has_offer);
+        if !has_offer {
             return None;
         }
         self.check_health(cascade, EpochEvidence::Votes).await.ok()

@@ -166,7 +166,8 @@ impl JobQueues {
         if kind == ContentKind::Cover {
             return;
         }
-        let has_packet = job.claim.submission.packet.is_some();
+        let Submission { packet, has_abandoned_packet, .. } = &job.claim.submission;
+        let has_packet = packet.is_some() || *has_abandoned_packet;
         if let Some(status) = self.status.tips.iter_mut().find(|status| status.id == job.id) {
             (status.state, status.progress, status.has_packet) = (state, progress, has_packet);
         } else {
@@ -177,6 +178,10 @@ impl JobQueues {
                 TipStatus { id, number, mailbox, kind, progress, has_packet, is_unreported, state };
             self.status.tips.push(status);
         }
+    }
+
+    pub fn has_unknown_route_tip(&self) -> bool {
+        self.held.iter().any(|job| job.claim.submission.is_route_unknown)
     }
 
     pub fn list_released_names(&self) -> HashSet<EntryName> {

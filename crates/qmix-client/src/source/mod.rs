@@ -30,7 +30,9 @@
 //! # }
 //! ```
 
+mod attempt;
 mod builder;
+mod cascade_history;
 mod clock;
 mod entry_file;
 mod epoch;
@@ -65,6 +67,7 @@ use qmix_protocol::directory::Directory;
 use qmix_protocol::{CascadeId, MemberIndex};
 use tokio::time::sleep;
 
+pub use attempt::SendAttempt;
 pub use clock::get_unix_minute;
 pub use epoch::VerifiedEpoch;
 pub use error::{InputError, RefusalError, SendError};
@@ -105,6 +108,8 @@ pub struct Source {
     stamp_hash_count: u32,
     has_posted: Arc<AtomicBool>,
     requires_votes: bool,
+    /// The offers of recent health checks count as those votes.
+    reuses_votes: bool,
 }
 
 impl Source {
@@ -137,6 +142,7 @@ impl Source {
             stamp_hash_count: DEFAULT_HASH_COUNT,
             has_posted: Arc::default(),
             requires_votes: false,
+            reuses_votes: false,
         })
     }
 
@@ -156,8 +162,8 @@ impl Source {
     }
 
     /// Posts only after f+1 members accept. A Byzantine gateway can otherwise deny an outage, which
-    /// leaves the packet pending until its end. It is for a single tip: a page would need three times
-    /// the connections in every slot.
+    /// leaves the packet pending until its end, conceal a directory version, or offer a forgotten epoch
+    /// to a clock that is behind. A [`Scheduler`] always requires votes.
     pub fn with_required_votes(self) -> Self {
         Self { requires_votes: true, ..self }
     }

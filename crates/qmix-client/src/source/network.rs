@@ -11,6 +11,7 @@ use qmix_protocol::{CascadeId, MemberSet};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
+use super::cascade_history::CascadeHistory;
 use super::clock::NetworkClock;
 use super::epoch::VerificationCache;
 use super::mirror::Mirror;
@@ -210,7 +211,7 @@ impl DirectoryView {
                 committees: cascade.build_committees(self.directory.network).ok()?,
                 retained_epoch_count: cascade.parameters.retained_epoch_count,
                 cache: VerificationCache::default(),
-                is_closed: AtomicBool::default(),
+                history: CascadeHistory::default(),
             }))
         };
         self.cascades[index].get_or_init(build_view).as_ref()
@@ -223,8 +224,7 @@ pub(super) struct CascadeView {
     pub committees: Vec<Arc<Committee>>,
     pub retained_epoch_count: u32,
     pub cache: VerificationCache,
-    /// The cascade is draining, and f+1 of its members have made no offer.
-    pub is_closed: AtomicBool,
+    pub history: CascadeHistory,
 }
 
 impl CascadeView {

@@ -326,7 +326,13 @@ impl Outbox {
     }
 
     fn list_entry_names(&self) -> Result<Vec<EntryName>, FileError> {
-        let parse_file_name = |name: &String| parse_entry_name(name.strip_suffix(".json")?);
+        self.list_names("json")
+    }
+
+    /// Returns the names that have a file with `extension`.
+    pub(super) fn list_names(&self, extension: &str) -> Result<Vec<EntryName>, FileError> {
+        let parse_file_name =
+            |name: &String| parse_entry_name(name.strip_suffix(extension)?.strip_suffix('.')?);
         Ok(self.list_file_names()?.iter().filter_map(parse_file_name).collect())
     }
 

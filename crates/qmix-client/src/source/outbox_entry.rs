@@ -29,6 +29,9 @@ use crate::threads::run_blocking;
 
 pub(super) const PROXY_MARKER_EXTENSION: &str = "proxy";
 pub(super) const COMMAND_MARKER_EXTENSION: &str = "command";
+/// See [`super::attempt`].
+pub(super) const ATTEMPT_EXTENSION: &str = "attempt";
+pub(super) const PROBE_EXTENSION: &str = "probe";
 const TEMPORARY_EXTENSION: &str = "tmp";
 /// Format 2 could have a second file, with further encryptions of the tip in the first.
 const OBSOLETE_TABLE_EXTENSION: &str = "sealed";
@@ -221,8 +224,14 @@ impl OutboxEntry {
     }
 }
 
-fn remove_side_files(entry_path: &Path) {
-    for extension in [PROXY_MARKER_EXTENSION, COMMAND_MARKER_EXTENSION, OBSOLETE_TABLE_EXTENSION] {
+pub(super) fn remove_side_files(entry_path: &Path) {
+    for extension in [
+        PROXY_MARKER_EXTENSION,
+        COMMAND_MARKER_EXTENSION,
+        OBSOLETE_TABLE_EXTENSION,
+        ATTEMPT_EXTENSION,
+        PROBE_EXTENSION,
+    ] {
         drop(fs::remove_file(entry_path.with_extension(extension)));
     }
 }

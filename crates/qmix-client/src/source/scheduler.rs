@@ -17,6 +17,7 @@ use qmix_protocol::directory::{Mailbox, MailboxState};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::attempt::has_equal_attempt;
 use super::jobs::{
     Job, JobQueues, MAX_CLAIMED_UNSETTLED_COUNT, SchedulerStatus, TipState, UnsettledPacket,
     take_job,
@@ -65,6 +66,8 @@ impl Scheduler {
         outbox: Outbox,
         cover_mode: CoverMode,
     ) -> Result<Self, FileError> {
+        let source =
+            Source { reuses_votes: cover_mode != CoverMode::Off, ..source.with_required_votes() };
         let pacing = Pacing::select(cover_mode, &source.get_directory(), source.proxy.is_some());
         let state = Mutex::new(JobQueues { pacing, ..JobQueues::default() });
         let (fingerprints, tip_added) = Default::default();
@@ -83,7 +86,7 @@ impl Scheduler {
         }
         let is_claimable = move |stored: &Submission| match stored.check_direct_route() {
             _ if stored.get_saved().is_some() => false,
-            Err(SendError::UnknownRoute) if stored.kind != ContentKind::Cover => true,
+            Err(SendError::UnknownRoute) => true,
             result => has_proxy || result.is_ok(),
         };
         let (outbox, released_names) =
@@ -99,6 +102,9 @@ impl Scheduler {
             status.locked_tip_count = unsaved_count - status.proxy_tip_count;
             status.unreported_tip_count = unclaimed_tips.len() - unsaved_count;
             status.outbox_errors = errors.iter().map(ToString::to_string).collect();
+        }
+        if !has_proxy {
+            claims = self.filter_unknown_route_cover(claims, !unclaimed_tips.is_empty()).await;
         }
         // Older formats have no number, and a real modification time.
         claims.sort_by_cached_key(|claim| {
@@ -130,6 +136,27 @@ impl Scheduler {
             self.add_job(job);
         }
         Ok(())
+    }
+
+    /// Cover of an unknown route never leaves without a proxy. It stays on the disk while a tip
+    /// waits, with which a run with a proxy would send it, and is removed otherwise.
+    async fn filter_unknown_route_cover(
+        &self,
+        claims: Vec<ClaimedEntry>,
+        has_unclaimed_tip: bool,
+    ) -> Vec<ClaimedEntry> {
+        let (cover, claims): (Vec<_>, Vec<_>) = claims.into_iter().partition(|claim| {
+            claim.submission.is_route_unknown && claim.kind() == ContentKind::Cover
+        });
+        let has_tip = has_unclaimed_tip
+            || claims.iter().any(|claim| claim.submission.is_route_unknown)
+            || self.lock_state().has_unknown_route_tip();
+        for claim in cover.into_iter().filter(|_| !has_tip) {
+            if let Err(error) = claim.entry.remove().await {
+                tracing::warn!("outbox: {error}");
+            }
+        }
+        claims
     }
 
     /// Runs until it is dropped.
@@ -214,7 +241,11 @@ impl Scheduler {
             }
         }
         let is_foreign = foreign_tips.iter().any(|(_, item)| item.recover_id(tip).is_some());
-        if is_foreign { Err(InputError::ForeignTip.into()) } else { Ok(()) }
+        if is_foreign || has_equal_attempt(&self.outbox, tip)? {
+            Err(InputError::ForeignTip.into())
+        } else {
+            Ok(())
+        }
     }
 
     /// Like [`Self::enqueue_tip`], for up to [`Self::get_text_limit`] bytes. Each part takes one slot.

@@ -95,7 +95,7 @@ impl Source {
             result.is_ok() && submission.sealed.as_mut().is_some_and(SealedTip::advance_part);
         let cleanup = match (entry, &result) {
             (Some(entry), _) if has_next_part => {
-                submission.packet = None;
+                (submission.packet, submission.has_abandoned_packet) = (None, false);
                 entry.store(submission).await.map_err(Into::into)
             }
             (Some(entry), Ok(saved))

@@ -93,6 +93,9 @@ pub(super) struct Submission {
     /// The last result of [`Self::count_parts`], once a failure has erased the tip.
     #[serde(default)]
     pub final_progress: Option<(usize, usize)>,
+    /// The user has chosen to send the tip again, although an expired packet of it may have arrived.
+    #[serde(skip)]
+    pub has_abandoned_packet: bool,
     #[serde(skip)]
     pub post_gate: PostGate,
 }
@@ -170,7 +173,7 @@ impl Submission {
     /// Allows a new packet although the expired one may have been delivered. Only the user decides that.
     pub fn abandon_expired_packet(&mut self) {
         if std::mem::take(&mut self.is_expired) {
-            self.packet = None;
+            (self.packet, self.has_abandoned_packet) = (None, true);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
-use qmix_client::source::{Outbox, Packet, Saved, SendError, Tip};
+use qmix_client::source::{Outbox, Packet, Saved, SendAttempt, SendError, Tip};
 use qmix_crypto::{Digest, TipId, hash_packet, seal_tip_v2};
 use qmix_protocol::{CascadeId, Epoch};
 use serde_json::json;
@@ -232,4 +232,16 @@ async fn unreadable_entries_are_skipped_and_kept() {
         assert!(outbox.claim_entries(network.directory.network).unwrap().is_empty());
         assert_eq!(network.read_outbox_files(), [text]);
     }
+}
+
+#[tokio::test]
+async fn running_commands_with_equal_tips_are_separate_and_a_page_refuses_a_copy() {
+    let network = MockNetwork::start(&[]).await;
+    let attempts = [(); 2].map(|()| SendAttempt::start(&network.open_outbox()).unwrap());
+    attempts.iter().for_each(|attempt| attempt.register_tip(&create_tip()).unwrap());
+    let scheduler = create_scheduler(&network, LONG_INTERVAL).await;
+    scheduler.enqueue_tip(create_tip()).await.unwrap_err();
+    drop(attempts);
+    assert_eq!(network.open_outbox().path().read_dir().unwrap().count(), 0);
+    scheduler.enqueue_tip(create_tip()).await.unwrap();
 }

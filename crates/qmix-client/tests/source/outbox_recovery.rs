@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, create_tip, wait_until};
 use crate::outbox::{SAMPLE, SAMPLE_NAME, leave_pending_tip, resume_only_entry};
 use crate::scheduler::create_scheduler;
-use crate::sealed::run_until_saved;
+use crate::sealed::{leave_sealed_tip, run_until_saved};
 
 pub fn find_entry_path(network: &MockNetwork) -> PathBuf {
     let paths = network.root.path().join("outbox").read_dir().unwrap();
@@ -161,4 +161,39 @@ async fn entry_of_a_newer_format_is_refused_and_kept() {
     assert!(scan.claims.is_empty());
     assert!(scan.errors[0].to_string().ends_with("format_version is 5; expected 1 to 4"));
     assert_eq!(network.read_outbox_files(), [entry.to_string()]);
+}
+
+#[tokio::test]
+async fn cover_of_an_unknown_route_is_removed_once_no_tip_waits() {
+    let network = MockNetwork::start(&[]).await;
+    let outbox = network.open_outbox();
+    let cover = serde_json::json!({
+        "format_version": 2, "network": network.directory.network, "kind": "cover",
+        "packet": { "cascade": 0, "epoch": 5000, "bytes": "ab" },
+        "is_expired": false, "sealed": null, "fingerprint": null,
+    });
+    let cover_path = outbox.path().join(format!("{}.json", "ff".repeat(16)));
+    fs::write(&cover_path, cover.to_string()).unwrap();
+    fs::write(outbox.path().join(SAMPLE_NAME), SAMPLE).unwrap();
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    assert!(cover_path.exists(), "a run with a proxy would send the tip without its cover");
+    assert!(scheduler.cancel_tip(scheduler.get_status().tips[0].id).await.unwrap());
+    drop(scheduler);
+    create_scheduler(&network, CoverMode::Off).await;
+    assert_eq!((network.read_outbox_files(), network.lock_state().connection_count), (vec![], 0));
+}
+
+#[tokio::test]
+async fn temporary_file_that_cannot_be_removed_is_named_and_blocks_only_while_it_exists() {
+    let network = MockNetwork::start(&[]).await;
+    leave_sealed_tip(&network).await;
+    let path = find_entry_path(&network).with_extension("tmp");
+    // Not even root can unlink a directory.
+    fs::create_dir(&path).unwrap();
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    scheduler.run(wait_until(|| scheduler.get_status().refusal.is_some())).await;
+    assert!(scheduler.get_status().refusal.unwrap().contains(path.to_str().unwrap()));
+    fs::remove_dir(&path).and_then(|()| fs::write(&path, "")).unwrap();
+    run_until_saved(&scheduler).await;
+    assert_eq!(network.deliver_tips().len(), 1);
 }

@@ -93,10 +93,8 @@ async fn two_gateways_that_deny_an_outage_get_no_packet_of_a_source_that_require
     assert!(network.lock_state().posts.is_empty());
 }
 
-/// The honest members sign no receipt for it, so the packet stays pending until the outage ends.
 #[tokio::test]
-#[should_panic(expected = "a packet was posted during the outage")]
-async fn known_issue_page_posts_nothing_to_a_first_gateway_that_denies_an_outage() {
+async fn page_posts_nothing_to_a_first_gateway_that_denies_an_outage() {
     let network = MockNetwork::start(&[Honest]).await;
     network.lock_state().default_behavior = DiskLow;
     let scheduler = create_scheduler(&network, CoverMode::Off).await;

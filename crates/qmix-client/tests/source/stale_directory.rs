@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::replies::ReplyReader;
-use qmix_client::source::{SendError, Source};
+use qmix_client::source::{CoverMode, SendError, Source, TipState};
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, ReplyCascade};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::sleep;
 
-use crate::mock::{Behavior, MockNetwork, TIMEOUT, UNHEDGED, create_tip};
+use crate::mock::{Behavior, MockNetwork, TIMEOUT, UNHEDGED, create_tip, wait_until};
 use crate::outbox::{leave_pending_tip, resume_only_entry};
 use crate::outbox_recovery::convert_to_format_3;
+use crate::scheduler::{SHORT_INTERVAL, create_scheduler, list_states};
 
 /// The members have no valid keys for the copy, as if they did not serve it.
 fn copy_cascade(directory: &Directory, id: u32) -> Cascade {
@@ -128,11 +129,23 @@ async fn known_issue_pending_tip_cannot_be_settled_after_its_cascade_is_removed(
 }
 
 #[tokio::test]
-#[should_panic(expected = "nobody can say whether the tip arrived")]
-async fn known_issue_gateway_offers_a_forgotten_epoch_to_a_clock_that_is_weeks_behind() {
-    let network = MockNetwork::start(&[Behavior::OfferEpoch(0)]).await;
-    // The timestamps of epoch 0 match the source's clock.
-    network.lock_state().clock_offset_minutes = 50_000;
-    let result = network.open_source().await.send(create_tip(), TIMEOUT).await;
-    assert!(!matches!(result, Err(SendError::Expired)), "nobody can say whether the tip arrived");
+async fn gateway_cannot_give_a_forgotten_epoch_to_a_clock_that_is_weeks_behind() {
+    // `None` stands for `qmix source send`.
+    for mode in [None, Some(CoverMode::Off), Some(SHORT_INTERVAL)] {
+        let network = MockNetwork::start(&[Behavior::OfferEpoch(0)]).await;
+        // The timestamps of epoch 0 match the source's clock.
+        network.lock_state().clock_offset_minutes = 50_000;
+        if let Some(mode) = mode {
+            let scheduler = create_scheduler(&network, mode).await;
+            scheduler.enqueue_tip(create_tip()).await.unwrap();
+            let is_final =
+                || matches!(list_states(&scheduler)[..], [TipState::Saved | TipState::Expired]);
+            scheduler.run(wait_until(is_final)).await;
+            assert_eq!(list_states(&scheduler), [TipState::Saved]);
+        } else {
+            let source = network.open_source().await.with_required_votes();
+            source.send(create_tip(), TIMEOUT).await.unwrap();
+        }
+        assert_eq!(network.deliver_tips().len(), 1);
+    }
 }

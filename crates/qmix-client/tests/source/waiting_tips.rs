@@ -289,3 +289,15 @@ async fn page_tip_leaves_a_record_only_if_a_command_has_repeated_it() {
         assert_eq!((network.deliver_tips().len(), network.read_outbox_files().len()), (1, 0));
     }
 }
+
+#[tokio::test]
+async fn unconfirmed_tip_that_is_queued_again_may_still_have_arrived() {
+    let network = MockNetwork::start(&[]).await;
+    leave_pending_tip(&network, &network.open_outbox()).await;
+    network.lock_state().epoch = Epoch(9000);
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    scheduler.run(wait_until(|| list_states(&scheduler) == [TipState::Expired])).await;
+    assert!(scheduler.confirm_tip(scheduler.get_status().tips[0].id, &[]));
+    let tip = &scheduler.get_status().tips[0];
+    assert_eq!((&tip.state, tip.has_packet), (&TipState::Queued, true));
+}

@@ -63,7 +63,7 @@ export function renderPassphrases() {
   for (const [passphrase, card] of cards) {
     const tip = findCardTip(card);
     if (tip) setText(selectElement(card.element, "h2 span"), ` (tip ${tip.number})`);
-    if (tip?.state === "failed" && tip.progress[0] === 0) closeCard(passphrase);
+    if (tip?.state === "failed" && tip.progress[0] === 0 && !tip.has_packet) closeCard(passphrase);
     Object.assign(card, { tipId: tip?.id ?? card.tipId, tip, runId: latestStatus.run_id });
   }
   forgetClosedPassphrases();

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use axum::Router;
 use axum::extract::{Path, State};
-use axum::http::Uri;
+use axum::http::{StatusCode, Uri};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use qmix_client::directory::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
@@ -20,6 +20,7 @@ use qmix_protocol::api::{
 };
 use qmix_protocol::committee::Signer;
 use qmix_protocol::context::encode;
+use qmix_protocol::replies::ReplyStatus;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex, MemberSet};
 use tokio::net::TcpListener;
 
@@ -51,6 +52,7 @@ pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: T
         .route("/v1/cascades/0/epochs/{epoch}/packets", post(submit_packet))
         .route("/v1/cascades/0/inclusion", post(query_inclusion))
         .route("/v1/cascades/0/epoch", get(get_epoch))
+        .route("/v1/cascades/0/buckets/{operation}", post(serve_replies))
         .route(RELAY_FILE_PATH, get(get_directory))
         .route(RELAY_VERSION_PATH, get(get_directory_version))
         .with_state(member.clone());
@@ -161,8 +163,10 @@ async fn get_health(State(member): State<Member>, uri: Uri) -> Vec<u8> {
     let opening_proof = state.has_opening_proof.then_some(proof);
     let unix_minute = get_unix_minute().strict_add_signed(state.clock_offset_minutes);
     let timestamps = member.build_timestamps(behavior, epoch, open_epoch, unix_minute);
-    let directory_version =
-        get_served_version(&state) + u64::from(behavior == Behavior::ClaimVersion);
+    let directory_version = match behavior {
+        Behavior::ConcealVersion => 1,
+        _ => get_served_version(&state) + u64::from(behavior == Behavior::ClaimVersion),
+    };
     encode(&Health::Accepting {
         epoch,
         keys: keys.into(),
@@ -266,5 +270,26 @@ async fn query_inclusion(State(member): State<Member>, uri: Uri, body: Bytes) ->
             InclusionResponse::Included(member.signer.sign_bls(&IncludedStatement(query)))
         }
         _ => exclusion,
+    })
+}
+
+async fn serve_replies(
+    State(member): State<Member>,
+    Path(operation): Path<String>,
+    body: Bytes,
+) -> Result<Vec<u8>, StatusCode> {
+    let files = member.network.lock_state().reply_files.clone();
+    let head = Some(files.last().ok_or(StatusCode::NOT_FOUND)?.certificate.clone());
+    Ok(match &*operation {
+        "reply-status" => encode(&ReplyStatus { head, ..Default::default() }),
+        "reply-expiry" => encode(&Epoch(0)),
+        _ => {
+            let (first, last): (Epoch, Epoch) = borsh::from_slice(&body).unwrap();
+            if last.0 - first.0 >= 2 {
+                member.network.lock_state().stalled_download_count += 1;
+                return pending().await;
+            }
+            encode(&files[first.0 as usize..=last.0 as usize].to_vec())
+        }
     })
 }

@@ -25,6 +25,7 @@ use qmix_protocol::directory::{
 };
 use qmix_protocol::ids::{BucketIndex, CascadeId, Epoch, MemberIndex, MemberSet};
 use qmix_protocol::packet_format::DirectorySummary;
+use qmix_protocol::replies::ReplyFile;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
@@ -88,6 +89,8 @@ pub enum Behavior {
     OfferFirstEpoch(TimestampDefect),
     /// Claims a newer directory version and never sends it.
     ClaimVersion,
+    /// Denies every directory version after the first.
+    ConcealVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,6 +128,10 @@ pub struct State {
     pub posts: Vec<Packet>,
     /// The packets that a batch holds.
     pub included: Vec<Packet>,
+    /// The files that the members serve as an exit group, from epoch 0.
+    pub reply_files: Vec<Arc<ReplyFile>>,
+    /// The number of requests for more than two of them, which get no answer, as on a slow link.
+    pub stalled_download_count: usize,
 }
 
 pub struct MockNetwork {
@@ -221,6 +228,8 @@ impl MockNetwork {
                 requests: Vec::new(),
                 posts: Vec::new(),
                 included: Vec::new(),
+                reply_files: Vec::new(),
+                stalled_download_count: 0,
             }),
         });
         network.publish_directory(network.directory.clone());

@@ -39,7 +39,7 @@ const EMPTY_SLOT_MESSAGE: &str = "this copy of the program is not set up for any
 
 fn main() -> ExitCode {
     run_program(|| {
-        run_async(async {
+        run_async(run_until_hangup(async {
             let result = run_source().await;
             // After a double click, Linux has no console, and Windows closes it at the exit.
             if let Err(error) = &result
@@ -48,7 +48,7 @@ fn main() -> ExitCode {
                 run_until_shutdown(browser::show_error(error)).await;
             }
             result
-        })
+        }))
     })
 }
 
@@ -136,4 +136,28 @@ async fn run_until_shutdown(future: impl Future<Output = ()>) {
         () = wait_for_shutdown() => {}
         () = future => {}
     }
+}
+
+/// Drops `future` when the terminal is closed, so that it deletes its temporary files.
+async fn run_until_hangup(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    #[cfg(target_os = "linux")]
+    if is_hangup_fatal() {
+        use tokio::signal::unix::{SignalKind, signal};
+        let mut hangup = signal(SignalKind::hangup())?;
+        return tokio::select! {
+            _ = hangup.recv() => Ok(()),
+            result = future => result,
+        };
+    }
+    future.await
+}
+
+/// Returns `false` if the process ignores SIGHUP, as under `nohup`. A handler would undo that.
+#[cfg(target_os = "linux")]
+fn is_hangup_fatal() -> bool {
+    const SIGHUP_MASK: u64 = 1;
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    mask.is_some_and(|mask| mask & SIGHUP_MASK == 0)
 }

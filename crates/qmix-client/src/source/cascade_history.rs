@@ -1,0 +1,58 @@
+//! What a source remembers of its earlier health checks of one cascade.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use qmix_protocol::MemberIndex;
+use tokio::time::Instant;
+
+/// The time for which an offer counts as a vote. A page at the default interval asks f+1 distinct
+/// members in this time anyway.
+const MAX_VOTE_AGE: Duration = Duration::from_secs(8);
+/// A draining cascade that makes no offer is skipped for up to 2^10 - 1 seconds.
+const MAX_SKIP_EXPONENT: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct CascadeHistory(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// By the system clock, since the monotonic one stops while the computer sleeps.
+    vote_times: BTreeMap<MemberIndex, SystemTime>,
+    /// The number of consecutive checks of the draining cascade without an offer.
+    missed_offer_count: u32,
+    skip_end_time: Option<Instant>,
+}
+
+impl CascadeHistory {
+    /// Records that `member` accepted packets after `request_time`, and knew no newer directory.
+    pub fn record_vote(&self, member: MemberIndex, request_time: SystemTime) {
+        self.lock_state().vote_times.insert(member, request_time);
+    }
+
+    pub fn clear_votes(&self) {
+        self.lock_state().vote_times.clear();
+    }
+
+    pub fn count_recent_votes(&self) -> usize {
+        let is_recent = |time: &&SystemTime| time.elapsed().is_ok_and(|age| age < MAX_VOTE_AGE);
+        self.lock_state().vote_times.values().filter(is_recent).count()
+    }
+
+    /// A missing offer may be a slow answer, so only repeated ones cause a long skip.
+    pub fn record_draining_check(&self, has_offer: bool) {
+        let state = &mut *self.lock_state();
+        let exponent = if has_offer { 0 } else { state.missed_offer_count.min(MAX_SKIP_EXPONENT) };
+        state.skip_end_time = Some(Instant::now() + Duration::from_secs((1 << exponent) - 1));
+        state.missed_offer_count = if has_offer { 0 } else { exponent + 1 };
+    }
+
+    pub fn is_skipped(&self) -> bool {
+        self.lock_state().skip_end_time > Some(Instant::now())
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no code panics under the lock")
+    }
+}

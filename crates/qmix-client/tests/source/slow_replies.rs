@@ -1,0 +1,51 @@
+//! Reply downloads on a link that is too slow for a whole response.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use qmix_client::replies::ReplyReader;
+use qmix_crypto::Digest;
+use qmix_protocol::replies::{ReplyFile, ReplyHeader};
+use qmix_protocol::{BatchNumber, CascadeId, Epoch};
+
+use crate::mock::MockNetwork;
+use crate::threads::build_reply_directory;
+
+const FILE_COUNT: u64 = 10;
+
+#[tokio::test]
+async fn reader_requests_fewer_files_after_a_timeout() {
+    let network = MockNetwork::start(&[]).await;
+    let mut directory = build_reply_directory(&network);
+    // The members that listen become the exit group.
+    directory.cascades[0].groups.truncate(1);
+    let mut previous_digest = Digest::default();
+    for epoch in 0..FILE_COUNT {
+        let header = ReplyHeader {
+            epoch: Epoch(epoch),
+            first_epoch: Epoch(0),
+            last_batch: BatchNumber(epoch),
+            previous_digest,
+            replies_digest: ReplyHeader::hash_replies(&[]),
+        };
+        previous_digest = header.compute_digest();
+        let file = ReplyFile { certificate: network.certify(0, 5, header), replies: Vec::new() };
+        network.lock_state().reply_files.push(Arc::new(file));
+    }
+    let mut reader = ReplyReader::new(&network.config, directory.into());
+    let expire_downloads = async {
+        loop {
+            network.wait_until(|state| state.stalled_download_count > 0).await;
+            network.lock_state().stalled_download_count = 0;
+            tokio::time::pause();
+            tokio::time::advance(Duration::from_secs(61)).await;
+            tokio::time::resume();
+        }
+    };
+    tokio::select! {
+        result = reader.download_files() => result.unwrap(),
+        () = expire_downloads => {}
+    }
+    let log = &reader.logs[&CascadeId(0)];
+    assert!((0..FILE_COUNT).all(|epoch| log.get_file(Epoch(epoch)).is_some()));
+}
