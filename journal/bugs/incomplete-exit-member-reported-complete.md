@@ -14,9 +14,8 @@ Damaged ranges are refilled eight at a time, apart from the regular refill. A st
 at once.
 
 **Cost.** A member is healthy a few seconds later after a start, and up to 10 s more with a large store. The checks then
-run for at most 2 s a minute in each tier, and download at most 8 MiB a minute from S3. A start does not wait for a
-complete pass over a large store: 30 days of a quiet cascade are 1.26 TB, so each restart would take hours and be
-charged by the provider. There, damage that keeps an object's size is found when the rotation reaches it.
+run for at most 2 s a minute in each tier, and download at most 8 MiB a minute from S3. The limit of 10 s was
+[removed later](large-store-complete-before-its-check.md).
 
 **Tests.** `lost_objects_keep_the_store_incomplete_until_they_are_refilled`,
 `truncated_objects_are_found_without_a_reader`, `altered_objects_are_found_without_a_reader`,

@@ -5,14 +5,14 @@ of a tip.
 
 **Cause.** A relay looked for other members' objects only below its own prefix.
 
-**Fix.** Every 10 minutes it also searches up to 100 prefixes of the whole bucket. If it can read another member's
-object, it raises the alarm and keeps new pages on its disk.
+**Fix.** Every 10 minutes it also searches up to 100 prefixes of the whole bucket, and of up to 32 other buckets that its
+credentials can list. If it can read another member's object, it raises the alarm and keeps new pages on its disk.
 
-**Cost.** A few listings every 10 minutes.
+**Cost.** A few listings for each bucket every 10 minutes. Members that share an account stop archiving.
 
-**Tests.** `another_members_objects_under_another_prefix_raise_an_alarm`.
+**Tests.** `another_members_objects_under_another_prefix_raise_an_alarm`,
+`another_members_bucket_in_the_same_account_raises_an_alarm`.
 
-**What remains.** Separate buckets in one account go unnoticed
-(`known_issue_another_members_bucket_in_the_same_account_raises_an_alarm`). Members could compare keyed hashes of their
-credentials, but that publishes a verifier of each secret, and misses an account with one key for each relay. S3 does
-not tell a key who else has rights to its bucket, so no check by a relay can be complete.
+**What remains.** S3 does not tell a key who else has rights to its bucket. So no relay can notice an account in which
+each key reaches only its own bucket. Members could compare keyed hashes of their credentials, but that publishes a
+verifier of each secret, and misses that case too.

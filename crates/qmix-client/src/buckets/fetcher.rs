@@ -8,7 +8,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{
-    MAX_WAIT_MS, Page, PageError, ReadQuery, ReadReply, TARGET_REPLY_BYTES, VerifiedPage,
+    MAX_WAIT_MS, Page, PageError, REFILL_WAIT_MS, ReadQuery, ReadReply, TARGET_REPLY_BYTES,
+    VerifiedPage,
 };
 use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use rayon::prelude::*;
@@ -79,7 +80,9 @@ impl Fetcher {
     }
 
     pub fn build_query(&self, batch: BatchNumber, page_index: u32, batch_count: u32) -> ReadQuery {
-        ReadQuery { bucket: self.bucket, batch, page_index, batch_count, wait_ms: MAX_WAIT_MS }
+        let is_inbox = self.deletion_quorum >= self.group.committee.quorum_size();
+        let wait_ms = if is_inbox { MAX_WAIT_MS } else { REFILL_WAIT_MS };
+        ReadQuery { bucket: self.bucket, batch, page_index, batch_count, wait_ms }
     }
 
     /// Each item requests one more page of a future `batch`, from page index 1 on.

@@ -15,6 +15,6 @@ pub use groups::BucketGroup;
 pub use index::{BucketTable, PageLocation, compute_bucket_root};
 pub use page::{PAGE_ENTRY_COUNT, Page, PageError, PageHeader, VerifiedPage};
 pub use wire::{
-    CertificateQuery, MAX_READ_BATCH_COUNT, MAX_REPLY_BYTES, MAX_WAIT_MS, ReadQuery, ReadReply,
-    SyncPosition, SyncReply, SyncRequest, TARGET_REPLY_BYTES,
+    CertificateQuery, MAX_READ_BATCH_COUNT, MAX_REPLY_BYTES, MAX_WAIT_MS, REFILL_WAIT_MS,
+    ReadQuery, ReadReply, SyncPosition, SyncReply, SyncRequest, TARGET_REPLY_BYTES,
 };

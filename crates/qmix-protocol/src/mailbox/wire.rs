@@ -14,6 +14,9 @@ pub const MAX_REPLY_BYTES: usize = 4 << 20;
 pub const MAX_READ_BATCH_COUNT: u32 = 512;
 /// Limit on the `wait_ms` of a query.
 pub const MAX_WAIT_MS: u32 = 20_000;
+/// The `wait_ms` of a member that refills. It gets [`ReadReply::DeletedThrough`] also for acknowledged
+/// pages that the store lacks and may still refill itself.
+pub const REFILL_WAIT_MS: u32 = u32::MAX;
 
 /// Asks for page `page_index` of up to `batch_count` consecutive batches, starting with `batch`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

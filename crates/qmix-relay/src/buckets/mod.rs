@@ -25,6 +25,7 @@ mod repair;
 mod replies;
 mod retention;
 mod routes;
+mod skipped;
 mod state;
 mod status;
 mod survey;
@@ -83,6 +84,8 @@ struct Limits {
     archive_scan_interval: Duration,
     /// The pause between two rounds of reading stored pages.
     verification_interval: Duration,
+    /// The time for each tier in such a round. The round after a start has no limit.
+    verification_duration: Duration,
     /// An output file expires at this age, or earlier if the files exceed `max_output_bytes`.
     max_output_age: Duration,
     max_output_bytes: u64,
@@ -106,6 +109,7 @@ const LIMITS: Limits = Limits {
     archive_probe_interval: Duration::from_secs(60),
     archive_scan_interval: Duration::from_secs(3600),
     verification_interval: Duration::from_secs(60),
+    verification_duration: Duration::from_secs(2),
     max_output_age: Duration::from_secs(30),
     max_output_bytes: 3 << 29,
     retention: Duration::from_secs(7 * 24 * 3600),

@@ -8,7 +8,8 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{
-    MAX_READ_BATCH_COUNT, MAX_WAIT_MS, Page, ReadQuery, ReadReply, TARGET_REPLY_BYTES,
+    MAX_READ_BATCH_COUNT, MAX_WAIT_MS, Page, REFILL_WAIT_MS, ReadQuery, ReadReply,
+    TARGET_REPLY_BYTES,
 };
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -71,6 +72,8 @@ impl BucketStore {
                 return Ok((ReadReply::Pages(Vec::new()), None));
             }
         }
+        // A refill may end during the search.
+        let refilled_batch = self.lock_state().find_refilled_batch(self.limits.get_fault_timeout());
         let mut reply = Reply::new(query);
         let mut slot = self.local_read_slots.clone().acquire_owned().await?;
         loop {
@@ -101,10 +104,23 @@ impl BucketStore {
         if !reply.pages.is_empty() || reply.is_interrupted || query.batch > floor {
             return Ok((ReadReply::Pages(reply.pages), Some(slot.into())));
         }
+        // An inbox skips a deleted page for good, so one that may still be refilled is not deleted. Peers
+        // must learn of its absence, or refilling members would wait for each other.
+        let final_batch = match query.wait_ms {
+            REFILL_WAIT_MS => floor,
+            _ => {
+                let find = move |store: &Self| store.find_final_batch(refilled_batch);
+                self.run_in_pool(&self.read_threads, find).await?
+            }
+        };
+        if query.batch > final_batch {
+            return Ok((ReadReply::Pages(Vec::new()), None));
+        }
+        let last_batch = floor.min(final_batch);
         let find = move |store: &Self| store.find_stored_batch(query.bucket, query.batch.next());
         let next_batch = self.run_in_pool(&self.read_threads, find).await?;
-        let last_batch = next_batch.and_then(BatchNumber::previous).unwrap_or(floor);
-        Ok((ReadReply::DeletedThrough(last_batch.clamp(query.batch, floor)), None))
+        let end_batch = next_batch.and_then(BatchNumber::previous).unwrap_or(last_batch);
+        Ok((ReadReply::DeletedThrough(end_batch.clamp(query.batch, last_batch)), None))
     }
 
     /// Returns the first batch from `first_batch` on of which some tier has a page of `bucket`.

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use qmix_client::buckets::BucketReader;
-use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::{BatchNumber, MemberSet};
 use tokio::time::{sleep, timeout};
 
 use super::BucketStore;
@@ -23,7 +24,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Exceeds the number of pages of any bucket in one batch.
 const SCAN_RECORD_COUNT: usize = 4096;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Purpose {
     /// Pages above the floor.
     Delivery,
@@ -47,7 +48,12 @@ impl BucketStore {
         let mut replacements = self.backlog.watch_replacements();
         loop {
             let rounds = async {
-                tokio::join!(self.run_refill_rounds(), self.run_retention_refill_rounds());
+                let requests = self.peers.iter().map(|peer| self.run_skipped_range_loop(peer));
+                tokio::join!(
+                    self.run_refill_rounds(),
+                    self.run_retention_refill_rounds(),
+                    join_all(requests)
+                );
             };
             tokio::select! {
                 biased;
@@ -92,7 +98,7 @@ impl BucketStore {
         let ranges: Vec<_> = floors.iter().filter_map(list_range).collect();
         let mut results = stream::iter(ranges)
             .map(|range| async move {
-                (range.bucket, self.refill_range(range, Purpose::Delivery).await)
+                (range.bucket, self.refill_range(range, Purpose::Delivery, self.peers).await)
             })
             .buffer_unordered(CONCURRENT_BUCKET_COUNT);
         let mut outcome = Ok(());
@@ -112,24 +118,40 @@ impl BucketStore {
     /// Follows [`Self::run_refill_rounds`], so that a floor that rises in between hides no page.
     async fn run_retention_refill_rounds(self: &Arc<Self>) {
         loop {
-            self.wait_for_state(|state| state.retained_batch < state.complete_batch).await;
+            let lag = self.wait_for_state(|state| state.retained_batch < state.complete_batch);
+            if timeout(self.limits.refill_interval, lag).await.is_err()
+                && self.lock_state().unretained_batch.is_none()
+            {
+                continue;
+            }
             let outcome = self.refill_retained_batches().await;
             self.finish_round("refilling retained batches", outcome).await;
         }
     }
 
     async fn refill_retained_batches(self: &Arc<Self>) -> Result<()> {
+        let has_space = self.run_blocking(Self::can_retain_pages).await?;
         let (first_batch, last_batch, floors) = {
-            let state = self.lock_state();
+            let mut state = self.lock_state();
+            if let Some(batch) = state.unretained_batch.take_if(|_| has_space) {
+                state.retained_batch =
+                    state.retained_batch.min(batch.previous().unwrap_or_default());
+                state.abandoned_ranges.clear();
+            }
             (state.retained_batch.next(), state.complete_batch, state.floors.listed.clone())
         };
         let find = move |store: &Self| store.list_unretained_spans(first_batch..=last_batch);
-        let spans = &self.run_blocking(find).await?;
+        let mut spans = self.run_blocking(find).await?;
+        if let Some(span) = spans.first().filter(|_| !has_space) {
+            self.lock_state().record_unretained_batch(*span.start());
+            spans.clear();
+        }
+        let spans = &spans;
         let refill_bucket = |(bucket, floor): (BucketIndex, BatchNumber)| async move {
             for span in spans.iter().filter(|span| *span.start() <= floor) {
                 let (first_batch, last_batch) = (*span.start(), floor.min(*span.end()));
                 let range = BucketRange { bucket, first_batch, last_batch };
-                self.refill_range(range, Purpose::Retention).await?;
+                self.refill_range(range, Purpose::Retention, self.peers).await?;
             }
             Ok(())
         };
@@ -143,9 +165,6 @@ impl BucketStore {
         &self,
         batches: RangeInclusive<BatchNumber>,
     ) -> Result<Vec<RangeInclusive<BatchNumber>>> {
-        if !self.can_retain_pages()? {
-            return Ok(Vec::new());
-        }
         // The files are listed in the order in which they move.
         let state = self.lock_state();
         let recent = state.recent.keys().copied();
@@ -153,13 +172,10 @@ impl BucketStore {
             recent.filter(|&batch| state.get_certified_output(batch).is_some()),
         );
         drop(state);
-        let (retained, evicted_batch) = self.retained_files.list_batches(*batches.start());
-        stored.extend(retained);
+        stored.extend(self.retained_files.list_batches(*batches.start()));
         stored.retain(|batch| batches.contains(batch));
-        // Pages that were acknowledged late outlive their file, so a new backlog starts at batch 1.
-        let saved_batch = self.backlog.get_evicted_batch()?;
-        let evicted_batch = saved_batch.map_or(BatchNumber(0), |batch| batch.max(evicted_batch));
-        let (mut spans, mut start) = (Vec::new(), evicted_batch.next().max(*batches.start()));
+        let expired_batch = self.find_expired_batch()?;
+        let (mut spans, mut start) = (Vec::new(), expired_batch.next().max(*batches.start()));
         for batch in stored.into_iter().chain([batches.end().next()]) {
             spans.extend(batch.previous().filter(|&end| start <= end).map(|end| start..=end));
             start = start.max(batch.next());
@@ -167,20 +183,27 @@ impl BucketStore {
         Ok(spans)
     }
 
-    async fn refill_range(
+    pub(super) async fn refill_range(
         self: &Arc<Self>,
         mut range: BucketRange,
         purpose: Purpose,
+        peers: MemberSet,
     ) -> Result<()> {
-        while let Some(gap) = self.run_blocking(move |store| store.find_gap(range, purpose)).await?
+        while let Some(mut gap) =
+            self.run_blocking(move |store| store.find_gap(range, purpose)).await?
         {
             self.lock_state().require_batch(gap.last_batch);
+            if (purpose, peers) == (Purpose::Retention, self.peers)
+                && let Some(batch) = self.skip_deleted_prefix(gap).await
+            {
+                gap.first_batch = batch.next();
+            }
             // The peers may have deleted what a floor passes, and too few of them may be up to say so.
             let is_outdated = |state: &State| {
                 purpose == Purpose::Delivery && state.floors.get(gap.bucket) >= gap.first_batch
             };
             tokio::select! {
-                result = self.download_range(gap, purpose) => {
+                result = self.download_range(gap, purpose, peers) => {
                     result?;
                     range.first_batch = gap.last_batch.next();
                 }
@@ -235,24 +258,24 @@ impl BucketStore {
     }
 
     /// Returns false if it skipped a page, because the peers have deleted it or the store has no space
-    /// to retain it.
+    /// to retain it. `peers` are either all or one.
     pub(super) async fn download_range(
         self: &Arc<Self>,
         range: BucketRange,
         purpose: Purpose,
+        peers: MemberSet,
     ) -> Result<bool> {
         let BucketRange { bucket, first_batch, last_batch } = range;
-        // If f+1 peers have deleted a page, no mailbox needs it. An inbox skips it only if 2f+1 members
-        // have, and this store is one of those.
+        // If f+1 peers have deleted a page, no mailbox needs it. Only 2f are sure to answer.
         let fault_count = self.group.committee.fault_count();
         let quorum = if purpose == Purpose::Delivery { 0 } else { 2 * fault_count };
         let mut reader = BucketReader::start_with_deletion_quorum(
             self.group.clone(),
-            self.peers,
+            peers,
             bucket,
             first_batch..=last_batch,
             BUFFER_BYTES,
-            quorum.max(fault_count + 1),
+            quorum.max(fault_count + 1).min(peers.len()),
         );
         let describe_stall =
             || format!("no member serves batches {first_batch} to {last_batch} of bucket {bucket}");
@@ -263,15 +286,15 @@ impl BucketStore {
             }
             let is_acknowledged = last_batch <= self.lock_state().floors.get(bucket);
             if is_acknowledged && !self.run_blocking(Self::can_retain_pages).await? {
+                self.lock_state().record_unretained_batch(first_batch);
                 return Ok(false);
             }
             let chunk = timeout(STALL_TIMEOUT, reader.read_chunk()).await;
             let Some(chunk) = chunk.with_context(describe_stall)? else { return Ok(has_all_pages) };
             has_all_pages &= chunk.gaps.is_empty();
-            if let Some(gap) = chunk.gaps.last()
-                && let Some(floor) = self.lock_state().floors.listed.get_mut(bucket.index())
-            {
-                *floor = *gap.end().max(floor);
+            // One peer's claim of a deletion proves nothing.
+            if peers == self.peers {
+                chunk.gaps.iter().for_each(|gap| self.record_deletion(range, gap, purpose));
             }
             let mut batches = chunk.pages.iter().map(|page| page.page().get_batch());
             let Some(chunk_start) = batches.next() else { continue };
@@ -288,6 +311,22 @@ impl BucketStore {
             })
             .await?;
             self.raise_served_batch(chunk.completed_batch);
+        }
+    }
+
+    /// Records that f+1 or more peers have deleted `gap`, which starts within `range`.
+    fn record_deletion(
+        &self,
+        range: BucketRange,
+        gap: &RangeInclusive<BatchNumber>,
+        purpose: Purpose,
+    ) {
+        if let Some(floor) = self.lock_state().floors.listed.get_mut(range.bucket.index()) {
+            *floor = *gap.end().max(floor);
+        }
+        if purpose != Purpose::Delivery {
+            let (first_batch, last_batch) = (*gap.start(), range.last_batch.min(*gap.end()));
+            self.queue_skipped_range(BucketRange { first_batch, last_batch, ..range }, purpose);
         }
     }
 

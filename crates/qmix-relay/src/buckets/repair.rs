@@ -67,7 +67,7 @@ impl BucketStore {
             std::future::pending().await
         };
         let result = tokio::select! {
-            result = self.download_range(range, Purpose::Repair) => result,
+            result = self.download_range(range, Purpose::Repair, self.peers) => result,
             never = report_delay => never,
         };
         let mut state = self.lock_state();

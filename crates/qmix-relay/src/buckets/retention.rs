@@ -82,10 +82,9 @@ impl RetainedFiles {
         self.index.lock().files.range(..end).next_back().map(|(&batch, _)| batch)
     }
 
-    /// Returns the retained batches from `first_batch` on, and the highest evicted one.
-    pub fn list_batches(&self, first_batch: BatchNumber) -> (Vec<BatchNumber>, BatchNumber) {
-        let index = self.index.lock();
-        (index.files.range(first_batch..).map(|(&batch, _)| batch).collect(), index.evicted_batch)
+    /// Returns the retained batches from `first_batch` on.
+    pub fn list_batches(&self, first_batch: BatchNumber) -> Vec<BatchNumber> {
+        self.index.lock().files.range(first_batch..).map(|(&batch, _)| batch).collect()
     }
 
     /// Passes the file of `batch` and its certificate to `read`. Returns `None` if the batch is not
@@ -184,13 +183,30 @@ impl BucketStore {
             let state = self.lock_state();
             state.survey.is_complete(self.peers)
                 && state.is_measured
-                && state.retained_batch >= state.required_batch
+                && state.find_refilled_batch(self.limits.get_fault_timeout())
+                    >= state.required_batch
         };
         if self.backlog.get_evicted_batch()?.map_or_else(is_refilled, |saved| saved < evicted_batch)
         {
             self.backlog.save_evicted_batch(evicted_batch)?;
         }
         Ok(())
+    }
+
+    /// Returns the batch up to which the store refills no acknowledged page. Pages that were acknowledged
+    /// late outlive their file, so that is 0 for a new backlog.
+    pub(super) fn find_expired_batch(&self) -> Result<BatchNumber> {
+        let evicted_batch = self.retained_files.index.lock().evicted_batch;
+        let saved_batch = self.backlog.get_evicted_batch()?;
+        Ok(saved_batch.map_or(BatchNumber(0), |batch| batch.max(evicted_batch)))
+    }
+
+    /// Returns the batch up to which an acknowledged page that the store lacks will not be refilled.
+    pub(super) fn find_final_batch(&self, refilled_batch: BatchNumber) -> Result<BatchNumber> {
+        if !self.can_retain_pages()? {
+            return Ok(BatchNumber(u64::MAX));
+        }
+        Ok(refilled_batch.max(self.find_expired_batch()?))
     }
 
     /// Returns whether the store would keep more acknowledged pages.

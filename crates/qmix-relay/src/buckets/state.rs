@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_protocol::BatchNumber;
@@ -12,6 +12,7 @@ use qmix_protocol::replies::REPLY_BUCKET;
 
 use super::BucketStatus;
 use super::outputs::OutputFile;
+use super::skipped::SkippedRanges;
 use super::survey::PeerSurvey;
 
 /// For each bucket, the batch up to which no mailbox needs its entries. A floor never decreases.
@@ -77,6 +78,9 @@ pub struct State {
     pub complete_batch: BatchNumber,
     /// Up to this batch, the acknowledged pages that are worth retaining are in some tier too.
     pub retained_batch: BatchNumber,
+    /// The first batch of which acknowledged pages were not refilled for lack of space.
+    pub unretained_batch: Option<BatchNumber>,
+    pub skipped_ranges: SkippedRanges,
     /// The store may lack pages up to this batch, which no output of its member will supply.
     pub required_batch: BatchNumber,
     /// The highest batch whose output was stored since the start.
@@ -109,6 +113,16 @@ impl State {
 
     pub fn require_batch(&mut self, batch: BatchNumber) {
         self.required_batch = self.required_batch.max(batch);
+    }
+
+    pub fn record_unretained_batch(&mut self, batch: BatchNumber) {
+        self.unretained_batch = Some(self.unretained_batch.map_or(batch, |first| first.min(batch)));
+    }
+
+    /// Returns the batch up to which the store expects no further acknowledged page from its peers.
+    pub fn find_refilled_batch(&self, fault_timeout: Duration) -> BatchNumber {
+        let settled_batch = self.skipped_ranges.find_settled_batch(fault_timeout);
+        settled_batch.map_or(self.retained_batch, |batch| batch.min(self.retained_batch))
     }
 
     /// Applies `update` to the entry of `batch`, and returns whether the batch can be served.

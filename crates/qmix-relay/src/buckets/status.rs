@@ -79,7 +79,8 @@ impl BucketStore {
         if let Some(reason) = self.find_unchecked_data(state, has_replies) {
             return (BatchNumber(0), Some(reason.into()));
         }
-        let complete_batch = state.complete_batch.min(state.retained_batch);
+        let complete_batch =
+            state.complete_batch.min(state.find_refilled_batch(self.limits.get_fault_timeout()));
         if let Some(batch) = state.damaged_ranges.iter().map(|range| range.first_batch).min() {
             let reason = format!("replacing damaged pages from batch {batch} on");
             return (complete_batch.min(batch.previous().unwrap_or_default()), Some(reason));

@@ -1,6 +1,7 @@
 //! Reads stored pages in the background, to find damage before a newsroom needs them.
 //!
-//! Each round continues where the last one ended. A small store is checked in full in every round.
+//! The round after a start checks everything, and the member's recovery waits for it. Each later one
+//! has a time limit, and continues where the last one ended.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,9 +21,8 @@ use super::outputs::{OutputFile, is_file_absent};
 use super::read::decode_page;
 
 pub(super) const VERIFICATION_TASK: &str = "checking stored pages";
-/// The time for each tier in the round after a start, which the member's recovery waits for.
-pub(super) const FIRST_ROUND_DURATION: Duration = Duration::from_secs(10);
-pub(super) const ROUND_DURATION: Duration = Duration::from_secs(2);
+/// Longer than the check of any store.
+const FIRST_ROUND_DURATION: Duration = Duration::from_hours(365 * 24);
 const STEP_RECORD_COUNT: usize = 16;
 /// Two months of a quiet cascade's batches, in under 20 MB.
 const MAX_CACHED_CERTIFICATE_COUNT: usize = 1_000_000;
@@ -94,14 +94,18 @@ impl BucketStore {
         is_valid
     }
 
+    pub(super) fn compute_round_deadline(&self, is_first: bool) -> Instant {
+        Instant::now()
+            + if is_first { FIRST_ROUND_DURATION } else { self.limits.verification_duration }
+    }
+
     pub(super) async fn run_verification_loop(self: &Arc<Self>) {
         // The floors list the buckets after the first round of maintenance.
         self.wait_for_state(|state| state.is_measured).await;
         let (mut record_cursor, mut file_cursor) = (RecordCursor::default(), None);
         loop {
             let is_first = !self.lock_state().is_disk_verified;
-            let duration = if is_first { FIRST_ROUND_DURATION } else { ROUND_DURATION };
-            let deadline = Instant::now() + duration;
+            let deadline = self.compute_round_deadline(is_first);
             let (records, files, replies) = tokio::join!(
                 self.verify_backlog(&mut record_cursor, deadline),
                 self.verify_files(&mut file_cursor, deadline, is_first),
@@ -164,8 +168,8 @@ impl BucketStore {
         while Instant::now() < deadline {
             let end = cursor.take().unwrap_or(BatchNumber(u64::MAX));
             let Some(batch) = self.retained_files.find_previous_batch(end) else { break };
-            *cursor = Some(batch);
             self.run_blocking(move |store| store.verify_retained_file(batch)).await?;
+            *cursor = Some(batch);
         }
         Ok(())
     }

@@ -97,6 +97,7 @@ fn s3_archive_is_checked_survives_a_move_and_serves_an_absent_newsroom() {
     let operators = &network.operators;
     operators.sign_and_publish();
     let server = S3Server::start(operators.get_path("s3"));
+    server.outage.has_separate_accounts.store(true, SeqCst);
     let tables = [0, 1, 2, 3].map(|index| {
         fs::create_dir(server.directory.join(format!("tips-{index}"))).unwrap();
         network.configure_archive(index, &format!("s3://tips-{index}/qmix"))
@@ -234,7 +235,6 @@ fn another_members_objects_under_another_prefix_raise_an_alarm() {
 }
 
 #[test]
-#[should_panic(expected = "the relay does not notice the other bucket")]
-fn known_issue_another_members_bucket_in_the_same_account_raises_an_alarm() {
+fn another_members_bucket_in_the_same_account_raises_an_alarm() {
     assert!(is_shared_account_reported("other-tips"), "the relay does not notice the other bucket");
 }

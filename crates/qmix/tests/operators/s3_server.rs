@@ -23,6 +23,8 @@ pub struct Outage {
     pub download_count: AtomicUsize,
     /// Downloads of archived pages get status 500.
     pub are_pages_unreadable: AtomicBool,
+    /// The buckets belong to separate accounts, so no client can list them.
+    pub has_separate_accounts: AtomicBool,
     /// Every request gets status 403 with this error code.
     pub refusal_code: Mutex<Option<&'static str>>,
 }
@@ -51,6 +53,9 @@ impl S3Server {
             if let Some(code) = *state.refusal_code.lock().unwrap() {
                 let body = format!("<Error><Code>{code}</Code></Error>");
                 return (StatusCode::FORBIDDEN, body).into_response();
+            }
+            if request.uri().path() == "/" && state.has_separate_accounts.load(SeqCst) {
+                return StatusCode::FORBIDDEN.into_response();
             }
             if is_download && state.are_pages_unreadable.load(SeqCst) {
                 return StatusCode::INTERNAL_SERVER_ERROR.into_response();

@@ -7,7 +7,7 @@ use object_store::ObjectStore;
 use tokio::time::{sleep, timeout};
 
 use super::location::{PROBE_TIMEOUT, probe_location, summarize_error};
-use super::{Archive, PROBE_TASK, READ_TASK};
+use super::{Archive, PROBE_TASK, READ_TASK, WAITING_TASK};
 use crate::buckets::BucketStore;
 use crate::buckets::state::State;
 
@@ -28,6 +28,9 @@ impl BucketStore {
                 archive.check_exclusive_use().await
             };
             self.record_archive_outcome(PROBE_TASK, probe.await);
+            // The probe's own object may work while others hang.
+            let progress = archive.requests.check_progress(self.limits.archive_probe_interval);
+            self.record_outcome(WAITING_TASK, progress);
             sleep(self.limits.refill_interval).await;
             let has_alarm = |state: &State| {
                 state.alarms.contains_key(PROBE_TASK) || state.alarms.contains_key(READ_TASK)

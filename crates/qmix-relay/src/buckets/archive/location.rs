@@ -113,10 +113,9 @@ impl ArchiveConfig {
         format!("cannot use the archive location {:?}", self.location)
     }
 
-    /// Returns the whole S3 bucket, or `None` for a directory.
-    pub(super) fn open_whole_bucket(&self) -> Result<Option<Box<dyn ObjectStore>>> {
-        let address = self.location.strip_prefix(S3_SCHEME);
-        address.and_then(|address| address.split('/').next()).map(open_s3_bucket).transpose()
+    /// Returns the name of the S3 bucket, or `None` for a directory.
+    pub(super) fn get_bucket_name(&self) -> Option<&str> {
+        self.location.strip_prefix(S3_SCHEME)?.split('/').next()
     }
 
     pub(super) fn open_location(&self) -> Result<Box<dyn ObjectStore>> {
@@ -134,7 +133,7 @@ fn open_directory(path: &Path) -> Result<Box<dyn ObjectStore>> {
 }
 
 /// `address` is `BUCKET/PREFIX`.
-fn open_s3_bucket(address: &str) -> Result<Box<dyn ObjectStore>> {
+pub(super) fn open_s3_bucket(address: &str) -> Result<Box<dyn ObjectStore>> {
     let builder = AmazonS3Builder::from_env();
     let get_value = |key| builder.get_config_value(&key).unwrap_or_default();
     // Without these, the library would use whatever role a cloud provider gives the machine.

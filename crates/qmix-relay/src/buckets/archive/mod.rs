@@ -2,6 +2,8 @@
 //!
 //! An object holds the format version and the Borsh-encoded pages of one [`Record`].
 
+mod account;
+mod changes;
 mod directory;
 mod health;
 mod location;
@@ -18,6 +20,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::Error::NotFound;
 use object_store::path::Path as ObjectPath;
 use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use qmix_client::files::replace_secret_file;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::context::encode;
@@ -32,6 +35,7 @@ use super::BucketStore;
 use super::backlog::{BucketUsage, Record};
 use super::read::Lookup;
 use super::state::BucketRange;
+use changes::ChangeTracker;
 use requests::{REQUEST_TIMEOUT, Requests};
 use sharing::BucketSearch;
 
@@ -41,6 +45,7 @@ const INDEX_FILE_NAME: &str = "archive-member";
 /// The task name under which failed reads raise an alarm. The next successful probe clears it.
 const READ_TASK: &str = "reading the archive";
 const PROBE_TASK: &str = "probing the archive";
+const WAITING_TASK: &str = "waiting for the archive";
 const PRESENCE_TASK: &str = "finding the archive";
 const SCAN_TASK: &str = "checking the archive";
 /// While one of these has an alarm, the store cannot tell whether its objects exist.
@@ -49,6 +54,8 @@ const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Limits on the work for one bucket in one round, so that a flooded bucket delays no other.
 const ROUND_RECORD_COUNT: usize = 4096;
 const ROUND_OBJECT_COUNT: usize = 256;
+/// Anyone can cancel a read, so this bounds the downloads that readers add to a round of checks.
+const MAX_UNREAD_OBJECT_COUNT: usize = 8;
 
 /// An object that a working archive lacks, or that has other content than was uploaded.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +70,9 @@ pub(super) struct Archive {
     quota_bytes: u64,
     /// `None` for a directory.
     bucket_search: Option<BucketSearch>,
+    changes: ChangeTracker,
+    /// Objects that a reader did not get. The next round of checks starts with them.
+    unread_objects: Mutex<Vec<Record>>,
 }
 
 impl Archive {
@@ -88,9 +98,19 @@ impl Archive {
             ObjectPath::from(format!("{:.16}/cascade-{}", committee.network, committee.cascade));
         let member_path = cascade_path.clone().join(format!("member-{member}"));
         let requests = Requests::new(config, member_path.as_ref(), store_path)?;
-        let bucket_search = BucketSearch::new(config, &cascade_path, &member_path)?;
+        let bucket_search = BucketSearch::new(config, &cascade_path, &member_path);
         let quota_bytes = config.bucket_quota_bytes;
-        Ok(Self { requests, cascade_path, member_path, quota_bytes, bucket_search })
+        let (changes, unread_objects) =
+            (ChangeTracker::load(store_path, &config.location), Mutex::default());
+        Ok(Self {
+            requests,
+            cascade_path,
+            member_path,
+            quota_bytes,
+            bucket_search,
+            changes,
+            unread_objects,
+        })
     }
 
     fn get_bucket_path(&self, bucket: BucketIndex) -> ObjectPath {
@@ -148,11 +168,25 @@ impl Archive {
         }
     }
 
+    /// Like [`Self::download_object`], for a reader, which may give up before the timeout.
+    async fn download_for_reader(&self, object: Record) -> Result<Vec<Page>> {
+        {
+            let mut objects = self.unread_objects.lock();
+            if objects.len() < MAX_UNREAD_OBJECT_COUNT && !objects.contains(&object) {
+                objects.push(object);
+            }
+        }
+        let pages = self.download_object(&object).await?;
+        self.unread_objects.lock().retain(|&item| item != object);
+        Ok(pages)
+    }
+
     async fn delete_object(&self, object: Record) -> Result<()> {
         self.delete_path(self.get_path(&object)).await
     }
 
     async fn delete_path(&self, path: ObjectPath) -> Result<()> {
+        self.changes.forget_upload(&path);
         let delete = |objects: Arc<dyn ObjectStore>| async move {
             match objects.delete(&path).await {
                 Ok(()) | Err(NotFound { .. }) => Ok(()),
@@ -181,7 +215,7 @@ impl BucketStore {
     /// this disk.
     pub(super) async fn read_object(self: &Arc<Self>, object: Record) -> Option<Vec<Page>> {
         let pages = match &self.archive {
-            Some(archive) => archive.download_object(&object).await,
+            Some(archive) => archive.download_for_reader(object).await,
             None => Err(DamagedObject(anyhow!("the configuration has no archive")).into()),
         };
         match pages {
@@ -322,7 +356,8 @@ impl BucketStore {
         let upload = |objects: Arc<dyn ObjectStore>| async move {
             Ok(objects.put(&path, bytes.into()).await?)
         };
-        archive.requests.run_request(REQUEST_TIMEOUT, upload).await?;
+        let result = archive.requests.run_request(REQUEST_TIMEOUT, upload).await?;
+        archive.changes.record_upload(archive.get_path(&object), result.e_tag);
         Ok(Some(object))
     }
 }

@@ -4,11 +4,12 @@
 //! mixes. So a request runs in a task that outlives its caller, and keeps its permit until it returns.
 
 use std::path::Path;
-use std::sync::{Arc, OnceLock, mpsc};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use object_store::ObjectStore;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -46,6 +47,8 @@ impl Location {
 pub struct Requests {
     location: Arc<Location>,
     permits: Arc<Semaphore>,
+    /// The start time of each running request but listings. Its task holds the strong reference.
+    start_times: Mutex<Vec<Weak<Instant>>>,
 }
 
 impl Requests {
@@ -61,7 +64,17 @@ impl Requests {
         let ((sender, receiver), copy) = (mpsc::channel(), location.clone());
         std::thread::Builder::new().spawn(move || sender.send(copy.get_objects().is_ok()))?;
         receiver.recv_timeout(OPENING_TIMEOUT).ok();
-        Ok(Self { location, permits: Semaphore::new(MAX_REQUEST_COUNT).into() })
+        let permits = Semaphore::new(MAX_REQUEST_COUNT).into();
+        Ok(Self { location, permits, start_times: Mutex::default() })
+    }
+
+    /// Fails while a request has been running for `max_duration`, even if its caller has given up.
+    pub fn check_progress(&self, max_duration: Duration) -> Result<()> {
+        let start_times = self.start_times.lock();
+        let running = start_times.iter().filter_map(Weak::upgrade);
+        let count = running.filter(|time| time.elapsed() >= max_duration).count();
+        ensure!(count == 0, "{count} requests have not returned within {max_duration:?}");
+        Ok(())
     }
 
     pub fn is_directory(&self) -> bool {
@@ -82,8 +95,14 @@ impl Requests {
         let location = self.location.clone();
         let run = async {
             let permit = self.permits.clone().acquire_owned().await?;
+            let start_time = Arc::new(Instant::now());
+            if duration < LISTING_TIMEOUT {
+                let mut start_times = self.start_times.lock();
+                start_times.retain(|time| time.strong_count() > 0);
+                start_times.push(Arc::downgrade(&start_time));
+            }
             let task = tokio::spawn(async move {
-                let _permit = permit;
+                let _guards = (permit, start_time);
                 request(spawn_blocking(move || location.get_objects()).await??).await
             });
             task.await?

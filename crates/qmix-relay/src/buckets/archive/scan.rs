@@ -1,15 +1,16 @@
 //! Compares the archive's objects with the backlog's index. A lost backlog leaves objects without an
 //! index entry, and a relay that moved without its archive directory has entries without an object.
 //!
-//! A listing finds the objects that are missing or have the wrong size. Other damage takes a download,
-//! so each round checks the content of a part of the objects.
+//! A listing finds the objects that are missing or have the wrong size. It also finds those that were
+//! written again, whose content is then checked. Other damage takes a download, so each round checks
+//! a part of the objects. The round after a start checks all objects of a directory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, anyhow};
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use object_store::path::Path as ObjectPath;
 use qmix_protocol::BatchNumber;
@@ -21,9 +22,9 @@ use super::requests::LISTING_TIMEOUT;
 use super::{Archive, DamagedObject, SCAN_TASK};
 use crate::buckets::BucketStore;
 use crate::buckets::backlog::Record;
-use crate::buckets::refill::run_concurrently;
-use crate::buckets::verification::{FIRST_ROUND_DURATION, ROUND_DURATION, RecordCursor};
+use crate::buckets::verification::RecordCursor;
 
+const CONCURRENT_CHECK_COUNT: usize = 8;
 /// The format version and the number of pages.
 const OBJECT_HEADER_BYTES: u64 = 8;
 /// Providers charge for downloads, so on average a round takes only this much from S3.
@@ -129,40 +130,53 @@ impl BucketStore {
         let usage = self.run_blocking(|store| store.backlog.get_usage()).await?;
         let mut buckets = BTreeSet::from_iter(usage.into_keys());
         buckets.extend(self.lock_state().floors.iter().map(|(bucket, _)| bucket));
-        for bucket in buckets {
-            self.scan_bucket(archive, bucket).await?;
-        }
-        Ok(())
+        let scans = stream::iter(buckets).then(|bucket| self.scan_bucket(archive, bucket));
+        let outcome = scans.try_collect::<()>().await;
+        self.run_blocking(|store| {
+            store.archive.iter().for_each(|archive| archive.changes.save());
+            Ok(())
+        })
+        .await
+        .and(outcome)
     }
 
-    /// Has missing and truncated objects refilled, and deletes unindexed ones up to the floor.
+    /// Has missing, truncated and overwritten objects refilled, and deletes unindexed ones up to the floor.
     async fn scan_bucket(self: &Arc<Self>, archive: &Archive, bucket: BucketIndex) -> Result<()> {
         // An object is uploaded before it is indexed, so the later listing has each of these.
         let list_index =
             move |store: &Self| store.backlog.list_oldest_records(bucket, true, usize::MAX);
         let index = self.run_blocking(list_index).await?;
         let prefix = archive.get_bucket_path(bucket);
-        let list_sizes = |objects: Arc<dyn ObjectStore>| async move {
-            let listing = objects.list(Some(&prefix)).map_ok(|item| (item.location, item.size));
+        let list_objects = |objects: Arc<dyn ObjectStore>| async move {
+            let listing = objects.list(Some(&prefix)).map_ok(|item| (item.location.clone(), item));
             Ok(listing.try_collect::<BTreeMap<_, _>>().await?)
         };
-        let mut sizes = archive.requests.run_request(LISTING_TIMEOUT, list_sizes).await?;
+        let mut listing = archive.requests.run_request(LISTING_TIMEOUT, list_objects).await?;
         archive.requests.check_presence().await?;
-        let (mut missing, mut resized) = (Vec::new(), Vec::new());
+        let (mut missing, mut changed, mut listed) = (Vec::new(), Vec::new(), Vec::new());
         for object in index {
-            match sizes.remove(&archive.get_path(&object)) {
-                None => missing.push(object),
-                Some(size) if size == OBJECT_HEADER_BYTES + object.byte_count => {}
-                Some(_) => resized.push(self.verify_object(archive, object)),
+            let Some(item) = listing.remove(&archive.get_path(&object)) else {
+                missing.push(object);
+                continue;
+            };
+            if item.size != OBJECT_HEADER_BYTES + object.byte_count
+                || archive.changes.is_changed(bucket, &item)
+            {
+                changed.push(object);
             }
+            listed.push(item);
         }
         let report_missing = move |store: &Self| {
             let error = anyhow!("the object is not listed");
             missing.iter().try_for_each(|&item| store.report_object_damage(item, &error).map(drop))
         };
         self.run_blocking(report_missing).await?;
-        run_concurrently(resized).await?;
-        for path in sizes.into_keys() {
+        self.verify_objects(archive, &changed).await?;
+        // A restart forgets the damage that is not repaired yet.
+        if self.lock_state().damaged_ranges.iter().all(|range| range.bucket != bucket) {
+            archive.changes.record_check(bucket, &listed);
+        }
+        for path in listing.into_keys() {
             self.delete_unindexed_object(archive, bucket, path).await?;
         }
         Ok(())
@@ -189,17 +203,16 @@ impl BucketStore {
         archive: &Archive,
         progress: &mut ScanProgress,
     ) -> Result<()> {
-        let is_first = !self.lock_state().is_archive_verified;
-        let deadline =
-            Instant::now() + if is_first { FIRST_ROUND_DURATION } else { ROUND_DURATION };
+        let unread_objects = std::mem::take(&mut *archive.unread_objects.lock());
+        self.verify_objects(archive, &unread_objects).await?;
+        let deadline = self.compute_round_deadline(!self.lock_state().is_archive_verified);
         progress.cursor.start_round(self).await?;
         while Instant::now() < deadline
             && (archive.requests.is_directory() || progress.remaining_bytes > 0)
             && let objects = progress.cursor.list_records(self, true).await?
             && !objects.is_empty()
         {
-            let checks = objects.iter().map(|&object| self.verify_object(archive, object));
-            run_concurrently(checks.collect()).await?;
+            self.verify_objects(archive, &objects).await?;
             progress.cursor.advance_past(&objects);
             let get_cost = |object: &Record| {
                 object.byte_count.clamp(MIN_CHARGED_BYTES, MAX_REPLY_BYTES as u64) as i64
@@ -207,6 +220,13 @@ impl BucketStore {
             progress.remaining_bytes -= objects.iter().map(get_cost).sum::<i64>();
         }
         Ok(())
+    }
+
+    /// Ends at the first outage, which would otherwise cost a timeout for each of `objects`.
+    async fn verify_objects(self: &Arc<Self>, archive: &Archive, objects: &[Record]) -> Result<()> {
+        let checks =
+            stream::iter(objects.to_vec()).map(|object| self.verify_object(archive, object));
+        checks.buffer_unordered(CONCURRENT_CHECK_COUNT).try_collect().await
     }
 
     async fn verify_object(self: &Arc<Self>, archive: &Archive, object: Record) -> Result<()> {

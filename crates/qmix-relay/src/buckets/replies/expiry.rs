@@ -53,7 +53,8 @@ impl Replies {
 
     /// Adds the stored expiry epoch to `log`, which has the stored files.
     pub(super) fn load_expiry_epoch(&self, log: &mut ReplyLog) -> Result<()> {
-        if self.get_expiry_path().exists() {
+        // Only a certain absence means release 0.2.
+        if self.get_expiry_path().try_exists().unwrap_or(true) {
             // A damaged value counts as epoch 0, until `run_expiry_loop` gets the peers' values.
             let epoch = read_text(&self.get_expiry_path()).ok().and_then(|text| text.parse().ok());
             log.raise_expiry_epoch(Epoch(epoch.unwrap_or_default()));

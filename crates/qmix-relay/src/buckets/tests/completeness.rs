@@ -80,7 +80,7 @@ impl Group {
 }
 
 /// Applies `damage` to the stopped member 0, which must repair it before it reports completeness.
-async fn check_repair(group: &mut Group, damage: impl FnOnce(&Group)) {
+pub async fn check_repair(group: &mut Group, damage: impl FnOnce(&Group)) {
     group.stop_store(0).await;
     damage(group);
     ALL_MEMBERS.skip(1).for_each(|member| group.set_behavior(member, Behavior::Stale));

@@ -5,21 +5,21 @@ use std::time::{Duration, SystemTime};
 
 use qmix_protocol::BatchNumber;
 
-use super::harness::{ALL_MEMBERS, Group, TIMEOUT, build_mailbox, list_files};
+use super::harness::{ALL_MEMBERS, Group, TIMEOUT, list_files};
+use super::retention::start_with_new_mailbox;
 use crate::buckets::outputs::OutputFile;
 use crate::buckets::{BucketStore, LIMITS};
 
 async fn wipe_stores_in_turn(group: &mut Group, last_batch: u64) {
     for member in ALL_MEMBERS {
-        group.stop_store(member).await;
-        fs::remove_dir_all(group.get_path(member)).unwrap();
+        group.wipe_store(member).await;
         group.start_store(member);
         group.wait_until_complete(member, last_batch).await;
     }
 }
 
 /// Returns a group that has `batch_count` acknowledged batches of 100 tips in retained files.
-async fn start_with_retained_files(batch_count: usize) -> Group {
+pub async fn start_with_retained_files(batch_count: usize) -> Group {
     let mut group = Group::prepare(1);
     (group.limits.retention, group.limits.max_output_age) = (LIMITS.retention, TIMEOUT);
     ALL_MEMBERS.for_each(|member| group.start_store(member));
@@ -66,14 +66,7 @@ async fn expired_batch_is_not_refilled_from_members_that_still_have_it() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_mailbox_gets_no_gap_after_disk_losses_in_turn() {
-    let mut group = Group::start(1);
-    group.add_batch(&[]);
-    group.fetch_and_acknowledge(0).await;
-    group.wait_until_empty(ALL_MEMBERS).await;
-    group.change_client_directory(|directory| directory.mailboxes.push(build_mailbox(1, 2)));
-    group.update_store_directory();
-    group.add_batch(&[(1, 1)]);
-    group.wait_until_settled(ALL_MEMBERS).await;
+    let mut group = start_with_new_mailbox(1).await;
     wipe_stores_in_turn(&mut group, 2).await;
     let chunk = group.read_to_end(&mut group.start_reader(group.connect_client(), 2)).await;
     assert_eq!((chunk.gaps, chunk.pages.len()), (vec![], 1));
@@ -102,18 +95,10 @@ async fn file_with_a_future_time_neither_blocks_expiry_nor_takes_later_files_wit
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn empty_store_finds_the_floor_of_a_new_mailbox_without_a_deletion_quorum() {
-    let mut group = Group::start(1);
-    group.add_batch(&[]);
-    group.fetch_and_acknowledge(0).await;
-    group.wait_until_empty(ALL_MEMBERS).await;
-    group.change_client_directory(|directory| directory.mailboxes.push(build_mailbox(1, 2)));
-    group.update_store_directory();
-    group.add_batch(&[(1, 1)]);
-    group.wait_until_settled(ALL_MEMBERS).await;
+    let mut group = start_with_new_mailbox(1).await;
     // As in a custodian with three new members, of whose four others two are down.
     for member in 0..5 {
-        group.stop_store(member).await;
-        fs::remove_dir_all(group.get_path(member)).unwrap();
+        group.wipe_store(member).await;
     }
     (0..3).for_each(|member| group.start_store(member));
     for member in 0..3 {
@@ -171,8 +156,7 @@ async fn lost_backlog_is_refilled_with_pages_that_outlive_their_retained_file() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refilled_pages_that_have_expired_are_not_refilled_after_a_restart() {
     let mut group = start_with_retained_files(2).await;
-    group.stop_store(0).await;
-    fs::remove_dir_all(group.get_path(0)).unwrap();
+    group.wipe_store(0).await;
     group.start_store(0);
     let is_refilled = |store: &BucketStore| store.backlog.get_evicted_batch().unwrap().is_some();
     group.wait_for_stores("the first refill is recorded", [0], is_refilled).await;

@@ -51,6 +51,7 @@ pub const TEST_LIMITS: Limits = Limits {
     archive_probe_interval: Duration::from_secs(3600),
     archive_scan_interval: Duration::from_secs(3600),
     verification_interval: Duration::from_secs(3600),
+    verification_duration: Duration::from_secs(2),
     max_output_age: Duration::from_millis(500),
     max_output_bytes: 1 << 30,
     retention: Duration::ZERO,
@@ -352,6 +353,12 @@ impl Group {
         self.members[member].stops.send_replace(());
         wait_until("the store is unused", || Arc::strong_count(&store) == 1).await;
         store
+    }
+
+    /// Stops the store of `member`, and deletes its directory.
+    pub async fn wipe_store(&mut self, member: usize) {
+        self.stop_store(member).await;
+        std::fs::remove_dir_all(self.get_path(member)).unwrap();
     }
 
     pub fn start_shared_store(&mut self) {

@@ -36,8 +36,7 @@ async fn empty_disk_is_refilled_with_what_is_still_needed() {
     }
     group.add_batch(&[(3, 300)]);
     group.wait_until_settled(ALL_MEMBERS).await;
-    group.stop_store(0).await;
-    std::fs::remove_dir_all(group.get_path(0)).unwrap();
+    group.wipe_store(0).await;
     group.start_store(0);
     group.wait_until_settled([0]).await;
     let peer_bytes = group.get_store(1).get_status().stored_bytes;

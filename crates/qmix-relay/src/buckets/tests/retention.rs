@@ -14,6 +14,20 @@ fn start_with_retention(mut group: Group) -> Group {
     group
 }
 
+/// Returns a group that has deleted `batch_count` batches, and whose next batch has a tip for the new
+/// mailbox 1 of version 2.
+pub async fn start_with_new_mailbox(batch_count: usize) -> Group {
+    let mut group = Group::start(1);
+    (0..batch_count).for_each(|_| group.add_batch(&[]));
+    group.fetch_and_acknowledge(0).await;
+    group.wait_until_empty(ALL_MEMBERS).await;
+    group.change_client_directory(|directory| directory.mailboxes.push(build_mailbox(1, 2)));
+    group.update_store_directory();
+    group.add_batch(&[(1, 1)]);
+    group.wait_until_settled(ALL_MEMBERS).await;
+    group
+}
+
 async fn wait_until_acknowledged(group: &Group, batch: u64) {
     let is_acknowledged = |store: &BucketStore| {
         let status = store.get_status();
@@ -101,15 +115,7 @@ async fn backlog_and_archive_are_retained_from_their_acknowledgement_until_they_
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_cheaters_neither_fake_nor_hide_a_gap() {
-    let mut group = Group::start(1);
-    group.add_batch(&[]);
-    group.add_batch(&[]);
-    group.fetch_and_acknowledge(0).await;
-    group.wait_until_empty(ALL_MEMBERS).await;
-    group.change_client_directory(|directory| directory.mailboxes.push(build_mailbox(1, 2)));
-    group.update_store_directory();
-    group.add_batch(&[(1, 1)]);
-    group.wait_until_settled(ALL_MEMBERS).await;
+    let group = start_with_new_mailbox(2).await;
     // The Byzantine members answer first.
     (2..7)
         .for_each(|member| group.set_behavior(member, Behavior::Delay(Duration::from_millis(100))));

@@ -100,3 +100,18 @@ async fn files_survive_a_restart_of_the_group_until_they_expire() {
         assert!(path.join("1.bin").exists());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreadable_expiry_epoch_is_not_taken_for_that_of_release_0_2() {
+    let mut group = Group::start_with_replies();
+    group.add_epoch(0, &[]);
+    group.wait_for_file(ALL_MEMBERS, 0).await;
+    group.stop_store(0).await;
+    let path = group.get_path(0).join("replies/expiry-epoch");
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    group.start_store(0);
+    let is_loaded = |store: &BucketStore| store.get_reply_status().is_some();
+    group.wait_for_stores("the files are loaded", [0], is_loaded).await;
+    assert!(path.is_symlink(), "the store wrote the epoch of the count limit");
+}

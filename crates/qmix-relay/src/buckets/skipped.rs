@@ -1,0 +1,127 @@
+//! Acknowledged pages that 2f peers have deleted.
+//!
+//! The other f peers may be their last holders and merely slow, or they may be down or cheating. So a
+//! refill skips such pages, and each peer is then asked for them separately until it answers. The
+//! store's recovery waits for a peer until the fault timeout.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use qmix_client::buckets::MIN_HEDGE_DELAY;
+use qmix_protocol::mailbox::{REFILL_WAIT_MS, ReadQuery, ReadReply};
+use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
+use tokio::time::{sleep, timeout};
+
+use super::BucketStore;
+use super::refill::{Purpose, run_concurrently};
+use super::state::BucketRange;
+
+#[derive(Default)]
+struct PeerQueue {
+    ranges: BTreeSet<(BucketRange, Purpose)>,
+    /// The time of the first request since the queue was last empty.
+    start_time: Option<Instant>,
+}
+
+/// For each peer, the skipped ranges that it has neither served nor denied. No queue is empty.
+#[derive(Default)]
+pub struct SkippedRanges(BTreeMap<MemberIndex, PeerQueue>);
+
+impl SkippedRanges {
+    /// Returns the last batch below all ranges of the peers that have had less than `fault_timeout`.
+    pub fn find_settled_batch(&self, fault_timeout: Duration) -> Option<BatchNumber> {
+        let is_awaited =
+            |queue: &&PeerQueue| queue.start_time.is_none_or(|time| time.elapsed() < fault_timeout);
+        let ranges = self.0.values().filter(is_awaited).flat_map(|queue| &queue.ranges);
+        ranges.map(|(range, _)| range.first_batch.previous().unwrap_or_default()).min()
+    }
+
+    fn start_requests(&mut self, peer: MemberIndex) -> Vec<(BucketRange, Purpose)> {
+        let Some(queue) = self.0.get_mut(&peer) else { return Vec::new() };
+        queue.start_time.get_or_insert_with(Instant::now);
+        queue.ranges.iter().copied().collect()
+    }
+
+    fn remove_range(&mut self, peer: MemberIndex, item: (BucketRange, Purpose)) {
+        if let Some(queue) = self.0.get_mut(&peer) {
+            queue.ranges.remove(&item);
+        }
+        self.0.retain(|_, queue| !queue.ranges.is_empty());
+    }
+}
+
+impl BucketStore {
+    pub(super) fn queue_skipped_range(&self, range: BucketRange, purpose: Purpose) {
+        let mut state = self.lock_state();
+        state.require_batch(range.last_batch);
+        for peer in self.peers.iter() {
+            state.skipped_ranges.0.entry(peer).or_default().ranges.insert((range, purpose));
+        }
+    }
+
+    /// Queues the start of `range` that 2f peers have deleted, and returns its last batch. A download
+    /// would take any page that arrives, so a cheater that keeps expired batches could prolong it, and
+    /// fill the space before the recent ones arrive.
+    pub(super) async fn skip_deleted_prefix(&self, range: BucketRange) -> Option<BatchNumber> {
+        let (bucket, batch) = (range.bucket, range.first_batch);
+        let query =
+            ReadQuery { bucket, batch, page_index: 0, batch_count: 1, wait_ms: REFILL_WAIT_MS };
+        let request_deletion = async |peer| match self.query_peer(peer, "read", &query).await? {
+            ReadReply::DeletedThrough(last_batch) if last_batch >= batch => Some(last_batch),
+            _ => None,
+        };
+        let mut requests = FuturesUnordered::from_iter(self.peers.iter().map(request_deletion));
+        let quorum = 2 * self.group.committee.fault_count();
+        let mut deletions = Vec::new();
+        while deletions.len() < quorum {
+            if deletions.len() + requests.len() < quorum {
+                return None;
+            }
+            deletions.extend(requests.next().await?);
+        }
+        // The first answers may understate it.
+        while let Ok(Some(deletion)) = timeout(MIN_HEDGE_DELAY, requests.next()).await {
+            deletions.extend(deletion);
+        }
+        deletions.sort();
+        let last_batch = deletions.into_iter().nth_back(quorum - 1)?.min(range.last_batch);
+        self.queue_skipped_range(BucketRange { last_batch, ..range }, Purpose::Retention);
+        Some(last_batch)
+    }
+
+    pub(super) async fn run_skipped_range_loop(self: &Arc<Self>, peer: MemberIndex) {
+        loop {
+            // The first refill of the other retained pages has priority for the space.
+            self.wait_for_state(|state| {
+                state.retained_batch.0 > 0 && state.skipped_ranges.0.contains_key(&peer)
+            })
+            .await;
+            let items = self.lock_state().skipped_ranges.start_requests(peer);
+            let requests = items.into_iter().map(|item| self.request_skipped_range(peer, item));
+            // A peer that is down is no fault of this store, so it raises no alarm.
+            if run_concurrently(requests.collect()).await.is_err() {
+                sleep(self.limits.refill_interval).await;
+            }
+        }
+    }
+
+    async fn request_skipped_range(
+        self: &Arc<Self>,
+        peer: MemberIndex,
+        (range, purpose): (BucketRange, Purpose),
+    ) -> Result<()> {
+        if purpose == Purpose::Repair {
+            self.download_range(range, purpose, MemberSet::of(peer)).await?;
+        } else {
+            let first_batch = self.run_blocking(Self::find_expired_batch).await?.next();
+            let rest = BucketRange { first_batch: first_batch.max(range.first_batch), ..range };
+            self.refill_range(rest, purpose, MemberSet::of(peer)).await?;
+        }
+        self.lock_state().skipped_ranges.remove_range(peer, (range, purpose));
+        Ok(())
+    }
+}
