@@ -12,13 +12,14 @@ refuses an outdated draft, a conflict that f+1 members of a group report, and a 
 report their directory's digest, which `qmix status` compares. A chain of digests in the directory was rejected: sources
 without a cache would still accept a fork, and readers on two branches could never meet again.
 
-**Independent check:** A mirror that was restored from the same backup counted as proof while no relay answered. A mirror
-now suffices only if the newest archived file has the inode and time of change that `publish` recorded
-(`mirror_that_is_restored_too_does_not_confirm_a_draft`). Always requiring relays would refuse every change before a
-network's first start. A disk snapshot with its mirror, while no relay of the restored version answers, is still not
-detected (`known_issue_disk_snapshot_with_its_mirror_forks_the_directory_while_no_relay_answers`).
+**Independent check:** A mirror that was restored from the same backup counted as proof while no relay answered
+(`mirror_that_is_restored_too_does_not_confirm_a_draft`). The first answer, a record of the newest file's inode and time
+of change, missed a disk snapshot. Nothing on the disk can tell a snapshot from the original, so every version after the
+first now needs an answer from f+1 members of a group.
 
-**Cost:** `publish` needs a network, or `--force`.
+**Cost:** `publish` needs the relays. A change before a network's first start, or while all groups are down, needs
+`--force`.
 
 **Test:** `next_draft_continues_from_the_version_on_the_mirror`,
-`version_that_only_the_relays_have_is_not_published_again`.
+`version_that_only_the_relays_have_is_not_published_again`,
+`disk_snapshot_with_its_mirror_does_not_fork_the_directory_while_no_relay_answers`.

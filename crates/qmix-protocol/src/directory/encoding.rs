@@ -51,8 +51,10 @@ impl Directory {
             reply_cascades,
             ended_cascades,
         } = self;
+        let collect_values =
+            |cascade| NamedValues(collect_stored_values(cascade, removed_cascades));
         let extension = Extension {
-            named_parameters: cascades.iter().map(collect_stored_values).map(NamedValues).collect(),
+            named_parameters: cascades.iter().map(collect_values).collect(),
             seal_versions: mailboxes.iter().map(encode_seal_version).collect(),
             removed_cascades: removed_cascades.clone(),
             authority_sets: authority_sets.clone(),
@@ -97,6 +99,13 @@ impl Directory {
                 &mut named_parameters.get_mut(index).unwrap_or(&mut NamedValues::default()).0,
             );
         }
+        let ids = directory.cascades.iter().map(|cascade| cascade.id);
+        let mut values_by_id = BTreeMap::from_iter(ids.zip(&mut named_parameters));
+        for removed in &mut directory.removed_cascades {
+            let values = values_by_id.get_mut(&removed.custodian);
+            let value = values.and_then(|values| values.0.remove(&format_undrained_name(removed)));
+            removed.is_undrained = value.is_some();
+        }
         for (index, mailbox) in directory.mailboxes.iter_mut().enumerate() {
             let byte = seal_versions.get(index).copied().unwrap_or(1);
             mailbox.seal_version = byte & !REPLACEMENT_FLAG;
@@ -136,13 +145,23 @@ fn format_bandwidth_name(member_index: usize) -> String {
     format!("bandwidth_mbit.{member_index}")
 }
 
-fn collect_stored_values(cascade: &Cascade) -> BTreeMap<String, u32> {
+fn format_undrained_name(removed: &RemovedCascade) -> String {
+    format!("undrained.{}", removed.id)
+}
+
+fn collect_stored_values(
+    cascade: &Cascade,
+    removed_cascades: &[RemovedCascade],
+) -> BTreeMap<String, u32> {
     let implied_values = collect_implied_values();
     let mut values = collect_named_values(&cascade.parameters);
     values.retain(|name, value| *value != implied_values[name]);
     for (index, relay) in cascade.iter_members().enumerate() {
         values.extend(relay.bandwidth_mbit.map(|mbit| (format_bandwidth_name(index), mbit.get())));
     }
+    let served = removed_cascades.iter().filter(|removed| removed.custodian == cascade.id);
+    let undrained = served.filter(|removed| removed.is_undrained);
+    values.extend(undrained.map(|removed| (format_undrained_name(removed), 1)));
     values
 }
 

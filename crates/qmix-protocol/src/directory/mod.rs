@@ -69,6 +69,10 @@ pub struct RemovedCascade {
     pub exit_identities: Vec<PublicIdentity>,
     pub last_batch: BatchNumber,
     pub custodian: CascadeId,
+    /// It was removed before it had drained, so batches after `last_batch` may hold tips. Encoded among
+    /// the named values of `custodian`.
+    #[borsh(skip)]
+    pub is_undrained: bool,
 }
 
 /// The record from which an inbox learns that it lacks batches that it can no longer fetch.

@@ -12,6 +12,7 @@ use qmix_relay::buckets::BucketStatus;
 use qmix_relay::monitoring::RelayStatus;
 
 use super::cascades::remove_cascade;
+use super::public_versions::is_confirmed;
 use crate::commands::status::{Answers, query_relays};
 
 const MAX_LISTED_MAILBOX_COUNT: usize = 5;
@@ -77,16 +78,23 @@ pub async fn remove_published_cascade(
     }
     let exit_relays = published.get_bucket_group(id).into_iter().flat_map(|group| group.relays);
     let relays = cascade.into_iter().flat_map(|cascade| &cascade.groups[0]).chain(exit_relays);
-    let removal = Removal { published, answers: &query_relays(relays, proxy).await, is_forced };
-    let result = match cascade {
-        Some(cascade) => removal.reassign_buckets(draft, cascade),
-        None => {
-            let removed = draft.removed_cascades.extract_if(.., |removed| removed.id == id).next();
-            let end_service = |removed| removal.end_service(draft, &removed, true);
-            removed.map_or(Ok(()), end_service).map(|()| Vec::new())
-        }
+    let relays = relays.chain(draft.cascades.iter().flat_map(Cascade::iter_members));
+    let answers = &query_relays(relays, proxy).await;
+    Removal { published, answers, is_forced }.update_draft(draft, id)
+}
+
+/// Relays before release 0.4 would keep their version for good, and with it closed mailboxes and
+/// cascades. `--force` does not skip this check, since a listed cascade on standby does no harm.
+fn check_relays_read_format_4(draft: &Directory, answers: &Answers) -> Result<()> {
+    let is_outdated = |status: &RelayStatus| {
+        ["0.1.", "0.2.", "0.3."].iter().any(|release| status.software_version.starts_with(release))
     };
-    result.with_context(|| format!("cascade {id} may still hold tips or replies; try again later"))
+    ensure!(
+        !is_confirmed(draft, answers, is_outdated),
+        "relays of a release before 0.4 cannot read a directory with an ended cascade; upgrade them \
+         first, and until then use `qmix authority cascade standby`"
+    );
+    Ok(())
 }
 
 struct Removal<'a> {
@@ -96,25 +104,50 @@ struct Removal<'a> {
 }
 
 impl Removal<'_> {
+    /// `draft` no longer lists `id` as a running cascade.
+    fn update_draft(&self, draft: &mut Directory, id: CascadeId) -> Result<Vec<String>> {
+        let result = match self.published.get_cascade(id) {
+            Some(cascade) => self.reassign_buckets(draft, cascade),
+            None => {
+                let removed =
+                    draft.removed_cascades.extract_if(.., |removed| removed.id == id).next();
+                let end_service =
+                    |removed| self.end_service(draft, &self.extend_to_stored_batch(removed));
+                removed.map_or(Ok(()), end_service).map(|()| Vec::new())
+            }
+        };
+        let advice = result.with_context(|| {
+            format!("cascade {id} may still hold tips or replies; try again later")
+        })?;
+        if self.published.ended_cascades.is_empty() && !draft.ended_cascades.is_empty() {
+            check_relays_read_format_4(draft, self.answers)?;
+        }
+        Ok(advice)
+    }
+
     fn reassign_buckets(&self, draft: &mut Directory, cascade: &Cascade) -> Result<Vec<String>> {
         let id = cascade.id;
         let mut unassigned: Vec<_> =
             draft.removed_cascades.extract_if(.., |removed| removed.custodian == id).collect();
+        let drained_batch = check_cascade_is_drained(cascade, self.published.version, self.answers);
         unassigned.push(RemovedCascade {
             id,
             exit_identities: get_exit_group(cascade)
                 .iter()
                 .map(|relay| relay.identity.clone())
                 .collect(),
-            last_batch: self.find_last_batch(cascade)?,
+            is_undrained: drained_batch.is_err(),
+            last_batch: if self.is_forced {
+                drained_batch.unwrap_or_default()
+            } else {
+                drained_batch?
+            },
             custodian: id,
         });
-        let is_drained =
-            check_cascade_is_drained(cascade, self.published.version, self.answers).is_ok();
         let mut advice = Vec::new();
-        for removed in unassigned {
+        for removed in unassigned.into_iter().map(|removed| self.extend_to_stored_batch(removed)) {
             let Some(custodian) = self.find_custodian(draft, cascade, &removed) else {
-                self.end_service(draft, &removed, is_drained || removed.id != id).with_context(|| {
+                self.end_service(draft, &removed).with_context(|| {
                     format!(
                         "too few exit members of any other cascade have the batches of cascade {}",
                         removed.id
@@ -153,15 +186,20 @@ impl Removal<'_> {
         shared.filter_map(|relay| get_status(self.answers, relay)?.get_buckets(id)).collect()
     }
 
-    fn find_last_batch(&self, cascade: &Cascade) -> Result<BatchNumber> {
-        let result = check_cascade_is_drained(cascade, self.published.version, self.answers);
-        if result.is_ok() || !self.is_forced {
-            return result;
-        }
-        let stores = self.list_stores(cascade.id, get_exit_group(cascade));
+    /// An undrained cascade makes batches until its relays learn of the removal. This raises its
+    /// `last_batch` to the highest that f+1 stores report.
+    fn extend_to_stored_batch(&self, removed: RemovedCascade) -> RemovedCascade {
+        let relays =
+            self.published.get_bucket_group(removed.id).map_or(&[][..], |group| group.relays);
+        let stores = self.list_stores(removed.id, relays);
         let mut batches: Vec<_> = stores.iter().map(|store| store.latest_batch).collect();
         batches.sort();
-        Ok(batches.into_iter().nth_back(get_fault_count(cascade)).unwrap_or_default())
+        let stored_batch =
+            batches.into_iter().nth_back(relays.len() / 3).filter(|_| removed.is_undrained);
+        RemovedCascade {
+            last_batch: stored_batch.unwrap_or_default().max(removed.last_batch),
+            ..removed
+        }
     }
 
     /// Returns a cascade with the shape of `holder` that shares 2f of its exit members, of which enough
@@ -199,14 +237,9 @@ impl Removal<'_> {
     }
 
     /// Lists `removed` as ended, so that an inbox that lacks any of its batches reports a gap.
-    fn end_service(
-        &self,
-        draft: &mut Directory,
-        removed: &RemovedCascade,
-        is_drained: bool,
-    ) -> Result<()> {
+    fn end_service(&self, draft: &mut Directory, removed: &RemovedCascade) -> Result<()> {
         self.check_unneeded(removed)?;
-        let (id, last_batch) = (removed.id, is_drained.then_some(removed.last_batch));
+        let (id, last_batch) = (removed.id, (!removed.is_undrained).then_some(removed.last_batch));
         draft.ended_cascades.push(EndedCascade { id, last_batch, ended_version: draft.version });
         Ok(())
     }
@@ -284,12 +317,12 @@ fn check_replies_expired(stores: &[&BucketStatus], fault_count: usize) -> Result
 #[cfg(test)]
 mod tests {
     use qmix_crypto::IdentitySecret;
+    use qmix_protocol::directory::SignedDirectory;
 
     use super::*;
 
-    /// Returns the custodian of cascade 0 if cascade 1 has its first `shared_count` exit relays, and
-    /// the first `copy_count` report all its batches.
-    fn find_custodian(shared_count: u8, copy_count: usize, is_forced: bool) -> Option<CascadeId> {
+    /// Returns a draining cascade with one group, whose first `shared_count` relays are in every such cascade.
+    fn build_cascade(id: u32, shared_count: u8) -> Cascade {
         let build_relay = |seed: u8| RelayDescriptor {
             name: seed.to_string(),
             identity: IdentitySecret::from_seed([seed; 32]).get_public(),
@@ -297,23 +330,103 @@ mod tests {
             public_address: String::new(),
             bandwidth_mbit: None,
         };
-        let build_cascade = |id, shared_count: u8| Cascade {
+        Cascade {
             id: CascadeId(id),
-            state: CascadeState::Active,
+            state: CascadeState::Draining,
             parameters: Default::default(),
             groups: vec![(0..shared_count).chain(shared_count + 7..14).map(build_relay).collect()],
-        };
+        }
+    }
+
+    /// Returns `status` as the answer of the first `count` relays of [`build_cascade`].
+    fn build_answers(count: usize, status: &RelayStatus) -> Answers {
+        let cascade = build_cascade(0, 7);
+        let relays = cascade.iter_members().take(count);
+        relays.map(|relay| (relay.identity.signing_key, Ok(status.clone()))).collect()
+    }
+
+    /// Returns the custodian of cascade 0 if cascade 1 has its first `shared_count` exit relays, and
+    /// the first `copy_count` report all its batches.
+    fn find_custodian(shared_count: u8, copy_count: usize, is_forced: bool) -> Option<CascadeId> {
         let (holder, successor) = (build_cascade(0, 7), build_cascade(1, shared_count));
         let published = &Directory { cascades: vec![holder.clone()], ..Default::default() };
         let draft = Directory { cascades: vec![successor], ..Default::default() };
         let (id, last_batch) = (holder.id, BatchNumber(9));
         let store = BucketStatus { complete_batch: last_batch, ..Default::default() };
         let status = RelayStatus { removed_cascades: [(id, store)].into(), ..Default::default() };
-        let relays = holder.iter_members().take(copy_count);
-        let answers =
-            &relays.map(|relay| (relay.identity.signing_key, Ok(status.clone()))).collect();
-        let removed = RemovedCascade { id, exit_identities: Vec::new(), last_batch, custodian: id };
+        let answers = &build_answers(copy_count, &status);
+        let removed = RemovedCascade {
+            id,
+            exit_identities: Vec::new(),
+            last_batch,
+            custodian: id,
+            is_undrained: false,
+        };
         Removal { published, answers, is_forced }.find_custodian(&draft, &holder, &removed)
+    }
+
+    /// Returns the next version after `cascade remove 0`, as it is read from its file.
+    fn remove_first_cascade(
+        published: &Directory,
+        answers: &Answers,
+        is_forced: bool,
+    ) -> Result<Directory> {
+        let mut draft = published.clone();
+        draft.cascades.retain(|cascade| cascade.id.0 != 0);
+        Removal { published, answers, is_forced }.update_draft(&mut draft, CascadeId(0))?;
+        let file = SignedDirectory::decode(&SignedDirectory::new(draft).encode())?;
+        assert!(!file.has_unknown_values());
+        Ok(file.get_unverified().clone())
+    }
+
+    #[test]
+    fn forced_removal_to_a_custodian_gives_no_last_batch_and_later_batches_are_awaited() {
+        let build_reports = |latest_batch, acknowledged_batch| {
+            let (latest_batch, acknowledged_batch) =
+                (BatchNumber(latest_batch), BatchNumber(acknowledged_batch));
+            let store = BucketStatus {
+                latest_batch,
+                complete_batch: latest_batch,
+                acknowledged_batch,
+                ..Default::default()
+            };
+            let removed_cascades = [(CascadeId(0), store)].into();
+            build_answers(7, &RelayStatus { removed_cascades, ..Default::default() })
+        };
+        let cascades = vec![build_cascade(0, 7), build_cascade(1, 6)];
+        let published = Directory { cascades, ..Default::default() };
+        let published = remove_first_cascade(&published, &build_reports(9, 9), true).unwrap();
+        assert_eq!(published.removed_cascades[0].last_batch, BatchNumber(9));
+        let error = remove_first_cascade(&published, &build_reports(11, 9), false).unwrap_err();
+        assert!(format!("{error:#}").contains("have not fetched batch 11"), "{error:#}");
+        let published = remove_first_cascade(&published, &build_reports(11, 11), false).unwrap();
+        assert_eq!(published.ended_cascades[0].last_batch, None);
+    }
+
+    #[test]
+    fn no_cascade_ends_while_three_members_of_a_group_cannot_read_format_4() {
+        let published = Directory {
+            cascades: vec![build_cascade(0, 0), build_cascade(1, 7)],
+            ..Default::default()
+        };
+        let is_removed = |(count, release): (usize, &str)| {
+            let status = RelayStatus { software_version: release.into(), ..Default::default() };
+            remove_first_cascade(&published, &build_answers(count, &status), true).is_ok()
+        };
+        assert_eq!([(3, "0.3.0"), (2, "0.3.0"), (7, "0.4.0")].map(is_removed), [false, true, true]);
+    }
+
+    #[test]
+    fn two_cheaters_and_two_members_without_space_do_not_end_the_retention() {
+        let batch = BatchNumber(9);
+        let expired =
+            BucketStatus { complete_batch: batch, acknowledged_batch: batch, ..Default::default() };
+        let retaining = BucketStatus { oldest_retained_batch: Some(batch), ..expired.clone() };
+        let has_ended = |expired_count| {
+            let stores = [vec![&expired; expired_count], vec![&retaining; 7 - expired_count]];
+            check_retention_ended(&stores.concat(), 2, batch).is_ok()
+        };
+        assert_eq!([4, 5].map(has_ended), [false, true]);
     }
 
     #[test]

@@ -30,4 +30,4 @@ pub use public_versions::{has_conflicting_version, import_from_mirrors, import_p
 pub use retirement::check_mailbox_is_fetched;
 pub use succession::list_authority_sets;
 pub use summary::{describe_directory, list_changes};
-pub use workspace::{Draft, Workspace, read_signed_directory};
+pub use workspace::{Draft, Workspace, is_present, read_signed_directory};

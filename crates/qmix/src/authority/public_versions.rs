@@ -1,7 +1,6 @@
 //! Finds versions that are public but missing from the working directory, as after its restore from
 //! a backup. A draft that ignored them would fork the directory, and relays would drop saved tips.
 
-use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
 
@@ -25,26 +24,17 @@ use crate::commands::status::{Answers, query_relays};
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 
-/// Archives a newer version that a mirror has. Returns whether any mirror told what it serves.
-pub async fn import_from_mirrors(workspace: &mut Workspace) -> Result<bool> {
+/// Archives a newer version that a mirror has.
+pub async fn import_from_mirrors(workspace: &mut Workspace) -> Result<()> {
     let (proxy, published) = (workspace.config.proxy.as_deref(), workspace.published.as_ref());
-    // The inner `None` stands for the published version, or for a path without a file.
     let fetch_file = async |location: &DirectoryLocation| match location {
         DirectoryLocation::Url(url) => {
-            timeout(DOWNLOAD_TIMEOUT, download_file(url, proxy, published)).await.ok()?.ok()
+            timeout(DOWNLOAD_TIMEOUT, download_file(url, proxy, published)).await.ok()?.ok()?
         }
-        DirectoryLocation::Path(path) => match path.metadata() {
-            Err(error) if error.kind() == ErrorKind::NotFound => Some(None),
-            _ => read_bytes(path, MAX_DIRECTORY_BYTES).ok().map(Some),
-        },
+        DirectoryLocation::Path(path) => read_bytes(path, MAX_DIRECTORY_BYTES).ok(),
     };
-    let mut has_answer = false;
-    for file in
-        join_all(workspace.config.iter_locations().map(fetch_file)).await.into_iter().flatten()
-    {
-        has_answer |= file.map_or(Ok(true), |bytes| workspace.import_version(&bytes))?;
-    }
-    Ok(has_answer)
+    let files = join_all(workspace.config.iter_locations().map(fetch_file)).await;
+    files.into_iter().flatten().try_for_each(|bytes| workspace.import_version(&bytes))
 }
 
 /// Archives a newer version that `output`, a mirror or a relay has. Fails if the network has a version
@@ -53,14 +43,15 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
     if let Ok(bytes) = read_bytes(output, MAX_DIRECTORY_BYTES) {
         workspace.import_version(&bytes)?;
     }
-    let has_mirror_answer = import_from_mirrors(workspace).await?;
+    import_from_mirrors(workspace).await?;
     let draft = workspace.read_draft()?.map(|draft| draft.get_unverified().clone());
-    let Some(directory) = workspace.published.clone().or(draft.clone()) else { return Ok(()) };
+    let Some(directory) = workspace.published.clone().or(draft) else { return Ok(()) };
     let relays = || directory.cascades.iter().flat_map(Cascade::iter_members);
     let answers = query_relays(relays(), workspace.config.proxy.clone()).await;
     import_from_relays(workspace, relays(), &answers).await?;
 
     let version = workspace.get_published_version();
+    workspace.check_no_fork()?;
     ensure!(
         !is_confirmed(&directory, &answers, |status| status.directory_version > version),
         "relays have a newer version than {version}, but it could not be downloaded; try again later"
@@ -73,13 +64,11 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
          command downloads theirs",
         path.display()
     );
-    // A mirror may be from the same backup as the working directory.
+    // A mirror may be from the same backup or disk snapshot as the working directory.
     ensure!(
-        draft.is_none()
-            || (has_mirror_answer && workspace.is_original())
-            || is_confirmed(&directory, &answers, |_| true),
+        workspace.verify_draft()?.is_none() || is_confirmed(&directory, &answers, |_| true),
         "cannot tell whether version {version} is still the newest: too few relays \
-         answer; publish from a machine that reaches them"
+         answer; publish from a machine that reaches them, or with --force if none has started yet"
     );
     Ok(())
 }
@@ -122,7 +111,7 @@ pub fn has_conflicting_version(
 }
 
 /// Returns whether the statuses of f+1 members of some group satisfy `predicate`.
-fn is_confirmed(
+pub(super) fn is_confirmed(
     directory: &Directory,
     answers: &Answers,
     predicate: impl Fn(&RelayStatus) -> bool,

@@ -38,7 +38,11 @@ pub async fn check_mailbox_is_fetched(
                 }
                 _ => 0,
             };
-            let last_batch = removed.map(|removed| removed.last_batch);
+            let mut last_batch = removed.map(|removed| removed.last_batch);
+            if removed.is_some_and(|removed| removed.is_undrained) {
+                let latest = exit_group.fetch_batch_before_version(u64::MAX).await;
+                last_batch = last_batch.max(latest.map(|position| position.number));
+            }
             check_cascade(exit_group, mailbox, closed_version, min_closed_epoch, last_batch).await
         };
         let result =

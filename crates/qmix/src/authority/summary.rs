@@ -134,9 +134,11 @@ fn describe_authorities(previous: &AuthoritySet, current: &AuthoritySet) -> Vec<
 
 fn describe_removed_cascade(removed: &RemovedCascade) -> String {
     let RemovedCascade { id, last_batch, custodian, .. } = removed;
-    format!(
-        "cascade {id} is removed; cascade {custodian} serves its buckets up to batch {last_batch}"
-    )
+    let extent = match removed.is_undrained {
+        true => ", although it had not drained".into(),
+        false => format!(" up to batch {last_batch}"),
+    };
+    format!("cascade {id} is removed; cascade {custodian} serves its buckets{extent}")
 }
 
 fn describe_ended_cascade(&EndedCascade { id, last_batch, .. }: &EndedCascade) -> String {

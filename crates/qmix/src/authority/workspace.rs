@@ -5,11 +5,10 @@
 //! | `client.toml` | The pinned authorities and the directory's URL |
 //! | `draft.bin` | The next version, with the signatures collected so far |
 //! | `versions/<version>.bin` | Every published version |
-//! | `versions/0.bin` | [`FORMAT_MARKER`], and the identity of the file that `publish` last archived |
+//! | `versions/0.bin` | [`FORMAT_MARKER`] |
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -17,10 +16,9 @@ use qmix_client::config::{ClientConfig, DirectoryLocation, RELAY_SCHEME};
 use qmix_client::files::{FileError, read_bytes, write_public_file};
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::CascadeId;
-use qmix_protocol::context::encode;
 use qmix_protocol::directory::{
-    AuthorityKey, AuthoritySet, Cascade, CascadeState, Directory, MAX_DIRECTORY_BYTES, Mailbox,
-    MailboxState, Parameters, RelayDescriptor, SignedDirectory,
+    AuthorityKey, AuthoritySet, Cascade, CascadeState, Directory, DirectoryError,
+    MAX_DIRECTORY_BYTES, Mailbox, MailboxState, Parameters, RelayDescriptor, SignedDirectory,
 };
 
 use super::mailboxes::check_new_names;
@@ -41,6 +39,8 @@ pub struct Workspace {
     published_versions: Vec<u64>,
     /// The newest published version.
     pub published: Option<Directory>,
+    /// The number of a public version that is no successor of `published`, and the reason.
+    fork: Option<(u64, DirectoryError)>,
 }
 
 /// The next directory version while it is edited.
@@ -69,12 +69,17 @@ pub fn read_signed_directory(path: &Path) -> Result<SignedDirectory, FileError> 
     SignedDirectory::decode(&bytes).map_err(|error| FileError::invalid(path, error))
 }
 
+/// Unlike [`Path::exists`], this does not take an error for the file's absence.
+pub fn is_present(path: &Path) -> Result<bool, FileError> {
+    path.try_exists().map_err(|cause| FileError::Read { path: path.into(), cause })
+}
+
 impl Workspace {
     /// Writes `client.toml` in `path` and returns its path. It never replaces an existing one.
     pub fn create(path: &Path, config: &ClientConfig) -> Result<PathBuf> {
         config.validate().map_err(anyhow::Error::msg)?;
         let path = path.join(CONFIG_FILE);
-        ensure!(!path.exists(), FileError::Exists { path });
+        ensure!(!is_present(&path)?, FileError::Exists { path });
         write_public_file(&path, config.to_toml()?.as_bytes())?;
         Ok(path)
     }
@@ -82,13 +87,13 @@ impl Workspace {
     pub fn open(path: &Path) -> Result<Self> {
         let config_path = path.join(CONFIG_FILE);
         ensure!(
-            config_path.exists(),
+            is_present(&config_path)?,
             "{} does not exist; run `qmix authority init` or pass --dir",
             config_path.display()
         );
         let versions_path = path.join(VERSIONS_DIRECTORY);
         let mut published_versions = Vec::new();
-        if versions_path.exists() {
+        if is_present(&versions_path)? {
             let describe = || format!("cannot list {}", versions_path.display());
             for entry in fs::read_dir(&versions_path).with_context(describe)? {
                 let name = entry.with_context(describe)?.file_name();
@@ -100,7 +105,8 @@ impl Workspace {
             published_versions.sort_unstable();
         }
         let config = ClientConfig::load(&config_path)?;
-        let mut workspace = Self { path: path.into(), config, published_versions, published: None };
+        let mut workspace =
+            Self { path: path.into(), config, published_versions, published: None, fork: None };
         if let Some(path) = workspace.get_published_path() {
             let directory = read_signed_directory(&path)?.verify(&workspace.config.authorities);
             workspace.published =
@@ -119,38 +125,39 @@ impl Workspace {
         self.published.as_ref().map_or(0, |published| published.version)
     }
 
-    /// Archives a directory file if it succeeds the published version. Returns whether it is validly
-    /// signed.
-    pub(super) fn import_version(&mut self, bytes: &[u8]) -> Result<bool> {
+    /// Archives a validly signed directory file if it succeeds the published version.
+    pub(super) fn import_version(&mut self, bytes: &[u8]) -> Result<()> {
         let result =
             SignedDirectory::decode(bytes).and_then(|file| file.verify(&self.config.authorities));
-        let Ok(directory) = result else { return Ok(false) };
+        let Ok(directory) = result else { return Ok(()) };
         let version = directory.version;
-        if version > self.get_published_version()
-            && self
-                .published
-                .as_ref()
-                .is_none_or(|known| known.validate_successor(&directory).is_ok())
-        {
-            self.archive_version(directory, bytes)?;
-            errln!(
-                "Version {version} is public, but was missing from {VERSIONS_DIRECTORY}/. Added it."
-            );
+        if version <= self.get_published_version() {
+            return Ok(());
         }
-        Ok(true)
+        if let Some(Err(error)) =
+            self.published.as_ref().map(|known| known.validate_successor(&directory))
+        {
+            self.fork = Some((version, error));
+            return Ok(());
+        }
+        self.archive_version(directory, bytes)?;
+        errln!(
+            "Version {version} is public, but was missing from {VERSIONS_DIRECTORY}/. Added it."
+        );
+        Ok(())
     }
 
-    /// Returns whether `publish` wrote the newest version into this very file. A file from a backup has
-    /// another inode or time of change.
-    pub(super) fn is_original(&self) -> bool {
-        let stored = fs::read(self.get_version_path(0));
-        stored.is_ok_and(|stored| self.build_marker().is_ok_and(|marker| marker == stored))
-    }
-
-    fn build_marker(&self) -> Result<Vec<u8>> {
-        let metadata = self.get_version_path(self.get_published_version()).metadata()?;
-        Ok([FORMAT_MARKER, &encode(&(metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))]
-            .concat())
+    /// Fails if [`Self::import_version`] has seen a newer version that is no successor of the published one.
+    pub(super) fn check_no_fork(&self) -> Result<()> {
+        let published_version = self.get_published_version();
+        match self.fork.as_ref().filter(|(version, _)| *version > published_version) {
+            None => Ok(()),
+            Some((version, error)) => anyhow::bail!(
+                "version {version} is public, but does not follow from {} ({error}); move that file \
+                 away, and this command downloads the public one",
+                self.get_version_path(published_version).display()
+            ),
+        }
     }
 
     fn archive_version(&mut self, directory: Directory, bytes: &[u8]) -> Result<()> {
@@ -211,7 +218,7 @@ impl Workspace {
 
     pub fn read_draft(&self) -> Result<Option<SignedDirectory>> {
         let path = self.path.join(DRAFT_FILE);
-        let draft = path.exists().then(|| read_signed_directory(&path)).transpose()?;
+        let draft = is_present(&path)?.then(|| read_signed_directory(&path)).transpose()?;
         // An interrupted publication leaves behind a draft that equals the published version.
         Ok(draft.filter(|draft| Some(draft.get_unverified()) != self.published.as_ref()))
     }
@@ -281,17 +288,22 @@ impl Workspace {
         Ok(write_public_file(&self.path.join(DRAFT_FILE), &draft.encode())?)
     }
 
+    /// Returns the draft and its file, if there is one. Fails unless it is signed and can be published.
+    pub(super) fn verify_draft(&self) -> Result<Option<(Directory, Vec<u8>)>> {
+        let Some(draft) = self.read_draft()? else { return Ok(None) };
+        let bytes = draft.encode();
+        let directory =
+            draft.verify(&self.config.authorities).context("cannot publish the draft")?;
+        self.check_draft(&directory)?;
+        Ok(Some((directory, bytes)))
+    }
+
     /// Makes the signed draft the published version, copies the published version to `output`, and
     /// returns its number. Pins new authority keys in `client.toml`.
     pub fn publish(&mut self, output: &Path) -> Result<u64> {
-        if let Some(draft) = self.read_draft()? {
-            let bytes = draft.encode();
-            let directory =
-                draft.verify(&self.config.authorities).context("cannot publish the draft")?;
-            self.check_draft(&directory)?;
+        if let Some((directory, bytes)) = self.verify_draft()? {
             // The archive comes first, so that a version that may be public is never drafted again.
             self.archive_version(directory, &bytes)?;
-            write_public_file(&self.get_version_path(0), &self.build_marker()?)?;
         }
         let &version = self
             .published_versions
@@ -311,7 +323,7 @@ impl Workspace {
 
     pub fn discard_draft(&self) -> Result<()> {
         let path = self.path.join(DRAFT_FILE);
-        if path.exists() {
+        if is_present(&path)? {
             fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
         }
         Ok(())

@@ -72,8 +72,7 @@ fn mirror_that_is_restored_too_does_not_confirm_a_draft() {
 }
 
 #[test]
-#[should_panic(expected = "version 2 was published twice")]
-fn known_issue_disk_snapshot_with_its_mirror_forks_the_directory_while_no_relay_answers() {
+fn disk_snapshot_with_its_mirror_does_not_fork_the_directory_while_no_relay_answers() {
     let operators = Operators::new("../www/directory.bin");
     operators.build_directory(1, 1, "");
     operators.sign_and_publish();
@@ -88,6 +87,41 @@ fn known_issue_disk_snapshot_with_its_mirror_forks_the_directory_while_no_relay_
     sign_draft(&operators);
     let output = operators.get_output(&format!("authority --dir authority {PUBLISH}"));
     assert!(!output.status.success(), "version 2 was published twice");
+}
+
+#[test]
+fn forked_working_directory_is_reported_and_can_be_repaired() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 1, "");
+    publish_two_versions(&operators);
+    let fork_path = operators.get_path("authority/versions/2.bin");
+    let fork = fs::read(&fork_path).unwrap();
+    restore_first_version(&operators);
+    fs::remove_file(operators.get_path("www/directory.bin")).unwrap();
+    for index in [9, 10] {
+        add_mailbox(&operators, index);
+        operators.sign_and_publish();
+    }
+    fs::remove_file(operators.get_path("authority/versions/3.bin")).unwrap();
+    fs::write(&fork_path, fork).unwrap();
+    operators.assert_authority_fails(PUBLISH, "does not follow from authority/versions/2.bin");
+    fs::remove_file(fork_path).unwrap();
+    operators.run_authority(PUBLISH);
+    assert_eq!(list_mailbox_names(&operators), ["newsroom-0", "newsroom-9", "newsroom-10"]);
+}
+
+#[test]
+fn unreadable_versions_or_draft_are_not_taken_for_absent_ones() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 1, "");
+    operators.sign_and_publish();
+    fs::rename(operators.get_path("authority/versions"), operators.get_path("hidden")).unwrap();
+    for name in ["versions", "draft.bin"] {
+        let path = operators.get_path(&format!("authority/{name}"));
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        operators.assert_authority_fails("discard", &format!("cannot read authority/{name}"));
+        fs::remove_file(path).unwrap();
+    }
 }
 
 #[test]

@@ -103,7 +103,19 @@ impl Operators {
     pub fn sign_and_publish_to(&self, path: &str) {
         self.run_authority("sign --key signer-0/secret.key");
         self.run_authority("sign --key signer-2/secret.key");
-        self.run_authority(&format!("publish --output {path}"));
+        self.publish_to(path);
+    }
+
+    /// Passes `--force` only if too few relays answer, since many tests start none.
+    #[track_caller]
+    pub fn publish_to(&self, path: &str) -> String {
+        let line = format!("authority --dir authority publish --output {path}");
+        let output = self.get_output(&line);
+        if String::from_utf8_lossy(&output.stderr).contains("too few relays answer") {
+            return self.run(&format!("{line} --force"));
+        }
+        assert_exit_code(&output, 0, "");
+        String::from_utf8(output.stdout).unwrap()
     }
 
     pub fn read_published(&self) -> Directory {

@@ -48,7 +48,7 @@ fn change_of_keys_needs_the_thresholds_of_both_sets() {
     sign_draft(&operators, &[2, 3]);
     operators.assert_authority_fails(PUBLISH, "1 valid signatures of the previous keys");
     sign_draft(&operators, &[0]);
-    operators.run_authority(PUBLISH);
+    operators.publish_to("www/directory.bin");
 
     let published = operators.read_published();
     assert_eq!(published.cascades[0].parameters.admission_rate, 77);
@@ -80,7 +80,7 @@ fn relays_and_clients_with_the_first_keys_follow_two_successions() {
     for (command, signers) in steps {
         operators.run_authority(&command);
         sign_draft(operators, signers);
-        operators.run_authority(PUBLISH);
+        operators.publish_to("www/directory.bin");
     }
     // Every client below, and every relay.toml, pins keys of which none signs any more.
     fs::write(&config_path, &first_config).unwrap();

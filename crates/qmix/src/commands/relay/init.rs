@@ -15,7 +15,7 @@ use qmix_relay::identity_file::{read_identity_file, write_identity_file};
 use super::host::Host;
 use super::storage::{describe_storage, find_storage_directory};
 use super::{CONFIG_FILE, DESCRIPTOR_FILE};
-use crate::authority::{check_min_bandwidth, write_descriptor};
+use crate::authority::{check_min_bandwidth, is_present, write_descriptor};
 use crate::outln;
 
 const IDENTITY_FILE: &str = "identity.key";
@@ -55,7 +55,7 @@ impl Arguments {
     pub fn run(self) -> Result<()> {
         let (config_path, identity_path) =
             (self.dir.join(CONFIG_FILE), self.dir.join(IDENTITY_FILE));
-        ensure!(!config_path.exists(), FileError::Exists { path: config_path });
+        ensure!(!is_present(&config_path)?, FileError::Exists { path: config_path });
         let config = self.build_config()?;
         let data_directory = path::absolute(self.dir.join(&config.data_directory))?;
         ensure!(
@@ -70,7 +70,7 @@ impl Arguments {
         );
         let storage_advice = describe_storage(find_storage_directory(&config, &data_directory)?)?;
 
-        let has_identity = identity_path.exists();
+        let has_identity = is_present(&identity_path)?;
         let identity = if has_identity {
             read_identity_file(&identity_path)?
         } else {

@@ -25,7 +25,13 @@ async fn replace_member(group: &mut Group) {
         let mut exit_identities = Vec::from_iter(relays.map(|relay| relay.identity.clone()));
         exit_identities[NEW_MEMBER] = IdentitySecret::from_seed([99; 32]).get_public();
         let (custodian, last_batch) = (custodian.id, BatchNumber(2));
-        let removed = RemovedCascade { id: CASCADE, exit_identities, last_batch, custodian };
+        let removed = RemovedCascade {
+            id: CASCADE,
+            exit_identities,
+            last_batch,
+            custodian,
+            is_undrained: false,
+        };
         directory.removed_cascades.push(removed);
     });
     group.update_store_directory();
