@@ -347,6 +347,9 @@ pub struct MemberStatus {
     /// The cascade is draining, this entry member acknowledges no further block, and every block
     /// that it acknowledged is in a closed epoch.
     pub is_drained: bool,
+    /// The group has decided an activation that this entry member cannot follow without its version.
+    #[serde(skip)]
+    pub is_activation_missing: bool,
     /// The open batch when the member first found itself drained. Later batches hold only cover.
     pub drained_batch: Option<BatchNumber>,
     /// The lowest directory version in the open epoch's keys, and the first epoch since the start of

@@ -56,6 +56,8 @@ pub enum Input {
     Directory(Arc<Directory>),
     /// Whether free disk space is too low to admit packets.
     DiskLow(bool),
+    /// Whether a disk operation has been running for so long that the member cannot do its work.
+    DiskStalled(bool),
     /// Secret random bytes from the operating system.
     Entropy(Secrets),
 }
@@ -64,7 +66,7 @@ pub enum Input {
 /// `DeleteBlob`, `PublishOutput` and `Emit` only after every earlier `PutRecord`, `DeleteRecord` and
 /// `WriteSecrets` is durable, and keeps their order. The record changes returned by one call of
 /// [`StateMachine::poll_actions`] are atomic, and follow that call's `WriteSecrets`. A write that
-/// fails is retried until it succeeds.
+/// fails is retried until it succeeds. Only a heartbeat that reports a stalled disk waits for no write.
 #[derive(Debug)]
 pub enum Action {
     /// `to` is never the member itself.

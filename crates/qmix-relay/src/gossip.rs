@@ -32,7 +32,7 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub struct Gossip {
-    /// Has a directory.
+    /// Has a directory once the relay has started.
     pub loader: DirectoryLoader,
     /// Anyone can upload a file, so only one is verified at a time.
     upload_lock: Arc<Mutex<()>>,
@@ -41,7 +41,6 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    /// `loader` must have loaded a directory.
     pub fn new(loader: DirectoryLoader) -> Self {
         Self { loader, upload_lock: Arc::default(), download_lock: Arc::default() }
     }
@@ -65,8 +64,9 @@ impl Gossip {
         }
     }
 
-    /// Asks a peer for its directory whenever the epoch keys in `statuses` name a newer version. An
-    /// entry member needs that version for its vote, and an honest member of its group has it.
+    /// Asks a peer for its directory whenever the epoch keys in `statuses` name a newer version, or an
+    /// activation is missing. An entry member needs that version for its vote and its acknowledgements,
+    /// and an honest member of its group has it.
     pub async fn fetch_missing_versions(
         self: Arc<Self>,
         mut statuses: watch::Receiver<Arc<MemberStatus>>,
@@ -74,7 +74,11 @@ impl Gossip {
     ) {
         let is_version_missing = |status: &Arc<MemberStatus>| {
             let own_version = self.get_file().directory.version;
-            status.epoch_keys.values().any(|keys| keys.get_min_directory_version() > own_version)
+            status.is_activation_missing
+                || status
+                    .epoch_keys
+                    .values()
+                    .any(|keys| keys.get_min_directory_version() > own_version)
         };
         while statuses.wait_for(is_version_missing).await.is_ok() {
             let directory = self.get_file().directory;
@@ -101,7 +105,7 @@ impl Gossip {
     /// Ignores a file that does not claim a newer version.
     async fn import_file(self: Arc<Self>, bytes: Bytes, lock: &Arc<Mutex<()>>) -> Result<()> {
         let guard = lock.clone().lock_owned().await;
-        let own_version = self.get_file().directory.version;
+        let own_version = self.get_version();
         if SignedDirectory::peek_version(&bytes).is_some_and(|(_, version)| version <= own_version)
         {
             return Ok(());
@@ -118,15 +122,24 @@ impl Gossip {
         Ok(())
     }
 
+    /// Returns 0 while the relay waits for its first directory.
+    fn get_version(&self) -> u64 {
+        self.loader.get_directory().map_or(0, |directory| directory.version)
+    }
+
+    /// # Panics
+    /// If the loader has no directory.
     pub fn get_file(&self) -> DirectoryFile {
         self.loader.watch_file().borrow().clone().expect("the loader has a directory")
     }
 }
 
 pub fn build_router(gossip: Arc<Gossip>) -> Router {
-    let get_file = async |State(gossip): State<Arc<Gossip>>| gossip.get_file().bytes;
-    let get_version =
-        async |State(gossip): State<Arc<Gossip>>| encode(&gossip.get_file().directory.version);
+    let get_file = async |State(gossip): State<Arc<Gossip>>| {
+        let file = gossip.loader.watch_file().borrow().clone();
+        file.map(|file| file.bytes).ok_or(StatusCode::NOT_FOUND)
+    };
+    let get_version = async |State(gossip): State<Arc<Gossip>>| encode(&gossip.get_version());
     let post_file = async |State(gossip): State<Arc<Gossip>>, bytes: Bytes| {
         let result = gossip.clone().import_file(bytes, &gossip.upload_lock).await;
         result.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))

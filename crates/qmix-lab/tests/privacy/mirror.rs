@@ -27,9 +27,10 @@ async fn version_that_only_the_victim_has_does_not_move_it_to_an_empty_cascade()
     // A packet of a source that skips the health check is refused.
     let member = network.relays.iter().find_map(|relay| relay.get_member(CascadeId(1))).unwrap();
     let committee = &member.config.signer.committee;
+    let epoch = member.get_status().epoch;
     let packet =
-        sign_packet(&mut rand::rng(), &committee.get_seal_context(Epoch(0)), &[1; BODY_BYTES]);
-    let request = Request::verify_submission(committee, Epoch(0), packet.into(), 0).unwrap();
+        sign_packet(&mut rand::rng(), &committee.get_seal_context(epoch), &[1; BODY_BYTES]);
+    let request = Request::verify_submission(committee, epoch, packet.into(), 0).unwrap();
     let Response::Submit(SubmitResponse::Refused(refusal)) = member.send_request(request).await
     else {
         panic!("the standby cascade did not refuse the packet");

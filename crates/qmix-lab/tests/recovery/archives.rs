@@ -1,12 +1,14 @@
 //! The packet hashes of closed epochs, from which entry members settle pending tips.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use qmix_lab::simulator::disk::Disk;
-use qmix_protocol::Epoch;
 use qmix_protocol::api::{InclusionQuery, InclusionResponse};
 use qmix_protocol::blob::BlobId;
 use qmix_protocol::directory::Parameters;
+use qmix_protocol::{Epoch, Input, Message};
 
 use crate::cascade::{Cascade, ENTRY, build_parameters};
 
@@ -58,6 +60,28 @@ fn archive_that_too_few_members_hold_does_not_keep_the_others_recovering() {
     cascade.restart_members(&ENTRY);
     cascade.run_until(|cascade| ENTRY.iter().all(|&peer| cascade.is_recovered(peer)));
     assert_eq!(cascade.query_inclusion(ENTRY[1], query), InclusionResponse::Unknown);
+}
+
+#[test]
+fn lost_archive_keeps_no_member_recovering_while_another_is_down_and_answers_are_apart() {
+    let (mut cascade, _) = start_with_archives();
+    ENTRY.iter().for_each(|&peer| drop(cascade.get_disk(peer).blobs.remove(&FIRST_ARCHIVE)));
+    let delayed_inputs = Rc::new(RefCell::new(Vec::new()));
+    let inputs = delayed_inputs.clone();
+    cascade.link_filter = Box::new(move |from, to, message| {
+        let is_delayed =
+            (from, to) == (ENTRY[2], ENTRY[1]) && matches!(message, Message::Repair(_));
+        let message = message.clone();
+        inputs.borrow_mut().extend(is_delayed.then_some(Input::Message { from, message }));
+        !is_delayed
+    });
+    cascade.restart_members(&ENTRY[..3]);
+    cascade.stop_members(&ENTRY[3..]);
+    for _ in 0..20 {
+        cascade.run_for_seconds(1);
+        cascade.nodes.get_mut(&ENTRY[1]).unwrap().inputs.extend(delayed_inputs.take());
+    }
+    assert!(cascade.is_recovered(ENTRY[1]));
 }
 
 #[test]

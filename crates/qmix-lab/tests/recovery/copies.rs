@@ -69,6 +69,25 @@ fn one_copy_of_an_accepted_input_restores_a_batch() {
 }
 
 #[test]
+fn member_is_recovering_until_it_has_an_accepted_input_that_is_not_decided() {
+    let mut cascade = Cascade::start(build_parameters());
+    let is_delivered =
+        |from, message: &Message| from < EXIT[0] || !matches!(message, Message::Agreement(_));
+    cascade.link_filter = Box::new(move |from, _, message| is_delivered(from, message));
+    cascade.save_packet();
+    cascade.run_until(|cascade| cascade.get_status(ENTRY[0]).retired_batch == BatchNumber(1));
+    cascade.run_for_seconds(1);
+    cascade.link_filter =
+        Box::new(move |from, _, message| is_delivered(from, message) && !message.is_bulk());
+    cascade.get_disk(EXIT[1]).blobs.retain(|id, _| !matches!(id, BlobId::Input { .. }));
+    cascade.restart_members(&EXIT[..2]);
+    cascade.run_for_seconds(2);
+    assert!(cascade.is_recovered(EXIT[0]) && !cascade.is_recovered(EXIT[1]));
+    cascade.link_filter = Box::new(move |from, _, message| is_delivered(from, message));
+    cascade.run_until(|cascade| cascade.is_recovered(EXIT[1]));
+}
+
+#[test]
 fn one_copy_of_each_hash_list_restores_the_replay_filter() {
     let mut cascade = Cascade::start(build_parameters());
     (0..3).for_each(|_| _ = cascade.deliver_packet());

@@ -1,7 +1,9 @@
 //! Groups that stop for a while.
 
 use qmix_lab::simulator::disk::Disk;
-use qmix_protocol::BatchNumber;
+use qmix_protocol::api::RefusalReason;
+use qmix_protocol::directory::Parameters;
+use qmix_protocol::{BatchNumber, Epoch, Input};
 
 use crate::cascade::{Cascade, ENTRY, EXIT, build_parameters};
 
@@ -78,4 +80,71 @@ fn batch_without_enough_reporters_raises_the_stuck_alarm() {
     cascade.run_for_seconds(30);
     let alarms = cascade.get_status(ENTRY[0]).alarms;
     assert!(alarms.iter().any(|alarm| alarm.contains("is stuck")), "{alarms:?}");
+}
+
+#[test]
+fn stalled_disks_of_more_than_f_members_cause_a_refusal_until_they_resume() {
+    for group in [ENTRY, EXIT] {
+        let mut cascade = Cascade::start(build_parameters());
+        let mut set_stalled = |peer, is_stalled| {
+            cascade.nodes.get_mut(&peer).unwrap().inputs.push(Input::DiskStalled(is_stalled));
+            cascade.run_for_seconds(1);
+            cascade.get_status(ENTRY[0]).refusal.map(|refusal| refusal.reason)
+        };
+        assert_eq!(set_stalled(group[1], true), None);
+        let expected_reason = RefusalReason::NoQuorum { group: group[0].group };
+        assert_eq!(set_stalled(group[2], true), Some(expected_reason));
+        assert_eq!(set_stalled(group[1], false), None);
+    }
+}
+
+#[test]
+fn quorum_on_empty_directories_waits_for_the_member_that_has_its_disk() {
+    let mut cascade = Cascade::start(build_parameters());
+    cascade.deliver_packet();
+    // That member's links reconnect last.
+    cascade.link_filter = Box::new(|from, _, _| from != ENTRY[0]);
+    let disks = [1, 2, 3].map(|index| cascade.replace_disk(ENTRY[index], Disk::default()));
+    cascade.run_for_seconds(3);
+    cascade.link_filter = Box::new(|_, _, _| true);
+    cascade.run_for_seconds(10);
+    assert!(ENTRY[1..].iter().all(|&peer| !cascade.get_status(peer).is_signing()));
+
+    ENTRY[1..].iter().zip(disks).for_each(|(&peer, disk)| drop(cascade.replace_disk(peer, disk)));
+    cascade.deliver_packet();
+}
+
+/// The member cannot tell this from an outage of its group, after which it needs the seeds.
+#[test]
+#[should_panic(expected = "the seeds of the closed epoch are still on the disk")]
+fn known_issue_member_that_is_cut_off_erases_no_seeds() {
+    let mut cascade = Cascade::start(Parameters { epoch_seconds: 10, ..build_parameters() });
+    cascade.link_filter = Box::new(|_, to, _| to != EXIT[0]);
+    let read_secrets = |cascade: &mut Cascade| cascade.get_disk(EXIT[0]).load_state().secrets.0;
+    let secrets = read_secrets(&mut cascade);
+    cascade.run_until(|cascade| cascade.get_status(EXIT[1]).epoch == Epoch(2));
+    assert!(
+        read_secrets(&mut cascade) != secrets,
+        "the seeds of the closed epoch are still on the disk"
+    );
+}
+
+#[test]
+fn member_that_is_cut_off_is_recovering() {
+    let mut cascade = Cascade::start(build_parameters());
+    cascade.link_filter = Box::new(|_, to, _| to != ENTRY[1]);
+    cascade.deliver_packet();
+    cascade.run_for_seconds(5);
+    assert!(cascade.is_recovered(ENTRY[0]) && !cascade.is_recovered(ENTRY[1]));
+}
+
+#[test]
+fn member_that_returns_to_an_idle_cascade_is_not_slow() {
+    let mut cascade = Cascade::start(build_parameters());
+    cascade.stop_members(&ENTRY[1..2]);
+    (0..10).for_each(|_| _ = cascade.deliver_packet());
+    cascade.run_for_seconds(5);
+    cascade.restart_members(&ENTRY[1..2]);
+    cascade.run_until(|cascade| cascade.is_recovered(ENTRY[1]));
+    assert!(ENTRY.iter().all(|&peer| cascade.get_status(peer).slow_members.is_empty()));
 }

@@ -4,6 +4,9 @@
 //! members stop together, after a last batch of regular length. If some stopped sooner, the faulty
 //! ones could choose whose blocks still get 2f+1 acknowledgements.
 //!
+//! They also start together: a member whose directory has the cascade on standby follows a decided
+//! activation. The first epoch is active without a decision, so a standby cascade ends it at once.
+//!
 //! A member is *in service* from an activation until no member with an older directory can reverse
 //! the deactivation. It acknowledges blocks only in service, and is drained only afterwards. So once
 //! 2f+1 members are drained, no packet outside their decided batches is ever saved.
@@ -26,7 +29,10 @@ const MAX_DRAIN_DELAY: Duration = Duration::from_secs(60);
 pub(super) struct Activity {
     /// The cascade's state in the member's directory.
     state: CascadeState,
-    /// In service, the member's newest directory version with an active cascade. It is durable.
+    /// The version of that directory.
+    version: u64,
+    /// In service, the member's newest directory version with an active cascade, or the one with which
+    /// it followed an activation. It is durable.
     pub active_version: Option<u64>,
     earliest_drained_time: Time,
     /// The epoch of the open batch.
@@ -42,8 +48,9 @@ fn get_cascade_state(context: &Context) -> CascadeState {
 
 impl Activity {
     pub fn new(context: &Context, &EntryLedger { epoch, stage, .. }: &EntryLedger) -> Self {
-        let state = get_cascade_state(context);
-        Self { state, active_version: None, earliest_drained_time: Time::default(), epoch, stage }
+        let (state, version) = (get_cascade_state(context), context.config.directory.version);
+        let earliest_drained_time = Time::default();
+        Self { state, version, active_version: None, earliest_drained_time, epoch, stage }
     }
 
     pub fn handle_batch_opened(&mut self, ledger: &EntryLedger) {
@@ -52,8 +59,13 @@ impl Activity {
 
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         let version = context.config.directory.version;
-        self.state = get_cascade_state(context);
-        if self.is_active() {
+        (self.state, self.version) = (get_cascade_state(context), version);
+        // A drained member never follows, because the authority may have removed the cascade.
+        let is_following = self.state == CascadeState::Standby
+            && !self.is_in_service()
+            && self.stage.is_active()
+            && self.epoch > Epoch(0);
+        if self.is_active() || is_following {
             if self.active_version.replace(version) != Some(version) {
                 Key::ActiveVersion.put(context, &Record::ActiveVersion(version));
             }
@@ -81,8 +93,22 @@ impl Activity {
         if context.config.directory.version >= keys.get_min_directory_version() {
             self.is_active()
         } else {
-            self.stage == EpochStage::Active || self.stage.is_successor_active()
+            !self.is_entering_standby()
+                && (self.stage == EpochStage::Active || self.stage.is_successor_active())
         }
+    }
+
+    /// Returns whether the cascade is new, and must end its first epoch before it can be activated.
+    pub fn is_entering_standby(&self) -> bool {
+        self.state == CascadeState::Standby && !self.is_in_service() && self.epoch == Epoch(0)
+    }
+
+    /// Returns whether the group takes packets again after the member has drained.
+    pub fn is_activation_missing(&self) -> bool {
+        self.is_draining()
+            && !self.is_in_service()
+            && self.stage.is_active()
+            && self.epoch > Epoch(0)
     }
 
     pub fn is_draining(&self) -> bool {
@@ -107,7 +133,8 @@ impl Activity {
 
     /// Returns whether a deactivation needs the end of the open epoch.
     pub fn is_deactivating(&self) -> bool {
-        (!self.is_active() && self.is_in_service())
+        (!self.is_active() && self.active_version.is_some_and(|version| version < self.version))
+            || self.is_entering_standby()
             || (self.is_draining() && self.stage.is_active())
     }
 

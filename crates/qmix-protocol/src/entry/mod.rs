@@ -21,6 +21,8 @@ mod submission_policy;
 mod tests;
 mod view;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 pub use crate::job::EntryOutput as JobOutput;
@@ -55,6 +57,9 @@ use crate::window::TooFarAhead;
 /// The batches that an entry member needs to recover, also while no batch is delivered.
 const RECOVERY_BATCH_COUNT: u64 = 6;
 
+/// With f faulty leaders, a batch for which packets wait is decided sooner after a member's report.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Returns whether a recovering member asks for `open_batch`, and can use it. During an outage, more
 /// batches would only queue ahead of the next tips.
 fn is_requested_batch_useful(view: &View, open_batch: BatchNumber, lanes: &Lanes) -> bool {
@@ -72,6 +77,8 @@ pub struct Entry {
     open: BatchPosition,
     /// The members whose report for `open` is known.
     reporters: MemberSet,
+    /// The start of the time in which the member has reported for `open`, and packets have waited.
+    reported_since: Option<Time>,
     activity: Activity,
     admission: Admission,
     lanes: Lanes,
@@ -106,6 +113,7 @@ impl Entry {
         let mut entry = Self {
             open: ledger.get_position(next_batch.max(BatchNumber::CEREMONY.next())),
             reporters: MemberSet::EMPTY,
+            reported_since: None,
             activity: Activity::new(context, ledger),
             admission: Admission::new(context),
             lanes: Lanes::new(first_voting_batch),
@@ -155,6 +163,7 @@ impl Entry {
             .progress
             .poll_lane(context, own_height.map(|height| (self.open.epoch, height)));
         let peers = view.reachable_members.intersection(context.other_members());
+        let is_decision_overdue = self.is_decision_overdue(context);
         for lanes in self.lanes.epochs.values_mut() {
             if let Some(keys) = view.epoch_keys.get(&lanes.epoch) {
                 lanes.set_format(context, keys.get_packet_format());
@@ -170,7 +179,9 @@ impl Entry {
                     self.admission.try_admit_block(lane, count)
                 });
             }
-            lanes.poll_receipts(context);
+            if !is_decision_overdue {
+                lanes.poll_receipts(context);
+            }
             lanes.gateway.expire_requests(context, view.unavailable.as_ref());
         }
         // Without a quorum of reports, the batch may not start for a long time. A gateway could get
@@ -181,6 +192,14 @@ impl Entry {
             self.lanes.get_or_create_epoch(context, self.open.epoch).forward_certificates(context);
         }
         self.batch_timer.update_waiting(context.now, self.lanes.has_waiting_packets());
+    }
+
+    /// Returns whether the member must defer its receipts, since the group may deliver nothing.
+    fn is_decision_overdue(&mut self, context: &mut Context) -> bool {
+        let is_waiting =
+            self.reporters.contains(context.own_index()) && self.lanes.has_waiting_packets();
+        self.reported_since = is_waiting.then(|| self.reported_since.unwrap_or(context.now));
+        self.reported_since.is_some_and(|since| context.is_due(since + DECISION_TIMEOUT))
     }
 
     /// Returns the first epoch whose packet hashes the member must keep. `peer_epoch` is that of an
@@ -397,6 +416,7 @@ impl Entry {
         status.is_abstaining |= self.is_abstaining();
         status.is_drained =
             self.activity.is_drained(now) && !self.lanes.get_open_epoch().is_abstaining;
+        status.is_activation_missing = self.activity.is_activation_missing();
         (status.drained_batch, status.key_version_start) =
             (self.drained_batch, self.key_version_start);
         status.alarms.extend(self.admission.describe_alarm());
@@ -529,7 +549,7 @@ impl Entry {
         self.batch_timer.handle_batch_opened(context.now, batch, is_new_epoch);
         self.epoch_timer.handle_batch_opened(context, is_new_epoch);
         self.open = ledger.get_position(batch);
-        self.reporters = MemberSet::EMPTY;
+        (self.reporters, self.reported_since) = (MemberSet::EMPTY, None);
         self.update_activity(context, |activity, _| activity.handle_batch_opened(ledger));
         self.lanes.handle_batch_opened(context, self.open, ledger.first_batch);
         for member in std::mem::take(&mut self.dropped_senders).iter() {

@@ -57,7 +57,11 @@ impl SubmissionPolicy<'_> {
             Some(RefusalReason::Inactive)
         } else if view.unavailable.is_some() {
             view.unavailable.clone()
-        } else if !is_ready || !has_keys_of_format_2 || is_lane_stopped {
+        } else if !is_ready
+            || !has_keys_of_format_2
+            || is_lane_stopped
+            || self.activity.is_entering_standby()
+        {
             Some(RefusalReason::NotReady)
         } else if !is_active {
             // The reasons above tell the authority that a standby cascade cannot be activated yet.

@@ -33,6 +33,8 @@ struct Incoming {
     own_signature: Option<Message>,
     collector: CertificateCollector<AcceptanceStatement>,
     certificate: Option<AcceptanceCertificate>,
+    /// The member had a record of the batch at its start, so the upstream group may have retired it.
+    is_restored: bool,
 }
 
 impl Incoming {
@@ -73,6 +75,7 @@ impl Acceptor {
                 Record::Checkpoint(_) | Record::BatchCertificate(_) => {}
             }
         }
+        batches.values_mut().for_each(|incoming| incoming.is_restored = true);
         for (id, blob) in &disk.blobs {
             if let BlobId::Input { batch } = *id {
                 batches.entry(batch).or_default().data =
@@ -106,10 +109,11 @@ impl Acceptor {
         Some(self.batches.get(&batch)?.get_expected()?.digest)
     }
 
-    /// Returns whether the input of an accepted batch before `next_batch` is not durable.
+    /// Returns whether the input of a batch is not durable that was accepted before `next_batch`, or
+    /// before the member's start.
     pub fn is_missing_packets(&self, next_batch: BatchNumber) -> bool {
-        self.batches.range(..next_batch).any(|(_, incoming)| {
-            incoming.certificate.is_some()
+        self.batches.iter().any(|(&batch, incoming)| {
+            (incoming.is_restored || (batch < next_batch && incoming.certificate.is_some()))
                 && (incoming.get_data().is_none() || incoming.pending_store_count > 0)
         })
     }

@@ -14,7 +14,7 @@ impl Health {
         }
         let heartbeats = self.iter_heartbeats(context, group).filter(|item| !item.lacks_senders);
         let states = heartbeats.map(|heartbeat| &heartbeat.state);
-        let signers = states.filter(|state| !state.is_abstaining);
+        let signers = states.filter(|state| !state.is_abstaining && !state.is_disk_stalled);
         if signers.clone().count() < committee.quorum_size() {
             Some(RefusalReason::NoQuorum { group })
         } else if signers.filter(|state| !state.is_disk_low).count() < committee.quorum_size() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use crate::message::heartbeat::{CascadeHealth, Heartbeat, OwnState};
 
-use crate::committee::select_honest_lower_bound;
+use crate::committee::{Committee, select_honest_lower_bound};
 use crate::context::Context;
 use crate::ids::{GroupIndex, MemberSet, Peer, Time};
 
@@ -87,7 +87,8 @@ impl Health {
     }
 
     pub fn poll(&mut self, context: &mut Context, state: OwnState) {
-        let is_heartbeat_due = context.is_due(self.next_heartbeat);
+        let is_heartbeat_due = context.is_due(self.next_heartbeat)
+            || state.is_disk_stalled != self.own.state.is_disk_stalled;
         if !std::mem::take(&mut self.is_outdated) && !is_heartbeat_due {
             return;
         }
@@ -115,12 +116,21 @@ impl Health {
         }
     }
 
-    /// A member needs the votes of a quorum of its group, and the fragments of f+1 members of the
-    /// previous one. Its own heartbeats use other connections, and do not show that these arrive.
+    /// A member needs the votes of a quorum of its group, and the fragments of f+1 holders of the
+    /// previous one's last layer. Its own heartbeats use other connections, and do not show that these arrive.
     fn has_enough_senders(&self, context: &Context) -> bool {
-        let count_senders = |group| self.iter_heartbeats(context, group).count();
-        count_senders(context.own_group()) >= context.committee().quorum_size()
-            && context.upstream().is_none_or(|item| count_senders(item.group) > item.fault_count())
+        let voters = self.select_members(context.own_group(), |state| !state.is_disk_stalled);
+        let has_enough_holders = |upstream: &Committee| {
+            let holders = self.peers.iter().filter(|(peer, (_, heartbeat))| {
+                peer.group == upstream.group
+                    && upstream.get_last_holders().contains(peer.member)
+                    && !heartbeat.lacks_senders
+                    && !heartbeat.state.is_disk_stalled
+            });
+            holders.count() > upstream.fault_count()
+        };
+        voters.len() + 1 >= context.committee().quorum_size()
+            && context.upstream().is_none_or(|upstream| has_enough_holders(upstream))
     }
 
     fn is_starting(&self, now: Time) -> bool {

@@ -59,8 +59,11 @@ impl RunningMember {
         // once the seeding is decided.
         let is_missing_dealings = self.first_voting_batch > self.ledger.epoch_first_batch
             && self.ledger.keys.is_seeding_due(&context.config.parameters);
+        // Without an honest peer, the member cannot tell whether its group has moved on.
+        let peers = self.health.select_members(context.own_group(), |_| true);
+        let is_cut_off = peers.len() <= context.committee().fault_count();
         let conditions = [
-            (MissingData::Decisions, self.ledger.next_batch < next_batch),
+            (MissingData::Decisions, is_cut_off || self.ledger.next_batch < next_batch),
             (MissingData::Packets, is_missing_packets),
             (MissingData::ReplayFilter, history.is_missing_lists(next_unretired_batch)),
             (MissingData::EpochArchives, is_missing_archives),

@@ -34,6 +34,7 @@ pub struct Member {
     context: Context,
     phase: Phase,
     is_disk_low: bool,
+    is_disk_stalled: bool,
 }
 
 impl Member {
@@ -46,13 +47,14 @@ impl Member {
     ) -> Result<Self, RecordError> {
         let mut context = Context::new(config, seed, now);
         let check = Box::new(RecoveryCheck::new(&mut context, &disk)?);
-        Ok(Self { context, phase: Phase::Recovering { check, disk }, is_disk_low: false })
+        let phase = Phase::Recovering { check, disk };
+        Ok(Self { context, phase, is_disk_low: false, is_disk_stalled: false })
     }
 
     fn poll_recovery(&mut self) {
         let context = &mut self.context;
         let Phase::Recovering { check, .. } = &mut self.phase else { return };
-        let Some(first_voting_batch) = check.poll(context) else { return };
+        let Some(first_voting_batch) = check.poll_with_late_replies(context) else { return };
         let phase = std::mem::replace(&mut self.phase, Phase::Failed(String::new()));
         let Phase::Recovering { check, disk } = phase else { unreachable!("matched above") };
         self.phase = match RunningMember::new(context, &disk, *check, first_voting_batch) {
@@ -84,6 +86,7 @@ impl StateMachine for Member {
             (_, Input::Directory(directory)) => context.config.directory = directory,
             (_, Input::Entropy(entropy)) => context.add_entropy(&entropy.0),
             (_, Input::DiskLow(is_disk_low)) => self.is_disk_low = is_disk_low,
+            (_, Input::DiskStalled(is_stalled)) => self.is_disk_stalled = is_stalled,
             (Phase::Running(running), input) => running.handle_input(context, input),
             (
                 Phase::Recovering { check, .. },
@@ -102,7 +105,7 @@ impl StateMachine for Member {
         self.context.now = now;
         self.poll_recovery();
         if let Phase::Running(running) = &mut self.phase {
-            running.poll(&mut self.context, self.is_disk_low);
+            running.poll(&mut self.context, self.is_disk_low, self.is_disk_stalled);
         }
         self.context.take_actions()
     }

@@ -219,17 +219,20 @@ impl RunningMember {
         context.prune_stages(batch);
     }
 
-    pub fn poll(&mut self, context: &mut Context, is_disk_low: bool) {
+    pub fn poll(&mut self, context: &mut Context, is_disk_low: bool, is_disk_stalled: bool) {
         let retired_batch = self.certifier.retired_batch();
         let state = OwnState {
             retired_batch,
             is_abstaining: self.is_abstaining(),
             is_disk_low,
+            is_disk_stalled,
             is_lane_stopped: self.entry.as_ref().is_some_and(Entry::is_lane_stopped),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             first_retained_epoch: self.mixer.history.hashes.first_retained_epoch,
         };
         self.health.poll(context, state);
+        (self.transfers)
+            .retain_silent_members(self.health.select_members(context.own_group(), |_| true));
         let ahead = (self.health)
             .select_members(context.own_group(), |state| state.retired_batch > retired_batch);
         self.catch_up.request_checkpoint(context, retired_batch, ahead);

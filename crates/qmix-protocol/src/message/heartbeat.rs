@@ -12,6 +12,8 @@ pub struct OwnState {
     /// It does not sign everything yet, and needs further batches to get there.
     pub is_abstaining: bool,
     pub is_disk_low: bool,
+    /// Its disk completes no write, so it counts toward no quorum.
+    pub is_disk_stalled: bool,
     /// Its own lane gets no further certificate in this epoch.
     pub is_lane_stopped: bool,
     /// The batches that its group has accepted and it has not decided.

@@ -12,6 +12,8 @@ use crate::driver::{DiskState, RecordError};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet, Time};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// A running peer has reconnected and replied within this time.
+const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct RecoveryCheck {
@@ -20,6 +22,8 @@ pub struct RecoveryCheck {
     nonce: [u8; 16],
     next_send_time: Time,
     responders: MemberSet,
+    /// The time at which 2f members had replied.
+    quorum_time: Option<Time>,
     highest_log_index: u64,
     /// The highest open batch that the disk or a reply proves.
     highest_open_batch: BatchNumber,
@@ -39,6 +43,7 @@ impl RecoveryCheck {
             nonce: context.rng.random(),
             next_send_time: context.now,
             responders: MemberSet::EMPTY,
+            quorum_time: None,
             has_passed: false,
         })
     }
@@ -72,14 +77,8 @@ impl RecoveryCheck {
     /// Returns the first batch in which the member may sign, once 2f other members have replied.
     /// The check writes nothing; the first [`Watermarks::stamp_actions`] stores its result.
     pub fn poll(&mut self, context: &mut Context) -> Option<BatchNumber> {
-        if self.responders.len() < 2 * context.committee().fault_count() {
-            if context.is_due(self.next_send_time) {
-                self.next_send_time = context.now + RESEND_INTERVAL;
-                context.is_due(self.next_send_time);
-                for member in self.get_missing_responders(context).iter() {
-                    context.send_to_member(member, Message::Recover { nonce: self.nonce });
-                }
-            }
+        if !self.has_quorum(context) {
+            self.send_requests(context);
             return None;
         }
         if !std::mem::replace(&mut self.has_passed, true) {
@@ -92,6 +91,35 @@ impl RecoveryCheck {
             }
         }
         Some(self.watermarks.record.first_voting_batch)
+    }
+
+    /// Like [`Self::poll`], but waits for the other members too if nothing shows that the group has
+    /// ever decided. 2f+1 members that start on empty directories would otherwise confirm each
+    /// other's disks, and run a second key ceremony.
+    pub fn poll_with_late_replies(&mut self, context: &mut Context) -> Option<BatchNumber> {
+        if self.has_quorum(context)
+            && self.highest_open_batch == BatchNumber::CEREMONY
+            && !self.get_missing_responders(context).is_empty()
+            && !context.is_due(*self.quorum_time.get_or_insert(context.now) + LATE_REPLY_TIMEOUT)
+        {
+            self.send_requests(context);
+            return None;
+        }
+        self.poll(context)
+    }
+
+    fn has_quorum(&self, context: &Context) -> bool {
+        self.responders.len() >= 2 * context.committee().fault_count()
+    }
+
+    fn send_requests(&mut self, context: &mut Context) {
+        if context.is_due(self.next_send_time) {
+            self.next_send_time = context.now + RESEND_INTERVAL;
+            context.is_due(self.next_send_time);
+            for member in self.get_missing_responders(context).iter() {
+                context.send_to_member(member, Message::Recover { nonce: self.nonce });
+            }
+        }
     }
 
     /// Returns the highest open batch that the disk or a reply proves.

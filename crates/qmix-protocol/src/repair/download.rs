@@ -29,7 +29,10 @@ pub enum Authentication {
 pub(super) enum Progress {
     Running,
     Complete(Blob),
-    Failed,
+    /// `is_lost` is set if too few members can have the blob.
+    Failed {
+        is_lost: bool,
+    },
 }
 
 /// A member that has not failed in this download.
@@ -44,7 +47,7 @@ struct Holder {
 pub(super) struct Download {
     pub id: CopyId,
     /// The members that answered [`CopyResponse::Absent`].
-    pub absent_count: usize,
+    absent_count: usize,
     authentication: Authentication,
     holders: BTreeMap<MemberIndex, Holder>,
     /// The manifest whose chunks are fetched.
@@ -149,10 +152,7 @@ impl Download {
             self.select_manifest(context.committee().fault_count());
         }
         let Some(chunk_count) = self.manifest.as_ref().map(|manifest| manifest.0.len()) else {
-            let is_waiting = self.holders.values().any(|holder| holder.request.is_some());
-            let is_possible = self.authentication != Authentication::Attestation
-                || self.holders.len() > context.committee().fault_count();
-            return if is_waiting && is_possible { Progress::Running } else { Progress::Failed };
+            return self.get_manifest_progress(context.committee().fault_count());
         };
         for member in self.get_selected_holders().iter() {
             if self.holders[&member].request.is_none()
@@ -166,6 +166,21 @@ impl Download {
             return Progress::Running;
         }
         Progress::Complete(Blob { chunks: mem::take(&mut self.chunks).into_values().collect() })
+    }
+
+    /// Without a manifest, the download runs for as long as the awaited answers can change its result.
+    fn get_manifest_progress(&self, fault_count: usize) -> Progress {
+        let awaited_count = self.holders.values().filter(|holder| holder.request.is_some()).count();
+        let is_possible =
+            self.authentication != Authentication::Attestation || self.holders.len() > fault_count;
+        // At most f other members remain.
+        let is_lost = self.absent_count >= 2 * fault_count;
+        let may_be_lost = !is_lost && self.absent_count + awaited_count >= 2 * fault_count;
+        if awaited_count > 0 && (is_possible || may_be_lost) {
+            Progress::Running
+        } else {
+            Progress::Failed { is_lost }
+        }
     }
 
     fn get_selected_holders(&self) -> MemberSet {

@@ -133,17 +133,12 @@ impl Repair {
             (Progress::Complete(blob), CopyId::Archive(epoch)) => {
                 context.actions.push(Action::StoreBlob { id: BlobId::EpochHashes { epoch }, blob });
             }
-            (Progress::Failed, id) => {
+            (Progress::Failed { is_lost }, id) => {
                 match id {
                     CopyId::Object(object) => {
                         self.object_times.insert(object, context.now + RETRY_INTERVAL);
                     }
-                    // At most f other members remain.
-                    CopyId::Archive(epoch) => {
-                        let is_lost =
-                            download.absent_count >= 2 * context.committee().fault_count();
-                        hashes.lost.extend(is_lost.then_some(epoch));
-                    }
+                    CopyId::Archive(epoch) => hashes.lost.extend(is_lost.then_some(epoch)),
                 }
                 self.download = None;
                 context.request_poll();

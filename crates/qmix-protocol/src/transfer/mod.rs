@@ -161,6 +161,11 @@ impl Transfers {
         });
     }
 
+    /// Forgets the silence of all but the `reachable` members, since it says nothing about their speed.
+    pub fn retain_silent_members(&mut self, reachable: MemberSet) {
+        self.silent_batch_counts.retain(|&member, _| reachable.contains(member));
+    }
+
     /// Returns the members that have stopped sending steps.
     pub fn get_silent_members(&self) -> MemberSet {
         let counts = self.silent_batch_counts.iter();

@@ -101,3 +101,20 @@ fn members_that_receive_nothing_from_the_previous_group_count_as_unreachable() {
         assert_eq!(find_refusal(3), Some(RefusalReason::NoQuorum { group }));
     }
 }
+
+#[test]
+fn group_whose_last_holders_cannot_hand_a_batch_over_causes_a_refusal() {
+    let last_holders = build_cascade()[0].0.committee().get_last_holders();
+    let holders = Vec::from_iter(last_holders.iter().filter(|member| member.0 != 6));
+    for group in (0..2).map(GroupIndex) {
+        // The first holders have crashed, and the next has no link to the following group.
+        let find_refusal = |crashed_count: usize| {
+            find_refusal_after_fault(|from, to| {
+                let is_cut = from.member == holders[crashed_count] && to.group > group;
+                from.group == group && (is_cut || holders[..crashed_count].contains(&from.member))
+            })
+        };
+        assert_eq!(find_refusal(1), None);
+        assert_eq!(find_refusal(2), Some(RefusalReason::NoQuorum { group: group.next() }));
+    }
+}

@@ -2,9 +2,8 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use parking_lot::Mutex;
 use qmix_protocol::driver::Secrets;
 
 use super::effects::{Effect, EffectExecutor};
@@ -31,8 +30,6 @@ pub struct Committer {
     sender: mpsc::Sender<Transaction>,
     executor: Arc<EffectExecutor>,
     pending_action_count: Arc<AtomicUsize>,
-    /// The start of the running commit.
-    commit_start: Arc<Mutex<Option<Instant>>>,
 }
 
 struct Writer {
@@ -43,7 +40,6 @@ struct Writer {
     repair_time: Instant,
     executor: Arc<EffectExecutor>,
     pending_action_count: Arc<AtomicUsize>,
-    commit_start: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Committer {
@@ -55,12 +51,8 @@ impl Committer {
         executor: EffectExecutor,
     ) -> std::io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
-        let committer = Self {
-            sender,
-            executor: Arc::new(executor),
-            pending_action_count: Arc::default(),
-            commit_start: Arc::default(),
-        };
+        let committer =
+            Self { sender, executor: Arc::new(executor), pending_action_count: Arc::default() };
         let mut writer = Writer {
             scope: scope.clone(),
             services,
@@ -69,7 +61,6 @@ impl Committer {
             repair_time: Instant::now() + REPAIR_INTERVAL,
             executor: committer.executor.clone(),
             pending_action_count: committer.pending_action_count.clone(),
-            commit_start: committer.commit_start.clone(),
         };
         scope.spawn_thread(
             "writer",
@@ -90,11 +81,6 @@ impl Committer {
         }
     }
 
-    /// Returns the time for which the running commit has held back the member's messages.
-    pub fn get_commit_duration(&self) -> Duration {
-        self.commit_start.lock().map_or(Duration::ZERO, |start| start.elapsed())
-    }
-
     pub fn count_pending_actions(&self) -> usize {
         self.pending_action_count.load(Ordering::SeqCst)
     }
@@ -109,7 +95,6 @@ impl Writer {
             result => result.ok()?,
         };
         let transactions: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
-        *self.commit_start.lock() = Some(Instant::now());
         let mut group = Transaction::default();
         for transaction in transactions {
             if transaction.secrets.is_some() {
@@ -126,13 +111,14 @@ impl Writer {
             }
         }
         self.commit_group(group)?;
+        let Services { disk, volume, .. } = &*self.services;
         if self.records.needs_compaction()
-            && let Err(error) =
-                self.services.volume.check_writable().and_then(|()| self.records.compact_log())
+            && let Err(error) = disk.time_operation(|| {
+                volume.check_writable().and_then(|()| self.records.compact_log())
+            })
         {
             tracing::warn!("cannot compact the record log: {error}");
         }
-        *self.commit_start.lock() = None;
         Some(())
     }
 
@@ -140,7 +126,8 @@ impl Writer {
         if Instant::now() < self.repair_time {
             return;
         }
-        if let Err(error) = self.records.repair_file().and(self.secrets.repair_file()) {
+        let repair = || self.records.repair_file().and(self.secrets.repair_file());
+        if let Err(error) = self.services.disk.time_operation(repair) {
             tracing::warn!("cannot repair the records or the secrets: {error}");
         }
         self.repair_time = Instant::now() + REPAIR_INTERVAL;

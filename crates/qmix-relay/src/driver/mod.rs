@@ -9,9 +9,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use qmix_protocol::api::{MemberStatus, Refusal, RefusalReason, Response};
+use qmix_protocol::api::{
+    InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response, SubmitResponse,
+};
 use qmix_protocol::driver::{RequestId, StateMachine};
-use qmix_protocol::{Action, Input, Time};
+use qmix_protocol::{Action, Input, Message, Time};
 use tokio::sync::{oneshot, watch};
 
 use commit::{Committer, Transaction};
@@ -23,7 +25,7 @@ use crate::buckets::BucketStore;
 use crate::input_queue::{InputQueue, RETRY_AFTER_MS};
 use crate::runtime::scope::Scope;
 use crate::services::Services;
-use crate::storage::{BlobStore, MemberStorage, REPAIR_INTERVAL};
+use crate::storage::{BlobStore, MemberStorage, REPAIR_INTERVAL, STALL_TIMEOUT};
 use crate::transport::{Command, Transport};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
@@ -36,9 +38,6 @@ const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(3);
 /// The member is suspended while a write fails, or while more than this waits for a slow disk.
 const MAX_PENDING_ACTION_COUNT: usize = 20_000;
 const MAX_PENDING_WRITE_BYTES: usize = 256 << 20;
-
-/// A commit that takes this long has delayed the member's heartbeats, so its peers do not count it.
-const MAX_COMMIT_DURATION: Duration = Duration::from_secs(4);
 
 /// What a driver connects a state machine to.
 pub struct DriverParts {
@@ -86,6 +85,8 @@ pub fn start_driver(
         responders: BTreeMap::new(),
         next_request_id: RequestId(0),
         is_disk_low: false,
+        is_disk_stalled: false,
+        disk_refusal: None,
         scope: scope.clone(),
         services,
         inputs,
@@ -129,6 +130,9 @@ struct Driver {
     responders: BTreeMap<RequestId, oneshot::Sender<Response>>,
     next_request_id: RequestId,
     is_disk_low: bool,
+    is_disk_stalled: bool,
+    /// Set while the disk keeps the member from answering requests.
+    disk_refusal: Option<Refusal>,
     status: watch::Sender<Arc<MemberStatus>>,
 }
 
@@ -145,6 +149,7 @@ impl Driver {
             let is_suspended = has_write_error
                 || self.committer.count_pending_actions() > MAX_PENDING_ACTION_COUNT
                 || self.writes.count_pending_bytes() > MAX_PENDING_WRITE_BYTES;
+            self.refuse_requests();
             if !is_suspended && (self.handle_inputs() || round_start >= poll_time) {
                 let (actions, deadline) = self.member.poll_actions(self.get_time());
                 self.dispatch_actions(actions);
@@ -173,6 +178,22 @@ impl Driver {
         Time(self.start.elapsed())
     }
 
+    /// Answers the queued requests while the member's own responses would wait for the disk.
+    fn refuse_requests(&self) {
+        while let Some(refusal) = &self.disk_refusal
+            && let Some((request, responder)) = self.inputs.pop_request()
+        {
+            let response = match request {
+                Request::Submit { .. } => {
+                    Response::Submit(SubmitResponse::Refused(refusal.clone()))
+                }
+                Request::QueryInclusion(_) => Response::Inclusion(InclusionResponse::Pending),
+            };
+            // The client may have left.
+            drop(responder.send(response));
+        }
+    }
+
     /// Returns whether there was any input.
     fn handle_inputs(&mut self) -> bool {
         let mut has_input = false;
@@ -184,7 +205,9 @@ impl Driver {
         self.inputs.drain_messages(false, CONTROL_BUDGET, &mut handle);
         self.inputs.drain_messages(true, BULK_BUDGET, &mut handle);
         let deadline = Instant::now() + REQUEST_BUDGET;
-        while let Some((request, responder)) = self.inputs.pop_request() {
+        while self.disk_refusal.is_none()
+            && let Some((request, responder)) = self.inputs.pop_request()
+        {
             let id = self.next_request_id;
             self.next_request_id.0 += 1;
             self.responders.insert(id, responder);
@@ -202,6 +225,12 @@ impl Driver {
         let mut jobs = Vec::new();
         for action in actions {
             match action {
+                // The commit for which it would wait may never end.
+                Action::Send { to, message: Message::Heartbeat(heartbeat) }
+                    if heartbeat.state.is_disk_stalled =>
+                {
+                    self.transport.submit_command(to, Command::Send(heartbeat.into()))
+                }
                 Action::Send { to, message } => {
                     effects.push(Effect::Transport(to, Command::Send(message)))
                 }
@@ -265,17 +294,24 @@ impl Driver {
             self.is_disk_low = !self.is_disk_low;
             self.inputs.push_local(Input::DiskLow(self.is_disk_low));
         }
+        if self.services.disk.is_stalled() != self.is_disk_stalled {
+            self.is_disk_stalled = !self.is_disk_stalled;
+            self.inputs.push_local(Input::DiskStalled(self.is_disk_stalled));
+        }
         let mut status = self.member.get_status(self.get_time());
-        if is_suspended {
-            let reason = RefusalReason::DiskLow { group: status.group };
-            status.refusal = Some(Refusal { reason, retry_after_ms: RETRY_AFTER_MS });
-            status.is_accepting_stamps = false;
+        let reason = if is_suspended {
             status.alarms.push("the member is suspended until its disk writes complete".into());
-        } else if self.committer.get_commit_duration() > MAX_COMMIT_DURATION {
-            let reason = RefusalReason::NotReady;
-            status.refusal = Some(Refusal { reason, retry_after_ms: RETRY_AFTER_MS });
+            Some(RefusalReason::DiskLow { group: status.group })
+        } else if self.is_disk_stalled {
+            status.alarms.push(format!("a disk write or read has taken over {STALL_TIMEOUT:?}"));
+            Some(RefusalReason::NotReady)
+        } else {
+            None
+        };
+        self.disk_refusal = reason.map(|reason| Refusal { reason, retry_after_ms: RETRY_AFTER_MS });
+        if let Some(refusal) = &self.disk_refusal {
+            status.refusal = Some(refusal.clone());
             status.is_accepting_stamps = false;
-            status.alarms.push(format!("a disk write has taken over {MAX_COMMIT_DURATION:?}"));
         }
         self.status.send_replace(Arc::new(status));
     }

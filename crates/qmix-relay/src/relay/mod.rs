@@ -3,13 +3,17 @@
 pub(crate) mod environment;
 
 use std::collections::BTreeMap;
+use std::future::ready;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use axum::Router;
+use futures_util::FutureExt;
 use qmix_client::directory::{DirectoryLoader, LoadError};
 use qmix_protocol::directory::Directory;
+use tokio::net::TcpListener;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
@@ -25,7 +29,7 @@ use crate::net::tls::TlsIdentity;
 use crate::process::{raise_file_limit, wait_for_shutdown};
 use crate::runtime::scope::Scope;
 use crate::services::Services;
-use crate::storage::Disk;
+use crate::storage::{Disk, PROBE_INTERVAL};
 use crate::supervisor::Supervisor;
 use crate::supervisor::invalid_state::NoPeerQuorum;
 use crate::transport::{PeerPort, open_peer_port, serve_peers};
@@ -90,11 +94,19 @@ impl Relay {
         let spool =
             ResponseSpool::new(config.data_directory.clone(), limits.max_unsent_memory_bytes)?;
 
-        let loader = DirectoryLoader::new(config.network.clone());
-        let directory = wait_for_directory(&loader, config.network.get_poll_interval()).await?;
+        let gossip = Arc::new(Gossip::new(DirectoryLoader::new(config.network.clone())));
+        let build_server = |acceptor, router| {
+            let (metrics, uplink) = (services.metrics.clone(), services.uplink.clone());
+            Server { acceptor, router, limits, metrics, uplink, spool: spool.clone() }
+        };
+        let acceptor =
+            PublicAcceptor::new(&services.tls, |_| Box::pin(ready(Some(Default::default()))));
+        let upload_server = build_server(acceptor, gossip::build_router(gossip.clone()));
+        let serve_uploads = upload_server.serve_clients(clone_listener(&public_listener)?);
+        let interval = config.network.get_poll_interval();
+        let directory = wait_for_directory(&gossip.loader, interval, serve_uploads).await?;
         let (directory, directory_receiver) = watch::channel(directory);
         let (members, member_receiver) = watch::channel(BTreeMap::new());
-        let gossip = Arc::new(Gossip::new(loader));
         let handle = RelayHandle {
             gossip: gossip.clone(),
             members: member_receiver,
@@ -122,12 +134,11 @@ impl Relay {
         let (gateway, check_health) = (handle.clone(), environment.check_health);
         let acceptor =
             PublicAcceptor::new(&services.tls, move |address| check_health(&gateway, address));
-        let (metrics, uplink) = (services.metrics.clone(), services.uplink.clone());
-        let server = Server { acceptor, router, limits, metrics, uplink, spool };
-        scope.spawn_task(server.serve_clients(public_listener));
+        scope.spawn_task(build_server(acceptor, router).serve_clients(public_listener));
         scope.spawn_task(gossip.run_exchanges());
         let find_transport = move |cascade| Some(handle.get_member(cascade)?.transport.clone());
         scope.spawn_task(serve_peers(scope.clone(), relay.peer_port.clone(), find_transport));
+        scope.spawn_task(probe_disk(scope.clone(), services.clone()));
         let handle = relay.get_handle();
         scope.spawn_task(async move {
             loop {
@@ -184,19 +195,50 @@ pub fn build_router(relay: &RelayHandle) -> Router {
         .merge(gossip::build_router(relay.gossip.clone()))
 }
 
-/// Retries a failed download, since a relay may start before the first version is published.
+fn clone_listener(listener: &TcpListener) -> std::io::Result<TcpListener> {
+    TcpListener::from_std(listener.as_fd().try_clone_to_owned()?.into())
+}
+
+/// Retries a failed download, since a relay may start before the first version is published. After
+/// the first failure it also runs `serve_uploads`, so that other relays can replace the mirror.
 async fn wait_for_directory(
     loader: &DirectoryLoader,
     interval: Duration,
+    serve_uploads: impl Future<Output = ()>,
 ) -> Result<Arc<Directory>> {
-    loop {
-        match loader.load().await {
-            Err(error @ LoadError::Download { .. }) => {
-                tracing::warn!("{error}; trying again in {interval:?}");
-                tokio::time::sleep(interval).await;
-            }
-            result => return Ok(result?.directory),
+    let download = async || match loader.load().await {
+        Err(error @ LoadError::Download { .. }) => {
+            tracing::warn!("{error}; trying again in {interval:?}");
+            Ok(None)
         }
+        result => result.map(|loaded| Some(loaded.directory)),
+    };
+    if let Some(directory) = download().await? {
+        return Ok(directory);
+    }
+    let retry_downloads = async {
+        loop {
+            tokio::time::sleep(interval).await;
+            if let Some(result) = download().await.transpose() {
+                return result;
+            }
+        }
+    };
+    let mut files = loader.watch_file();
+    tokio::select! {
+        result = retry_downloads => drop(result?),
+        _ = files.wait_for(Option::is_some).map(drop) => {}
+        () = serve_uploads => {}
+    }
+    loader.get_directory().context("the public port closed before a directory arrived")
+}
+
+async fn probe_disk(scope: Scope, services: Arc<Services>) {
+    loop {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        let services = services.clone();
+        // The scope reports a panic.
+        let _ = scope.spawn_blocking(move || services.disk.write_probe()).await;
     }
 }
 

@@ -1,4 +1,4 @@
-//! The data directory: its lock, its free space and the retry of failed writes.
+//! The data directory: its lock, its free space, the retry of failed writes and the timing of hung ones.
 
 use std::collections::VecDeque;
 use std::fmt::Display;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use qmix_protocol::CascadeId;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,10 @@ use crate::runtime::scope::Scope;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A write error is reported for this long after its last occurrence.
 const ERROR_LIFETIME: Duration = Duration::from_secs(2);
+/// The disk is stalled while one operation has taken longer. With the [`PROBE_INTERVAL`], peers learn
+/// of a hung disk as soon as they would of a crash.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Free space below this is low. It holds the largest backlog that admission control allows.
 pub const LOW_FREE_BYTES: u64 = 2 << 30;
 const HISTORY_INTERVAL: Duration = Duration::from_secs(60);
@@ -39,7 +43,7 @@ pub struct Disk {
     directory: PathBuf,
     volume: Arc<dyn Volume>,
     state: Mutex<State>,
-    _lock_file: std::fs::File,
+    lock_file: std::fs::File,
 }
 
 #[derive(Default)]
@@ -49,6 +53,8 @@ struct State {
     usable_bytes: u64,
     history: VecDeque<(Instant, u64)>,
     last_error: Option<(Instant, String)>,
+    /// The start time of each running operation, in ascending order.
+    operation_starts: Vec<Instant>,
 }
 
 impl State {
@@ -75,7 +81,7 @@ impl Disk {
             result => result.context("cannot lock data_directory")?,
         }
         let state = Mutex::default();
-        let disk = Self { directory: directory.into(), volume, state, _lock_file: lock_file };
+        let disk = Self { directory: directory.into(), volume, state, lock_file };
         disk.measure_free_space(0);
         Ok(disk)
     }
@@ -92,7 +98,8 @@ impl Disk {
         mut write: impl FnMut() -> Result<(), E>,
     ) -> bool {
         while !scope.is_cancelled() {
-            let message = match self.volume.check_writable().map(|()| write()) {
+            let attempt = || self.volume.check_writable().map(|()| write());
+            let message = match self.time_operation(attempt) {
                 Ok(Ok(())) => return true,
                 Ok(Err(error)) => format!("{error:#}"),
                 Err(error) => error.to_string(),
@@ -106,6 +113,29 @@ impl Disk {
             std::thread::sleep(RETRY_INTERVAL);
         }
         false
+    }
+
+    /// Calls `operation`, which stalls the disk if it takes longer than [`STALL_TIMEOUT`].
+    pub(crate) fn time_operation<T>(&self, operation: impl FnOnce() -> T) -> T {
+        let mut state = self.state.lock();
+        let start = Instant::now();
+        state.operation_starts.push(start);
+        let result = MutexGuard::unlocked(&mut state, operation);
+        let index = state.operation_starts.partition_point(|&other| other < start);
+        state.operation_starts.remove(index);
+        result
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        let state = self.state.lock();
+        state.operation_starts.first().is_some_and(|start| start.elapsed() > STALL_TIMEOUT)
+    }
+
+    /// Writes to the lock file once. Between batches the members write nothing, and would notice a
+    /// hung disk only after the cascade had taken further tips.
+    pub(crate) fn write_probe(&self) {
+        // The members' own writes report errors.
+        let _ = self.time_operation(|| self.volume.write_probe(&self.lock_file));
     }
 
     /// Updates the free space. A file system that cannot be queried counts as full.

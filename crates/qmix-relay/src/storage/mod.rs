@@ -29,6 +29,7 @@ use qmix_protocol::driver::{DiskState, Secrets};
 
 pub use blobs::BlobStore;
 pub use disk::{Disk, DiskStatus, LOW_FREE_BYTES};
+pub(crate) use disk::{PROBE_INTERVAL, STALL_TIMEOUT};
 pub use record_log::{RecordChange, RecordLog};
 pub use secrets::SecretsFile;
 pub use volume::{LocalVolume, Volume};

@@ -1,6 +1,8 @@
 //! The file system that holds the data directory.
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use rustix::fs::{Access, access, statvfs};
@@ -10,6 +12,11 @@ pub trait Volume: Send + Sync {
 
     /// Fails while the volume takes no writes. The relay then starts none, and retries later.
     fn check_writable(&self) -> io::Result<()>;
+
+    /// Overwrites one byte of `file` durably, which blocks while the volume hangs.
+    fn write_probe(&self, file: &File) -> io::Result<()> {
+        file.write_all_at(&[0], 0).and_then(|()| file.sync_data())
+    }
 }
 
 /// The volume of this machine that holds the given directory.

@@ -6,14 +6,18 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use qmix_crypto::Digest;
-use qmix_protocol::api::{InclusionQuery, InclusionResponse, Request, Response};
+use qmix_protocol::api::{
+    InclusionQuery, InclusionResponse, RefusalReason, Request, Response, SubmitResponse,
+};
 use qmix_protocol::blob::{Blob, BlobId};
 use qmix_protocol::driver::{
     BlobReader, DiskState, Event, Job, JobOutput, RecordKey, Secrets, Table,
 };
-use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch, Input, mixing};
+use qmix_protocol::health::{Heartbeat, OwnState};
+use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch, GroupIndex, Input, Message, mixing};
 
 use super::fixture::{Network, build_message, get_peer, stop_relay, wait_until};
+use crate::MemberHandle;
 use crate::storage::{MemberStorage, sync_failures};
 
 const BLOB_ID: BlobId = BlobId::Input { batch: BatchNumber(1) };
@@ -44,6 +48,16 @@ fn build_job(priority: u64, function: impl FnOnce() + Send + 'static) -> Action 
     Action::RunJob(Job { priority, work: Default::default(), function })
 }
 
+async fn submit_refused_packet(member: &MemberHandle) -> RefusalReason {
+    let (epoch, packet, packet_hash) = Default::default();
+    let response =
+        member.send_request(Request::Submit { epoch, packet, packet_hash, stamp_level: 0 });
+    match tokio::time::timeout(std::time::Duration::from_secs(30), response).await {
+        Ok(Response::Submit(SubmitResponse::Refused(refusal))) => refusal.reason,
+        response => panic!("expected a refusal, got {response:?}"),
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn full_disk_delays_effects_and_loses_nothing() {
     let network = Network::new();
@@ -68,6 +82,12 @@ async fn full_disk_delays_effects_and_loses_nothing() {
     assert_eq!(peer_probe.list_received(0, false), [0; 0]);
     assert_eq!(*probe.events.lock(), []);
     assert_eq!(probe.count_inputs(|input| matches!(input, Input::BlobStored(_))), 0);
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    let reason = RefusalReason::DiskLow { group: GroupIndex(0) };
+    let get_reason = || member.get_status().refusal.clone().map(|refusal| refusal.reason);
+    wait_until("the refusal", || get_reason() == Some(reason.clone())).await;
+    assert_eq!(submit_refused_packet(&member).await, reason);
+    drop(member);
 
     probe.is_disk_full.store(false, Ordering::SeqCst);
     wait_until("DiskLow", || count_disk_inputs(true) == 1).await;
@@ -259,8 +279,7 @@ async fn member_with_a_hung_disk_refuses_tips() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the member still takes tips")]
-async fn known_issue_member_with_a_hung_blob_write_takes_tips() {
+async fn member_with_a_hung_blob_write_refuses_tips() {
     let network = Network::new();
     let [(relay, probe), _peer] = network.start_pair().await;
     let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
@@ -273,6 +292,32 @@ async fn known_issue_member_with_a_hung_blob_write_takes_tips() {
     let refusal = member.get_status().refusal.clone();
     probe.is_disk_blocked.store(false, Ordering::SeqCst);
     assert!(refusal.is_some(), "the member still takes tips");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_member_notices_a_hung_disk_and_tells_its_peers_despite_a_pending_commit() {
+    let network = Network::new();
+    let [(relay, probe), (_peer, peer_probe)] = network.start_pair().await;
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    let is_stalled = || {
+        probe.inputs.lock().iter().rev().find_map(|input| match input {
+            Input::DiskStalled(is_stalled) => Some(*is_stalled),
+            _ => None,
+        })
+    };
+    probe.is_disk_blocked.store(true, Ordering::SeqCst);
+    wait_until("the stall", || is_stalled() == Some(true)).await;
+    assert_eq!(submit_refused_packet(&member).await, RefusalReason::NotReady);
+
+    let state = OwnState { is_disk_stalled: true, ..OwnState::default() };
+    let message = Heartbeat { state, ..Heartbeat::default() }.into();
+    probe.queue_poll([put_record(1), emit_event(1), Action::Send { to: get_peer(1), message }]);
+    let is_heartbeat =
+        |input: &Input| matches!(input, Input::Message { message: Message::Heartbeat(_), .. });
+    wait_until("the heartbeat", || peer_probe.count_inputs(is_heartbeat) == 1).await;
+    assert_eq!(*probe.events.lock(), []);
+    probe.is_disk_blocked.store(false, Ordering::SeqCst);
+    wait_until("the end of the stall", || is_stalled() == Some(false)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

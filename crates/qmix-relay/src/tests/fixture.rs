@@ -89,6 +89,13 @@ impl Probe {
         self.polls.lock().push(actions.into_iter().collect());
     }
 
+    fn wait_for_disk(&self) {
+        let start = Instant::now();
+        while self.is_disk_blocked.load(Ordering::SeqCst) && start.elapsed() < WAIT_TIMEOUT {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
     pub fn count_inputs(&self, predicate: impl Fn(&Input) -> bool) -> usize {
         self.inputs.lock().iter().filter(|input| predicate(input)).count()
     }
@@ -180,14 +187,16 @@ impl Volume for Probe {
     }
 
     fn check_writable(&self) -> io::Result<()> {
-        let start = Instant::now();
-        while self.is_disk_blocked.load(Ordering::SeqCst) && start.elapsed() < WAIT_TIMEOUT {
-            std::thread::sleep(Duration::from_millis(5));
-        }
+        self.wait_for_disk();
         if self.is_disk_full.load(Ordering::SeqCst) {
             self.failed_write_count.fetch_add(1, Ordering::SeqCst);
             return Err(io::ErrorKind::StorageFull.into());
         }
+        Ok(())
+    }
+
+    fn write_probe(&self, _: &std::fs::File) -> io::Result<()> {
+        self.wait_for_disk();
         Ok(())
     }
 }

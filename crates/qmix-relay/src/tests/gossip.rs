@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use qmix_protocol::api::{EpochKeys, MemberStatus};
 use qmix_protocol::certificate::EpochKeysStatement;
 use qmix_protocol::committee::{Certificate, MultiSignature};
 use qmix_protocol::packet_format::DirectorySummary;
 use qmix_protocol::{CascadeId, Epoch, MemberSet};
+use tokio::time::timeout;
 
-use super::fixture::{Network, wait_until};
+use super::fixture::{Network, start_probed_relay, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn relay_asks_its_group_for_a_missing_version_until_it_arrives() {
@@ -50,4 +52,34 @@ async fn relay_downloads_a_version_while_uploads_are_queued() {
         holders.push(network.start_relay(index).await);
     }
     wait_until("version 2", || gossip.get_file().directory.version == 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_asks_its_group_for_the_version_of_a_decided_activation() {
+    let mut network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    probe.version_failure_count.store(usize::MAX, Ordering::SeqCst);
+    let (holder, holder_probe) = network.start_relay(3).await;
+    holder_probe.version_failure_count.store(20, Ordering::SeqCst);
+    network.publish_directory();
+    holder.get_handle().gossip.loader.load().await.unwrap();
+    *probe.status.lock() = Some(MemberStatus { is_activation_missing: true, ..Default::default() });
+    wait_until("version 2", || relay.get_handle().gossip.get_file().directory.version == 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_without_a_directory_gets_it_from_other_relays_while_the_mirror_is_down() {
+    let network = Network::new();
+    let mut peers = Vec::new();
+    for index in 1..8 {
+        peers.push(network.start_relay(index).await);
+    }
+    let mut config = network.build_config(0);
+    // That relay does not run, and its port is reserved.
+    let mirror_address = &network.get_descriptor(11).public_address;
+    config.network.directory = format!("http://{mirror_address}/directory").parse().unwrap();
+    let start = start_probed_relay(config, Default::default());
+    let (relay, _) =
+        timeout(Duration::from_secs(90), start).await.expect("the relay did not start");
+    assert!(relay.get_handle().get_member(CascadeId(0)).is_some());
 }

@@ -53,3 +53,17 @@ fn move_keeps_the_archive_and_a_forwarded_port() {
     let descriptor = fs::read_to_string(operators.get_path("relay/descriptor.toml")).unwrap();
     assert!(descriptor.contains("[2001:db8::1]:7500") && descriptor.contains("[2001:db8::1]:8443"));
 }
+
+#[test]
+fn relay_with_a_wrong_network_exits_with_the_code_that_prevents_a_restart() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(2, 1, "");
+    operators.sign_and_publish();
+    let path = operators.get_path("relay-0/relay.toml");
+    let network = operators.read_published().network.to_string();
+    let config = fs::read_to_string(&path).unwrap();
+    assert!(config.contains(&network), "{config}");
+    fs::write(&path, config.replace(&network, &"0".repeat(network.len()))).unwrap();
+    let output = operators.get_output("relay run --config relay-0/relay.toml");
+    assert_exit_code(&output, 2, "check `network`");
+}

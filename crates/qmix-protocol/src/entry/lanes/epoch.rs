@@ -330,13 +330,11 @@ impl EpochLanes {
                 Phase::Closed => lane.decided,
                 _ => lane.get_certified_tip(),
             };
-            while let Some(header) = lane.pop_receipt_request(tip.height) {
-                let BlockHeader { epoch, height, .. } = header;
-                let signature = context.signer().sign_bls(&header.to_receipt_statement());
+            while let Some((height, signature)) = lane.pop_receipt_share(context, tip.height) {
                 if lane.owner == self.own_index {
                     self.gateway.handle_receipt_share(context, lane.owner, height, signature);
                 } else {
-                    let message = Message::ReceiptShare { epoch, height, signature };
+                    let message = Message::ReceiptShare { epoch: self.epoch, height, signature };
                     context.send_to_member(lane.owner, message);
                 }
             }

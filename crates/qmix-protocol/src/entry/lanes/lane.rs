@@ -5,8 +5,8 @@ use std::mem;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use qmix_crypto::Digest;
 use qmix_crypto::packet::POSTED_PACKET_BYTES;
+use qmix_crypto::{BlsSignature, Digest};
 use rayon::prelude::*;
 
 use crate::context::Context;
@@ -53,7 +53,8 @@ pub struct Lane {
     /// Headers of certified blocks and their ancestors.
     headers: BTreeMap<u64, BlockHeader>,
     requested_receipts: BTreeSet<u64>,
-    signed_receipts: BTreeSet<u64>,
+    /// A gateway can have them repeated, so each is signed only once.
+    signed_receipts: BTreeMap<u64, BlsSignature>,
     /// The highest height that a report named.
     pub reported_height: u64,
     /// The highest certificate that this member has reported or forwarded.
@@ -81,7 +82,7 @@ impl Lane {
             blocks: BTreeMap::new(),
             headers: BTreeMap::new(),
             requested_receipts: BTreeSet::new(),
-            signed_receipts: BTreeSet::new(),
+            signed_receipts: BTreeMap::new(),
             reported_height: 0,
             announced_height: 0,
             unverified_blocks: BTreeMap::new(),
@@ -324,22 +325,28 @@ impl Lane {
 
     /// Schedules one receipt share for the certified block at `height`.
     pub fn request_receipt(&mut self, height: u64) {
-        if self.headers.contains_key(&height) && !self.signed_receipts.contains(&height) {
+        if self.headers.contains_key(&height) && !self.signed_receipts.contains_key(&height) {
             self.requested_receipts.insert(height);
         }
     }
 
     /// Schedules the receipt shares again that may have been lost.
     pub fn repeat_receipts(&mut self) {
-        self.requested_receipts.append(&mut self.signed_receipts);
+        self.requested_receipts.extend(self.signed_receipts.keys());
     }
 
-    /// Returns the next header up to `max_height` for which the gateway awaits a receipt share.
-    pub fn pop_receipt_request(&mut self, max_height: u64) -> Option<BlockHeader> {
+    /// Returns the next height up to `max_height` for which the gateway awaits a receipt share, and
+    /// that share.
+    pub fn pop_receipt_share(
+        &mut self,
+        context: &Context,
+        max_height: u64,
+    ) -> Option<(u64, BlsSignature)> {
         let height = *self.requested_receipts.first().filter(|&&height| height <= max_height)?;
         self.requested_receipts.remove(&height);
-        self.signed_receipts.insert(height);
-        self.headers.get(&height).copied()
+        let statement = self.headers.get(&height)?.to_receipt_statement();
+        let sign = || context.signer().sign_bls(&statement);
+        Some((height, *self.signed_receipts.entry(height).or_insert_with(sign)))
     }
 
     /// Iterates over the reported heights whose certified block the member lacks. A held block that

@@ -1,6 +1,7 @@
 //! Member 0 cheats, and tries to get a victim's packet into a batch with few other senders.
 
 use super::group::{Group, MEMBER_COUNT, build_parameters};
+use crate::api::RefusalReason;
 use crate::directory::CascadeState::{Active, Draining, Standby};
 use crate::directory::Parameters;
 use crate::entry::Message;
@@ -135,13 +136,67 @@ fn byzantine_member_cannot_choose_the_senders_while_only_some_members_have_the_v
     assert_enough_senders(&mut group, victim);
 }
 
-/// Member 3 acknowledges nothing without the version, so member 0 decides which blocks are certified.
 #[test]
-#[should_panic(expected = "has 0 other senders")]
-fn known_issue_byzantine_member_cannot_choose_the_senders_while_one_member_lacks_an_activation() {
+fn byzantine_member_cannot_choose_the_senders_while_one_member_lacks_an_activation() {
     let mut group = build_group(8);
     group.set_cascade_state(0..MEMBER_COUNT, Standby);
     group.run_until(|group| group.get_open_position().epoch == Epoch(2));
+    assert_enough_senders_without_member_3(group);
+}
+
+#[test]
+fn byzantine_member_cannot_choose_the_senders_at_the_first_activation_of_a_new_cascade() {
+    let mut group = build_group(600);
+    group.set_cascade_state(0..MEMBER_COUNT, Standby);
+    group.nodes.iter_mut().for_each(|node| node.disk = Default::default());
+    group.restart_members(0..MEMBER_COUNT);
+    group.run_until(|group| {
+        group.get_status(1).refusal.is_some_and(|refusal| refusal.reason == RefusalReason::Inactive)
+    });
+    assert_enough_senders_without_member_3(group);
+}
+
+/// A drained member must acknowledge nothing until its relay has downloaded the version.
+#[test]
+#[should_panic(expected = "has 0 other senders")]
+fn known_issue_byzantine_member_chooses_the_senders_while_a_drained_member_lacks_an_activation() {
+    let mut group = build_group(8);
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_until(|group| group.get_status(3).is_drained);
+    assert_enough_senders_without_member_3(group);
+}
+
+#[test]
+fn drained_member_asks_for_the_version_of_a_decided_activation() {
+    let mut group = build_group(8);
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_until(|group| group.get_status(3).is_drained);
+    assert!(!group.get_status(3).is_activation_missing);
+    group.set_cascade_state(0..3, Active);
+    group.run_until(|group| group.get_status(0).refusal.is_none());
+    assert!(group.get_status(3).is_activation_missing);
+    group.set_cascade_state(3..4, Active);
+    group.run_step();
+    assert!(!group.get_status(3).is_activation_missing);
+}
+
+#[test]
+fn member_that_followed_an_activation_follows_the_next_deactivation_and_drains() {
+    let mut group = build_group(600);
+    group.set_cascade_state(0..MEMBER_COUNT, Standby);
+    group.run_until(|group| group.get_open_position().epoch == Epoch(2));
+    group.set_cascade_state(0..3, Active);
+    run_senders_until(&mut group, |group| group.submissions.len() == 60);
+    assert_eq!(group.get_open_position().epoch, Epoch(2));
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_for_ms(60_000);
+    group.run_until(|group| group.get_status(3).is_drained);
+    group.verify_promises();
+}
+
+/// Activates the cascade at all members but 3. If that one acknowledges nothing, member 0 decides
+/// which blocks are certified.
+fn assert_enough_senders_without_member_3(mut group: Group) {
     group.set_cascade_state(0..3, Active);
     group.run_until(|group| group.get_status(0).refusal.is_none());
     group.link_filter = Box::new(|from, _, message| {

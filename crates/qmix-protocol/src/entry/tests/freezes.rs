@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::faults::{build_block, count_messages};
 use super::group::{Group, MEMBER_COUNT, build_parameters, build_short_epoch_parameters};
+use crate::directory::Parameters;
 use crate::encoding::encode;
 use crate::entry::{BlockHeader, EntryLedger, EpochStage, LaneTip, Message};
 use crate::ids::{BatchNumber, Epoch, MemberIndex, MemberSet};
@@ -155,6 +156,21 @@ fn late_report_cannot_take_the_other_senders_out_of_the_next_batch() {
         });
     let min_sender_count = 800 / SENDER_INTERVAL_MS;
     assert!(sender_counts.iter().all(|&count| count >= min_sender_count), "{sender_counts:?}");
+}
+
+#[test]
+fn leader_that_delays_its_batch_leaves_the_next_one_its_senders() {
+    // The batches of the second case are not full, so no report is frozen.
+    for min_batch_size in [4, 1000] {
+        let mut group = Group::new(5, Parameters { min_batch_size, ..build_parameters() });
+        run_senders_until(&mut group, |group| group.get_open_position().number.0 == 3);
+        let sender_count = isolate_victim_with_late_report(&mut group);
+        let regular_count = count_senders(&group, 2);
+        assert!(
+            sender_count * 10 >= regular_count * 8,
+            "{sender_count} of {regular_count} senders"
+        );
+    }
 }
 
 #[test]

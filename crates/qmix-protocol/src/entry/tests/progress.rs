@@ -66,6 +66,38 @@ fn group_that_decides_no_batch_signs_no_receipts_until_it_does() {
     assert!(group.is_saved(0) && group.is_saved(submission));
 }
 
+#[test]
+fn receipts_wait_for_a_decision_from_5_s_after_the_reports() {
+    let mut group = Group::new(1, build_parameters());
+    group.paused_reporters = MemberSet(0b0110);
+    group.submit_new_packet(1);
+    group.run_until(|group| group.reports.len() == 2);
+    group.run_for_ms(4000);
+    let submission = group.submit_new_packet(1);
+    group.run_for_ms(1000);
+    assert!(group.is_saved(submission));
+
+    let submissions = [0, 1, 2, 3].map(|gateway| group.submit_new_packet(gateway));
+    group.run_for_ms(10_000);
+    assert!(submissions.iter().all(|&index| group.get_response(index).is_none()));
+    group.paused_reporters = MemberSet::EMPTY;
+    group.verify_promises();
+    assert!(submissions.iter().all(|&index| group.is_saved(index)));
+}
+
+/// Until a report is due, members that will sign none behave like honest ones.
+#[test]
+#[should_panic(expected = "a receipt was signed 5 s after the fault")]
+fn known_issue_members_that_withhold_only_their_reports_stop_no_receipt_within_5_s() {
+    let mut group = Group::new(1, build_parameters());
+    group.paused_reporters = MemberSet(0b0110);
+    group.submit_new_packet(1);
+    group.run_for_ms(5000);
+    let submission = group.submit_new_packet(1);
+    group.run_for_ms(2000);
+    assert!(!group.is_saved(submission), "a receipt was signed 5 s after the fault");
+}
+
 /// The gateway puts a packet with the signature of another epoch in its lane.
 fn stop_lane(group: &mut Group, lane: usize) {
     let packet = group.generate_packet(Epoch(7));

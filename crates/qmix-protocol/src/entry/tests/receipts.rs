@@ -1,4 +1,8 @@
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
+
+use qmix_crypto::IdentitySecret;
 
 use super::group::{Group, MEMBER_COUNT, build_parameters};
 use crate::api::{Refusal, RefusalReason, Request, SubmitResponse};
@@ -143,4 +147,25 @@ fn report_is_invalid_with_foreign_cover_or_forged_certificate() {
     assert!(!is_valid_after(&|body| body.certificates[0].header.height += 1));
     assert!(!is_valid_after(&|body| _ = body.certificates[0].signatures.0.pop_first()));
     assert!(!is_valid_after(&|body| body.certificates.reverse()));
+}
+
+#[test]
+fn repeated_receipt_share_is_not_signed_again() {
+    let mut group = Group::new(1, build_parameters());
+    let shares = Rc::new(RefCell::new(Vec::new()));
+    let recorded_shares = shares.clone();
+    group.link_filter = Box::new(move |from, _, message| {
+        if let (1, Message::ReceiptShare { signature, .. }) = (from, message) {
+            recorded_shares.borrow_mut().push(*signature);
+        }
+        true
+    });
+    let submission = group.submit_new_packet(0);
+    group.run_until(|group| group.is_saved(submission));
+    // With another key, a new signature would differ.
+    group.nodes[1].context.config.signer.secret = IdentitySecret::generate(&mut group.rng).into();
+    group.reconnect_member(0);
+    group.run_step();
+    let shares = shares.borrow();
+    assert_eq!(shares[..], [shares[0]; 2]);
 }

@@ -11,6 +11,9 @@ mod storage;
 
 use std::path::PathBuf;
 
+use qmix_client::directory::LoadError;
+use qmix_protocol::directory::DirectoryError;
+
 use crate::devnet::RelayFile;
 use crate::exit::{ExitStatus, WithExitStatus};
 
@@ -65,8 +68,21 @@ impl Arguments {
                     runtime.shutdown_background();
                     result.with_exit_status(ExitStatus::BadInput)?;
                 }
-                file.run_relay()
+                match file.run_relay() {
+                    Err(error) if is_wrong_network(&error) => {
+                        let context = format!("check `network` in {}", config.display());
+                        Err(error.context(context)).with_exit_status(ExitStatus::BadInput)
+                    }
+                    result => result,
+                }
             }
         }
     }
+}
+
+fn is_wrong_network(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(LoadError::Refused { cause: DirectoryError::WrongNetwork { .. }, .. })
+    )
 }

@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use qmix_crypto::LayerLayout;
 use qmix_protocol::api::{MemberStatus, RefusalReason};
 use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
-use qmix_protocol::{BatchNumber, GroupIndex, MemberIndex, MemberSet};
+use qmix_protocol::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer};
 use qmix_relay::buckets;
 use qmix_relay::monitoring::{MemberDetails, RelayStatus};
 
@@ -37,8 +37,16 @@ pub fn diagnose_network(directory: &Directory, answers: &Answers) -> NetworkRepo
         let peer_protocol = find_common_protocol(cascade, answers);
         let groups = (0..).zip(&cascade.groups).map(|(index, relays)| {
             let relays = relays.iter().map(|relay| Relay::new(cascade, relay, answers)).collect();
-            Group { directory, cascade, clock, peer_protocol, index: GroupIndex(index), relays }
-                .diagnose_group()
+            Group {
+                directory,
+                cascade,
+                answers,
+                clock,
+                peer_protocol,
+                index: GroupIndex(index),
+                relays,
+            }
+            .diagnose_group()
         });
         let groups: Vec<_> = groups.collect();
         let health = groups.iter().map(|group| group.health).max().unwrap_or(Health::Down);
@@ -93,6 +101,7 @@ impl<'a> Relay<'a> {
 struct Group<'a> {
     directory: &'a Directory,
     cascade: &'a Cascade,
+    answers: &'a Answers,
     clock: Option<MedianClock>,
     /// The most frequent one in the cascade.
     peer_protocol: &'a str,
@@ -247,11 +256,19 @@ impl Group<'_> {
                 problems.push(Problem::new(NotRunning, "the relay does not run this cascade"));
                 is_down = true;
             }
-            (Ok(_), Some(details)) => problems.extend(self.find_member_problems(details)),
+            (Ok(_), Some(details)) => {
+                problems.extend(self.find_member_problems(details));
+                for (group, members) in self.list_failed_links(details) {
+                    let indexes = Vec::from_iter(members.iter().map(|member| member.0));
+                    let reason = format!("it cannot reach members {indexes:?} of group {group}");
+                    problems.push(Problem::new(FailedLinks, reason));
+                    is_down |= members.len() > 2 * self.fault_count();
+                }
+            }
         }
         problems.extend(relay.answer.into_iter().flat_map(|item| self.find_relay_problems(item)));
         if has_kind(&problems, &[ProtocolMismatch]) {
-            problems.retain(|problem| problem.kind != Unreachable);
+            problems.retain(|problem| ![Unreachable, FailedLinks].contains(&problem.kind));
             is_down = true;
         }
         let disk = relay.answer.ok().map(|status| &status.disk);
@@ -293,6 +310,31 @@ impl Group<'_> {
                 .then(|| Problem::new(kind, format!("{count} members {text}")))
         };
         report_kinds.into_iter().filter_map(evaluate).collect()
+    }
+
+    /// Lists each adjacent group with more than f members that their own group reaches, and the member
+    /// of `details` does not. Other findings cover the members that are down.
+    fn list_failed_links(&self, details: &MemberDetails) -> Vec<(GroupIndex, MemberSet)> {
+        let has_failed = |details: &MemberDetails, peer| {
+            details.link_failures.iter().any(|failure| failure.peer == peer)
+        };
+        let groups = (0..).map(GroupIndex).zip(&self.cascade.groups);
+        let failures = groups.filter(|(group, _)| group.0.abs_diff(self.index.0) == 1).map(
+            |(group, relays)| {
+                let get_details = |relay| Relay::new(self.cascade, relay, self.answers).details;
+                let observers = relays.iter().filter_map(get_details);
+                let members = (0..).map(MemberIndex).zip(relays).filter(|&(member, relay)| {
+                    let peer = Peer { group, member };
+                    let observer_count =
+                        observers.clone().filter(|item| !has_failed(item, peer)).count();
+                    has_failed(details, peer)
+                        && get_details(relay).is_some()
+                        && observer_count > 2 * self.fault_count()
+                });
+                (group, members.map(|(member, _)| member).collect::<MemberSet>())
+            },
+        );
+        failures.filter(|(_, members)| members.len() > self.fault_count()).collect()
     }
 
     /// A slow downlink shows in the queues of the other members, and a slow uplink in its own.

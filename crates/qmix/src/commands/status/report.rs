@@ -38,6 +38,7 @@ impl Health {
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
     Unreachable,
+    FailedLinks,
     NoAnswer,
     NotRunning,
     Recovering,
@@ -66,6 +67,9 @@ impl ProblemKind {
             Self::Unreachable => {
                 "Start the relay and check that its peer port is open. If it stays down, the \
                  authority replaces it."
+            }
+            Self::FailedLinks => {
+                "Check the firewalls and routes between this relay and the named members' peer ports."
             }
             Self::NoAnswer => "Check that the relay runs and that its public port is open.",
             Self::NotRunning => "Read the relay's log, and check its directory location.",

@@ -4,7 +4,7 @@ use qmix_protocol::directory::{Cascade, CascadeState, Directory, RelayDescriptor
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::{BatchNumber, CascadeId, GroupIndex, MemberIndex, Peer};
 use qmix_relay::buckets::{BucketStatus, LaggingMailbox};
-use qmix_relay::monitoring::{MemberDetails, RelayStatus};
+use qmix_relay::monitoring::{LinkFailure, MemberDetails, RelayStatus};
 
 use super::diagnosis::{Answers, diagnose_network};
 use super::report::ProblemKind::{self, *};
@@ -12,7 +12,15 @@ use super::report::{Health, NetworkReport, Problem};
 
 /// Diagnoses one healthy group of 7 after `modify` has changed each member's answer.
 fn diagnose_group(modify: impl Fn(u8, &mut RelayStatus) -> bool) -> NetworkReport {
-    let relays = (0..7).map(|index| RelayDescriptor {
+    diagnose_groups(1, modify)
+}
+
+/// Like [`diagnose_group`], with members that are indexed from the first of the entry group.
+fn diagnose_groups(
+    group_count: u8,
+    modify: impl Fn(u8, &mut RelayStatus) -> bool,
+) -> NetworkReport {
+    let relays = (0..7 * group_count).map(|index| RelayDescriptor {
         name: format!("relay-{index}"),
         bandwidth_mbit: None,
         identity: PublicIdentity {
@@ -23,7 +31,8 @@ fn diagnose_group(modify: impl Fn(u8, &mut RelayStatus) -> bool) -> NetworkRepor
         peer_address: String::new(),
         public_address: String::new(),
     });
-    let (id, state, groups) = (CascadeId(0), CascadeState::Active, vec![relays.collect()]);
+    let groups = Vec::from_iter(relays).chunks(7).map(<[_]>::to_vec).collect();
+    let (id, state) = (CascadeId(0), CascadeState::Active);
     let directory = Directory {
         network: Digest::default(),
         version: 2,
@@ -31,7 +40,7 @@ fn diagnose_group(modify: impl Fn(u8, &mut RelayStatus) -> bool) -> NetworkRepor
         bucket_count: 1,
         ..Directory::default()
     };
-    let answers = (0..7).map(|index| {
+    let answers = (0..7 * group_count).map(|index| {
         let (open_batch, retired_batch) = (BatchNumber(100), BatchNumber(98));
         let status = MemberStatus { open_batch, retired_batch, ..Default::default() };
         let members = vec![MemberDetails { status, ..Default::default() }];
@@ -249,4 +258,24 @@ fn one_gateway_that_names_a_lost_quorum_causes_no_finding_about_its_group() {
     });
     assert_eq!(list_kinds(&report.cascades[0].groups[0].problems), []);
     assert_eq!(list_member_kinds(&report, 0), [Refusing]);
+}
+
+#[test]
+fn member_without_links_to_the_running_members_of_the_next_group_is_down() {
+    let diagnose = |isolated_count: u8, failed_count: u8, is_next_group_running: bool| {
+        diagnose_groups(2, |index, relay| {
+            let build_failure = |member| LinkFailure {
+                peer: Peer { group: GroupIndex(1), member: MemberIndex(member) },
+                error: "timed out".into(),
+            };
+            if index < isolated_count {
+                relay.members[0].link_failures = (0..failed_count).map(build_failure).collect();
+            }
+            index < 7 || is_next_group_running
+        })
+    };
+    assert_eq!(list_member_kinds(&diagnose(2, 3, true), 1), [FailedLinks]);
+    assert_eq!(diagnose(5, 7, true).health, Health::Down);
+    assert_eq!(diagnose(7, 2, true).health, Health::Healthy);
+    assert_eq!(list_member_kinds(&diagnose(7, 7, false), 1), []);
 }
