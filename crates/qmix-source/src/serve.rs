@@ -63,6 +63,11 @@ fn parse_slot_interval(text: &str) -> Result<Duration, String> {
 }
 
 impl ServeArguments {
+    /// Binds the waiting tips to the configured proxy, if there is one, as each run does at its start.
+    pub fn bind_waiting_tips(&self) -> anyhow::Result<()> {
+        self.client.open_config_and_outbox().map(drop)
+    }
+
     /// Fails before it serves the page if the directory cannot be loaded.
     pub async fn run(self) -> anyhow::Result<()> {
         let (config, outbox) = self.client.open_config_and_outbox()?;

@@ -27,10 +27,15 @@ let newPassphrase = null;
 /** The form has one draft for a new tip and one for a follow-up, so that neither is sent as the other. */
 let hiddenDraft = { mailbox: "", text: "" };
 export let isSubmitting = false;
-/** @type {{ mailbox: string, text: string, number: number, runId: number } | null} The refused text in the form, with the number of the waiting tip that it repeats. */
+/** @type {{ mailbox: string, text: string, isFollowUp: boolean, number: number, runId: number, isSaved?: boolean } | null} The refused text in the form, with the number of the waiting tip that it repeats. */
 let repetition = null;
 /** The form is empty because its tip was accepted, so a repeated submission is no error. */
 let isAccepted = false;
+
+const getVisibleDraft = () => ({ mailbox: mailboxInput.value, text: textInput.value });
+/** The same text is another tip if it is for another newsroom, or if only one of the two is a follow-up. */
+const isRepetition = ({ mailbox, text }, isFollowUpDraft) =>
+  repetition !== null && repetition.text === text && repetition.mailbox === mailbox.trim() && repetition.isFollowUp === isFollowUpDraft;
 
 export const isFollowUp = () => followUpPassphrase !== null;
 export const hasDraft = () => textInput.value !== "" || hiddenDraft.text !== "";
@@ -40,7 +45,7 @@ export function setFollowUpPassphrase(passphrase) {
   if (passphrase === followUpPassphrase) return;
   followUpPassphrase = passphrase;
   const draft = hiddenDraft;
-  hiddenDraft = { mailbox: mailboxInput.value, text: textInput.value };
+  hiddenDraft = getVisibleDraft();
   textInput.value = draft.text;
   getElement("follow-up-warning").hidden = !passphrase;
   getElement("replies-field").hidden = Boolean(passphrase);
@@ -88,9 +93,10 @@ function findFormError() {
   const byteCount = countTipBytes();
   if (!findChosenMailbox()) return [mailboxInput, "Choose a newsroom from the list."];
   if (byteCount === 0) return [textInput, "Write your tip first."];
-  // A later run would not know that another process has delivered it.
-  if (repetition?.number === 0 && repetition.text === textInput.value && repetition.mailbox === findChosenMailbox().name) {
-    return [textInput, "No second copy was sent: another run of the program may deliver this tip. If you have discarded it there, change the text."];
+  // A later run would not know that an earlier one, or another process, has delivered it.
+  if (repetition && isRepetition(getVisibleDraft(), isFollowUp())) {
+    if (repetition.isSaved) return [textInput, `No second copy was sent: your text is saved as tip ${repetition.number}.`];
+    if (repetition.number === 0) return [textInput, "No second copy was sent: another run of the program may deliver this tip. If you have discarded it there, change the text."];
   }
   const invalidIndex = textInput.value.search(/\p{Surrogate}/u);
   if (invalidIndex >= 0) {
@@ -111,11 +117,14 @@ function clearDraft(text) {
 function resolveRepetition() {
   const isRestarted = repetition?.runId !== latestStatus.run_id;
   const tip = latestStatus.tips.find(({ number, mailbox }) => number === repetition?.number && !(isRestarted && mailbox));
-  if (!repetition || tip?.state !== "saved") return;
-  clearDraft(repetition.text);
+  if (!repetition || repetition.isSaved || tip?.state !== "saved") return;
+  repetition.isSaved = true;
+  if (isRepetition(hiddenDraft, !isFollowUp())) hiddenDraft.text = "";
+  if (!isRepetition(getVisibleDraft(), isFollowUp())) return;
+  textInput.value = "";
   setOptionalText("form-error", "");
   setOptionalText("form-notice", `Your text is saved as tip ${tip.number}, so it is not sent again.`);
-  [isAccepted, repetition] = [textInput.value === "", null];
+  [isAccepted, repetition] = [true, null];
 }
 
 function describeSubmissionError(error) {
@@ -131,7 +140,7 @@ async function enqueueTip() {
   const showNewPassphrase = (tipId) => isNewThread && showPassphrase(tip.thread.passphrase, tip.mailbox, tipId);
   const { tip_id } = await requestApi("POST", "tips", tip).catch((error) => {
     if (!(error instanceof RefusalError)) showNewPassphrase(null);
-    else if (error.repeatedTipNumber !== null) repetition = { mailbox: tip.mailbox, text: tip.text, number: error.repeatedTipNumber, runId: latestStatus.run_id };
+    else if (error.repeatedTipNumber !== null) repetition = { mailbox: tip.mailbox, text: tip.text, isFollowUp: tip.thread?.is_follow_up === true, number: error.repeatedTipNumber, runId: latestStatus.run_id };
     throw error;
   });
   clearDraft(tip.text);

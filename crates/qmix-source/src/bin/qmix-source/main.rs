@@ -83,6 +83,9 @@ async fn run_source() -> anyhow::Result<()> {
             serve_page(arguments, &lock).await
         }
         Instance::Second { url } => {
+            if config.proxy.is_some() {
+                arguments.bind_waiting_tips()?;
+            }
             outln!("The program is already running. Its page is {url}");
             run_until_shutdown(browser::open_page(&url)).await;
             Ok(())
