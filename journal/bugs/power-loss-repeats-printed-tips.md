@@ -5,9 +5,12 @@
   tips, and no later run printed them.
 - **Cause:** Neither the print cursor nor the output file was fsynced during a run, so the file could also lose tips
   that counted as printed.
-- **Fix:** The output and then the cursor are fsynced before each interval of tips. After another boot, the interval is
-  printed again with `may_repeat`. An interval is one tip plus a sixteenth of the run so far.
-- **Cost:** Two fsyncs per interval. One marked repeat after a kill remains, since a pipe and a database cannot commit
-  together. A paused long tip is still printed again when it grows, because waiting for ever would withhold it.
+- **Fix:** The output and then the cursor are fsynced before each tip. After a crash, that one tip is printed again with
+  `may_repeat`. A first fix fsynced once per sixteenth of the run, and so repeated several marked tips.
+- **Cost:** Two fsyncs per tip. Printing 10,000 tips to a file took 28.6 s on a virtual disk, at a load average of about
+  100 on 32 cores (`measure_printing_to_a_file`, one run).
 - **Test:** `power_loss_repeats_only_marked_tips_and_omits_none_that_the_output_has_lost`, which copies the inbox during
   each tip.
+- **Open, and no fix is possible:** A pipe and a database cannot commit together. Just before and just after the output
+  of a tip, the inbox is the same, so after a crash `fetch` either repeats that tip or may omit it. The test is
+  `known_issue_crash_after_the_output_of_a_tip_repeats_it_with_a_mark`. See also `paused-long-tip-printed-again.md`.

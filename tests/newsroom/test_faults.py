@@ -255,6 +255,23 @@ def test_inbox_is_not_converted_while_an_earlier_release_has_it_open(tmp_path: P
     assert "A stored tip." in run_successfully("list", "--store", tmp_path / "inbox")
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_successor_of_an_inbox_that_a_process_still_has_open_is_intact(
+    devnet: Devnet, files: list[Argument], tmp_path: Path, is_restored: bool
+) -> None:
+    insert_tips(tmp_path / "inbox", ["x" * 16_000] * 20)
+    run_successfully("backup", *files, "--output", tmp_path / "backup")
+    with closing(sqlite3.connect(tmp_path / "inbox", isolation_level=None)) as old_program:
+        old_program.executescript("DELETE FROM tips; VACUUM")
+        (tmp_path / "inbox").rename(tmp_path / "moved")
+        (tmp_path / "inbox-wal").unlink()
+        if is_restored:
+            run_successfully("restore", "--input", tmp_path / "backup", *files)
+        output = run_successfully("fetch", "--json", "--config", devnet.config, *files)
+    assert len(parse_numbers(output)) == 20 * is_restored
+    assert len(run_successfully("list", "--json", *files[2:]).splitlines()) == 20 * is_restored
+
+
 def test_fetch_marks_tips_as_repeats_until_a_restored_inbox_has_caught_up(
     devnet: Devnet, files: list[Argument], tmp_path: Path
 ) -> None:

@@ -35,8 +35,8 @@ pub use layout::LayerLayout;
 pub use mailbox::{
     BUCKET_ENTRY_BYTES, MAX_LISTED_PART_BYTES, MAX_PART_BYTES, MAX_PART_COUNT, MAX_TIP_BYTES,
     MailboxPublicKey, MailboxSecret, OpenedTip, PartManifest, SealContext, TipId, TipPart,
-    get_entry_bucket, open_entries, open_parts, seal_cover, seal_listed_part, seal_part, seal_tip,
-    seal_tip_v2,
+    get_entry_bucket, open_entries, open_parts, seal_cover, seal_listed_part, seal_marked_part,
+    seal_part, seal_tip, seal_tip_v2,
 };
 pub use merkle::{MerkleProof, MerkleTree};
 pub use one_time::{OneTimePublicKey, OneTimeSecret};

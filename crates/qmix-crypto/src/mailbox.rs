@@ -33,6 +33,8 @@ pub(crate) const CIPHERTEXT_OFFSET: usize = ENCAPSULATION_OFFSET + ELEMENT_BYTES
 const PLAINTEXT_BYTES: usize = size_of::<TipId>() + size_of::<u16>() + MAX_TIP_BYTES;
 /// In version 2, this bit of the length announces a header before the tip.
 const HEADER_FLAG: u16 = 1 << 15;
+/// This byte of the padding, after any manifest, marks the first tip of a thread.
+const THREAD_START_MARK: u8 = 1;
 /// Length of an encoded [`TipPart`].
 const HEADER_BYTES: usize = 34;
 
@@ -85,6 +87,10 @@ impl PartManifest {
         self.part_hashes.get(index) == Some(&hash_part(tip_id, body))
     }
 
+    fn encode_padding(&self) -> Vec<u8> {
+        [&self.thread_key.0, self.part_hashes.as_flattened()].concat()
+    }
+
     fn parse_padding(padding: &[u8], part_count: u8) -> Option<Self> {
         let (&thread_key, hashes) = padding.split_first_chunk()?;
         let part_hashes = hashes.as_chunks().0.get(..part_count.into())?.to_vec();
@@ -105,6 +111,8 @@ pub struct OpenedTip {
     pub body: Vec<u8>,
     /// `None` unless the padding holds a manifest that lists `body`.
     pub manifest: Option<PartManifest>,
+    /// The source says that no tip of the thread precedes this one. False if it does not say.
+    pub starts_thread: bool,
 }
 
 /// The batch in which an entry arrives.
@@ -213,7 +221,24 @@ pub fn seal_listed_part(
     (part, manifest): (TipPart, &PartManifest),
     body: &[u8],
 ) -> Result<Vec<u8>, CryptoError> {
-    let trailer = [&manifest.thread_key.0, manifest.part_hashes.as_flattened()].concat();
+    seal_marked_part(rng, network, bucket, recipient, tip_id, (part, Some(manifest), false), body)
+}
+
+/// Like [`seal_part`] or [`seal_listed_part`]. With `starts_thread`, it marks the tip as the first of
+/// its thread, unless `body` leaves no room for that.
+pub fn seal_marked_part(
+    rng: &mut impl CryptoRng,
+    network: Digest,
+    bucket: u32,
+    recipient: &MailboxPublicKey,
+    tip_id: TipId,
+    (part, manifest, starts_thread): (TipPart, Option<&PartManifest>, bool),
+    body: &[u8],
+) -> Result<Vec<u8>, CryptoError> {
+    let mut trailer = manifest.map(PartManifest::encode_padding).unwrap_or_default();
+    if starts_thread && body.len() + trailer.len() < MAX_PART_BYTES {
+        trailer.push(THREAD_START_MARK);
+    }
     seal_entry(rng, build_v2_info(network), bucket, recipient, tip_id, Some((part, &trailer)), body)
 }
 
@@ -313,7 +338,13 @@ fn parse_plaintext(plaintext: &[u8], header_flag: u16) -> Option<OpenedTip> {
         PartManifest::parse_padding(padding, part.count)
             .filter(|manifest| manifest.has_part(id, part.index.into(), body))
     });
-    Some(OpenedTip { id, part, body: body.to_vec(), manifest })
+    let mark_offset = match &manifest {
+        Some(manifest) => Some(manifest.encode_padding().len()),
+        None => part.filter(|part| part.count == 1).map(|_| 0),
+    };
+    let starts_thread =
+        mark_offset.and_then(|index| padding.get(index)) == Some(&THREAD_START_MARK);
+    Some(OpenedTip { id, part, body: body.to_vec(), manifest, starts_thread })
 }
 
 /// Returns the bucket number of `entry`. The sender chose it, so the bucket may not exist.

@@ -141,6 +141,7 @@ fn part_opens_with_its_header_unless_that_is_invalid() {
             part: Some(part),
             body: body.clone(),
             manifest: None,
+            starts_thread: false,
         });
         assert_eq!(open_parts(&mailbox, &CONTEXT, &seal(&body).unwrap()).pop(), expected);
         assert!(seal(&[1; MAX_PART_BYTES + 1]).is_err());

@@ -23,7 +23,11 @@ use crate::connection::{ConnectOptions, ConnectionError, connect_tls, read_respo
 /// Exceeds TCP's window, so that HTTP/2 adds no limit of its own.
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 /// After this much silence a ping checks that the connection is alive.
-const PING_INTERVAL: Duration = Duration::from_secs(15);
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+/// After a change of network, all connections are dead, and new tips wait until they are replaced.
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A Tor circuit can pause for longer.
+const PROXY_PING_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// Dropping it closes it.
 #[derive(Debug)]
@@ -65,6 +69,7 @@ impl MultiplexedConnection {
         let (sender, connection) = Builder::new(executor.clone())
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(if proxy.is_some() { PROXY_PING_TIMEOUT } else { PING_TIMEOUT })
             .initial_max_send_streams(usize::MAX)
             // The frames that are in flight for a cancelled request must not count as errors.
             .max_concurrent_reset_streams(usize::MAX)

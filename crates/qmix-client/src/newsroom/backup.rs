@@ -8,6 +8,7 @@ use zeroize::Zeroizing;
 
 use super::inbox::encryption::unlock_cipher;
 use super::inbox::recovery::{mark_as_restored, repair_copy};
+use super::inbox::remove_stale_index;
 use super::inbox::schema::{APPLICATION_ID, FORMAT_VERSION, read_format};
 use super::passphrase::Cipher;
 use super::{Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase, drain_spool};
@@ -135,6 +136,7 @@ pub fn restore_inbox(
         Some(ErrorCode::DiskFull) => NewsroomError::for_database(inbox_path)(cause),
         _ => to_error(cause),
     })?;
+    remove_stale_index(inbox_path)?;
     persist_new_file(file, inbox_path)?;
     let inbox = Inbox::unlock(inbox_path, passphrase)?;
     if let Err(error) = inbox.delete_withdrawn_replies() {

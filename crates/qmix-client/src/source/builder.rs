@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use qmix_crypto::packet::{SelectorRanges, build_cover_body, encode_body, wrap_packets};
-use qmix_crypto::{CryptoError, MailboxPublicKey, TipPart, seal_part, seal_tip};
+use qmix_crypto::{CryptoError, MailboxPublicKey, TipPart, seal_marked_part, seal_tip};
 use qmix_protocol::directory::Mailbox;
 use tokio::sync::oneshot;
 
@@ -97,7 +97,10 @@ impl VerifiedEpoch {
             Payload::Tip { tip, bucket, key, reply_key } => {
                 let body = &tip.body;
                 match reply_key.map(|reply_key| TipPart { index: 0, count: 1, reply_key }) {
-                    Some(part) => seal_part(rng, context.network, bucket, &key, tip.id, part, body),
+                    Some(part) => {
+                        let header = (part, None, super::sealed::starts_thread(&tip));
+                        seal_marked_part(rng, context.network, bucket, &key, tip.id, header, body)
+                    }
                     None => seal_tip(rng, context, bucket, &key, tip.id, body),
                 }
                 .and_then(|entry| self.encode_body(&entry))

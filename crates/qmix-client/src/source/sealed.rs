@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use qmix_crypto::{
     BUCKET_ENTRY_BYTES, Digest, MailboxPublicKey, PartManifest, TipId, TipPart, hash_value,
-    seal_listed_part, seal_part, seal_tip_v2,
+    seal_marked_part, seal_tip_v2,
 };
 use qmix_protocol::directory::{Directory, Mailbox, MailboxState};
 use serde::{Deserialize, Serialize};
@@ -169,6 +169,11 @@ fn collect_candidates(directory: &Directory, recipient: &Mailbox) -> BTreeSet<Ma
         .collect()
 }
 
+/// Returns whether `tip` has a new passphrase.
+pub(super) fn starts_thread(tip: &Tip) -> bool {
+    tip.thread.as_ref().is_some_and(|thread| !thread.is_follow_up)
+}
+
 /// Returns a new version 2 entry for the part of `tip` at `index`. Its reply key is derived for
 /// `thread_key`.
 pub(super) fn seal_entry(
@@ -188,12 +193,9 @@ pub(super) fn seal_entry(
         };
         let bodies = tip.split_body();
         let part = TipPart { index: index as u8, count: bodies.len() as u8, reply_key };
-        if bodies.len() == 1 {
-            seal_part(rng, directory.network, bucket, key, tip.id, part, bodies[index])
-        } else {
-            let header = (part, &PartManifest::new(thread_key, tip.id, &bodies));
-            seal_listed_part(rng, directory.network, bucket, key, tip.id, header, bodies[index])
-        }
+        let manifest = (bodies.len() > 1).then(|| PartManifest::new(thread_key, tip.id, &bodies));
+        let header = (part, manifest.as_ref(), starts_thread(tip));
+        seal_marked_part(rng, directory.network, bucket, key, tip.id, header, bodies[index])
     };
     entry.map_err(|_| InputError::InvalidMailboxKey { name: tip.mailbox.clone() })
 }
@@ -210,10 +212,9 @@ pub(super) struct Fingerprint {
 impl Fingerprint {
     pub fn new(tip: &Tip) -> Self {
         let salt = Digest(rand::random());
-        let starts_thread = tip.thread.as_ref().is_some_and(|thread| !thread.is_follow_up);
         Self {
             salt,
-            hash: hash_tip(salt, tip, starts_thread),
+            hash: hash_tip(salt, tip, starts_thread(tip)),
             masked_id: mask_id(salt, tip, tip.id),
         }
     }

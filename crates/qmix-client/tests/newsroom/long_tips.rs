@@ -1,7 +1,9 @@
 //! The parts of a long tip become one tip.
 
 use bytes::Bytes;
-use qmix_client::newsroom::{Follower, KeyRing, NewsroomError, NewsroomKey, StoredTip};
+use qmix_client::newsroom::{
+    Follower, Inbox, KeyRing, NewsroomError, NewsroomKey, StoredTip, TipFilter,
+};
 use qmix_crypto::{TipId, TipPart, seal_part};
 
 use crate::exit_group::{CONTEXT, MockExitGroup, Workspace, get_key};
@@ -58,6 +60,50 @@ async fn reordered_and_repeated_parts_are_printed_as_one_tip() {
         assert_eq!(delivery.deliver_part(index, "same").await, [("samesameend".into(), 0)]);
     }
     assert_eq!(delivery.print_new_tips(), [b"samesameend"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listing_has_a_tip_that_gets_a_part_after_it_was_found() {
+    let mut delivery = Delivery { workspace: Workspace::new(), batches: Vec::new() };
+    let (inbox, mut results) = (delivery.workspace.inbox.clone(), Vec::new());
+    for (index, text) in [(0, "a"), (1, "b"), (2, "c")] {
+        delivery.deliver_part(index, text).await;
+        results.push(inbox.find_tips(&Default::default()).unwrap());
+    }
+    for sequences in results {
+        let mut bodies = Vec::new();
+        let record_tip = |tip: &StoredTip| {
+            bodies.push(tip.body.clone());
+            Ok::<_, NewsroomError>(())
+        };
+        inbox.visit_selected_tips(&sequences, record_tip).unwrap();
+        assert_eq!(bodies, [b"abc"]);
+    }
+}
+
+/// Another connection gives the oldest tip new sequences, as its 8 further parts would.
+#[test]
+fn search_has_a_tip_that_gets_a_part_during_it() {
+    let Workspace { inbox, .. } = &Workspace::new();
+    let database = rusqlite::Connection::open(inbox.path()).unwrap();
+    crate::damage::store_tips(inbox, 1, b"ledger");
+    database.execute("UPDATE tips SET first_sequence = 1", []).unwrap();
+    database.pragma_update(None, "synchronous", "OFF").unwrap();
+    let sql = "BEGIN IMMEDIATE; INSERT INTO tips (tip_id, received_at, body, first_sequence)
+                   SELECT tip_id, received_at, body, 1 FROM tips WHERE first_sequence = 1;
+               DELETE FROM tips WHERE first_sequence = 1 AND sequence < last_insert_rowid(); COMMIT";
+    let filter = TipFilter { text: "ledger".into(), is_unread_only: false };
+    for delay_ms in 1..=8 {
+        // Without a cache, the search reads these newer tips first.
+        crate::damage::store_tips(inbox, 2000, &[b'x'; 1000]);
+        let reader = Inbox::open(inbox.path()).unwrap();
+        std::thread::scope(|scope| {
+            let search = scope.spawn(|| reader.find_tips(&filter).unwrap());
+            std::thread::sleep(std::time::Duration::from_millis(delay_ms / 2));
+            database.execute_batch(sql).unwrap();
+            assert_eq!(search.join().unwrap().len(), 1);
+        });
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

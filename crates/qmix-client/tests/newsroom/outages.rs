@@ -1,13 +1,20 @@
-//! A follower that reaches only f members of its exit group.
+//! A follower that reaches only f members of its exit group, or whose connections stop.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use qmix_client::newsroom::Follower;
-use tokio::net::TcpListener;
+use qmix_client::newsroom::{Follower, FollowerMonitor};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::exit_group::{CASCADE, MockExitGroup, TIMEOUT, Workspace, build_entries};
+
+async fn wait_for_batch(monitor: &FollowerMonitor, batch: u64) {
+    while monitor.get_progress()[0].stored_batch.0 < batch {
+        sleep(Duration::from_millis(10)).await;
+    }
+}
 
 /// Gives all members but one the address of the result, which never answers.
 async fn silence_three_members(group: &MockExitGroup) -> TcpListener {
@@ -50,10 +57,44 @@ async fn members_that_never_answer_are_asked_for_pages_last() {
     let workspaces = [(); 12].map(|()| Workspace::new());
     let download = async |workspace: &Workspace| {
         let follower = group.start_follower(Follower::start_download, &workspace.inbox);
-        let monitor = follower.get_monitor();
-        while monitor.get_progress()[0].stored_batch.0 < 8 {
-            sleep(Duration::from_millis(10)).await;
-        }
+        wait_for_batch(&follower.get_monitor(), 8).await;
     };
     timeout(TIMEOUT / 6, join_all(workspaces.iter().map(download))).await.unwrap();
+}
+
+/// Forwards each connection until the next change of `network`, and then holds it open in silence.
+async fn forward_connections(listener: TcpListener, address: String, network: watch::Sender<()>) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        let (address, mut changes) = (address.clone(), network.subscribe());
+        tokio::spawn(async move {
+            let mut relay = TcpStream::connect(address).await.unwrap();
+            tokio::select! {
+                _ = changes.changed() => std::future::pending().await,
+                _ = tokio::io::copy_bidirectional(&mut client, &mut relay) => {}
+            }
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tip_arrives_within_the_delivery_bound_after_a_change_of_network() {
+    let group = MockExitGroup::start(&[(); 2].map(|()| build_entries(1, 1))).await;
+    group.requests.hidden_batch_count.send_replace(1);
+    let network = watch::Sender::default();
+    for index in 0..4 {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut address = listener.local_addr().unwrap().to_string();
+        group.modify_directory(|directory| {
+            let relay = &mut directory.cascades[0].groups[0][index];
+            std::mem::swap(&mut relay.public_address, &mut address);
+        });
+        tokio::spawn(forward_connections(listener, address, network.clone()));
+    }
+    let workspace = Workspace::new();
+    let follower = group.start_follower(Follower::start_download, &workspace.inbox);
+    let monitor = follower.get_monitor();
+    assert_eq!(monitor.wait_until_caught_up(TIMEOUT).await, []);
+    network.send_replace(());
+    group.requests.hidden_batch_count.send_replace(0);
+    timeout(Duration::from_secs(30), wait_for_batch(&monitor, 2)).await.unwrap();
 }

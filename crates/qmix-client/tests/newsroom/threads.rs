@@ -5,7 +5,7 @@ use qmix_client::newsroom::{
     Follower, Inbox, NewsroomError, Passphrase, ReplyRefusal, ReplyState, restore_encrypted_backup,
     write_backup,
 };
-use qmix_crypto::{TipId, TipPart, seal_part};
+use qmix_crypto::{MAX_PART_BYTES, PartManifest, TipId, TipPart, seal_marked_part, seal_part};
 
 use crate::exit_group::{CONTEXT, MockExitGroup, Workspace, get_key};
 use crate::reply_rounds::{MockChannel, get_reply_key};
@@ -67,6 +67,31 @@ async fn only_the_reply_key_joins_tips_into_a_thread() {
     let workspace = receive_batches(&batches).await;
     assert_eq!(list_thread_ids(&workspace.inbox), [Some(1), Some(2), None, None, Some(1)]);
     assert_eq!(workspace.inbox.read_thread(6).unwrap().unwrap().sequences, [1, 6]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_tip_precedes_a_follow_up_that_arrived_before_it() {
+    let (key, id) = (get_key().get_public().sealing_key, TipId([9; 16]));
+    let build_part = |index, count| TipPart { index, count, reply_key: get_reply_key(0) };
+    // In the last case, only the first part has room for the mark.
+    let full_part = [b'x'; MAX_PART_BYTES - 64];
+    for bodies in [&[&b"first"[..]][..], &[b"first", b"second"], &[b"first", &full_part]] {
+        let manifest = (bodies.len() > 1).then(|| PartManifest::new(key, id, bodies));
+        let seal = |(index, body): (u8, &&[u8])| {
+            let header = (build_part(index, bodies.len() as u8), manifest.as_ref(), true);
+            seal_marked_part(&mut rand::rng(), CONTEXT.network, 0, &key, id, header, body).unwrap()
+        };
+        let batches =
+            [build_entry(0, build_part(0, 1)), (0..).zip(bodies).flat_map(seal).collect()];
+        let Workspace { inbox, .. } = &receive_batches(&batches[..1]).await;
+        inbox.queue_reply(1, "about the follow-up").unwrap();
+        MockExitGroup::start(&batches).await.run_follower(Follower::start, inbox).await;
+        let sequences = [inbox.get_last_sequence().unwrap(), 1];
+        let thread = inbox.read_thread(1).unwrap().unwrap();
+        assert_eq!((&thread.sequences[..], thread.replies[0].after_sequence), (&sequences[..], 1));
+        let is_follow_up = |sequence| inbox.get_thread_position(sequence).unwrap().is_follow_up;
+        assert_eq!(sequences.map(is_follow_up), [false, true]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

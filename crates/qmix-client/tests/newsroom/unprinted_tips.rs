@@ -51,7 +51,7 @@ fn power_loss_repeats_only_marked_tips_and_omits_none_that_the_output_has_lost()
         source.execute("VACUUM INTO ?1", [path.to_str()]).unwrap();
         replace_boot_id(&path);
         let tips = print_new_tips(&Inbox::open(&path).unwrap());
-        assert!(tips[0].0 <= synced_sequence.get() + 1 && tips[0].0 + 8 > tip.sequence, "{tips:?}");
+        assert!(tips[0].0 <= synced_sequence.get() + 1 && tips[0].0 == tip.sequence, "{tips:?}");
         assert!(tips.iter().all(|&(sequence, may_repeat)| may_repeat || sequence > tip.sequence));
         Ok::<_, NewsroomError>(())
     };
@@ -73,6 +73,39 @@ fn replace_boot_id(path: &std::path::Path) {
     cursor.3 = Some("earlier".into());
     let record = encode(&(&cursor, qmix_crypto::hash_value("qmix/print-cursor", &cursor)));
     connection.execute("UPDATE print_cursor SET record = ?1", [record]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the tip is printed twice")]
+fn known_issue_crash_after_the_output_of_a_tip_repeats_it_with_a_mark() {
+    let Workspace { inbox, root } = &Workspace::new();
+    store_tips(inbox, 1, b"tip");
+    let path = root.path().join("copy");
+    let copy_inbox = |_: &StoredTip, _| {
+        Connection::open(inbox.path()).unwrap().execute("VACUUM INTO ?1", [path.to_str()]).unwrap();
+        Ok::<_, NewsroomError>(())
+    };
+    inbox.print_new_tips(copy_inbox).unwrap();
+    assert_eq!(print_new_tips(&Inbox::open(&path).unwrap()), [], "the tip is printed twice");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_printing_to_a_file() {
+    let Workspace { inbox, root } = &Workspace::new();
+    store_tips(inbox, 10_000, &[b'x'; 2000]);
+    let file = std::fs::File::create(root.path().join("output")).unwrap();
+    let print = |tip: &StoredTip, _| {
+        std::io::Write::write_all(&mut &file, &tip.body).unwrap();
+        Ok::<_, NewsroomError>(())
+    };
+    let sync_output = || {
+        file.sync_data().unwrap();
+        Ok(())
+    };
+    let start_time = std::time::Instant::now();
+    inbox.print_and_sync_new_tips(print, sync_output).unwrap();
+    println!("{:?} for 10,000 tips", start_time.elapsed());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use qmix_client::replies::wait_for_reply_epoch;
 use qmix_client::source::{CoverMode, Passphrase, Thread, TipState};
+use qmix_crypto::OpenedTip;
 
 use crate::mock::{Behavior, MAILBOX, MockNetwork, TIMEOUT, create_tip, wait_until};
 use crate::scheduler::{create_scheduler, list_states};
@@ -30,20 +31,44 @@ async fn every_part_of_a_long_tip_has_the_same_manifest() {
     assert_eq!(manifests, [manifests[0].clone(), manifests[0].clone()]);
 }
 
-/// An inbox that was offline opens the tips of two cascades in any order, and can then take the first
-/// tip of a thread for a follow-up.
-#[tokio::test]
-#[should_panic(expected = "nothing in the entries orders the tips of a thread")]
-async fn known_issue_follow_up_can_precede_the_first_tip_of_its_thread() {
+/// Returns the entries of one tip that is sent in a thread once for each of `follow_up_flags`.
+async fn send_in_one_thread(follow_up_flags: [bool; 2]) -> Vec<OpenedTip> {
     let network = MockNetwork::start(&[]).await;
     network.publish_directory(build_reply_directory(&network));
     let (source, passphrase, tip) =
         (network.open_source().await, Passphrase::generate(), create_tip());
-    for is_follow_up in [false, true] {
+    for is_follow_up in follow_up_flags {
         let thread =
             Thread::derive(passphrase.clone(), network.directory.network, is_follow_up).await;
         source.send(tip.clone().with_thread(thread).unwrap(), TIMEOUT).await.unwrap();
     }
-    let tips = network.deliver_parts();
-    assert!(tips[0] != tips[1], "nothing in the entries orders the tips of a thread");
+    network.deliver_parts()
+}
+
+#[tokio::test]
+async fn only_the_first_tip_of_a_thread_is_marked() {
+    let tips = send_in_one_thread([false, true]).await;
+    assert_eq!(Vec::from_iter(tips.iter().map(|tip| tip.starts_thread)), [true, false]);
+}
+
+#[tokio::test]
+async fn every_part_of_a_first_tip_from_the_page_is_marked() {
+    let network = MockNetwork::start(&[]).await;
+    network.publish_directory(build_reply_directory(&network));
+    let scheduler = create_scheduler(&network, CoverMode::Off).await;
+    let thread = Thread::derive(Passphrase::generate(), network.directory.network, false).await;
+    scheduler.enqueue_text(MAILBOX.into(), "abc".repeat(1000), Some(thread)).await.unwrap();
+    scheduler.run(wait_until(|| list_states(&scheduler) == [TipState::Saved])).await;
+    assert_eq!(
+        Vec::from_iter(network.deliver_parts().iter().map(|tip| tip.starts_thread)),
+        [true; 2]
+    );
+}
+
+/// An inbox that was offline opens the tips of two cascades in any order.
+#[tokio::test]
+#[should_panic(expected = "nothing in the entries orders the follow-ups of a thread")]
+async fn known_issue_follow_ups_of_a_thread_can_be_shown_in_the_wrong_order() {
+    let tips = send_in_one_thread([true, true]).await;
+    assert!(tips[0] != tips[1], "nothing in the entries orders the follow-ups of a thread");
 }

@@ -16,7 +16,7 @@ use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use super::missing_entries::move_entries;
 use super::print_cursor::hash_print_event;
-use super::threads::{UNKNOWN_KEY_ID, find_thread, merge_empty_thread};
+use super::threads::{UNKNOWN_KEY_ID, find_thread, mark_thread_start, merge_empty_thread};
 use super::tips::hash_tip;
 use super::{Inbox, StoredTip};
 use crate::newsroom::NewsroomError;
@@ -36,6 +36,16 @@ pub(super) fn count_missing_parts(part_ranges: &[u8]) -> Option<usize> {
 pub(super) fn compute_public_id(tip_id: TipId, manifest: Option<&PartManifest>) -> TipId {
     let digest = hash_value("qmix/long-tip-id", &(tip_id, manifest));
     TipId(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// Returns the current sequence of the long tip that had `sequence` before a further part arrived.
+pub(super) fn find_successor(
+    connection: &Connection,
+    sequence: u64,
+) -> rusqlite::Result<Option<u64>> {
+    let sql = "SELECT max(tips.sequence) FROM replaced_tips JOIN tips USING (first_sequence)
+               WHERE replaced_tips.sequence = ?1";
+    connection.prepare_cached(sql)?.query_row([sequence], |row| row.get(0))
 }
 
 /// Makes each incomplete tip of format version 3 keep the source's identifier if `fetch` may have
@@ -91,7 +101,7 @@ impl Inbox {
     pub(super) fn store_part(
         &self,
         transaction: &Connection,
-        OpenedTip { id, body, manifest, .. }: &OpenedTip,
+        OpenedTip { id, body, manifest, starts_thread, .. }: &OpenedTip,
         part: TipPart,
     ) -> rusqlite::Result<bool> {
         let part_digest = hash_value("qmix/stored-part", &(id, part, body));
@@ -103,6 +113,9 @@ impl Inbox {
             let Some(sequence) = self.store_whole_tip(transaction, *id, thread_id, body)? else {
                 return Ok(false);
             };
+            if *starts_thread {
+                mark_thread_start(transaction, sequence)?;
+            }
             return self.record_entry(transaction, sequence, part_digest).map(|()| true);
         }
         // Format version 3 stored `part_digest`. A copy without the manifest must not suppress a part.
@@ -152,6 +165,11 @@ impl Inbox {
         self.record_entry(transaction, sequence, listed_digest)?;
         if let Some(tip) = &earlier_tip {
             move_entries(transaction, tip.sequence, sequence)?;
+            let sql = "REPLACE INTO replaced_tips VALUES (?1, ?2)";
+            transaction.prepare_cached(sql)?.execute([tip.sequence, tip.first_sequence])?;
+        }
+        if *starts_thread || earlier_tip.as_ref().is_some_and(|tip| tip.starts_thread) {
+            mark_thread_start(transaction, sequence)?;
         }
         let (long_tip_id, ranges) = (ranges.contains(&None))
             .then(|| (self.blind_digest(long_tip_digest), encode(&ranges)))

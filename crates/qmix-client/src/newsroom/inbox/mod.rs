@@ -27,6 +27,7 @@ use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 
 use super::passphrase::Cipher;
 use super::{NewsroomError, Passphrase};
+use crate::files::is_file_at_path;
 use conversion::{FileAccess, open_and_convert};
 pub(super) use cursors::Cursors;
 pub use notices::Notice;
@@ -78,6 +79,7 @@ impl Inbox {
         if path.try_exists().map_err(NewsroomError::for_path(path))? {
             return Self::open_existing(path);
         }
+        remove_stale_index(path)?;
         let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
         drop(file.map_err(NewsroomError::for_path(path))?);
         let inbox = Self::open_existing(path)?;
@@ -282,6 +284,30 @@ impl Inbox {
                 connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0));
             connection.busy_timeout(BUSY_TIMEOUT).and(result).map(|is_busy: bool| !is_busy)
         })
+    }
+}
+
+/// Removes the shared index of the inbox that had `path`, unless `path` exists. While a process has
+/// that inbox open, SQLite would trust the index for a new file.
+pub(super) fn remove_stale_index(path: &Path) -> Result<(), NewsroomError> {
+    let mut index_path = path.as_os_str().to_owned();
+    index_path.push("-shm");
+    let index_path = Path::new(&index_path);
+    let remove_index = || {
+        if path.try_exists()? {
+            return Ok(());
+        }
+        // Another process may be creating the inbox too, and its new index must stay.
+        let file = File::open(index_path)?;
+        file.lock()?;
+        if !path.try_exists()? && is_file_at_path(&file, index_path)? {
+            std::fs::remove_file(index_path)?;
+        }
+        std::io::Result::Ok(())
+    };
+    match remove_index() {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(NewsroomError::for_path(index_path)),
     }
 }
 

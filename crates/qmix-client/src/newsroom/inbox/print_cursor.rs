@@ -14,8 +14,6 @@ use crate::newsroom::NewsroomError;
 
 /// An incomplete tip is printed this long after the start of the hour in which its last part arrived.
 const PART_TIMEOUT_SECONDS: u64 = 2 * 3600;
-/// A run fsyncs after each of its first tips, and then after this fraction of the printed ones.
-const SYNC_INTERVAL_DIVISOR: u64 = 16;
 const CHECKSUM_DOMAIN: &str = "qmix/print-cursor";
 /// Exceeds every sequence. See [`Inbox::end_repeat_marks`].
 pub(super) const UNKNOWN_REPEAT_END: u64 = i64::MAX as u64;
@@ -153,22 +151,18 @@ impl Inbox {
         let _lock = self.lock_sidecar_file("lock")?;
         self.print_abandoned_tips(&mut print, &sync_output)?;
         let mut cursor = self.run(|connection| PrintCursor::read_row(connection))?;
-        let (mut printed_count, mut has_started, mut has_sync_failed) = (0, false, false);
+        let (mut has_started, mut has_sync_failed) = (false, false);
         let result = self.visit_tips_after(cursor.sequence, |tip| {
-            if tip.sequence > cursor.unsynced_end {
-                sync_output().inspect_err(|_| has_sync_failed = true)?;
-                let interval_end = tip.sequence + printed_count / SYNC_INTERVAL_DIVISOR;
-                cursor.synced_sequence = cursor.sequence;
-                cursor.unsynced_end = interval_end.min(self.get_last_sequence()?);
-                let running = PrintCursor { may_repeat: true, ..cursor.clone() };
-                self.run_transaction(|transaction| running.write_row(transaction))?;
-                has_started = true;
-            }
+            // All earlier tips are durable and recorded, so a crash repeats only this one.
+            sync_output().inspect_err(|_| has_sync_failed = true)?;
+            (cursor.synced_sequence, cursor.unsynced_end) = (cursor.sequence, tip.sequence);
+            let running = PrintCursor { may_repeat: true, ..cursor.clone() };
+            self.run_transaction(|transaction| running.write_row(transaction))?;
+            has_started = true;
             let may_repeat = cursor.may_repeat || tip.sequence <= cursor.repeat_end;
             print(tip, may_repeat || self.may_be_printed_elsewhere(tip.sequence)?)?;
-            printed_count += 1;
             (cursor.sequence, cursor.may_repeat) = (tip.sequence, false);
-            Ok(self.write_without_sync(&PrintCursor { may_repeat: true, ..cursor.clone() })?)
+            Ok(())
         });
         if has_started {
             let sync_result = sync_output();
@@ -220,13 +214,5 @@ impl Inbox {
             }
         }
         Ok(())
-    }
-
-    fn write_without_sync(&self, cursor: &PrintCursor) -> Result<(), NewsroomError> {
-        self.run(|connection| {
-            connection.pragma_update(None, "synchronous", "NORMAL")?;
-            let result = cursor.write_row(connection);
-            connection.pragma_update(None, "synchronous", "FULL").and(result)
-        })
     }
 }

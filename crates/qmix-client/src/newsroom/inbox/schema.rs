@@ -124,6 +124,8 @@ const VERSION_5_MIGRATION: &str = "
     CREATE INDEX entries_by_tip ON tip_entries (sequence);
     CREATE INDEX missing_entries ON tip_entries (digest) WHERE is_missing;
 
+    CREATE TABLE replaced_tips (sequence INTEGER PRIMARY KEY, first_sequence INTEGER NOT NULL);
+
     CREATE TABLE repeat_end (sequence INTEGER NOT NULL);";
 
 /// The number of consecutive sequences that share a row of `block_revisions`.

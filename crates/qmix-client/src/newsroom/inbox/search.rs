@@ -115,6 +115,22 @@ impl Inbox {
     /// Returns the sequences of all tips that match `filter`, newest first. The first search for a
     /// text reads every tip, and later ones only those that have changed.
     pub fn find_tips(&self, filter: &TipFilter) -> Result<Vec<u64>, NewsroomError> {
+        // A scan misses a long tip whose next part arrives during it. The tips that precede the
+        // first scan have finitely many parts, so the loop ends.
+        let sql = "SELECT 1 FROM tips WHERE sequence > ?1 AND +first_sequence <= ?2";
+        let first_end = self.get_last_sequence()?;
+        let mut end = first_end;
+        loop {
+            let sequences = self.scan_blocks(filter)?;
+            let next_end = self.get_last_sequence()?;
+            if !self.run(|connection| connection.prepare_cached(sql)?.exists([end, first_end]))? {
+                return Ok(sequences);
+            }
+            end = next_end;
+        }
+    }
+
+    fn scan_blocks(&self, filter: &TipFilter) -> Result<Vec<u64>, NewsroomError> {
         let (query, versions) = (SearchQuery::parse(&filter.text), self.list_block_versions()?);
         (self.search_cache.lock_blocks())
             .retain(|cached, _| versions.binary_search_by(|version| cached.cmp(version)).is_ok());

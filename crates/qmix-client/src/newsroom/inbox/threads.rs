@@ -13,6 +13,9 @@ const NO_REPLY_KEY: [u8; 32] = [0; 32];
 /// The `key_id` of a thread whose key the inbox has never had, such as a lost one.
 pub(super) const UNKNOWN_KEY_ID: i64 = 0;
 
+/// The SQL expression by which the tips of a thread are ordered.
+const THREAD_ORDER: &str = "starts_thread IS NOT 1, coalesce(first_sequence, sequence)";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Thread {
     /// Starts at 1 and is never reused.
@@ -21,7 +24,7 @@ pub struct Thread {
     pub digest: Digest,
     /// The key of the mailbox to which the tips were sent, or zeros if the inbox lacks it.
     pub sealing_key: MailboxPublicKey,
-    /// The tips, in the order of their first parts.
+    /// The tip that its source has marked as the first, and the others in the order of their first parts.
     pub sequences: Vec<u64>,
     /// Oldest first. Each `after_sequence` is an item of `sequences`, or 0 before the first.
     pub replies: Vec<StoredReply>,
@@ -81,15 +84,17 @@ impl Inbox {
             let snapshot = connection.transaction()?;
             let read_row = |row: &Row| {
                 let thread_id = row.get(0)?;
-                let sql = "SELECT coalesce(first_sequence, sequence), sequence FROM tips
-                           WHERE thread_id = ?1 ORDER BY 1, 2";
-                let tips = (snapshot.prepare_cached(sql)?)
+                let sql = format!(
+                    "SELECT coalesce(first_sequence, sequence), sequence FROM tips
+                     WHERE thread_id = ?1 ORDER BY {THREAD_ORDER}, sequence"
+                );
+                let tips = (snapshot.prepare_cached(&sql)?)
                     .query_map([thread_id], |row| row.try_into())?
                     .collect::<Result<Vec<(u64, u64)>, _>>()?;
                 let mut replies = self.read_replies(&snapshot, "thread_id = ?1", [thread_id])?;
                 for reply in &mut replies {
-                    let earlier_count = tips.partition_point(|tip| tip.0 <= reply.after_sequence);
-                    reply.after_sequence = tips[..earlier_count].last().map_or(0, |tip| tip.1);
+                    let previous_tip = tips.iter().rfind(|tip| tip.0 <= reply.after_sequence);
+                    reply.after_sequence = previous_tip.map_or(0, |tip| tip.1);
                 }
                 Ok(Thread {
                     thread_id,
@@ -118,10 +123,11 @@ impl Inbox {
             let Some((thread_id, first_sequence)) = tip.flatten() else {
                 return Ok(ThreadPosition::default());
             };
-            let sql = "SELECT 1 FROM tips
-                       WHERE thread_id = ?1 AND coalesce(first_sequence, sequence) < ?2";
-            let is_follow_up =
-                connection.prepare_cached(sql)?.exists([thread_id, first_sequence])?;
+            let sql = format!(
+                "SELECT 1 FROM tips WHERE thread_id = ?1
+                 AND ({THREAD_ORDER}) < (SELECT {THREAD_ORDER} FROM tips WHERE sequence = ?2)"
+            );
+            let is_follow_up = connection.prepare_cached(&sql)?.exists([thread_id, sequence])?;
             let replies = self.read_replies(connection, "thread_id = ?1", [thread_id])?;
             let is_later = |reply: &StoredReply| reply.after_sequence >= first_sequence;
             let is_published =
@@ -144,6 +150,12 @@ impl Inbox {
             connection.prepare_cached(sql)?.query_map([], |row| row.get(0))?.collect()
         })
     }
+}
+
+/// Cascades have no common order, so a follow-up can arrive before the tip `sequence`.
+pub(super) fn mark_thread_start(transaction: &Connection, sequence: u64) -> rusqlite::Result<()> {
+    let sql = "UPDATE tips SET starts_thread = 1 WHERE sequence = ?1";
+    transaction.prepare_cached(sql)?.execute([sequence]).map(drop)
 }
 
 /// Moves the replies of `thread_id` to `successor_id` and deletes it, if it has no tip. Both threads

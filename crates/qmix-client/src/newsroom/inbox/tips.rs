@@ -8,7 +8,7 @@ use qmix_protocol::{BatchNumber, CascadeId};
 use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
 
 use super::Inbox;
-use super::long_tips::{compute_public_id, count_missing_parts};
+use super::long_tips::{compute_public_id, count_missing_parts, find_successor};
 use super::missing_entries::forget_entries;
 use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
@@ -21,8 +21,7 @@ const ARRIVAL_RESOLUTION_SECONDS: u64 = 3600;
 const MAX_UNIX_SECONDS: u64 = 253_370_764_800;
 /// A long operation releases the connection after this many tips.
 const CHUNK_TIP_COUNT: usize = 1024;
-const TIP_COLUMNS: &str =
-    "sequence, tip_id, received_at, is_read, body, part_ranges, thread_id, first_sequence";
+const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body, part_ranges, thread_id, first_sequence, starts_thread";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredTip {
@@ -40,6 +39,8 @@ pub struct StoredTip {
     pub missing_part_count: usize,
     /// `None` if the source cannot read replies. See [`Inbox::read_thread`].
     pub thread_id: Option<u64>,
+    /// The source has marked the tip as the first of its thread. Those before release 0.4 never do.
+    pub starts_thread: bool,
     /// The stored row has changed, so any other field may be wrong. Only [`Inbox::read_tips`] and
     /// [`Inbox::search_tips`] return such tips.
     pub is_damaged: bool,
@@ -68,6 +69,7 @@ impl Inbox {
             part: None,
             body,
             manifest: None,
+            starts_thread: false,
         }));
         let new_count = self.store_range(PageRange { cascade, start, end }, &tips)?;
         self.truncate_log();
@@ -240,13 +242,19 @@ impl Inbox {
         Ok(self.verify_tip_count(start)?)
     }
 
-    /// Like [`Inbox::visit_tips`], for those of `sequences` that exist, in that order.
+    /// Like [`Inbox::visit_tips`], for those of `sequences` that exist, in that order. A long tip
+    /// that has got a further part is visited with its new sequence.
     pub fn visit_selected_tips<E: From<NewsroomError>>(
         &self,
         sequences: &[u64],
         visit: impl FnMut(&StoredTip) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.visit_chunks(sequences.chunks(CHUNK_TIP_COUNT).map(|item| self.read_tips(item)), visit)
+        let read_tip = |snapshot: &Connection, sequence| {
+            let current_sequence = find_successor(snapshot, sequence)?.unwrap_or(sequence);
+            self.read_verified_tip(snapshot, current_sequence)
+        };
+        let chunks = sequences.chunks(CHUNK_TIP_COUNT);
+        self.visit_chunks(chunks.map(|chunk| self.read_snapshot(chunk, read_tip)), visit)
     }
 
     fn visit_chunks<E: From<NewsroomError>>(
@@ -269,10 +277,19 @@ impl Inbox {
 
     /// Returns the tips with those of `sequences` that exist, in that order, including damaged ones.
     pub fn read_tips(&self, sequences: &[u64]) -> Result<Vec<StoredTip>, NewsroomError> {
+        self.read_snapshot(sequences, |snapshot, sequence| {
+            self.read_verified_tip(snapshot, sequence)
+        })
+    }
+
+    fn read_snapshot(
+        &self,
+        sequences: &[u64],
+        read_tip: impl Fn(&Connection, u64) -> rusqlite::Result<Option<StoredTip>>,
+    ) -> Result<Vec<StoredTip>, NewsroomError> {
         let tips: Vec<StoredTip> = self.run(|connection| {
             let snapshot = connection.transaction()?;
-            let tips =
-                sequences.iter().map(|&sequence| self.read_verified_tip(&snapshot, sequence));
+            let tips = sequences.iter().map(|&sequence| read_tip(&snapshot, sequence));
             tips.filter_map(Result::transpose).collect()
         })?;
         let damaged_tips = tips.iter().filter(|tip| tip.is_damaged);
@@ -406,6 +423,7 @@ fn read_tip(
         is_read: is_read.unwrap_or_default(),
         missing_part_count: missing_part_count.unwrap_or_default(),
         thread_id: row.get(6).ok(),
+        starts_thread: row.get(8).unwrap_or_default(),
         is_damaged: tip_id
             .and(received_at)
             .and(is_read)
