@@ -17,3 +17,7 @@ with 4 whenever its tip stays. A repetition uses the recipient's name, in memory
 
 **Other instances.** The Python client exited with 2, bad input, without a mirror or cache:
 `test_python_client_without_a_mirror_or_cache_is_refused`.
+
+**Found later by a model tester of the clients.** Without a cache or a mirror, a repeated `send` exited with 3, which
+means that nothing was sent. It now looks in the outbox, and exits with 4
+(`test_repetition_of_a_pending_tip_is_pending_without_a_directory`).

@@ -90,6 +90,25 @@ def test_pending_tip_that_another_send_has_saved_is_not_sent_again(client: Clien
     assert tips == sorted(zip(ids, [b"second", b"first"], strict=True))
 
 
+def test_send_of_another_tip_leaves_a_waiting_tip_to_the_page(client: Client) -> None:
+    client.leave_waiting_tip("newsroom-2204", "waiting")
+    assert client.run_command("send --to newsroom-2204", "other", has_proxy=False).returncode == 0
+    (path,) = client.list_entries()
+    assert json.loads(path.read_text())["packet"] is None
+
+
+def test_repetition_of_a_pending_tip_is_pending_without_a_directory(client: Client) -> None:
+    client.leave_pending_tip("send --to newsroom-2205", "tip")
+    client.proxy.max_sent_length = 0
+    config = client.path / "offline.toml"
+    text = client.write_config(has_proxy=True).read_text()
+    url = f"http://127.0.0.1:{client.proxy.server_address[1]}/"
+    config.write_text(text.replace(str(client.devnet.path / "directory.bin"), url))
+    command = [BINARY, "source", "send", f"--config={config}", "--to=newsroom-2205"]
+    for body, expected_code in [(b"tip", EXIT_PENDING), (b"other", EXIT_REFUSED)]:
+        assert subprocess.run(command, input=body).returncode == expected_code
+
+
 def test_resume_reports_a_tip_that_another_process_has_or_that_is_damaged(client: Client) -> None:
     client.leave_pending_tip("send --to newsroom-2201", "tip")
     with run_until_ready("source", "serve", "--config", client.write_config(True), IDLE_OPTION):

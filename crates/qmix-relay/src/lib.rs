@@ -36,6 +36,7 @@ mod metrics;
 pub mod monitoring;
 mod net;
 mod relay;
+mod removed_entries;
 mod runtime;
 mod services;
 pub mod storage;

@@ -15,6 +15,7 @@ use crate::buckets::custody::Custody;
 use crate::metrics::Metrics;
 use crate::net::parity::ParityReceiver;
 use crate::net::tls::TlsIdentity;
+use crate::removed_entries::RemovedEntries;
 use crate::storage::{Disk, Volume};
 use crate::uplink::Uplink;
 
@@ -36,6 +37,7 @@ pub struct Services {
     pub report_event: Arc<EventSink>,
     pub disk: Disk,
     pub custody: Custody,
+    pub removed_entries: RemovedEntries,
     pub metrics: Arc<Metrics>,
     pub tls: TlsIdentity,
     pub parity: Arc<ParityReceiver>,

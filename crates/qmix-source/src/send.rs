@@ -117,7 +117,16 @@ impl SendArguments {
         };
         let source = stop.run_until_cancelled(open_source(&config, Some(self.common.timeout)));
         let source = source.await.ok_or(SendError::from(RefusalError::Stopped));
-        let source = source.with_exit_status(ExitStatus::Refused)??;
+        let source = match source.with_exit_status(ExitStatus::Refused).flatten() {
+            Ok(source) => source,
+            Err(error) => {
+                let Some(id) = outbox.find_stored_tip(&tip, config.authorities.network)? else {
+                    return Err(error);
+                };
+                self.common.print_outcome(Some(id), ContentKind::Tip, None);
+                return report_pending_tip(format!("{error:#}"), &outbox);
+            }
+        };
         cancel_after(&stop, self.common.timeout);
         let directory = source.get_directory();
         let name = directory.match_mailbox(&self.to).map_or(&self.to, |mailbox| &mailbox.name);
@@ -129,7 +138,8 @@ impl SendArguments {
             registration.context("this run has posted nothing")?;
         }
         let mut earlier_claims = if is_new { claim_entries(&source, &outbox)? } else { Vec::new() };
-        earlier_claims.retain(|claim| !claim.is_saved());
+        // Only the page gives its tips cover, and the time in which to discard them.
+        earlier_claims.retain(|claim| !claim.is_saved() && !claim.is_waiting_for_page());
         if new_passphrase.take_if(|_| !is_new).is_some() {
             errln!(
                 "this tip is already pending, so it keeps the first attempt's passphrase, if any"
@@ -310,6 +320,12 @@ fn is_tip_pending(error: &SendError, entry_path: Option<&Path>) -> bool {
     }
 }
 
+fn report_pending_tip(cause: impl fmt::Display, outbox: &Outbox) -> anyhow::Result<()> {
+    let path = outbox.path().display();
+    let error = anyhow!("{cause}. The tip stays in {path}; run `qmix source resume` later");
+    Err(error).with_exit_status(ExitStatus::Pending)
+}
+
 fn convert_error(
     error: SendError,
     is_pending: bool,
@@ -317,11 +333,7 @@ fn convert_error(
     outbox: &Outbox,
 ) -> anyhow::Result<()> {
     let (status, error) = match error {
-        _ if is_pending => {
-            let advice = "run `qmix source resume` later";
-            let path = outbox.path().display();
-            (ExitStatus::Pending, anyhow!("{error}. The tip stays in {path}; {advice}"))
-        }
+        _ if is_pending => return report_pending_tip(error, outbox),
         SendError::Input(InputError::UnknownMailbox { ref name, .. })
             if let Some(mailbox) = source.get_directory().suggest_mailbox(name) =>
         {

@@ -14,8 +14,8 @@ use crate::files::{FileError, read_text};
 
 /// Format 3 adds `requires_proxy`, which a reader of format 2 would ignore, and `number`. Format 4
 /// adds `checksum`, `directory_version`, `final_progress`, `is_route_unknown`, `is_unreported` and
-/// `receipt`.
-const FORMAT_VERSION: u32 = 4;
+/// `receipt`. Format 5 adds `entry_identities`.
+const FORMAT_VERSION: u32 = 5;
 const CHECKSUM_FIELD: &str = "checksum";
 
 #[derive(Serialize, Deserialize)]
@@ -97,7 +97,7 @@ pub(super) fn read_entry_file(
         serde_json::from_value(file).map_err(convert_error)?;
     let mut submission: Submission = match (format_version, checksum) {
         (1, None) => serde_json::from_value::<V1Submission>(body).map_err(convert_error)?.into(),
-        (2..=3, None) | (FORMAT_VERSION, Some(_)) => {
+        (2..=3, None) | (4..=FORMAT_VERSION, Some(_)) => {
             serde_json::from_value(body).map_err(convert_error)?
         }
         (version, Some(_)) => {

@@ -26,7 +26,7 @@ pub enum SendError {
          cannot be sent"
     )]
     PartlySent { saved_count: usize, part_count: usize },
-    /// The packet's epoch is no longer retained, or its cascade is no longer listed.
+    /// The packet's epoch is no longer retained, or too few members of its removed cascade answer.
     #[error(
         "the relays can no longer say whether they took the tip, so it may have arrived and is not sent again"
     )]
@@ -134,6 +134,10 @@ pub enum RefusalError {
     RecipientNotListed,
     #[error("the parts of a long tip leave only with `qmix source serve`")]
     LongTip,
+    #[error(
+        "the page holds this tip back, since a follow-up could be traced now; decide with `qmix source serve`"
+    )]
+    HeldTip,
 }
 
 impl RefusalError {
@@ -149,6 +153,7 @@ impl RefusalError {
                 "the newsroom's key is new and opens within about a minute"
             }
             Self::MailboxClosed { .. } => "the newsroom has closed its key and has no new one yet",
+            Self::HeldTip => "a long tip or a follow-up could be traced now",
             _ => "a part of the network is out of service",
         };
         text.into()
@@ -162,7 +167,10 @@ impl RefusalError {
     pub(super) fn depends_on_recipient(&self) -> bool {
         matches!(
             self,
-            Self::MailboxNotOpen { .. } | Self::MailboxClosed { .. } | Self::RecipientNotListed
+            Self::MailboxNotOpen { .. }
+                | Self::MailboxClosed { .. }
+                | Self::RecipientNotListed
+                | Self::HeldTip
         )
     }
 }

@@ -58,6 +58,9 @@ impl Exchange<'_> {
     }
 
     async fn wait_for_final_status(&self, member: MemberIndex) -> InclusionStatus {
+        if self.cascade.departed_members.is_some_and(|members| members.contains(member)) {
+            return InclusionStatus::Expired;
+        }
         let timing = self.source.timing;
         let (mut connection, mut retry_count) = (None, 0);
         loop {
@@ -65,12 +68,20 @@ impl Exchange<'_> {
             match timeout(timing.request_timeout, query).await {
                 Ok(Ok((Some(status), _))) => return status,
                 Ok(Ok((None, open_connection))) => connection = Some(open_connection),
+                // The relay was not drained, has deleted its files, or is of an earlier release.
+                Ok(Err(ConnectionError::Status { status: 404, .. })) if self.is_removed() => {
+                    return InclusionStatus::Expired;
+                }
                 _ => {}
             }
             // An epoch takes a few seconds to close, so the first polls do not back off.
             sleep(timing.draw_retry_delay(retry_count / 4)).await;
             retry_count += 1;
         }
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.cascade.departed_members.is_some()
     }
 
     async fn query_member(
@@ -91,6 +102,7 @@ impl Exchange<'_> {
                     .map(|_| InclusionStatus::Excluded)
             }
             InclusionResponse::Pending => None,
+            InclusionResponse::Unknown if self.is_removed() => Some(InclusionStatus::Expired),
             InclusionResponse::Unknown => {
                 let path = format!("/v1/cascades/{}/epoch", self.cascade.id);
                 let open_epoch: u64 = connection.get_borsh(&path, MAX_RESPONSE_BYTES).await?;

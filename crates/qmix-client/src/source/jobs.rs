@@ -110,7 +110,7 @@ impl Job {
 
     /// Returns whether the next packet waits during a [`TracingRisk`]. The outbox does not record
     /// whether a tip is a follow-up, so each one of an earlier run may be.
-    fn is_held_by_risk(&self) -> bool {
+    pub fn is_held_by_risk(&self) -> bool {
         let submission = &self.claim.submission;
         let may_be_follow_up = (submission.tip.as_ref())
             .is_none_or(|tip| tip.thread.as_ref().is_some_and(|thread| thread.is_follow_up));

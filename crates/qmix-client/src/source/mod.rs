@@ -72,7 +72,7 @@ pub use clock::get_unix_minute;
 pub use epoch::VerifiedEpoch;
 pub use error::{InputError, RefusalError, SendError};
 pub use jobs::{SchedulerStatus, TipState, TipStatus};
-pub use outbox::{ClaimedEntry, Outbox, OutboxScan, TipClaim, UnclaimedTip};
+pub use outbox::{ClaimedEntry, ForeignEntry, Outbox, OutboxScan, TipClaim, UnclaimedTip};
 pub use pacing::{CoverMode, Pacing};
 pub use passphrase::{Passphrase, PassphraseError};
 pub use scheduler::Scheduler;
@@ -215,14 +215,22 @@ impl Source {
         claim: TipClaim,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
-        let (packet, requires_proxy) = match claim {
+        let (packet, requires_proxy, entry) = match claim {
             TipClaim::New(claim) => return self.send_new_entry(claim, stop).await,
             TipClaim::Pending { claim, .. } => return self.resume(claim, stop).await,
-            TipClaim::Locked { packet, requires_proxy, .. } => (packet, requires_proxy),
+            TipClaim::Locked { packet, requires_proxy, entry, .. } => {
+                (packet, requires_proxy, entry)
+            }
         };
         let mut submission =
             Submission { packet: Some(packet.clone()), requires_proxy, ..Submission::default() };
-        self.submit(&mut submission, None, stop).await.map_err(|error| match error {
+        let result = self.submit(&mut submission, None, stop).await;
+        if result.is_ok()
+            && let Err(error) = entry.mark_reported()
+        {
+            tracing::warn!("the outbox was not updated: {error}");
+        }
+        result.map_err(|error| match error {
             SendError::Excluded => {
                 SendError::Pending { packet, reason: "another qmix process is sending it".into() }
             }
@@ -288,10 +296,12 @@ impl Source {
 
     async fn continue_entry(
         &self,
-        ClaimedEntry { entry, submission }: &mut ClaimedEntry,
+        claim: &mut ClaimedEntry,
         is_reported: bool,
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
+        let is_waiting_for_page = claim.is_waiting_for_page();
+        let ClaimedEntry { entry, submission } = claim;
         if let Some(saved) = submission.get_saved() {
             if is_reported && let Err(error) = entry.remove().await {
                 tracing::warn!("the outbox was not updated: {error}");
@@ -307,6 +317,12 @@ impl Source {
         // A question to the user must precede all traffic. A cover packet before it and the tip's
         // packet after it would show an observer that a key in the recipient's bucket has changed.
         let view = self.network.get_view();
+        // The tip may be a follow-up, which the page would hold back.
+        if is_waiting_for_page
+            && TracingRisk::find_in_directory(&view.directory, self.proxy.is_some()).is_some()
+        {
+            return Err(RefusalError::HeldTip.into());
+        }
         let is_recipient_known =
             submission.sealed.as_ref().is_some_and(|sealed| sealed.recipient.is_some());
         match submission.check_recipient(&view, view.directory.version) {

@@ -5,9 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use qmix_crypto::PublicIdentity;
 use qmix_protocol::committee::Committee;
-use qmix_protocol::directory::{CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor};
-use qmix_protocol::{CascadeId, MemberSet};
+use qmix_protocol::directory::{
+    Cascade, CascadeState, Directory, Mailbox, MailboxState, RelayDescriptor,
+};
+use qmix_protocol::{CascadeId, GroupIndex, MemberSet};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -212,9 +215,53 @@ impl DirectoryView {
                 retained_epoch_count: cascade.parameters.retained_epoch_count,
                 cache: VerificationCache::default(),
                 history: CascadeHistory::default(),
+                departed_members: None,
             }))
         };
         self.cascades[index].get_or_init(build_view).as_ref()
+    }
+
+    /// Returns the identities of the entry group of the listed cascade `id`.
+    pub fn list_entry_identities(&self, id: CascadeId) -> Vec<PublicIdentity> {
+        let members = self.get_cascade(id).into_iter().flat_map(|cascade| &cascade.entry_members);
+        members.map(|relay| relay.identity.clone()).collect()
+    }
+
+    /// Returns a view for inclusion queries to the removed cascade `id`, whose entry group had
+    /// `identities`. Returns `None` if those are no group.
+    pub fn build_removed_cascade(
+        &self,
+        id: CascadeId,
+        identities: &[PublicIdentity],
+    ) -> Option<CascadeView> {
+        let committee =
+            Committee::new(self.directory.network, id, GroupIndex(0), identities.into());
+        let committee = Arc::new(committee.ok().filter(|item| item.member_count() % 3 == 1)?);
+        let (mut entry_members, mut departed_members) = (Vec::new(), MemberSet::EMPTY);
+        for (member, identity) in committee.members().iter().zip(identities) {
+            let mut relays = self.directory.cascades.iter().flat_map(Cascade::iter_members);
+            let relay = relays.find(|relay| relay.identity == *identity).cloned();
+            entry_members.push(relay.unwrap_or_else(|| {
+                departed_members.insert(member);
+                let (name, peer_address, public_address) = Default::default();
+                RelayDescriptor {
+                    name,
+                    identity: identity.clone(),
+                    peer_address,
+                    public_address,
+                    bandwidth_mbit: None,
+                }
+            }));
+        }
+        Some(CascadeView {
+            id,
+            entry_members,
+            committees: vec![committee],
+            retained_epoch_count: 0,
+            cache: VerificationCache::default(),
+            history: CascadeHistory::default(),
+            departed_members: Some(departed_members),
+        })
     }
 }
 
@@ -225,6 +272,8 @@ pub(super) struct CascadeView {
     pub retained_epoch_count: u32,
     pub cache: VerificationCache,
     pub history: CascadeHistory,
+    /// For a removed cascade, the entry members that serve no other one, and so have no address.
+    pub departed_members: Option<MemberSet>,
 }
 
 impl CascadeView {

@@ -15,7 +15,7 @@ use qmix_protocol::directory::Directory;
 use super::entry_file::read_entry_file;
 use super::outbox_entry::{
     COMMAND_MARKER_EXTENSION, EntryName, LockedNames, OutboxEntry, PROXY_MARKER_EXTENSION,
-    reset_access_time, reset_file_times,
+    REPORT_MARKER_EXTENSION, remove_side_files, reset_access_time, reset_file_times,
 };
 use super::sealed::Fingerprint;
 use super::submission::Submission;
@@ -181,7 +181,8 @@ impl Outbox {
                 let build_error = || FileError::invalid(&path, "another qmix process has this tip");
                 let packet = packet.ok_or_else(build_error)?;
                 let requires_proxy = stored.requires_proxy || stored.is_route_unknown;
-                return Ok(TipClaim::Locked { id, packet, requires_proxy });
+                let entry = ForeignEntry { outbox: self.clone(), name: *name, network };
+                return Ok(TipClaim::Locked { id, packet, requires_proxy, entry });
             }
         }
         errors.into_iter().next().map_or(Ok(()), Err)?;
@@ -201,6 +202,12 @@ impl Outbox {
         let submission =
             Submission { fingerprint, number, is_unreported: true, ..Submission::from_tip(tip) };
         Ok(TipClaim::New(ClaimedEntry { entry: self.create_entry(network, false)?, submission }))
+    }
+
+    /// Returns the identifier of a stored tip that equals `tip`, for a caller without a directory.
+    pub fn find_stored_tip(&self, tip: &Tip, network: Digest) -> Result<Option<TipId>, FileError> {
+        let (entries, _) = self.read_entries(network)?;
+        Ok(entries.iter().find_map(|(_, stored)| stored.fingerprint.as_ref()?.recover_id(tip)))
     }
 
     /// Durably makes the entries of `network` require a proxy, also those that cannot be read now or
@@ -277,6 +284,15 @@ impl Outbox {
         let result = read_entry_file(&path, network, self.has_commands);
         reset_access_time(&path);
         let Some(mut submission) = result? else { return Ok(None) };
+        // A record never changes, so its removal needs no lock.
+        if submission.get_saved().is_some() && path.with_extension(REPORT_MARKER_EXTENSION).exists()
+        {
+            if fs::remove_file(&path).and_then(|()| sync_directory(&self.path)).is_ok() {
+                remove_side_files(&path);
+            }
+            reset_file_times(&self.path);
+            return Ok(None);
+        }
         let path = path.with_extension(PROXY_MARKER_EXTENSION);
         submission.requires_proxy |=
             path.try_exists().map_err(|cause| FileError::Read { path, cause })?;
@@ -370,7 +386,25 @@ pub enum TipClaim {
         id: TipId,
         packet: Packet,
         requires_proxy: bool,
+        entry: ForeignEntry,
     },
+}
+
+/// An entry that another process has locked.
+#[derive(Debug)]
+pub struct ForeignEntry {
+    outbox: Outbox,
+    name: EntryName,
+    network: Digest,
+}
+
+impl ForeignEntry {
+    /// Records that a command reports the tip's receipt, and removes the record of it, if any.
+    pub(super) fn mark_reported(&self) -> Result<(), FileError> {
+        self.outbox.create_marker(self.name, REPORT_MARKER_EXTENSION)?;
+        self.outbox.read_entry(self.name, self.network)?;
+        self.outbox.remove_orphaned_files()
+    }
 }
 
 impl TipClaim {
@@ -414,6 +448,12 @@ impl ClaimedEntry {
     /// Returns whether the entry is only the record of a saved tip.
     pub fn is_saved(&self) -> bool {
         self.submission.get_saved().is_some()
+    }
+
+    /// Returns whether the entry is a tip of a page, of which no packet has to be settled.
+    pub fn is_waiting_for_page(&self) -> bool {
+        let Submission { packet, sealed, is_unreported, .. } = &self.submission;
+        packet.is_none() && sealed.is_some() && !is_unreported && !self.entry.has_command_marker()
     }
 
     /// Records that a sealed tip is for none of `names`. See [`super::SendError::UncertainRecipient`].

@@ -6,6 +6,7 @@
 //! | `<name>.tmp` | Its next version, during a write |
 //! | `<name>.lock` | Locked by the process that sends the entry. It is empty only at the start of the first attempt of a single send. |
 //! | `<name>.proxy` | Empty. Any process may create it, to make the entry require a proxy. |
+//! | `<name>.reported` | Empty. A command has reported the tip as saved, so the entry needs no record. |
 //! | `<name>.command` | Empty. A command has repeated the tip, so [`Submission::is_unreported`] applies. |
 
 use std::collections::HashSet;
@@ -29,6 +30,7 @@ use crate::threads::run_blocking;
 
 pub(super) const PROXY_MARKER_EXTENSION: &str = "proxy";
 pub(super) const COMMAND_MARKER_EXTENSION: &str = "command";
+pub(super) const REPORT_MARKER_EXTENSION: &str = "reported";
 /// See [`super::attempt`].
 pub(super) const ATTEMPT_EXTENSION: &str = "attempt";
 pub(super) const PROBE_EXTENSION: &str = "probe";
@@ -172,6 +174,10 @@ impl OutboxEntry {
         self.path.with_extension(COMMAND_MARKER_EXTENSION).exists()
     }
 
+    pub fn has_report_marker(&self) -> bool {
+        self.path.with_extension(REPORT_MARKER_EXTENSION).exists()
+    }
+
     pub async fn wait_for_proxy_marker(&self) {
         while !self.has_proxy_marker() {
             tokio::time::sleep(MARKER_POLL_INTERVAL).await;
@@ -228,6 +234,7 @@ pub(super) fn remove_side_files(entry_path: &Path) {
     for extension in [
         PROXY_MARKER_EXTENSION,
         COMMAND_MARKER_EXTENSION,
+        REPORT_MARKER_EXTENSION,
         OBSOLETE_TABLE_EXTENSION,
         ATTEMPT_EXTENSION,
         PROBE_EXTENSION,

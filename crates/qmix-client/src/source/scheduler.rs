@@ -479,7 +479,9 @@ impl Scheduler {
     }
 
     async fn run_job(&self, mut job: Job, stop: impl Future<Output = ()> + Unpin) {
+        let is_holdable = job.claim.kind() == ContentKind::Tip && job.is_held_by_risk();
         let ClaimedEntry { entry, submission } = &mut job.claim;
+        submission.hold_mode = is_holdable.then_some(self.cover_mode);
         let attempt_timeout = pin!(sleep(2 * self.source.timing.request_timeout));
         let stop = select(stop, attempt_timeout).map(drop);
         let get_stored_key = |submission: &Submission| {

@@ -17,7 +17,8 @@ use super::post::Exchange;
 use super::sealed::{SealedTip, seal_entry};
 use super::submission::Submission;
 use super::{
-    ContentKind, OutboxEntry, Packet, RefusalError, Saved, SendError, Source, VerifiedEpoch,
+    ContentKind, CoverMode, OutboxEntry, Packet, RefusalError, Saved, SendError, Source,
+    TracingRisk, VerifiedEpoch,
 };
 
 /// A packet of an outbox is posted at a multiple of this time after the health check. The time to
@@ -99,7 +100,9 @@ impl Source {
                 entry.store(submission).await.map_err(Into::into)
             }
             (Some(entry), Ok(saved))
-                if !is_reported && (submission.is_unreported || entry.has_command_marker()) =>
+                if !is_reported
+                    && !entry.has_report_marker()
+                    && (submission.is_unreported || entry.has_command_marker()) =>
             {
                 submission.record_receipt(&saved.receipt);
                 entry.store(submission).await.map_err(Into::into)
@@ -160,10 +163,7 @@ impl Source {
         let mut route = Route::without_gateway();
         loop {
             if let Some(packet) = &submission.packet {
-                match self
-                    .settle_packet(packet, submission.directory_version, route, progress)
-                    .await
-                {
+                match self.settle_packet(packet, submission, route, progress).await {
                     Settlement::Saved(receipt) => {
                         let receipt = receipt.into_inner();
                         let post_count = progress.post_count.load(Ordering::Relaxed);
@@ -204,7 +204,7 @@ impl Source {
     async fn settle_packet(
         &self,
         packet: &Packet,
-        directory_version: u64,
+        Submission { directory_version, entry_identities, .. }: &Submission,
         route: Route,
         progress: &Progress,
     ) -> Settlement {
@@ -213,8 +213,11 @@ impl Source {
             if let Some(cascade) = view.get_cascade(packet.cascade) {
                 break cascade.clone();
             }
-            if !view.precedes_cascade(packet.cascade, directory_version) {
-                return Settlement::Expired;
+            if !view.precedes_cascade(packet.cascade, *directory_version) {
+                match view.build_removed_cascade(packet.cascade, entry_identities) {
+                    Some(cascade) => break cascade.into(),
+                    None => return Settlement::Expired,
+                }
             }
             progress.set_reason(format!("the directory is older than cascade {}", packet.cascade));
             self.search_newer_directory().await;
@@ -225,7 +228,7 @@ impl Source {
         let query = packet.build_query();
         let exchange = Exchange { source: self, cascade: &cascade, packet, query, progress };
         // No gateway takes a packet of format 1, which an outbox of an earlier release may hold.
-        if packet.bytes.len() != POSTED_PACKET_BYTES {
+        if packet.bytes.len() != POSTED_PACKET_BYTES || exchange.is_removed() {
             return exchange.resolve_inclusion().await;
         }
         let inclusion_trigger = Notify::new();
@@ -259,14 +262,20 @@ impl Source {
                     result => result?,
                 };
             let (admission_time, version) = (Instant::now(), view.directory.version);
+            let entry_identities = view.list_entry_identities(epoch.cascade);
             route.is_replacement = evidence == EpochEvidence::Votes;
-            let error = match build_packet(&view, &epoch, submission).await {
+            let result = match self.has_tracing_risk(submission, &view, &route) {
+                true => Err(RefusalError::HeldTip.into()),
+                false => build_packet(&view, &epoch, submission).await,
+            };
+            let error = match result {
                 Ok(mut packet) => {
                     if !submission.post_gate.try_post() {
                         submission.replace_with_cover();
                         packet = epoch.build_packet(Payload::Cover).await?;
                     }
                     submission.directory_version = submission.directory_version.max(version);
+                    submission.entry_identities = entry_identities;
                     return Ok((packet, route, admission_time));
                 }
                 Err(error) => error,
@@ -276,17 +285,18 @@ impl Source {
             let cover = epoch.build_packet(Payload::Cover).await?;
             // A later run continues this cover as it would continue the tip.
             let cover_entry = entry.map(OutboxEntry::create_sibling).transpose()?;
+            let stored = Submission {
+                packet: Some(cover.clone()),
+                requires_proxy: self.proxy.is_some(),
+                directory_version: version,
+                entry_identities,
+                ..Submission::new_cover()
+            };
             if let Some(cover_entry) = &cover_entry {
-                let stored = Submission {
-                    packet: Some(cover.clone()),
-                    requires_proxy: self.proxy.is_some(),
-                    directory_version: version,
-                    ..Submission::new_cover()
-                };
                 cover_entry.store(&stored).await?;
                 wait_for_post_time(admission_time).await;
             }
-            let settlement = self.settle_packet(&cover, version, route, &Progress::default()).await;
+            let settlement = self.settle_packet(&cover, &stored, route, &Progress::default()).await;
             if let Some(cover_entry) = cover_entry {
                 cover_entry.remove().await?;
             }
@@ -295,6 +305,24 @@ impl Source {
                 return Err(error);
             }
             (evidence, has_posted_cover) = (EpochEvidence::Votes, true);
+        }
+    }
+
+    /// The health check may show a risk that the scheduler did not know at the start of the slot.
+    fn has_tracing_risk(
+        &self,
+        submission: &Submission,
+        view: &DirectoryView,
+        route: &Route,
+    ) -> bool {
+        match submission.hold_mode {
+            None | Some(CoverMode::Off) => false,
+            Some(CoverMode::Fixed(_)) => route.needs_stamps,
+            Some(CoverMode::Directory) => {
+                route.needs_stamps
+                    || TracingRisk::find_in_directory(&view.directory, self.proxy.is_some())
+                        .is_some()
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use qmix_crypto::PublicIdentity;
 use qmix_protocol::api::{InclusionQuery, Receipt};
 use qmix_protocol::context::encode;
 use qmix_protocol::{CascadeId, Epoch};
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::network::DirectoryView;
 use super::sealed::{Fingerprint, SealedTip};
-use super::{SendError, Tip};
+use super::{CoverMode, SendError, Tip};
 
 /// An encrypted packet with the cascade and epoch that it was built for.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +84,9 @@ pub(super) struct Submission {
     /// A directory version that lists the cascade of `packet`, or 0 if none is known.
     #[serde(default)]
     pub directory_version: u64,
+    /// The entry group of `packet`, for the time after its cascade's removal. It may be empty.
+    #[serde(default)]
+    pub entry_identities: Vec<PublicIdentity>,
     /// A command may be repeated for this tip. So the entry keeps `receipt` and `fingerprint` until
     /// that repetition or [`super::Source::resume`] has reported them.
     #[serde(default)]
@@ -96,6 +100,9 @@ pub(super) struct Submission {
     /// The user has chosen to send the tip again, although an expired packet of it may have arrived.
     #[serde(skip)]
     pub has_abandoned_packet: bool,
+    /// The mode of a scheduler that holds the tip's next packet during a [`super::TracingRisk`].
+    #[serde(skip)]
+    pub hold_mode: Option<CoverMode>,
     #[serde(skip)]
     pub post_gate: PostGate,
 }

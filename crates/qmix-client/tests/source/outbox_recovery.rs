@@ -26,6 +26,7 @@ pub fn convert_to_format_3(network: &MockNetwork, is_expired: bool) {
     for field in [
         "checksum",
         "directory_version",
+        "entry_identities",
         "final_progress",
         "is_route_unknown",
         "is_unreported",
@@ -35,6 +36,20 @@ pub fn convert_to_format_3(network: &MockNetwork, is_expired: bool) {
     }
     (entry["format_version"], entry["is_expired"]) = (3.into(), is_expired.into());
     fs::write(path, entry.to_string()).unwrap();
+}
+
+/// Rewrites the only entry with the fields of format 4, and returns it.
+fn convert_with_checksum(network: &MockNetwork, format_version: u32) -> Value {
+    let path = find_entry_path(network);
+    let mut entry: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    entry.as_object_mut().unwrap().remove("checksum");
+    entry.as_object_mut().unwrap().remove("entry_identities");
+    entry["format_version"] = format_version.into();
+    entry.sort_all_objects();
+    let checksum = hash_bytes("qmix/outbox-checksum", entry.to_string().as_bytes());
+    entry["checksum"] = serde_json::json!(checksum);
+    fs::write(&path, entry.to_string()).unwrap();
+    entry
 }
 
 #[tokio::test]
@@ -149,17 +164,10 @@ async fn entry_of_a_newer_format_is_refused_and_kept() {
     let network = MockNetwork::start(&[]).await;
     let outbox = network.open_outbox();
     leave_pending_tip(&network, &outbox).await;
-    let path = find_entry_path(&network);
-    let mut entry: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    entry.as_object_mut().unwrap().remove("checksum");
-    entry["format_version"] = 5.into();
-    entry.sort_all_objects();
-    let checksum = hash_bytes("qmix/outbox-checksum", entry.to_string().as_bytes());
-    entry["checksum"] = serde_json::json!(checksum);
-    fs::write(&path, entry.to_string()).unwrap();
+    let entry = convert_with_checksum(&network, 6);
     let scan = outbox.scan_entries(network.directory.network).unwrap();
     assert!(scan.claims.is_empty());
-    assert!(scan.errors[0].to_string().ends_with("format_version is 5; expected 1 to 4"));
+    assert!(scan.errors[0].to_string().ends_with("format_version is 6; expected 1 to 5"));
     assert_eq!(network.read_outbox_files(), [entry.to_string()]);
 }
 
@@ -196,4 +204,32 @@ async fn temporary_file_that_cannot_be_removed_is_named_and_blocks_only_while_it
     fs::remove_dir(&path).and_then(|()| fs::write(&path, "")).unwrap();
     run_until_saved(&scheduler).await;
     assert_eq!(network.deliver_tips().len(), 1);
+}
+
+#[tokio::test]
+async fn pending_tip_of_format_4_is_resumed() {
+    let network = MockNetwork::start(&[]).await;
+    let (id, packet) = leave_pending_tip(&network, &network.open_outbox()).await;
+    convert_with_checksum(&network, 4);
+    assert_eq!(resume_only_entry(&network).await.unwrap().packet, packet);
+    assert_eq!(network.deliver_tips(), [(id, TEXT.into())]);
+}
+
+#[tokio::test]
+async fn tip_that_a_repetition_reports_while_a_page_has_it_leaves_no_record() {
+    for is_recorded_first in [false, true] {
+        let network = MockNetwork::start(&[]).await;
+        let (source, outbox) = (network.open_source().await, network.open_outbox());
+        leave_pending_tip(&network, &outbox).await;
+        let scheduler = create_scheduler(&network, CoverMode::Off).await;
+        let claim = outbox.claim_tip(create_tip(), network.directory.network).unwrap();
+        if is_recorded_first {
+            run_until_saved(&scheduler).await;
+        }
+        source.send_claim(claim, sleep(TIMEOUT)).await.unwrap();
+        run_until_saved(&scheduler).await;
+        assert!(network.read_outbox_files().is_empty(), "{is_recorded_first}");
+        source.send_with_outbox(create_tip(), &outbox, sleep(TIMEOUT)).await.unwrap();
+        assert_eq!(network.deliver_tips().len(), 2);
+    }
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::replies::ReplyReader;
 use qmix_client::source::{CoverMode, SendError, Source, TipState};
-use qmix_protocol::CascadeId;
+use qmix_crypto::IdentitySecret;
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, ReplyCascade};
+use qmix_protocol::{CascadeId, Epoch};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::sleep;
 
@@ -30,7 +31,12 @@ async fn pending_tip_expires_only_if_a_later_directory_lacks_its_cascade() {
         let cascades = vec![copy_cascade(directory, 1)];
         network.publish_directory(Directory { version, cascades, ..directory.clone() });
         let entry = outbox.claim_entries(directory.network).unwrap().remove(0);
-        let stop = sleep(Duration::from_millis(300));
+        if is_expired {
+            // The members have deleted the files of the removed cascade.
+            network.lock_state().default_behavior = Behavior::LackHashes;
+            network.lock_state().epoch = Epoch(5001);
+        }
+        let stop = sleep(if is_expired { TIMEOUT } else { Duration::from_millis(300) });
         let result = network.open_source().await.resume(entry, stop).await;
         assert_eq!(matches!(result, Err(SendError::Expired)), is_expired, "{result:?}");
         if !is_expired {
@@ -116,16 +122,30 @@ async fn reply_reader_learns_of_a_new_reply_cascade_without_a_batch_that_names_i
 }
 
 #[tokio::test]
-#[should_panic(expected = "nobody can say whether the tip arrived")]
-async fn known_issue_pending_tip_cannot_be_settled_after_its_cascade_is_removed() {
-    let network = MockNetwork::start(&[]).await;
-    let (outbox, directory) = (network.open_outbox(), &network.directory);
-    leave_pending_tip(&network, &outbox).await;
-    let cascades = vec![copy_cascade(directory, 1)];
-    network.publish_directory(Directory { version: 2, cascades, ..directory.clone() });
-    let entry = outbox.claim_entries(directory.network).unwrap().remove(0);
-    let result = network.open_source().await.resume(entry, sleep(TIMEOUT)).await;
-    assert!(!matches!(result, Err(SendError::Expired)), "nobody can say whether the tip arrived");
+async fn pending_tip_is_settled_by_the_remaining_members_of_its_removed_cascade() {
+    for (departed_count, is_included) in [(2, true), (2, false), (3, true)] {
+        let network = MockNetwork::start(&[]).await;
+        let (outbox, directory) = (network.open_outbox(), &network.directory);
+        let (_, packet) = leave_pending_tip(&network, &outbox).await;
+        let mut cascade = copy_cascade(directory, 1);
+        for relay in &mut cascade.groups[0][..departed_count] {
+            relay.identity = IdentitySecret::generate(&mut rand::rng()).get_public();
+        }
+        let cascades = vec![cascade];
+        network.publish_directory(Directory { version: 2, cascades, ..directory.clone() });
+        network.lock_state().epoch = Epoch(5001);
+        network.lock_state().included.extend(is_included.then(|| packet.clone()));
+        network.lock_state().requests.clear();
+        let entry = outbox.claim_entries(directory.network).unwrap().remove(0);
+        // Only a proof of exclusion leads to a health check for a new packet.
+        let stop = network
+            .wait_until(|state| state.requests.iter().any(|(path, _)| path.contains("/1/health")));
+        match (departed_count, is_included, network.open_source().await.resume(entry, stop).await) {
+            (2, true, Ok(saved)) => assert_eq!(saved.packet, packet),
+            (2, false, Err(SendError::Pending { .. })) | (3, _, Err(SendError::Expired)) => {}
+            outcome => panic!("{outcome:?}"),
+        }
+    }
 }
 
 #[tokio::test]

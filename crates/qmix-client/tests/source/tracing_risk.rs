@@ -5,9 +5,12 @@ use std::time::Duration;
 use qmix_client::source::{CoverMode, Passphrase, Thread, TipState, TracingRisk};
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, Directory, Parameters, ReplyCascade};
+use tokio::time::sleep;
 
-use crate::mock::{MAILBOX, MockNetwork, TEXT, wait_until};
+use crate::mock::{MAILBOX, MockNetwork, TEXT, TIMEOUT, create_tip, wait_until};
 use crate::scheduler::{create_scheduler, list_states};
+use crate::sealed::leave_sealed_tip;
+use crate::threads::{build_reply_directory, create_thread};
 
 const INTERVAL: CoverMode = CoverMode::Fixed(Duration::from_millis(100));
 const HELD: TipState = TipState::Traceable(TracingRisk::Overload);
@@ -91,5 +94,44 @@ async fn directory_is_a_risk_with_a_longer_interval_or_a_second_active_cascade()
         let scheduler = create_scheduler(&network, CoverMode::Directory).await;
         scheduler.run(async {}).await;
         assert_eq!(scheduler.get_status().tracing_risk, expected);
+    }
+}
+
+#[tokio::test]
+async fn resume_sends_no_tip_that_the_page_would_hold_unless_a_command_repeats_it() {
+    let network = MockNetwork::start(&[]).await;
+    let mut directory = Directory { version: 2, ..network.directory.clone() };
+    directory.cascades[0].parameters.page_interval_ms = 2000;
+    network.publish_directory(directory);
+    leave_sealed_tip(&network).await;
+    let (source, outbox) = (network.open_source().await, network.open_outbox());
+    let entry = outbox.claim_entries(network.directory.network).unwrap().remove(0);
+    source.resume(entry, sleep(TIMEOUT)).await.unwrap_err();
+    assert_eq!((network.lock_state().connection_count, network.read_outbox_files().len()), (0, 1));
+    source.send_with_outbox(create_tip(), &outbox, sleep(TIMEOUT)).await.unwrap();
+    assert_eq!(network.deliver_tips().len(), 1);
+}
+
+#[tokio::test]
+async fn follow_up_waits_for_a_risk_that_only_its_own_health_check_shows() {
+    for expected_risk in [TracingRisk::LongInterval, TracingRisk::Overload] {
+        let network = MockNetwork::start(&[]).await;
+        let mut directory = build_reply_directory(&network);
+        directory.cascades[0].parameters.page_interval_ms = 500;
+        network.publish_directory(directory.clone());
+        let scheduler = create_scheduler(&network, CoverMode::Directory).await;
+        let thread = Some(create_thread(&network, true).await.0);
+        scheduler.enqueue_text(MAILBOX.into(), TEXT.into(), thread).await.unwrap();
+        if expected_risk == TracingRisk::Overload {
+            network.lock_state().min_stamp_level = 1;
+        } else {
+            directory.version += 1;
+            directory.cascades[0].parameters.page_interval_ms = 1300;
+            network.lock_state().served_directory = Some(network.sign_directory(directory));
+        }
+        let states = [TipState::Traceable(expected_risk), TipState::Saved];
+        scheduler.run(wait_until(|| states.contains(&list_states(&scheduler)[0]))).await;
+        assert_eq!(list_states(&scheduler), states[..1]);
+        assert_eq!(network.deliver_tips(), []);
     }
 }

@@ -218,12 +218,19 @@ async fn query_inclusion(
     Path(cascade): Path<CascadeId>,
     body: Bytes,
 ) -> RouteResult {
-    let member = find_entry_member(&relay, cascade)?;
     let query = borsh::from_slice(&body).map_err(|_| {
         let message = format!("the inclusion query has {} bytes; expected 40", body.len());
         (StatusCode::BAD_REQUEST, message)
     })?;
-    Ok(encode_response(&member.send_request(Request::QueryInclusion(query)).await))
+    let error = match find_entry_member(&relay, cascade) {
+        Ok(member) => {
+            return Ok(encode_response(&member.send_request(Request::QueryInclusion(query)).await));
+        }
+        Err(error) => error,
+    };
+    let directory = relay.services.disk.get_cascade_directory(cascade);
+    let response = relay.services.removed_entries.answer_query(directory, cascade, query).await;
+    response.map(|response| encode(&response)).ok_or(error)
 }
 
 fn encode_response(response: &Response) -> Vec<u8> {

@@ -27,6 +27,7 @@ use crate::identity_file::read_identity_file;
 use crate::net::listener::bind_listener;
 use crate::net::tls::TlsIdentity;
 use crate::process::{raise_file_limit, wait_for_shutdown};
+use crate::removed_entries::RemovedEntries;
 use crate::runtime::scope::Scope;
 use crate::services::Services;
 use crate::storage::{Disk, PROBE_INTERVAL};
@@ -76,6 +77,7 @@ impl Relay {
             build_member: environment.build_member,
             report_event: environment.report_event,
             custody: Default::default(),
+            removed_entries: RemovedEntries::new(identity.clone()),
             metrics: Arc::default(),
             tls: TlsIdentity::new(&identity)?,
             parity: Arc::default(),

@@ -53,6 +53,12 @@ impl BlobStore {
         Ok(Self { directory: directory.into(), loaded_blobs: Mutex::new(state.blobs.clone()) })
     }
 
+    /// Loads and changes nothing. `member_directory` is that of a member that has stopped.
+    pub fn open_for_reading(member_directory: &Path) -> Self {
+        let directory = member_directory.join(super::BLOB_DIRECTORY_NAME);
+        Self { directory, loaded_blobs: Mutex::default() }
+    }
+
     /// Creates or replaces the blob atomically and durably.
     pub fn store_blob(&self, id: BlobId, blob: &Blob) -> io::Result<()> {
         self.loaded_blobs.lock().remove(&id);

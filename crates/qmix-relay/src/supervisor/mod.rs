@@ -27,6 +27,7 @@ use crate::driver::{DriverParts, start_driver};
 use crate::gossip::Gossip;
 use crate::handle::MemberHandle;
 use crate::input_queue::InputQueue;
+use crate::removed_entries::RemovedEntries;
 use crate::runtime::scope::Scope;
 use crate::services::Services;
 use crate::storage::MemberStorage;
@@ -97,10 +98,23 @@ impl Supervisor {
         let directory = self.directory.borrow().clone();
         let (running, identity) = (self.members.borrow().clone(), self.identity.get_public());
         for (id, member) in running.iter().filter(|(id, _)| directory.get_cascade(**id).is_none()) {
+            let (path, config) =
+                (self.services.disk.get_cascade_directory(*id), member.config.clone());
+            let has_answers =
+                config.signer.committee.group == GroupIndex(0) && member.get_status().is_drained;
+            let location = path.display().to_string();
+            if has_answers {
+                let record = move || RemovedEntries::record_member(&path, &config);
+                if let Err(error) = tokio::task::spawn_blocking(record).await? {
+                    tracing::warn!(
+                        "sources cannot ask about their tips of cascade {id}: {error:#}"
+                    );
+                }
+            }
             self.remove_member(*id, member).await;
             if find_store_index(&directory, *id, &identity).is_none() {
-                let path = self.services.disk.get_cascade_directory(*id);
-                tracing::info!("cascade {id} was removed, so {} can be deleted", path.display());
+                let time = if has_answers { " in a week" } else { "" };
+                tracing::info!("cascade {id} was removed, so {location} can be deleted{time}");
             }
         }
         let build_config = |committee, member| self.build_store_config(committee, member);

@@ -5,8 +5,10 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
+use qmix_client::config::ClientConfig;
 use qmix_client::connection::Connection;
 use qmix_client::newsroom::NewsroomPublicKey;
+use qmix_client::source::{Outbox, SendError, Source, Tip};
 use qmix_protocol::Epoch;
 use qmix_protocol::api::{InclusionQuery, InclusionResponse};
 use rustix::process::Signal;
@@ -182,4 +184,68 @@ fn send_closes_the_mirrors_connection_at_once_for_a_recipient_that_is_not_open_y
     let output = operators.get_output("source send --config slow.toml --to new tip");
     assert_exit_code(&output, 3, "is new");
     assert!(!download.join().unwrap(), "the download stayed open for 90 s");
+}
+
+/// Leaves the entry of `text` in the outbox of that name, as a source does that goes offline once it
+/// has stored its packet. With `is_posted`, only the receipt is missing.
+#[tokio::main(flavor = "current_thread")]
+async fn leave_pending_tip(network: &Network, text: &str, is_posted: bool) {
+    let config = ClientConfig::load(&network.operators.get_path("authority/client.toml")).unwrap();
+    let (source, path) = (Source::open(&config).await.unwrap(), network.operators.get_path(text));
+    let outbox = Outbox::open(&path).unwrap();
+    let stop = async {
+        let is_entry = |item: fs::DirEntry| item.path().extension() == Some("json".as_ref());
+        while !fs::read_dir(&path).unwrap().flatten().any(is_entry) {
+            tokio::task::yield_now().await;
+        }
+    };
+    match source.send_with_outbox(Tip::new("newsroom-1", text).unwrap(), &outbox, stop).await {
+        Err(SendError::Pending { packet, .. }) if is_posted => {
+            // If the epoch has just closed, the packet is excluded like the other.
+            drop(source.post_packet(packet, TIMEOUT).await)
+        }
+        Err(SendError::Pending { .. }) => {}
+        result => panic!("{result:?}"),
+    }
+}
+
+#[test]
+fn pending_tips_arrive_once_after_the_removal_of_their_cascade() {
+    let network = &Network::create(1);
+    network.operators.sign_and_publish();
+    (0..4).for_each(|index| network.start_relay(index));
+    wait_until(|| network.send_tip(0, "first".into()) == 0);
+    let texts = ["included", "unposted"];
+    texts.iter().for_each(|&text| leave_pending_tip(network, text, text == "included"));
+    network.replace_member(0, 1, 4);
+    // The removal needs three drained members, and the receipt needs those that stay.
+    let is_drained = |index: usize| {
+        let relay = network.operators.read_published().cascades[0].groups[0][index].clone();
+        let query = qmix::commands::status::query_relays([&relay].into_iter(), None);
+        let answers = tokio::runtime::Runtime::new().unwrap().block_on(query);
+        answers
+            .values()
+            .flatten()
+            .flat_map(|status| &status.members)
+            .any(|member| member.status.is_drained)
+    };
+    wait_until(|| (0..4).all(is_drained));
+    network.remove_cascade(0);
+    for index in 0..4 {
+        let path = network.operators.get_path(&format!("relay-{index}/relay.log"));
+        let line =
+            format!("using directory version {}", network.operators.read_published().version);
+        wait_until(|| fs::read_to_string(&path).unwrap().contains(&line));
+    }
+    network.stop_relay(1, Signal::TERM);
+    for text in texts {
+        let output =
+            network.operators.get_output(&format!("source resume {CONFIG} --outbox {text}"));
+        assert_exit_code(&output, 0, "");
+    }
+    assert_eq!(network.send_tip(1, "last".into()), 0);
+    wait_until(|| network.fetch_inbox(1).iter().any(|tip| tip.1 == "last"));
+    let mut tips = network.fetch_inbox(1);
+    tips.sort();
+    assert_eq!(tips, ["included", "last", "unposted"].map(|text| (1, text.to_owned())));
 }
