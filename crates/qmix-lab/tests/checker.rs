@@ -203,6 +203,19 @@ fn unmet_expectation_fails() {
 }
 
 #[test]
+fn expected_miss_of_the_saved_share_fails_once_it_is_met_and_excuses_nothing_else() {
+    for (expectations, expected_kinds) in [
+        ("min_saved_percent = 99.9", &[][..]),
+        ("min_saved_percent = 10", &[ViolationKind::UnmetExpectation]),
+        ("", &[ViolationKind::UnmetExpectation]),
+        ("min_saved_percent = 99.9\nmax_end_to_end_seconds = 12", &[ViolationKind::Late]),
+    ] {
+        let text = format!("[expectations]\nexpects_saved_percent_miss = true\n{expectations}");
+        assert_eq!(list_kinds(&check_history(&text, HISTORY)), expected_kinds, "{expectations}");
+    }
+}
+
+#[test]
 fn saved_percent_excludes_the_overload_phase() {
     let check_limit = |seconds: u32| {
         let text =

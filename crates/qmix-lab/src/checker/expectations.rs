@@ -39,8 +39,17 @@ pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mu
         rows.fold((0, 0), |(saved, offered), row| (saved + row.saved, offered + row.offered));
     let saved_percent = 100.0 * saved_count as f64 / offered_count.max(1) as f64;
     let last_saved_second = report.timeline.iter().rfind(|row| row.saved > 0);
+    let min_saved_percent =
+        expected.min_saved_percent.filter(|_| !expected.expects_saved_percent_miss);
+    if expected.expects_saved_percent_miss
+        && expected.min_saved_percent.is_none_or(|limit| saved_percent >= limit)
+    {
+        violations.add(ViolationKind::UnmetExpectation, || {
+            format!("expects_saved_percent_miss is set, but {saved_percent}% is no miss")
+        });
+    }
     let minimums = [
-        ("min_saved_percent", expected.min_saved_percent, saved_percent),
+        ("min_saved_percent", min_saved_percent, saved_percent),
         ("min_throughput", expected.min_throughput, compute_throughput(scenario, report)),
         ("min_epoch_count", to_float(expected.min_epoch_count), report.epoch_count as f64),
         (

@@ -165,6 +165,8 @@ pub struct Expectations {
     pub max_end_to_end_seconds: Option<f64>,
     pub max_p99_delivery_seconds: Option<f64>,
     pub min_saved_percent: Option<f64>,
+    /// The run is expected to miss `min_saved_percent`, and fails if it meets it.
+    pub expects_saved_percent_miss: bool,
     /// `min_saved_percent` does not count the tips that are submitted from this time on.
     pub overload_after_seconds: Option<f64>,
     /// Bound on the share of tips whose outcome a failed client machine did not record.
@@ -194,6 +196,7 @@ impl Default for Expectations {
             max_end_to_end_seconds: None,
             max_p99_delivery_seconds: None,
             min_saved_percent: None,
+            expects_saved_percent_miss: false,
             overload_after_seconds: None,
             max_unchecked_percent: 0.0,
             min_throughput: None,
