@@ -1,6 +1,5 @@
 //! Listening sockets with a cap on concurrent connections.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -11,6 +10,7 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::dual_stack::bind_dual_stack;
+use super::eviction::EvictionQueue;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG_LENGTH: u32 = 65_535;
@@ -38,42 +38,42 @@ impl EvictionLock {
     }
 }
 
-/// Runs `serve` for each connection. At `max_connection_count` it closes the oldest connection whose
-/// [`EvictionLock`] is not held, so that idle clients cannot lock out new ones, or else the new one.
+/// Runs `serve` for each connection. At `max_connection_count` it closes the first connection of
+/// an [`EvictionQueue`] whose [`EvictionLock`] is not held, or else the new one.
 pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
     max_connection_count: usize,
     serve: impl Fn(TcpStream, SocketAddr, EvictionLock) -> F,
 ) {
     let mut tasks = JoinSet::new();
-    let mut connections = BTreeMap::<u64, (AbortHandle, EvictionLock)>::new();
-    let mut next_index = 0u64;
+    let mut connections = EvictionQueue::<(AbortHandle, EvictionLock)>::new();
     loop {
         tokio::select! {
             biased;
             Some(result) = tasks.join_next() => match result {
-                Ok(index) => drop(connections.remove(&index)),
+                Ok(key) => drop(connections.remove_item(key)),
                 Err(error) if error.is_panic() => {
-                    connections.retain(|_, (task, _)| task.id() != error.id());
+                    connections.remove_matching_items(|(task, _)| task.id() == error.id());
                 }
                 Err(_) => {}
             },
             result = listener.accept() => match result {
                 Ok((stream, address)) => {
-                    if connections.len() >= max_connection_count {
-                        let mut evictable = connections.extract_if(.., |_, (_, lock)| !lock.is_held());
-                        let Some((_, (oldest, _))) = evictable.next() else { continue };
-                        oldest.abort();
+                    if connections.count_items() >= max_connection_count {
+                        let evicted = connections.evict_item(|(_, lock)| !lock.is_held());
+                        let Some((task, _)) = evicted else { continue };
+                        task.abort();
                     }
-                    let (index, lock) = (next_index, EvictionLock::default());
+                    let lock = EvictionLock::default();
                     // Boxing keeps the large future from being copied into the task.
                     let connection = Box::pin(serve(stream, address, lock.clone()));
-                    let task = tasks.spawn(async move {
-                        connection.await;
-                        index
+                    connections.insert_item(address.ip(), |key| {
+                        let task = tasks.spawn(async move {
+                            connection.await;
+                            key
+                        });
+                        (task, lock)
                     });
-                    connections.insert(index, (task, lock));
-                    next_index += 1;
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {

@@ -1,6 +1,8 @@
 //! Tests of real relays on loopback whose members are replaced by probes.
 
 mod budgets;
+#[cfg(target_os = "linux")]
+mod connection_floods;
 mod driver;
 mod fixture;
 mod gossip;

@@ -1,6 +1,5 @@
 //! The connections on which a member receives messages.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -22,10 +21,11 @@ use super::wire::{
     Class, FrameHeader, FrameKind, build_invalid_data_error, decode_body, read_array,
 };
 use super::{Link, Transport};
+use crate::net::eviction::EvictionQueue;
 use crate::runtime::scope::Scope;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A further handshake ends the oldest, so that idle clients cannot lock out peers.
+/// A further handshake evicts another one, so that idle clients cannot lock out peers.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// A further handshake starts only after its client has shown that its address is not forged.
 const MAX_UNVALIDATED_HANDSHAKE_COUNT: usize = 64;
@@ -38,24 +38,25 @@ pub async fn serve_peers(
     PeerPort { endpoint, runtime }: PeerPort,
     find_transport: impl Fn(CascadeId) -> Option<Arc<Transport>> + Clone + Send + Sync + 'static,
 ) {
-    let mut handshakes = VecDeque::<AbortOnDropHandle<_>>::new();
+    let mut handshakes = EvictionQueue::<AbortOnDropHandle<_>>::new();
     while let Some(incoming) = endpoint.accept().await {
-        handshakes.retain(|handshake| !handshake.is_finished());
-        if handshakes.len() >= MAX_UNVALIDATED_HANDSHAKE_COUNT && incoming.may_retry() {
+        handshakes.remove_matching_items(AbortOnDropHandle::is_finished);
+        if handshakes.count_items() >= MAX_UNVALIDATED_HANDSHAKE_COUNT && incoming.may_retry() {
             incoming.retry().expect("may_retry returned true");
             continue;
         }
-        if handshakes.len() >= MAX_HANDSHAKE_COUNT {
-            handshakes.pop_front();
+        if handshakes.count_items() >= MAX_HANDSHAKE_COUNT {
+            handshakes.evict_item(|_| true);
         }
+        let address = incoming.remote_address().ip();
         // The port is public, so a failure may concern a client and is not logged.
         let Ok(connecting) = runtime.start_connection(|| incoming.accept()) else { continue };
         let find_transport = find_transport.clone();
         let handshake = timeout(HANDSHAKE_TIMEOUT, async move {
             accept_peer(connecting.await.ok()?, find_transport).await
         });
-        handshakes
-            .push_back(AbortOnDropHandle::new(scope.spawn_task(async { _ = handshake.await })));
+        let task = scope.spawn_task(async { _ = handshake.await });
+        handshakes.insert_item(address, |_| AbortOnDropHandle::new(task));
     }
 }
 
