@@ -86,6 +86,10 @@ pub trait SocketLayer: Send + Sync {
         self.get_inner_socket().try_send(transmit)
     }
 
+    fn create_poller(&self) -> Pin<Box<dyn UdpPoller>> {
+        self.get_inner_socket().clone().create_io_poller()
+    }
+
     fn poll_batches(
         &self,
         context: &mut Context,
@@ -120,7 +124,7 @@ impl AsyncUdpSocket for LayeredSocket {
     }
 
     fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
-        self.0.get_inner_socket().clone().create_io_poller()
+        self.0.create_poller()
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

@@ -13,6 +13,7 @@ mod overload;
 mod peer;
 mod peer_port;
 mod server;
+mod short_queues;
 mod supervisor;
 mod timestamps;
 mod transport;

@@ -123,6 +123,7 @@ impl Link {
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
         let socket = (self.services.bind_socket)((local_ip, 0).into(), Some(&self.name))?;
+        let socket = self.services.uplink.wrap_peer_socket(socket);
         let runtime = EndpointRuntime::new(self.scope.clone());
         let parity = Arc::new(self.build_parity_sender(socket, monitor));
         let socket = build_layered_socket(parity.clone());

@@ -6,6 +6,7 @@
 //! weights.
 
 mod downloads;
+mod pacing;
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -14,14 +15,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qmix_protocol::directory::capacity::compute_payload_rate;
+use quinn::AsyncUdpSocket;
 use tokio::sync::Notify;
 
+use crate::net::udp::build_layered_socket;
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 use crate::runtime::scope::Scope;
 use downloads::DownloadQueue;
+use pacing::PacedSocket;
 
 /// Unused capacity is kept for this long, which compensates for late timers.
 const BURST_DURATION: Duration = Duration::from_millis(10);
+/// The bytes of UDP payload for each byte of messages, with QUIC's headers at an MTU of 1,500.
+const DATAGRAM_BYTES_FACTOR: f64 = 1.03;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {
@@ -65,6 +71,7 @@ pub struct Uplink {
     /// Notified when a queue may have an item that is ready.
     pub readiness: Arc<Notify>,
     limit: ByteRateLimit,
+    datagram_limit: Arc<ByteRateLimit>,
     downloads: Arc<DownloadQueue>,
     scheduler: Mutex<Scheduler>,
 }
@@ -104,6 +111,8 @@ impl Uplink {
             max_rate,
             readiness: Arc::default(),
             limit: ByteRateLimit::new(max_rate, BURST_DURATION),
+            datagram_limit: ByteRateLimit::new(DATAGRAM_BYTES_FACTOR * max_rate, BURST_DURATION)
+                .into(),
             downloads: Arc::default(),
             scheduler: Mutex::default(),
         };
@@ -128,6 +137,11 @@ impl Uplink {
         let queues = &mut self.scheduler.lock().queues;
         queues.retain(|queue| queue.strong_count() > 0);
         queues.push_back(Arc::downgrade(queue) as Weak<_>);
+    }
+
+    /// Makes the connection on `socket` wait while those of all wrapped sockets fill the link.
+    pub fn wrap_peer_socket(&self, socket: Arc<dyn AsyncUdpSocket>) -> Arc<dyn AsyncUdpSocket> {
+        build_layered_socket(Arc::new(PacedSocket { socket, limit: self.datagram_limit.clone() }))
     }
 
     /// Counts bytes that are sent without waiting.
