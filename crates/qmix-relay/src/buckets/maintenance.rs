@@ -157,7 +157,7 @@ impl BucketStore {
     }
 
     /// Returns false if the file is still needed, because a page that the backlog lacks may be intact.
-    fn copy_to_backlog(
+    pub(super) fn copy_to_backlog(
         &self,
         output: &OutputFile,
         certificate: &BatchCertificate,

@@ -15,6 +15,7 @@ mod acknowledgements;
 mod archive;
 mod backlog;
 pub(crate) mod custody;
+mod floor_history;
 mod maintenance;
 mod network;
 mod outputs;
@@ -59,6 +60,7 @@ use crate::storage::Volume;
 use acknowledgements::AcknowledgementTable;
 use archive::Archive;
 use backlog::Backlog;
+use floor_history::FloorHistory;
 use outputs::{OutputDirectory, OutputFile};
 use replies::Replies;
 use retention::RetainedFiles;
@@ -138,6 +140,7 @@ pub struct BucketStore {
     limits: Limits,
     outputs: OutputDirectory,
     retained_files: RetainedFiles,
+    floor_history: FloorHistory,
     backlog: Backlog,
     archive: Option<Archive>,
     replies: Replies,
@@ -202,6 +205,7 @@ impl BucketStore {
             limits,
             outputs,
             retained_files: RetainedFiles::open(&path.join("retained"))?,
+            floor_history: FloorHistory::load(path.join("floor-history")),
             backlog,
             archive,
             replies: Replies::new(path.join("replies"), signer)?,
@@ -263,6 +267,8 @@ impl BucketStore {
         tokio::join!(
             self.run_maintenance_loop(),
             self.run_retention_loop(),
+            self.run_floor_history_loop(),
+            self.run_group_expiry_loop(),
             self.run_archive_loop(),
             self.run_archive_probe_loop(),
             self.run_archive_scan_loop(),

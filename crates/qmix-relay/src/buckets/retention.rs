@@ -13,10 +13,13 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::certificate::BatchCertificate;
+use qmix_protocol::ids::BucketIndex;
 use tokio::time::sleep;
 
 use super::BucketStore;
 use super::outputs::{OutputFile, get_file_path, list_files};
+use super::refill::Purpose;
+use super::state::{BucketRange, Floors};
 use crate::storage::{Volume, create_directory};
 
 #[derive(Default)]
@@ -110,18 +113,22 @@ impl RetainedFiles {
 
     /// Deletes the files that were retained up to `horizon`, and more until the rest are smaller than
     /// the free space beyond `reserved_bytes`. Returns the time up to which data has then expired, or
-    /// `None` if space is still short.
+    /// `None` if space is still short. It passes each batch that expires by its age to `prepare_expiry`.
     fn evict_files(
         &self,
         horizon: SystemTime,
         volume: &dyn Volume,
         reserved_bytes: u64,
+        prepare_expiry: impl Fn(BatchNumber),
     ) -> Result<Option<SystemTime>> {
         let mut expiry_time = horizon;
         loop {
             let has_space = volume.measure_free_bytes()? >= reserved_bytes + self.count_bytes();
             match self.get_oldest_file() {
                 Some((batch, time)) if time <= horizon || !has_space => {
+                    if has_space {
+                        prepare_expiry(batch);
+                    }
                     self.evict_file(batch)?;
                     expiry_time = expiry_time.max(time);
                 }
@@ -170,8 +177,13 @@ impl BucketStore {
     fn delete_expired_data(&self) -> Result<()> {
         let now = SystemTime::now();
         let horizon = now.checked_sub(self.limits.retention).unwrap_or(SystemTime::UNIX_EPOCH);
-        let horizon =
-            self.retained_files.evict_files(horizon, &*self.volume, self.limits.reserved_bytes)?;
+        let keep_late_pages = |batch| drop(self.keep_late_pages(batch));
+        let horizon = self.retained_files.evict_files(
+            horizon,
+            &*self.volume,
+            self.limits.reserved_bytes,
+            keep_late_pages,
+        )?;
         let floors = self.lock_state().floors.clone();
         if horizon.is_none() {
             self.backlog.delete_acknowledged_pages(&floors)?;
@@ -191,6 +203,30 @@ impl BucketStore {
             self.backlog.save_evicted_batch(evicted_batch)?;
         }
         Ok(())
+    }
+
+    /// Copies the pages of the retained `batch` whose retention has not ended, because they were
+    /// acknowledged late. The backlog has them already, unless it was lost.
+    fn keep_late_pages(&self, batch: BatchNumber) -> Result<()> {
+        // The history has one entry for each hour.
+        let Some(age) = self.limits.retention.checked_sub(Duration::from_hours(1)) else {
+            return Ok(());
+        };
+        let mut floors =
+            Floors { listed: self.floor_history.find_floors(age), ..Default::default() };
+        let get_range = |bucket| BucketRange { bucket, first_batch: batch, last_batch: batch };
+        for (bucket, floor) in (0..).map(BucketIndex).zip(&mut floors.listed) {
+            if *floor < batch && self.find_gap(get_range(bucket), Purpose::Repair)?.is_none() {
+                *floor = batch;
+            }
+        }
+        let mut late_buckets = floors.iter().filter(|&(_, floor)| floor < batch).peekable();
+        if late_buckets.peek().is_some() {
+            self.retained_files.read_file(batch, |file, certificate| {
+                self.copy_to_backlog(file, certificate, &floors)
+            })?;
+        }
+        late_buckets.try_for_each(|(bucket, _)| self.backlog.recount_releases(get_range(bucket)))
     }
 
     /// Returns the batch up to which the store refills no acknowledged page. Pages that were acknowledged

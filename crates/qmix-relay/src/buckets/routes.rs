@@ -1,10 +1,11 @@
 //! The HTTPS routes of a bucket store. See `docs/mailbox-protocol.md`.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Router};
@@ -35,11 +36,18 @@ pub fn build_router(find_store: Arc<StoreFinder>) -> Router {
 async fn route_request(
     State(find_store): State<Arc<StoreFinder>>,
     Path((cascade, operation)): Path<(CascadeId, String)>,
+    client: Option<Extension<ConnectInfo<SocketAddr>>>,
     body: Bytes,
 ) -> Result<(Extension<ReadSlot>, Vec<u8>), RouteError> {
     let store = find_store(cascade).ok_or_else(|| {
         (StatusCode::NOT_FOUND, format!("this relay is not an exit member of cascade {cascade}"))
     })?;
+    let _client_slot = match client.filter(|_| operation == "reply-files") {
+        Some(Extension(ConnectInfo(address))) => {
+            Some(store.replies.acquire_client_slot(address.ip(), decode_request(&body)?).await)
+        }
+        None => None,
+    };
     let (reply, slot) = store.handle_request(&operation, &body).await?;
     Ok((Extension(slot), reply))
 }
@@ -78,6 +86,10 @@ impl BucketStore {
                 Ok(encode(&reply.map_err(|error| self.hide_error("reading pages", error))?))
             }
             "sync" => Ok(encode(&self.answer_sync(&decode_request(body)?))),
+            "past-floors" => {
+                let age = Duration::from_secs(decode_request(body)?);
+                Ok(encode(&self.floor_history.find_floors(age)))
+            }
             "is-complete" => Ok(encode(&self.get_status().missing_data.is_none())),
             "last-certificates" => {
                 let first_version = decode_request(body)?;

@@ -59,6 +59,32 @@ impl Backlog {
         })
     }
 
+    /// Expires the records of `bucket` up to `batch`, which may be a part of a release. Their row has
+    /// hour 0, and [`Self::expire_records`] deletes them.
+    pub fn expire_through(&self, bucket: BucketIndex, batch: BatchNumber) -> Result<()> {
+        let row_count = self.run_transaction(|connection| {
+            let mut insert = connection.prepare_cached(&format!(
+                "REPLACE INTO releases SELECT ?1, 0, last_batch, 0, 0 FROM records
+                 WHERE bucket = ?1 AND last_batch <= ?2 AND last_batch > ({SELECT_EXPIRED_BATCH})
+                 ORDER BY last_batch DESC LIMIT 1"
+            ))?;
+            let row_count = insert.execute((bucket.0, batch.0))?;
+            let mut expire = connection.prepare_cached(
+                "UPDATE releases SET unix_seconds = 0
+                 WHERE bucket = ?1 AND last_batch <= ?2 AND unix_seconds != 0",
+            )?;
+            Ok(row_count + expire.execute((bucket.0, batch.0))?)
+        })?;
+        if row_count == 0 {
+            return Ok(());
+        }
+        self.recount_releases(BucketRange {
+            bucket,
+            first_batch: BatchNumber(0),
+            last_batch: batch.next(),
+        })
+    }
+
     /// Deletes the local pages up to `floors`. Needs no free space.
     pub fn delete_acknowledged_pages(&self, floors: &Floors) -> Result<()> {
         self.delete_pages(floors, "?2")

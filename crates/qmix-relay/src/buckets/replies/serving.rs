@@ -1,7 +1,10 @@
 //! Rate limits on the reply files that a member sends, which leave its uplink to the tips.
 //!
-//! Each kind of request has its own queue, so that a flood of one kind stops no other.
+//! Each kind of request has its own queue, so that a flood of one kind stops no other. Each address
+//! prefix has at most one request in a clients' queue, so that a flood takes only its prefixes' share.
 
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +13,7 @@ use qmix_crypto::Signature;
 use qmix_protocol::committee::Statement;
 use qmix_protocol::replies::{REPLY_BYTES, ReplyFile};
 use qmix_protocol::{Epoch, MemberIndex};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 
 use super::Replies;
 use crate::buckets::BucketStore;
@@ -18,6 +21,8 @@ use crate::runtime::byte_rate_limit::ByteRateLimit;
 
 /// A response has one file, or else at most about this size.
 const TARGET_RESPONSE_BYTES: usize = 1 << 20;
+/// Prefixes with the same hash share a slot. The hash is keyed, so a flood cannot choose its slot.
+const SLOT_COUNT: usize = 4096;
 
 /// The first and the last requested epoch.
 type EpochRange = (Epoch, Epoch);
@@ -32,13 +37,23 @@ pub(super) struct Queues {
     single_epoch: Queue,
     /// One for each member, because a member that lacks a file signs no later one.
     refills: Vec<Queue>,
+    client_slots: Vec<Mutex<()>>,
+    slot_hasher: RandomState,
 }
 
 impl Queues {
     pub fn new(member_count: usize) -> Self {
         let create_queue = |rate| Queue::new(ByteRateLimit::new(rate, Duration::ZERO));
         let refills = (0..member_count).map(|_| create_queue(1e6)).collect();
-        Self { range: create_queue(8e6), single_epoch: create_queue(4e6), refills }
+        let client_slots = (0..SLOT_COUNT).map(|_| Mutex::new(())).collect();
+        let slot_hasher = RandomState::new();
+        Self {
+            range: create_queue(8e6),
+            single_epoch: create_queue(4e6),
+            refills,
+            client_slots,
+            slot_hasher,
+        }
     }
 }
 
@@ -72,6 +87,17 @@ impl BucketStore {
 }
 
 impl Replies {
+    /// Waits until no other request of the same kind from the prefix of `address` is queued.
+    pub async fn acquire_client_slot(
+        &self,
+        address: IpAddr,
+        epochs: EpochRange,
+    ) -> MutexGuard<'_, ()> {
+        let hash =
+            self.queues.slot_hasher.hash_one((extract_prefix(address), epochs.0 == epochs.1));
+        self.queues.client_slots[hash as usize % SLOT_COUNT].lock().await
+    }
+
     pub async fn serve_client(&self, epochs: EpochRange) -> Vec<Arc<ReplyFile>> {
         let Queues { range, single_epoch, .. } = &self.queues;
         self.serve_files(if epochs.0 == epochs.1 { single_epoch } else { range }, epochs).await
@@ -96,5 +122,13 @@ impl Replies {
             files.push(file.clone());
         }
         files
+    }
+}
+
+/// One site gets an IPv6 prefix of 48 bits.
+fn extract_prefix(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => IpAddr::V6((address.to_bits() & !(u128::MAX >> 48)).into()),
+        address => address,
     }
 }

@@ -29,7 +29,7 @@ pub async fn start_with_retained_files(batch_count: usize) -> Group {
     group
 }
 
-fn set_modified_time(group: &Group, batch: u64, time: SystemTime) {
+pub fn set_modified_time(group: &Group, batch: u64, time: SystemTime) {
     let path = group.get_path(0).join(format!("retained/{batch}.output"));
     fs::File::open(path).unwrap().set_modified(time).unwrap();
 }

@@ -1,15 +1,17 @@
 //! The refill of acknowledged pages with slow holders, with cheaters, and without space.
 
-use std::time::Duration;
+use std::fs;
+use std::time::{Duration, SystemTime};
 
 use qmix_protocol::BatchNumber;
 use qmix_protocol::context::encode;
 use qmix_protocol::mailbox::{ReadQuery, ReadReply};
 use tokio::time::sleep;
 
-use super::disk_losses::start_with_retained_files;
-use super::harness::{Behavior, Group, TEST_LIMITS, TIMEOUT};
-use crate::buckets::BucketStore;
+use super::disk_losses::{set_modified_time, start_with_retained_files};
+use super::harness::{Behavior, Group, TEST_LIMITS, TIMEOUT, wait_until};
+use crate::buckets::floor_history::compute_hour;
+use crate::buckets::{BucketStore, LIMITS};
 
 /// Exceeds the time for which a download waits after a quorum of deletions.
 const SLOW_REPLY_DELAY: Duration = Duration::from_secs(3);
@@ -21,6 +23,14 @@ async fn start_with_two_holders() -> Group {
     group.wait_until_empty(3..7).await;
     group.wipe_store(0).await;
     group
+}
+
+/// Makes the stopped `member` remember that bucket 0 had `floor` one retention period ago.
+fn write_past_floor(group: &Group, member: usize, floor: u64) {
+    let (directory, hour) =
+        (group.get_path(member).join("floor-history"), compute_hour(LIMITS.retention) - 1);
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(directory.join(hour.to_string()), encode(&vec![BatchNumber(floor)])).unwrap();
 }
 
 async fn wait_for_page(group: &Group, batch: u64) {
@@ -119,4 +129,70 @@ async fn one_peer_that_claims_a_deletion_of_skipped_pages_raises_no_floor() {
     group.start_store(0);
     group.wait_until_complete(0, 1).await;
     assert_eq!(group.get_store(0).lock_state().floors.listed, [BatchNumber(1)]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refilled_pages_expire_once_three_peers_have_known_them_as_acknowledged_for_a_week() {
+    let mut group = start_with_retained_files(2).await;
+    let has_history = || {
+        let entries =
+            fs::read_dir(group.get_path(3).join("floor-history")).into_iter().flatten().flatten();
+        let mut files = entries.filter_map(|entry| fs::read(entry.path()).ok());
+        files.any(|file| file == encode(&vec![BatchNumber(2)]))
+    };
+    wait_until("the floors are recorded", has_history).await;
+    group.wipe_store(0).await;
+    // Two cheaters overstate the past floors, and so count for batch 1 only together with member 3.
+    for member in 1..3 {
+        group.set_rewriter(member, |operation, _, response| match operation {
+            "past-floors" => encode(&vec![BatchNumber(9)]),
+            _ => response,
+        });
+    }
+    group.start_store(0);
+    group.wait_until_complete(0, 2).await;
+    group.wait_until_settled([0]).await;
+    group.expect_page(0, 1).await;
+
+    group.stop_store(3).await;
+    write_past_floor(&group, 3, 1);
+    group.start_store(3);
+    let has_expired = |store: &BucketStore| {
+        let status = store.get_status();
+        status.oldest_retained_batch == Some(BatchNumber(2))
+            && status.retained_bytes == status.stored_bytes
+    };
+    group.wait_for_stores("only batch 1 expires", [0], has_expired).await;
+    group.expect_page(0, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn page_that_was_acknowledged_late_outlives_its_file_after_a_loss_of_the_backlog() {
+    let mut group = start_with_retained_files(2).await;
+    for is_expired in [false, true] {
+        group.stop_store(0).await;
+        if is_expired {
+            write_past_floor(&group, 0, 1);
+            (1..=2).for_each(|batch| {
+                set_modified_time(&group, batch, SystemTime::now() - LIMITS.retention)
+            });
+        } else {
+            fs::remove_file(group.get_path(0).join("backlog.sqlite")).unwrap();
+        }
+        group.start_store(0);
+        let is_refilled =
+            |store: &BucketStore| store.backlog.get_evicted_batch().unwrap().is_some();
+        group.wait_for_stores("the first refill is recorded", [0], is_refilled).await;
+    }
+    let has_no_file = |store: &BucketStore| store.retained_files.count_bytes() == 0;
+    group.wait_for_stores("the files expire", [0], has_no_file).await;
+    group.expect_page(0, 2).await;
+    assert!(
+        group
+            .get_store(0)
+            .backlog
+            .find_page(Default::default(), BatchNumber(1), 0)
+            .unwrap()
+            .is_none()
+    );
 }

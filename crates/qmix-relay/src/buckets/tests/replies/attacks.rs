@@ -58,7 +58,7 @@ impl Group {
         let trace = Trace::default();
         for (member, trace) in ALL_MEMBERS.map(|member| (member, trace.clone())) {
             self.set_rewriter(member, move |operation, body, response| {
-                let peer_operations = "sync read certificate before last-certificates \
+                let peer_operations = "sync read certificate before last-certificates past-floors \
                     reply-status reply-expiry reply-refill";
                 if !peer_operations.split(' ').any(|name| name == operation) {
                     trace.lock().unwrap().insert((operation.into(), body.into()));

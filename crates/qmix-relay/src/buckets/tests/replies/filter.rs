@@ -73,24 +73,44 @@ async fn known_issue_quota_holds_for_a_day_however_short_the_epochs_are() {
     assert!(reply_count <= REPLY_QUOTA, "the quota follows epochs and not days");
 }
 
-/// Requests are anonymous, so a member cannot prefer a source's to those of a flood.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the download waited for the whole flood")]
-async fn known_issue_download_does_not_wait_behind_a_flood_of_downloads() {
+/// Starts 100 downloads from 192.0.2.1 and then one from each of `addresses`. Returns whether one of the
+/// latter is among the first half to finish.
+async fn is_download_served_during_flood(addresses: &[[u8; 4]]) -> bool {
+    use axum::extract::{ConnectInfo, Request};
     use futures_util::StreamExt;
+    use tower::ServiceExt;
     const FLOOD_COUNT: usize = 100;
     let mut group = Group::start_with_replies();
     group.add_epoch(0, &[(); REPLY_QUOTA].map(|()| build_reply(0, 0, "text")));
     group.wait_for_file(ALL_MEMBERS, 0).await;
-    let (store, body) = (&group.get_store(0), &encode(&(Epoch(0), Epoch(1))));
-    let download = |index| async move {
-        store.handle_request("reply-files", body).await.unwrap();
-        index
+    let store = group.get_store(0);
+    let router = &crate::buckets::build_router(Arc::new(move |_| Some(store.clone())));
+    let download = |(index, address): (usize, &[u8; 4])| {
+        let request = Request::post(format!("/v1/cascades/{CASCADE}/buckets/reply-files"))
+            .extension(ConnectInfo(std::net::SocketAddr::from((*address, index as u16))))
+            .body(axum::body::Body::from(encode(&(Epoch(0), Epoch(1)))));
+        async move {
+            assert!(router.clone().oneshot(request.unwrap()).await.unwrap().status().is_success());
+            index
+        }
     };
-    let downloads = futures_util::stream::iter(0..=FLOOD_COUNT).map(download);
-    let order: Vec<_> = downloads.buffer_unordered(FLOOD_COUNT + 1).collect().await;
-    assert!(
-        order[..FLOOD_COUNT / 2].contains(&FLOOD_COUNT),
-        "the download waited for the whole flood"
-    );
+    let clients = [[192, 0, 2, 1]; FLOOD_COUNT].iter().chain(addresses).enumerate();
+    let downloads = futures_util::stream::iter(clients).map(download);
+    let order: Vec<_> = downloads.buffer_unordered(2 * FLOOD_COUNT).collect().await;
+    order[..FLOOD_COUNT / 2].iter().any(|&index| index >= FLOOD_COUNT)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn download_does_not_wait_behind_a_flood_from_another_address() {
+    // One address in 4,096 shares the flood's slot.
+    let addresses = [[192, 0, 2, 2], [192, 0, 2, 3], [192, 0, 2, 4]];
+    assert!(is_download_served_during_flood(&addresses).await);
+}
+
+/// Requests through one Tor exit are anonymous, so a member cannot prefer a source's to a flood's.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the download waited for the whole flood")]
+async fn known_issue_download_does_not_wait_behind_a_flood_of_downloads() {
+    let is_served = is_download_served_during_flood(&[[192, 0, 2, 1]]).await;
+    assert!(is_served, "the download waited for the whole flood");
 }
