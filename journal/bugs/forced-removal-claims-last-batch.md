@@ -1,6 +1,7 @@
 # A cascade that was removed before it had drained later got a last batch
 
-**Found.** A model tester of the authority suspected it from the code, and a test reproduced it.
+**Found.** A model tester of the authority suspected it from the code, and a test reproduced it. Another tester then showed
+it on real relays.
 
 **Cause.** `cascade remove --force` with a custodian recorded the latest batch, and nothing else. The second
 `cascade remove` took that for the end of a drain. It passed while newsrooms lacked later batches, which the cascade had

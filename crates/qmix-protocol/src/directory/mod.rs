@@ -81,7 +81,7 @@ pub struct EndedCascade {
     pub id: CascadeId,
     /// No later batch holds a tip. `None` if the cascade was removed before it had drained.
     pub last_batch: Option<BatchNumber>,
-    /// The first directory version in which no relay serves the cascade.
+    /// The cascade has no tip for a key that this directory version or a later one added.
     pub ended_version: u64,
 }
 

@@ -2,7 +2,10 @@
 //!
 //! The relays' answers are not signed, so no rule lets f of them force or block a result.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
+use qmix_client::buckets::ExitGroup;
 use qmix_protocol::api::MemberStatus;
 use qmix_protocol::directory::{
     Cascade, CascadeState, Directory, EndedCascade, RelayDescriptor, RemovedCascade,
@@ -10,12 +13,14 @@ use qmix_protocol::directory::{
 use qmix_protocol::{BatchNumber, CascadeId};
 use qmix_relay::buckets::BucketStatus;
 use qmix_relay::monitoring::RelayStatus;
+use tokio::time::timeout;
 
 use super::cascades::remove_cascade;
 use super::public_versions::is_confirmed;
 use crate::commands::status::{Answers, query_relays};
 
 const MAX_LISTED_MAILBOX_COUNT: usize = 5;
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) fn get_status<'a>(
     answers: &'a Answers,
@@ -79,8 +84,35 @@ pub async fn remove_published_cascade(
     let exit_relays = published.get_bucket_group(id).into_iter().flat_map(|group| group.relays);
     let relays = cascade.into_iter().flat_map(|cascade| &cascade.groups[0]).chain(exit_relays);
     let relays = relays.chain(draft.cascades.iter().flat_map(Cascade::iter_members));
-    let answers = &query_relays(relays, proxy).await;
-    Removal { published, answers, is_forced }.update_draft(draft, id)
+    let answers = &query_relays(relays, proxy.clone()).await;
+    let known_count = draft.ended_cascades.len();
+    let advice = Removal { published, answers, is_forced }.update_draft(draft, id)?;
+    for ended in &mut draft.ended_cascades[known_count..] {
+        let search = timeout(SEARCH_TIMEOUT, find_version_after_tips(published, ended, &proxy));
+        ended.ended_version = search.await.ok().flatten().unwrap_or(ended.ended_version);
+    }
+    Ok(advice)
+}
+
+/// Returns the lowest version that a certificate proves to be above that of `ended.last_batch`. A key
+/// that it added never fetches the cascade, and must not report a gap. Cheaters can only raise it.
+async fn find_version_after_tips(
+    published: &Directory,
+    ended: &EndedCascade,
+    proxy: &Option<String>,
+) -> Option<u64> {
+    let (last_batch, group) = (ended.last_batch?, published.get_bucket_group(ended.id)?);
+    let committee = group.build_committee(published.network).ok()?;
+    let exit_group = ExitGroup::new(committee, group.relays, proxy.clone());
+    let (mut low_version, mut high_version) = (1, ended.ended_version);
+    while low_version < high_version {
+        let version = low_version.midpoint(high_version);
+        match exit_group.fetch_batch_before_version(version).await {
+            Some(position) if position.number >= last_batch => high_version = version,
+            _ => low_version = version + 1,
+        }
+    }
+    Some(high_version)
 }
 
 /// Relays before release 0.4 would keep their version for good, and with it closed mailboxes and
@@ -204,7 +236,8 @@ impl Removal<'_> {
 
     /// Returns a cascade with the shape of `holder` that shares 2f of its exit members, of which enough
     /// have all of `removed`: f+1, which include an honest one, and up to 2f if f failures leave that
-    /// many. The other members refill from those. With `is_forced`, one copy suffices.
+    /// many. The other members refill from those. With `is_forced`, one shared member suffices, since a
+    /// store that is down or cannot reach its peers reports no batch, whatever it has.
     fn find_custodian(
         &self,
         draft: &Directory,
@@ -215,22 +248,26 @@ impl Removal<'_> {
             let stores = self.list_stores(removed.id, get_exit_group(cascade));
             stores.iter().filter(|store| store.complete_batch >= removed.last_batch).count()
         };
+        let count_shared =
+            |cascade: &Cascade| self.list_shared_relays(removed.id, get_exit_group(cascade)).len();
         let has_enough_copies = |cascade: &Cascade| {
             let fault_count = get_fault_count(cascade);
-            let shared_count = self.list_shared_relays(removed.id, get_exit_group(cascade)).len();
+            let shared_count = count_shared(cascade);
             shared_count >= 2 * fault_count
                 && count_copies(cascade)
                     >= (shared_count - fault_count).min(2 * fault_count).max(fault_count + 1)
         };
         let candidates = draft.cascades.iter().filter(|cascade| {
             cascade.groups.iter().map(Vec::len).eq(holder.groups.iter().map(Vec::len))
-                && (has_enough_copies(cascade) || (self.is_forced && count_copies(cascade) > 0))
+                && (has_enough_copies(cascade) || (self.is_forced && count_shared(cascade) > 0))
         });
         let best = candidates.max_by_key(|cascade| {
             (
                 has_enough_copies(cascade),
+                count_copies(cascade) > 0,
                 cascade.state != CascadeState::Draining,
                 count_copies(cascade),
+                count_shared(cascade),
             )
         });
         best.map(|cascade| cascade.id)
@@ -448,6 +485,9 @@ mod tests {
         };
         let counts = [3, 4, 5, 6, 7].map(|shared_count| count_required_copies(shared_count, false));
         assert_eq!(counts, [None, Some(3), Some(3), Some(4), Some(4)]);
-        assert_eq!(count_required_copies(3, true), Some(1));
+        assert_eq!(
+            [0, 1].map(|shared_count| count_required_copies(shared_count, true)),
+            [None, Some(0)]
+        );
     }
 }

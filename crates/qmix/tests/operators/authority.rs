@@ -110,7 +110,10 @@ fn replacement_is_a_new_cascade_and_identifiers_are_never_reused() {
     );
 
     operators.assert_authority_fails("cascade remove 1 --force", "cascade drain 1");
-    for line in ["cascade drain 1", "cascade remove 1 --force", &replace] {
+    // The first removal makes cascade 0 the custodian, although its relays do not answer.
+    for line in
+        ["cascade drain 1", "cascade remove 1 --force", "cascade remove 1 --force", &replace]
+    {
         operators.run_authority(line);
         operators.sign_and_publish();
     }

@@ -14,7 +14,7 @@ use qmix_relay::{Environment, Relay, RelayConfig, RelayHandle};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
-use crate::network::Network;
+use crate::network::{CONFIG, Network};
 use crate::support::wait_until;
 
 /// Claims the highest number for every batch in its status, and serves no bucket.
@@ -124,10 +124,21 @@ fn absent_newsroom_and_lying_relay_neither_block_a_replacement_nor_cost_a_tip() 
             .unwrap();
         network.start_relay(index);
     }
+    network.publish(&[&format!("mailbox add newsroom-3 {}", operators.create_newsroom(3))]);
     network.remove_cascade(0);
     let published = operators.read_published();
-    let (id, last_batch, ended_version) = (CascadeId(0), Some(last_batch), published.version);
+    // Version 4 drained the cascade, so its last batch names version 4 or an earlier one.
+    let (id, last_batch) = (CascadeId(0), Some(last_batch));
+    let ended_version = published.ended_cascades[0].ended_version;
+    assert!((2..=5).contains(&ended_version), "ended_version is {ended_version}");
     assert_eq!(published.ended_cascades, [EndedCascade { id, last_batch, ended_version }]);
+    // Only an inbox whose key is older can lack a tip.
+    let fetch_new_inbox = |index| {
+        let files = format!("--key newsroom-{index}/secret.key --store newsroom-{index}/new-inbox");
+        let output = operators.get_output(&format!("newsroom fetch {CONFIG} {files}"));
+        String::from_utf8_lossy(&output.stderr).contains("removed cascade 0")
+    };
+    assert_eq!([0, 3].map(fetch_new_inbox), [true, false]);
     let log_path = operators.get_path("relay-4/relay.log");
     wait_until(|| fs::read_to_string(&log_path).unwrap().contains("no newsroom needs cascade 0"));
 }
