@@ -7,11 +7,11 @@ import pytest
 from qmix_source import client, gateway
 
 
-def choose_offer(monkeypatch: pytest.MonkeyPatch, claim_count: int) -> None:
-    """The first claim_count of 7 members offer version 2."""
+def choose_offer(monkeypatch: pytest.MonkeyPatch, claim_count: int, answer_count: int = 7) -> None:
+    """The first answer_count of 7 members answer, and the first claim_count offer version 2."""
 
     def request_body(member: Mock, path: str, **_: int) -> bytes:
-        if path == "/v1/directory":
+        if path == "/v1/directory" or member.index >= answer_count:
             raise TimeoutError
         return struct.pack("<Q", 1 + (member.index < claim_count))
 
@@ -21,6 +21,14 @@ def choose_offer(monkeypatch: pytest.MonkeyPatch, claim_count: int) -> None:
     monkeypatch.setattr(client, "choose_offer", lambda *_: offer)
     directory = Mock(version=1)
     assert client.choose_directory_and_offer(directory, accepts_proof=True) == (directory, offer)
+
+
+def test_silence_of_three_members_does_not_refute_a_version(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    choose_offer(monkeypatch, 1, answer_count=5)
+    with pytest.raises(client.RefusedError, match="after version 1"):
+        choose_offer(monkeypatch, 1, answer_count=4)
 
 
 def test_version_that_three_members_offer_is_required(monkeypatch: pytest.MonkeyPatch) -> None:

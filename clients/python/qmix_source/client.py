@@ -111,9 +111,10 @@ def choose_directory_and_offer(
                 if required_version > directory.version:
                     raise RefusedError(f"cannot fetch directory version {required_version}")
                 # A version that f+1 members offer exists, and may close the recipient's mailbox.
+                # It may also exist if f+1 members do not answer.
                 group = offer.cascade.groups[0]
-                claims = (offers_newer_directory(member, directory) for member in group.members)
-                if sum(claims) > group.fault_count:
+                claims = [offers_newer_directory(member, directory) for member in group.members]
+                if max(claims.count(True), claims.count(None)) > group.fault_count:
                     raise RefusedError(
                         f"cannot fetch the directory after version {directory.version}"
                     )

@@ -80,12 +80,12 @@ def request_body(
         return response.read(max_bytes)
 
 
-def offers_newer_directory(member: Relay, known: Directory) -> bool:
-    """Returns False also if the member does not answer."""
+def offers_newer_directory(member: Relay, known: Directory) -> bool | None:
+    """Returns None if the member does not answer."""
     try:
         return Reader(request_body(member, "/v1/directory/version")).read_integer(8) > known.version
     except MEMBER_ERRORS:
-        return False
+        return None
 
 
 def request_directory(member: Relay, known: Directory) -> Directory:

@@ -67,6 +67,16 @@ impl ReplyReader {
             let cascade_index = cascades.rposition(|cascade| cascade.id.0 == context.cascade);
             (cascade_index, context.epoch, reply.unix_seconds)
         });
+        // Replies can return to an earlier cascade, and nothing certified orders two cascades' files. So
+        // those are merged by a time that never decreases among one newsroom's replies in one cascade.
+        let mut latest_times = HashMap::new();
+        let mut matches =
+            Vec::from_iter(matches.into_iter().map(|(reply, signer, text, context)| {
+                let time = latest_times.entry((&signer.name, context.cascade)).or_default();
+                *time = reply.unix_seconds.max(*time);
+                (reply, signer, text, *time)
+            }));
+        matches.sort_by_key(|&(.., time)| time);
         let (mut seen, now) = (HashSet::new(), UNIX_EPOCH.elapsed().unwrap_or_default());
         (matches.into_iter().filter(|(reply, ..)| seen.insert(reply.sealed.encapsulation)))
             .map(|(reply, signer, text, _)| OpenedReply {

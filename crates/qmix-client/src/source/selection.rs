@@ -35,6 +35,17 @@ const MAX_RETRIED_CASCADE_COUNT: usize = 2;
 /// which proves that the network is short of capacity, and each other one takes one.
 const MAX_OVERLOADED_CASCADE_COUNT: usize = 3;
 
+/// A member's directory version, the member, and the connection on which it answered.
+type VersionAnswer = (u64, (MemberIndex, Connection));
+
+/// Returns the members of `answers` that claim `min_version` or a later one, in random order.
+fn select_holders(answers: Vec<VersionAnswer>, min_version: u64) -> Vec<(MemberIndex, Connection)> {
+    let holders = answers.into_iter().filter(|&(version, _)| version >= min_version);
+    let mut holders: Vec<_> = holders.map(|(_, holder)| holder).collect();
+    holders.shuffle(&mut rand::rng());
+    holders
+}
+
 impl Source {
     /// Returns a cascade that accepts packets, with a directory that is at least as new as its
     /// certificates require.
@@ -201,7 +212,7 @@ impl Source {
     }
 
     /// Fails if f+1 members offer a successor of `version` that does not arrive in time. It exists,
-    /// and may close the recipient's mailbox.
+    /// and may close the recipient's mailbox. It also fails if too few members answer to rule that out.
     async fn require_current_version(
         &self,
         cascade: &CascadeView,
@@ -216,11 +227,21 @@ impl Source {
         };
         let (fault_count, required_version) =
             (cascade.entry_committee().fault_count(), version + 1);
-        let holders = if is_replaced() {
-            Vec::new()
-        } else {
-            self.list_holders(cascade, required_version).await
-        };
+        let mut holders = Vec::new();
+        for duration in [self.timing.health_hedge_delay, self.timing.health_timeout] {
+            let answers = if is_replaced() {
+                Vec::new()
+            } else {
+                self.query_versions(cascade, duration).await
+            };
+            let answer_count = answers.len();
+            holders = select_holders(answers, required_version);
+            if is_replaced() || answer_count > 2 * fault_count || holders.len() > fault_count {
+                break;
+            } else if duration == self.timing.health_timeout {
+                return Err(RefusalError::DirectoryOutdated { version, required_version });
+            }
+        }
         let mut failure_count = 0;
         if holders.len() > fault_count {
             for (member, connection) in holders {
@@ -263,19 +284,28 @@ impl Source {
         cascade: &CascadeView,
         min_version: u64,
     ) -> Vec<(MemberIndex, Connection)> {
-        let find_holder = |member| async move {
+        select_holders(
+            self.query_versions(cascade, self.timing.health_hedge_delay).await,
+            min_version,
+        )
+    }
+
+    /// Returns the entry members that state their version within `duration`.
+    async fn query_versions(
+        &self,
+        cascade: &CascadeView,
+        duration: Duration,
+    ) -> Vec<VersionAnswer> {
+        let query_version = |member| async move {
             let mut connection = self.connect_member(cascade, member).await.ok()?;
-            let version: u64 =
+            let version =
                 connection.get_borsh(RELAY_VERSION_PATH, MAX_RESPONSE_BYTES).await.ok()?;
-            (version >= min_version).then_some((member, connection))
+            Some((version, (member, connection)))
         };
         let requests = (cascade.entry_committee().members().iter())
-            .map(|member| timeout(self.timing.health_hedge_delay, find_holder(member)));
+            .map(|member| timeout(duration, query_version(member)));
         // A download would keep the other requests from running, so they finish first.
-        let answers = join_all(requests).await;
-        let mut holders: Vec<_> = answers.into_iter().flatten().flatten().collect();
-        holders.shuffle(&mut rand::rng());
-        holders
+        join_all(requests).await.into_iter().flatten().flatten().collect()
     }
 
     /// Returns whether the source now has `min_version` or a later one. The mirror comes first to

@@ -45,18 +45,29 @@ async fn false_claim_of_a_newer_version_only_delays_a_tip() {
     }
 }
 
-#[tokio::test]
-async fn source_posts_nothing_while_a_version_that_most_members_have_does_not_arrive() {
+/// The members have `health_hedge_delay` to state their versions at first.
+async fn check_refusal_without_newer_version(health_hedge_delay: Duration) {
     let network = MockNetwork::start(&[]).await;
     // Every member has the version, and no download of it ends in time.
     network.lock_state().default_behavior = Behavior::ClaimVersion;
-    let timing = Timing { post_hedge_delay: Duration::from_millis(100), ..UNHEDGED };
+    let timing =
+        Timing { post_hedge_delay: Duration::from_millis(100), health_hedge_delay, ..UNHEDGED };
     let source = network.open_source().await.with_timing(timing);
     let signed = network.sign_directory(network.build_extended_directory());
     network.lock_state().served_directory = Some(signed);
     let error = source.send(create_tip(), TIMEOUT).await.unwrap_err();
     assert!(matches!(error, SendError::Refused(RefusalError::DirectoryOutdated { .. })), "{error}");
     assert_eq!(network.count_distinct_packets(), 0);
+}
+
+#[tokio::test]
+async fn source_posts_nothing_while_a_version_that_most_members_have_does_not_arrive() {
+    check_refusal_without_newer_version(UNHEDGED.health_hedge_delay).await;
+}
+
+#[tokio::test]
+async fn source_posts_nothing_if_the_members_are_slow_to_confirm_a_newer_version() {
+    check_refusal_without_newer_version(Duration::ZERO).await;
 }
 
 /// Returns the number of health requests for a tip that 48 cascades refuse.

@@ -1,6 +1,7 @@
 //! The keys whose tips an inbox holds. Each has its own cursors, because a download with one key
 //! discards the entries for another.
 
+use std::collections::BTreeSet;
 use std::os::unix::ffi::OsStrExt;
 
 use qmix_crypto::{Digest, MailboxPublicKey, hash_bytes};
@@ -8,7 +9,7 @@ use qmix_protocol::directory::{Directory, Mailbox};
 use rusqlite::{Connection, Row, params};
 
 use super::Inbox;
-use crate::newsroom::{KeyRing, NewsroomError};
+use crate::newsroom::{KeyRing, NewsroomError, NewsroomKey};
 
 /// The value of `is_complete` for a complete key. No flipped bit turns 0 into it.
 pub(super) const COMPLETE_MARK: i64 = 0x5a5a_5a5a;
@@ -68,9 +69,14 @@ impl Inbox {
     }
 
     /// Fails for another mailbox's inbox. The successor of a lost key is not bound before the
-    /// directory lists it, so a key file at the path of the last bound one counts as the owner's.
+    /// directory lists it, so a key file at the path of the last bound one counts as the owner's,
+    /// unless the directory had one of its keys under another name when that one was bound.
     pub fn verify_owner(&self, keys: &KeyRing) -> Result<(), NewsroomError> {
-        if self.is_owned_by(keys)? || self.has_key_path(keys)? {
+        let digests = self.list_key_file_digests()?;
+        let is_foreign =
+            |key: &NewsroomKey| digests.contains(&hash_foreign_key(key.get_public().sealing_key));
+        let has_key_path = hash_key_path(keys).is_some_and(|digest| digests.contains(&digest));
+        if self.is_owned_by(keys)? || (has_key_path && !keys.keys.iter().any(is_foreign)) {
             return Ok(());
         }
         Err(NewsroomError::WrongOwner { path: self.path.to_path_buf() })
@@ -78,23 +84,34 @@ impl Inbox {
 
     /// Adds each of `keys` that `directory` lists, oldest first. Fails for another mailbox's inbox.
     pub fn bind_keys(&self, directory: &Directory, keys: &KeyRing) -> Result<(), NewsroomError> {
-        for (mailbox, _) in keys.list_mailboxes(directory)?.iter().rev() {
+        let mailboxes = keys.list_mailboxes(directory)?;
+        for (mailbox, _) in mailboxes.iter().rev() {
             self.bind_key(directory, mailbox)?;
         }
-        if let Some(digest) = hash_key_path(keys)
-            && !self.has_key_path(keys)?
-        {
-            self.run_transaction(|transaction| {
-                transaction.execute("DELETE FROM key_file", [])?;
-                transaction.execute("INSERT INTO key_file VALUES (?1)", [digest])
-            })?;
+        let Some(path_digest) = hash_key_path(keys) else { return Ok(()) };
+        let is_foreign = |item: &&Mailbox| mailboxes.iter().all(|(own, _)| own.name != item.name);
+        let foreign = directory.mailboxes.iter().filter(is_foreign);
+        let digests = foreign.map(|item| hash_foreign_key(item.sealing_key)).chain([path_digest]);
+        let (digests, stored) = (BTreeSet::from_iter(digests), self.list_key_file_digests()?);
+        if digests.is_subset(&stored) {
+            return Ok(());
         }
-        Ok(())
+        let result = self.run_transaction(|transaction| {
+            transaction.execute("DELETE FROM key_file", [])?;
+            let mut insert = transaction.prepare("INSERT INTO key_file VALUES (?1)")?;
+            digests.iter().try_for_each(|digest| insert.execute([digest]).map(drop))
+        });
+        // Another newsroom's new mailbox must not stop this one on a full disk.
+        if stored.contains(&path_digest) { Ok(()) } else { result }
     }
 
-    fn has_key_path(&self, keys: &KeyRing) -> Result<bool, NewsroomError> {
-        let sql = "SELECT 1 FROM key_file WHERE path_digest = ?1";
-        self.run(|connection| connection.prepare(sql)?.exists([hash_key_path(keys)]))
+    /// Returns the digests of the key file's path and of the other mailboxes' keys.
+    fn list_key_file_digests(&self) -> Result<BTreeSet<[u8; 32]>, NewsroomError> {
+        self.run(|connection| {
+            let mut select = connection.prepare("SELECT path_digest FROM key_file")?;
+            let rows = select.query_map([], |row| Ok(row.get(0).ok()))?;
+            rows.filter_map(Result::transpose).collect()
+        })
     }
 
     pub(in crate::newsroom) fn mark_key_complete(&self) -> Result<(), NewsroomError> {
@@ -119,4 +136,8 @@ impl Inbox {
 
 fn hash_key_path(keys: &KeyRing) -> Option<[u8; 32]> {
     keys.path.as_ref().map(|path| hash_bytes("qmix/key-path", path.as_os_str().as_bytes()).0)
+}
+
+fn hash_foreign_key(key: MailboxPublicKey) -> [u8; 32] {
+    hash_bytes("qmix/foreign-key", &key.0).0
 }
