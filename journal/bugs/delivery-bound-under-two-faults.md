@@ -21,7 +21,7 @@ unknown size when that peer resynchronizes after exceeding its budget. Slowest t
 | And a rate of 1,400 | | | 27.6 s |
 
 These used `--scale` 20 and 200, which rounds the rate down to a multiple of the scale. Batches of 1.5 s under load would
-be faster, but [make long tips traceable](long-tip-on-a-busy-cascade.md). Charging a peer for junk shards is not built.
+be faster, but [make long tips traceable](long-tip-on-a-busy-cascade.md).
 
 At the final rates the three files take 26.8, 26.6 and 28.0 s (`--scale` 20, 125 and 125). Searches of about 10 rounds at
 1,330 tips/s on 1,000 Mbit/s then found 27.2 s with fixed members, and 32.5 s with moving ones
@@ -35,8 +35,5 @@ more cover.
 **Tests.** `crates/qmix-lab/tests/worst_cases`, `junk_of_a_sender_that_has_resynchronized_displaces_no_shard`, and
 `gateways_admit_no_more_than_the_derived_rate_of_the_lowest_stated_bandwidth`.
 
-**Open.** The simulator has no loss and no router queues. `scenarios/links/flood-*.toml` have both, and need an idle
-machine.
-
-`worst-moving-flood.toml` also refuses 4% of its tips, for a reason that is not analysed. Its test is
-`known_issue_flood_that_moves_between_three_pairs_causes_no_refusal`.
+**Open.** The simulator has no loss and no router queues. With both, [floods still make tips late](floods-behind-short-queues.md).
+`worst-moving-flood.toml` [refuses 4% of its tips](moving-flood-refuses-tips.md).

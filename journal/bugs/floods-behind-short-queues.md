@@ -23,8 +23,9 @@ Single runs with 24 s of load:
 | Before | 35.9 s | 548 ms | 883 ms |
 | The shared limit, and no rate below the initial one | 33.8 s | 572 ms | 828 ms |
 | The same, and junk shards cost 51 times their size | 29.3 s | 495 ms | 677 ms |
+| The shared limit, 45% of each peer's share and half of its window | 44.0 s | 728 ms | 1,113 ms |
 
-The floor on the rate is not kept, because a slower path would then lose datagrams in every burst.
+The machine's load differed between the runs, and was highest in the last. The floor on the rate is not kept, because a slower path would then lose datagrams in every burst.
 
 **Still open.** The last row recognised the lab's junk by its random shard index, which a real flooder need not use. An
 honest member's shards are discarded too, when they are late or their receiver lags. Charging for those would throttle the

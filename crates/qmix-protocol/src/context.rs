@@ -16,6 +16,7 @@ use crate::driver::{Action, BlobReader, Event, Job, JobOutput, RecordKey, Table,
 pub use crate::encoding::encode;
 use crate::ids::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer, Time};
 use crate::message::Message;
+use crate::peel_timer::PeelTimer;
 
 /// Upper bound on the time between two polls of a member.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +30,7 @@ pub struct Context {
     pub now: Time,
     pub rng: ChaCha20Rng,
     pub actions: Vec<Action>,
+    pub(crate) peel_timer: PeelTimer,
     deadline: Time,
     stage_start_times: BTreeMap<BatchNumber, Time>,
     /// The time at which each member last sent wrong data.
@@ -45,6 +47,7 @@ impl Context {
             now,
             rng,
             actions: Vec::new(),
+            peel_timer: PeelTimer::default(),
             deadline,
             stage_start_times: BTreeMap::new(),
             misbehavior_times: BTreeMap::new(),

@@ -152,26 +152,27 @@ fn late_batches_of_mostly_cover_cause_an_alarm_and_no_refusal() {
 }
 
 /// The processors carry about two thirds of a load that is below the derived rate.
-fn run_saturated_cascade() -> Report {
+fn run_saturated_cascade(faults: &str) -> Report {
     let text = "name = 'test'\nseed = 1\nduration_seconds = 45\ntraffic.rate = [[0, 1500]]\n\
                 network = { delay_ms = [50, 300], bandwidth_mbit = 1000 }";
     let specification =
         Specification { scale: 125.try_into().unwrap(), cores: 0.4, ..Default::default() };
-    let report = run_scenario(&Scenario::parse(text).unwrap(), specification, None, false).unwrap();
+    let scenario = Scenario::parse(&format!("{text}\n{faults}")).unwrap();
+    let report = run_scenario(&scenario, specification, None, false).unwrap();
     assert_only_late_tips(&report);
     report
 }
 
 #[test]
-fn entry_group_whose_mixing_falls_behind_refuses_before_a_batch_is_late() {
-    let report = run_saturated_cascade();
-    // With only the window, the slowest tip takes 43 s.
-    assert!(report.tips.refused > 0 && report.delivery_seconds.max < 37.0, "{report}");
+fn saturated_processors_make_no_saved_tip_late() {
+    let report = run_saturated_cascade("");
+    assert!(report.passed && report.tips.refused > 0, "{report}");
+    assert!(report.measurements.alarms.keys().any(|text| text.contains("processors")));
 }
 
 #[test]
-#[should_panic(expected = "a tip that was saved before the overload showed is late")]
-fn known_issue_saturated_processors_make_no_saved_tip_late() {
-    let report = run_saturated_cascade();
-    assert!(report.passed, "a tip that was saved before the overload showed is late: {report}");
+#[should_panic(expected = "a tip is late even at the lowest limit")]
+fn known_issue_saturated_processors_and_two_stalling_members_make_saved_tips_late() {
+    let report = run_saturated_cascade(&format_fault("stall", "[2, 5]", "at_seconds = 0"));
+    assert!(report.passed, "a tip is late even at the lowest limit: {report}");
 }

@@ -22,6 +22,8 @@ pub struct View<'a> {
     pub is_batch_requested: bool,
     /// The batches that wait for the agreement of the slowest later group.
     pub undecided_batch_count: u8,
+    /// The time for one layer of one packet in the slowest group, or 0 if all keep up.
+    pub peel_nanoseconds: u32,
     /// The other entry members that are recovering, and need a new epoch.
     pub abstaining_members: MemberSet,
     /// The members whose lanes take packets only in a new epoch, including this one.

@@ -74,6 +74,7 @@ pub fn build_entry_view<'a>(
         reachable_members: reachable_members.union(MemberSet::of(context.own_index())),
         delivered_batch: health.cascade().delivered_batch,
         undecided_batch_count: health.cascade().undecided_batch_count,
+        peel_nanoseconds: health.cascade().peel_nanoseconds,
         is_batch_requested: health.cascade().is_batch_requested,
         abstaining_members,
         stopped_lane_count: health.count_stopped_lanes(context),
@@ -229,6 +230,7 @@ impl RunningMember {
             is_lane_stopped: self.entry.as_ref().is_some_and(Entry::is_lane_stopped),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             first_retained_epoch: self.mixer.history.hashes.first_retained_epoch,
+            peel_nanoseconds: context.peel_timer.compute_peel_nanoseconds(&context.config),
         };
         self.health.poll(context, state);
         (self.transfers)

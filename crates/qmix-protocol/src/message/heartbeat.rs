@@ -20,6 +20,8 @@ pub struct OwnState {
     pub undecided_batch_count: u8,
     /// In the entry group, the packet hashes of all earlier epochs have expired.
     pub first_retained_epoch: Epoch,
+    /// The time that its processor has recently taken for one layer of one packet, or 0 if it keeps up.
+    pub peel_nanoseconds: u32,
 }
 
 /// What a member concludes about its own group and all later ones.
@@ -31,6 +33,8 @@ pub struct CascadeHealth {
     pub is_batch_requested: bool,
     /// The highest [`OwnState::undecided_batch_count`] of a group.
     pub undecided_batch_count: u8,
+    /// The highest [`OwnState::peel_nanoseconds`] that f+1 members of one group reach.
+    pub peel_nanoseconds: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -120,9 +120,11 @@ impl Batch {
                 byte_count: secrets.len() * count_bytes(&packets),
                 ..Work::default()
             };
+            context.peel_timer.start_job(context.now);
             context.run_job(batch.0, work, move |_| {
                 let result = compute_run(layout, own_index, mode, &secrets, &packets);
-                JobOutput::Peeled { batch, slice, result }.into()
+                let peeled_packet_count = work.peeled_packet_count;
+                JobOutput::Peeled { batch, slice, peeled_packet_count, result }.into()
             });
             false
         });

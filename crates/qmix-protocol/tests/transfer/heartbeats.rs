@@ -7,7 +7,7 @@ use qmix_crypto::IdentitySecret;
 use qmix_protocol::api::RefusalReason;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::context::{Context, MemberConfig};
-use qmix_protocol::health::{Health, OwnState};
+use qmix_protocol::health::{CascadeHealth, Health, OwnState};
 use qmix_protocol::{Action, BatchNumber, CascadeId, GroupIndex, Message, Peer, Time};
 
 use crate::group::Group;
@@ -51,6 +51,14 @@ fn build_cascade() -> Vec<(Context, Health)> {
 /// Returns the refusal of entry member 6 after 5 s in which `is_lost` drops the heartbeats from the
 /// first peer to the second. Those that arrive take 100 ms.
 fn find_refusal_after_fault(is_lost: impl Fn(Peer, Peer) -> bool) -> Option<RefusalReason> {
+    exchange_heartbeats(is_lost, |_| OwnState::default()).unavailable
+}
+
+/// Like [`find_refusal_after_fault`], but returns all that the member concludes.
+fn exchange_heartbeats(
+    is_lost: impl Fn(Peer, Peer) -> bool,
+    get_state: impl Fn(Peer) -> OwnState,
+) -> CascadeHealth {
     let (mut members, mut in_flight) = (build_cascade(), Vec::new());
     for time_ms in (0..=10_000).step_by(100) {
         let now = Time(Duration::from_millis(time_ms));
@@ -64,7 +72,7 @@ fn find_refusal_after_fault(is_lost: impl Fn(Peer, Peer) -> bool) -> Option<Refu
         }
         for (context, health) in &mut members {
             context.now = now;
-            health.poll(context, OwnState::default());
+            health.poll(context, get_state(context.own_position()));
             for action in context.take_actions().0 {
                 if let Action::Send { to, message: Message::Heartbeat(heartbeat) } = action {
                     in_flight.push((context.own_position(), to, heartbeat));
@@ -72,7 +80,21 @@ fn find_refusal_after_fault(is_lost: impl Fn(Peer, Peer) -> bool) -> Option<Refu
             }
         }
     }
-    members[6].1.cascade().unavailable.clone()
+    members[6].1.cascade().clone()
+}
+
+#[test]
+fn entry_group_learns_of_more_than_f_slow_processors_in_any_group() {
+    for group in (0..3).map(GroupIndex) {
+        for (slow_count, expected) in [(2, 0), (3, 50_000)] {
+            let get_state = |peer: Peer| OwnState {
+                peel_nanoseconds: 50_000
+                    * u32::from(peer.group == group && peer.member.0 < slow_count),
+                ..OwnState::default()
+            };
+            assert_eq!(exchange_heartbeats(|_, _| false, get_state).peel_nanoseconds, expected);
+        }
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! - **Balance.** Sources choose gateways at random, so a lane stays near the (f+1)-th busiest.
 //! - **Unbatched packets.** A lane has at most a few seconds of packets that are in no batch.
 //! - **Window.** After a late batch, all lanes together are limited to what the cascade delivers in time.
+//! - **Processors.** All lanes together are limited to what the slowest group has been able to mix.
 //! - **Progress.** No lane grows while a group lacks a quorum, or the entry group decides no batch.
 //! - **Priority.** A packet with more proof of work passes slightly higher limits.
 //! - **Interval.** Batches wait until cover is a small part of them.
@@ -12,12 +13,14 @@
 //! A gateway may be Byzantine, so every member tracks every lane and applies the same limits.
 
 mod interval;
+mod processors;
 mod progress;
 mod window;
 
 use std::time::Duration;
 
 use self::interval::BatchInterval;
+use self::processors::ProcessorLimit;
 use self::progress::Progress;
 use self::window::{Alarm, Window};
 use super::view::View;
@@ -139,6 +142,7 @@ pub(super) struct Admission {
     pub progress: Progress,
     own_lane: MemberIndex,
     window: Window,
+    processor_limit: ProcessorLimit,
     alarm: Option<Alarm>,
     lanes: Vec<LaneUsage>,
     limits: Limits,
@@ -156,6 +160,7 @@ impl Admission {
         let reserve = f64::from(parameters.max_undelivered_packet_count) * RESERVE_FRACTION;
         Self {
             window: Window::new(lane_count, interval.cover_count),
+            processor_limit: ProcessorLimit::new(reserve),
             alarm: None,
             interval,
             progress: Progress::default(),
@@ -210,10 +215,16 @@ impl Admission {
         self.window.advance_clock(elapsed * is_measurable.into(), view.delivered_batch);
         let backlog = (0..self.lanes.len()).map(|lane| self.count_backlog(lane)).sum();
         let recent_rate = self.lanes.iter().map(|usage| usage.recent_rate).sum();
-        let total_rate = self.window.update_rate_limit(backlog, recent_rate);
+        let total_rates = [
+            self.window.update_rate_limit(backlog, recent_rate),
+            self.processor_limit.update_rate_limit(context, view, backlog, recent_rate),
+        ];
+        let total_rate = total_rates.into_iter().flatten().reduce(f64::min);
         self.limits.rate = self.compute_rate_limit(context, total_rate);
         self.update_count_limits(context);
-        if std::mem::replace(&mut self.alarm, self.window.get_alarm()) != self.alarm
+        let processor_alarm = self.processor_limit.is_filled(context.now).then_some(Alarm::Slow);
+        if std::mem::replace(&mut self.alarm, self.window.get_alarm().or(processor_alarm))
+            != self.alarm
             && let Some(reason) = self.describe_alarm()
         {
             context.emit(Event::Late { reason });

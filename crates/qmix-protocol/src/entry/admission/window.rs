@@ -39,12 +39,13 @@ const MIN_GROWTH_FACTOR: f64 = 1.05;
 /// The load fills the window while it is at least this part of the window's rate.
 const MIN_FILL_FRACTION: f64 = 0.75;
 
-/// The effect that late batches have on new tips.
+/// The effect that late batches or slow processors have on new tips.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Alarm {
     Late,
     Limited,
     Closed,
+    Slow,
 }
 
 impl Alarm {
@@ -53,6 +54,11 @@ impl Alarm {
             Self::Late => "delivers late",
             Self::Limited => "limits new tips",
             Self::Closed => "refuses all tips",
+            Self::Slow => {
+                return "the cascade limits new tips: the processors of more than f members of a \
+                        group are too slow or too busy for admission_rate"
+                    .into();
+            }
         };
         format!(
             "the cascade {effect}: batches took over {} s, because links are slower than their \
@@ -206,6 +212,24 @@ impl Window {
             Some(Alarm::Limited)
         } else {
             self.is_in_force().then_some(Alarm::Late)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entry_group_whose_mixing_falls_behind_refuses_before_a_batch_is_late() {
+        for (packet_count, seconds, first_unmixed_batch, is_expected) in
+            [(6001, 10, 1, true), (6000, 10, 1, false), (6001, 9, 1, false), (6001, 10, 2, false)]
+        {
+            let mut window = Window::new(1, 1000);
+            window.first_unmixed_batch = Some(BatchNumber(first_unmixed_batch));
+            window.handle_decision(BatchNumber(1), vec![packet_count]);
+            window.advance_clock(Duration::from_secs(seconds), BatchNumber(0));
+            assert_eq!((window.is_mixing_behind(), window.is_in_force()), (is_expected, false));
         }
     }
 }

@@ -150,6 +150,7 @@ macro_rules! build_view {
                 .filter_map(|(member, node)| node.is_running.then_some(member))
                 .collect(),
             delivered_batch: $group.retired_batch,
+            peel_nanoseconds: 0,
             undecided_batch_count: $group.undecided_batch_count,
             is_batch_requested: $group.is_batch_requested,
             abstaining_members: $group
