@@ -20,3 +20,18 @@ no promise limits it.
 
 The exemption from the deadline for a batch about which more than f members lied in turn stays. A false attestation
 outlasts its fault, so those members are faulty at once.
+
+## Tests that fail under starvation
+
+A note on 0.3 says that four tests fail under extreme starvation, and no record names them. An attempt to find them ran the
+tests of the relay, the clients and the commands, about 500, on a machine that was busy with builds:
+
+| Conditions | Result |
+|---|---|
+| 8 threads at a lower priority, at load averages of 40 to 136 on 32 cores | All pass. |
+| 32 threads on 2 shared cores, without the tests that run a network of operators | All pass. |
+| The same, with 100 ms added to every fsync | 25 tests of the bucket store had failed when the run was stopped, before it printed the reasons. All others that ran pass. |
+| 24 tests of the store, with that delay and 16 threads on 4 cores | All pass, many after over 60 s. |
+
+The store's tests wait at most 90 s for a step, so those failures are probably timeouts. That was not confirmed, and no
+race was found.
