@@ -17,6 +17,7 @@ use tokio::sync::{Mutex, MutexGuard};
 
 use super::Replies;
 use crate::buckets::BucketStore;
+use crate::net::eviction::extract_prefix;
 use crate::runtime::byte_rate_limit::ByteRateLimit;
 
 /// A response has one file, or else at most about this size.
@@ -122,13 +123,5 @@ impl Replies {
             files.push(file.clone());
         }
         files
-    }
-}
-
-/// One site gets an IPv6 prefix of 48 bits.
-fn extract_prefix(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => IpAddr::V6((address.to_bits() & !(u128::MAX >> 48)).into()),
-        address => address,
     }
 }
