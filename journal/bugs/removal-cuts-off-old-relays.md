@@ -11,3 +11,6 @@ cascade can go on standby until they have upgraded.
 **Cost.** The command also asks the relays of the other cascades. It cannot see the releases of sources and newsrooms.
 
 **Test.** `no_cascade_ends_while_three_members_of_a_group_cannot_read_format_4`.
+
+**Independent check.** A model tester ran the command on a machine that reached no relay, and it passed. `publish`, which needs
+their answers, now repeats the check (`ended_cascade_is_not_published_to_relays_of_0_3_that_did_not_answer_its_removal`).

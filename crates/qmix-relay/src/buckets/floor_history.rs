@@ -113,10 +113,13 @@ impl BucketStore {
             let &batch = batches.into_iter().nth_back(self.group.committee.fault_count())?;
             Some((bucket, batch.min(floor)))
         };
-        (0..)
-            .map(BucketIndex)
-            .zip(floors)
-            .filter_map(find_batch)
-            .try_for_each(|(bucket, batch)| self.backlog.expire_through(bucket, batch))
+        for (bucket, batch) in (0..).map(BucketIndex).zip(floors).filter_map(find_batch) {
+            let mut state = self.lock_state();
+            let floor = state.expired_floors.entry(bucket).or_default();
+            *floor = batch.max(*floor);
+            drop(state);
+            self.backlog.expire_through(bucket, batch)?;
+        }
+        Ok(())
     }
 }

@@ -73,7 +73,7 @@ impl BucketStore {
             }
         }
         // A refill may end during the search.
-        let refilled_batch = self.lock_state().find_refilled_batch(self.limits.get_fault_timeout());
+        let refilled_batch = self.find_unrefillable_batch(&query);
         let mut reply = Reply::new(query);
         let mut slot = self.local_read_slots.clone().acquire_owned().await?;
         loop {

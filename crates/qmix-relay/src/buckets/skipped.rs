@@ -2,7 +2,7 @@
 //!
 //! The other f peers may be their last holders and merely slow, or they may be down or cheating. So a
 //! refill skips such pages, and each peer is then asked for them separately until it answers. The
-//! store's recovery waits for a peer until the fault timeout.
+//! store's recovery waits for a peer until the fault timeout, and its answer to an inbox without limit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_client::buckets::MIN_HEDGE_DELAY;
+use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::{REFILL_WAIT_MS, ReadQuery, ReadReply};
 use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use tokio::time::{sleep, timeout};
@@ -40,6 +41,25 @@ impl SkippedRanges {
         ranges.map(|(range, _)| range.first_batch.previous().unwrap_or_default()).min()
     }
 
+    /// Returns the last batch of `bucket` before `peer_count` peers may hold one from `first_batch` on.
+    pub fn find_denied_batch(
+        &self,
+        bucket: BucketIndex,
+        first_batch: BatchNumber,
+        peer_count: usize,
+    ) -> Option<BatchNumber> {
+        let find_pending_batch = |queue: &PeerQueue| {
+            let start =
+                BucketRange { bucket, first_batch: BatchNumber(0), last_batch: BatchNumber(0) };
+            let ranges = queue.ranges.range((start, Purpose::Delivery)..).map(|(range, _)| range);
+            let mut ranges = ranges.take_while(|range| range.bucket == bucket);
+            Some(ranges.find(|range| range.last_batch >= first_batch)?.first_batch)
+        };
+        let mut batches = Vec::from_iter(self.0.values().filter_map(find_pending_batch));
+        batches.sort();
+        Some(batches.get(peer_count.saturating_sub(1))?.previous().unwrap_or_default())
+    }
+
     fn start_requests(&mut self, peer: MemberIndex) -> Vec<(BucketRange, Purpose)> {
         let Some(queue) = self.0.get_mut(&peer) else { return Vec::new() };
         queue.start_time.get_or_insert_with(Instant::now);
@@ -55,6 +75,17 @@ impl SkippedRanges {
 }
 
 impl BucketStore {
+    /// Returns the batch up to which no refill will add an acknowledged page that `query` asks for. If f+1
+    /// honest members had the page, f peers still do, and so never deny it.
+    pub(super) fn find_unrefillable_batch(&self, query: &ReadQuery) -> BatchNumber {
+        let (state, fault_count) = (self.lock_state(), self.group.committee.fault_count());
+        let refilled_batch = state.find_refilled_batch(self.limits.get_fault_timeout());
+        let denied_batch =
+            state.skipped_ranges.find_denied_batch(query.bucket, query.batch, fault_count);
+        let expired_batch = state.expired_floors.get(&query.bucket).copied().unwrap_or_default();
+        denied_batch.map_or(refilled_batch, |batch| batch.min(refilled_batch)).max(expired_batch)
+    }
+
     pub(super) fn queue_skipped_range(&self, range: BucketRange, purpose: Purpose) {
         let mut state = self.lock_state();
         state.require_batch(range.last_batch);

@@ -81,6 +81,8 @@ pub struct State {
     /// The first batch of which acknowledged pages were not refilled for lack of space.
     pub unretained_batch: Option<BatchNumber>,
     pub skipped_ranges: SkippedRanges,
+    /// For each bucket, the floor that f+1 peers had one retention period ago.
+    pub expired_floors: BTreeMap<BucketIndex, BatchNumber>,
     /// The store may lack pages up to this batch, which no output of its member will supply.
     pub required_batch: BatchNumber,
     /// The highest batch whose output was stored since the start.

@@ -117,12 +117,17 @@ async fn find_version_after_tips(
 
 /// Relays before release 0.4 would keep their version for good, and with it closed mailboxes and
 /// cascades. `--force` does not skip this check, since a listed cascade on standby does no harm.
-fn check_relays_read_format_4(draft: &Directory, answers: &Answers) -> Result<()> {
+pub(super) fn check_relays_read_format_4(
+    published: &Directory,
+    draft: &Directory,
+    answers: &Answers,
+) -> Result<()> {
+    let is_format_raised = published.ended_cascades.is_empty() && !draft.ended_cascades.is_empty();
     let is_outdated = |status: &RelayStatus| {
         ["0.1.", "0.2.", "0.3."].iter().any(|release| status.software_version.starts_with(release))
     };
     ensure!(
-        !is_confirmed(draft, answers, is_outdated),
+        !is_format_raised || !is_confirmed(draft, answers, is_outdated),
         "relays of a release before 0.4 cannot read a directory with an ended cascade; upgrade them \
          first, and until then use `qmix authority cascade standby`"
     );
@@ -151,9 +156,7 @@ impl Removal<'_> {
         let advice = result.with_context(|| {
             format!("cascade {id} may still hold tips or replies; try again later")
         })?;
-        if self.published.ended_cascades.is_empty() && !draft.ended_cascades.is_empty() {
-            check_relays_read_format_4(draft, self.answers)?;
-        }
+        check_relays_read_format_4(self.published, draft, self.answers)?;
         Ok(advice)
     }
 

@@ -17,7 +17,7 @@ use qmix_protocol::directory::{Cascade, Directory, MAX_DIRECTORY_BYTES, RelayDes
 use qmix_relay::monitoring::RelayStatus;
 use tokio::time::timeout;
 
-use super::drain::get_status;
+use super::drain::{check_relays_read_format_4, get_status};
 use super::{Workspace, read_signed_directory};
 use crate::commands::status::{Answers, query_relays};
 
@@ -64,9 +64,12 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
          command downloads theirs",
         path.display()
     );
+    let Some((draft, _)) = workspace.verify_draft()? else { return Ok(()) };
+    // The relays may not have answered `cascade remove`.
+    check_relays_read_format_4(&directory, &draft, &answers)?;
     // A mirror may be from the same backup or disk snapshot as the working directory.
     ensure!(
-        workspace.verify_draft()?.is_none() || is_confirmed(&directory, &answers, |_| true),
+        is_confirmed(&directory, &answers, |_| true),
         "cannot tell whether version {version} is still the newest: too few relays \
          answer; publish from a machine that reaches them, or with --force if none has started yet"
     );

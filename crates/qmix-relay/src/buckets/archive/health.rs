@@ -7,7 +7,7 @@ use object_store::ObjectStore;
 use tokio::time::{sleep, timeout};
 
 use super::location::{PROBE_TIMEOUT, probe_location, summarize_error};
-use super::{Archive, PROBE_TASK, READ_TASK, WAITING_TASK};
+use super::{Archive, PROBE_TASK, READ_TASK, SHARING_TASK, WAITING_TASK};
 use crate::buckets::BucketStore;
 use crate::buckets::state::State;
 
@@ -25,7 +25,8 @@ impl BucketStore {
             let probe = async {
                 archive.probe_location().await?;
                 self.record_outcome(READ_TASK, Ok(()));
-                archive.check_exclusive_use().await
+                self.record_archive_outcome(SHARING_TASK, archive.check_exclusive_use().await);
+                Ok(())
             };
             self.record_archive_outcome(PROBE_TASK, probe.await);
             // The probe's own object may work while others hang.
@@ -33,7 +34,9 @@ impl BucketStore {
             self.record_outcome(WAITING_TASK, progress);
             sleep(self.limits.refill_interval).await;
             let has_alarm = |state: &State| {
-                state.alarms.contains_key(PROBE_TASK) || state.alarms.contains_key(READ_TASK)
+                [PROBE_TASK, READ_TASK, SHARING_TASK]
+                    .iter()
+                    .any(|task| state.alarms.contains_key(task))
             };
             let delay =
                 self.limits.archive_probe_interval.saturating_sub(self.limits.refill_interval);

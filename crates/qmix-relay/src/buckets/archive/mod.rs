@@ -45,6 +45,8 @@ const INDEX_FILE_NAME: &str = "archive-member";
 /// The task name under which failed reads raise an alarm. The next successful probe clears it.
 const READ_TASK: &str = "reading the archive";
 const PROBE_TASK: &str = "probing the archive";
+/// A shared location still serves its objects, so this is no outage.
+const SHARING_TASK: &str = "checking who uses the archive";
 const WAITING_TASK: &str = "waiting for the archive";
 const PRESENCE_TASK: &str = "finding the archive";
 const SCAN_TASK: &str = "checking the archive";

@@ -174,3 +174,17 @@ fn hung_archive_leaves_blocking_threads_to_the_relay() {
     runtime.shutdown_background();
     assert!(has_free_thread);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shared_archive_raises_an_alarm_but_is_no_outage() {
+    let mut group = Group::prepare_with_archive().start_with_two_batches().await;
+    group.stop_store(0).await;
+    let own_path = group.list_objects(0)[0].to_str().unwrap().to_owned();
+    let foreign_path = std::path::PathBuf::from(own_path.replace("/member-0/", "/member-1/"));
+    fs::create_dir_all(foreign_path.parent().unwrap()).unwrap();
+    fs::copy(own_path, foreign_path).unwrap();
+    group.start_store(0);
+    let has_alarm = |store: &BucketStore| store.get_status().alarms.concat().contains("also has");
+    group.wait_for_stores("the other member is reported", [0], has_alarm).await;
+    group.wait_until_complete(0, 2).await;
+}

@@ -67,9 +67,24 @@ async fn wiped_member_recovers_without_two_holders_and_refills_when_they_return(
     }
     group.start_store(0);
     group.wait_until_complete(0, 1).await;
-    assert_eq!(group.read_first_page(0, 1).await, ReadReply::DeletedThrough(BatchNumber(1)));
+    assert_eq!(group.read_first_page(0, 1).await, ReadReply::Pages(Vec::new()));
     group.start_store(1);
     wait_for_page(&group, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wiped_member_reports_the_deletion_of_an_expired_batch_while_two_peers_are_down() {
+    let mut group = start_with_two_holders().await;
+    for member in 1..6 {
+        group.stop_store(member).await;
+        write_past_floor(&group, member, 1);
+    }
+    [0, 3, 4, 5].into_iter().for_each(|member| group.start_store(member));
+    group.wait_until_complete(0, 1).await;
+    let has_expiry =
+        |store: &BucketStore| store.lock_state().expired_floors.values().eq([&BatchNumber(1)]);
+    group.wait_for_stores("the batch has expired", [0], has_expiry).await;
+    assert_eq!(group.read_first_page(0, 1).await, ReadReply::DeletedThrough(BatchNumber(1)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
