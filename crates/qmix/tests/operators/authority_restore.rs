@@ -85,8 +85,7 @@ fn disk_snapshot_with_its_mirror_does_not_fork_the_directory_while_no_relay_answ
     snapshot.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     add_mailbox(&operators, 9);
     sign_draft(&operators);
-    let output = operators.get_output(&format!("authority --dir authority {PUBLISH}"));
-    assert!(!output.status.success(), "version 2 was published twice");
+    operators.assert_authority_fails(PUBLISH, "too few relays answer");
 }
 
 #[test]

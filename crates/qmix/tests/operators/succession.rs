@@ -80,7 +80,9 @@ fn relays_and_clients_with_the_first_keys_follow_two_successions() {
     for (command, signers) in steps {
         operators.run_authority(&command);
         sign_draft(operators, signers);
-        operators.publish_to("www/directory.bin");
+        // A relay that answers late does not count.
+        let line = format!("authority --dir authority {PUBLISH}");
+        wait_until(|| operators.get_output(&line).status.success());
     }
     // Every client below, and every relay.toml, pins keys of which none signs any more.
     fs::write(&config_path, &first_config).unwrap();
