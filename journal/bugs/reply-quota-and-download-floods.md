@@ -1,6 +1,7 @@
 # Short epochs raise the reply quota, and a flood delays reply downloads
 
-**Found.** Both were documented limits. They are not fixed.
+**Found.** Both were documented limits. The quota is not fixed, and the flood has
+[its own entry](reply-download-flood.md), which replaces what this one says about it.
 
 **Cause.** A reply file must be the same at all honest members, so it depends only on certified data. No certificate has
 a time, and so the quota is 16 replies in 144 epochs. Cheating entry members can halve the epochs. Requests for files
