@@ -10,7 +10,8 @@ installed in the browser.
 
 Only a new origin helps, and by default each run prints one with a new port. With `--port`, that would take another
 address in 127.0.0.0/8, which macOS lacks, and which breaks the tunnels that a fixed port is for. A random name under
-`.localhost` may resolve to `::1`, where the other user can listen.
+`.localhost` would work if the program also bound `::1`. It was not built: system resolvers and some browsers do not know
+such names, so scripts could no longer use the printed address.
 
 **Tests.** `test_known_issue_false_page_outlasts_a_restart_on_a_fixed_port`. That the default is safe:
 `test_token_from_a_reload_is_invalid_after_the_restart_and_an_open_tab_continues`,

@@ -8,7 +8,7 @@ could not be settled. And with the mirror it could conceal a mailbox's closure f
 took the directory version of the last one only.
 
 **Fix.** Every program needs f+1 members, and uses the highest version that they claim. A page with cover counts the
-members that accepted in its slots of the last 8 s, until a check fails. Of the voters, the one that was asked first
+members that accepted in its slots of the last 8 s, until it learns of an outage. Of the voters, the one that was asked first
 gets the post, so no member becomes the gateway by delaying its answer.
 
 **What stays.** For those 8 s after an outage or a closure, a page can still post to a cheater if it has asked no honest
@@ -17,6 +17,9 @@ also delay 5 of 7 slots instead of 2 (calculated), and pages that miss batches e
 
 **Cost.** Three connections for a page's first slot, and for every slot of a page that asks fewer than three members of a
 cascade in 8 s, as at a long interval. A false claim of a version delays more tips, since more members are asked.
+
+**Found by a model tester who checked the fix.** At 32 kbit/s, late answers left no recent votes, and three connections
+in each slot kept the link saturated. A slot now asks one member first, and timeouts clear no votes.
 
 **Tests.** `page_posts_nothing_to_a_first_gateway_that_denies_an_outage`,
 `gateway_cannot_give_a_forgotten_epoch_to_a_clock_that_is_weeks_behind`,

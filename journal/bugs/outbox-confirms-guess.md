@@ -11,4 +11,7 @@ Two designs avoid that decision, and each breaks another promise. Refusing every
 the copy through once the original is saved. Letting the inbox merge copies sends the tip in two batches, whose senders
 a newsroom and an observer can intersect.
 
+A key in the system's credential store would protect the hash on a seized disk, though not in an unlocked session. It
+differs on each system, is often absent, and was not built.
+
 **Test.** `known_issue_outbox_confirms_a_guess_of_a_waiting_tip`.

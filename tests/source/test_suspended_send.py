@@ -11,7 +11,7 @@ import pytest
 from ..browser.socks_proxy import CountingProxy, run_proxy
 from ..conftest import BINARY, TIMEOUT_SECONDS, Devnet
 from ..promise_check.network import wait_until
-from .test_commands import EXIT_FAILURE, HANDSHAKE_BYTES, Client
+from .test_commands import EXIT_FAILURE, EXIT_REFUSED, HANDSHAKE_BYTES, Client
 
 
 @contextmanager
@@ -63,3 +63,18 @@ def test_repetition_of_a_suspended_send_is_no_second_tip(
     while b"last" not in bodies:
         bodies += [body for _, body in devnet.wait_for_tips(mailbox, 1)]
     assert sorted(bodies) == expected
+
+
+def test_closed_terminal_leaves_no_file_of_an_unposted_tip(devnet: Devnet, tmp_path: Path) -> None:
+    previous_handler = signal.signal(signal.SIGHUP, signal.SIG_DFL)
+    with run_proxy() as proxy:
+        proxy.is_running.clear()
+        with start_send(
+            Client(devnet, tmp_path, proxy), "send --to newsroom-2213", "tip"
+        ) as process:
+            signal.signal(signal.SIGHUP, previous_handler)
+            assert wait_until(lambda: proxy.connection_count > 0, TIMEOUT_SECONDS)
+            process.send_signal(signal.SIGHUP)
+            assert process.wait(TIMEOUT_SECONDS) == EXIT_REFUSED
+        proxy.is_running.set()
+    assert list((tmp_path / "outbox").iterdir()) == []

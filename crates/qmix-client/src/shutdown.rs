@@ -21,3 +21,28 @@ pub fn wait_for_shutdown() -> impl Future<Output = ()> {
         }
     }
 }
+
+/// Completes on SIGHUP, if that would have ended the process. It never completes outside Linux. The
+/// handler is installed before this function returns.
+pub fn wait_for_hangup() -> impl Future<Output = ()> {
+    #[cfg(target_os = "linux")]
+    let hangup = is_hangup_fatal().then(|| signal(SignalKind::hangup()));
+    async move {
+        #[cfg(target_os = "linux")]
+        if let Some(hangup) = hangup {
+            hangup.expect("this signal can be handled").recv().await;
+            return;
+        }
+        std::future::pending().await
+    }
+}
+
+/// Returns `false` if the process ignores SIGHUP, as under `nohup`. A handler would undo that.
+#[cfg(target_os = "linux")]
+fn is_hangup_fatal() -> bool {
+    const SIGHUP_MASK: u64 = 1;
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    mask.is_some_and(|mask| mask & SIGHUP_MASK == 0)
+}

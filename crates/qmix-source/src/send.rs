@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_client::files::{FileError, is_standard_input, open_input};
-use qmix_client::shutdown::wait_for_shutdown;
+use qmix_client::shutdown::{wait_for_hangup, wait_for_shutdown};
 use qmix_client::source::{
     ClaimedEntry, ContentKind, InputError, Outbox, OutboxScan, Passphrase, RefusalError, Saved,
     SendAttempt, SendError, Source, Thread, Tip, TipClaim, UnclaimedTip,
@@ -113,10 +113,10 @@ impl SendArguments {
         }
         let (registration, attempt) = match attempt {
             Ok(attempt) => (attempt.register_tip(&tip), Some(attempt)),
-            Err(error) => (Err(error), None),
+            Err(error) => (Err(error.into()), None),
         };
         let source = stop.run_until_cancelled(open_source(&config, Some(self.common.timeout)));
-        let source = source.await.ok_or(SendError::from(RefusalError::Stopped));
+        let source = source.await.ok_or(RefusalError::Stopped);
         let source = match source.with_exit_status(ExitStatus::Refused).flatten() {
             Ok(source) => source,
             Err(error) => {
@@ -391,12 +391,15 @@ async fn show_progress<T>(future: impl Future<Output = T>) -> T {
     }
 }
 
-/// Returns a token that is cancelled by SIGINT or SIGTERM.
+/// Returns a token that is cancelled by SIGINT, SIGTERM or SIGHUP.
 fn create_stop_token() -> CancellationToken {
     let stop = CancellationToken::new();
-    let (token, shutdown) = (stop.clone(), wait_for_shutdown());
+    let (token, shutdown, hangup) = (stop.clone(), wait_for_shutdown(), wait_for_hangup());
     tokio::spawn(async move {
-        shutdown.await;
+        tokio::select! {
+            () = shutdown => {}
+            () = hangup => {}
+        }
         token.cancel();
     });
     stop

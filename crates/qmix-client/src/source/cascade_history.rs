@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
-use qmix_protocol::MemberIndex;
+use qmix_protocol::{Epoch, MemberIndex};
 use tokio::time::Instant;
 
 /// The time for which an offer counts as a vote. A page at the default interval asks f+1 distinct
@@ -19,7 +19,7 @@ pub(super) struct CascadeHistory(Mutex<State>);
 #[derive(Default)]
 struct State {
     /// By the system clock, since the monotonic one stops while the computer sleeps.
-    vote_times: BTreeMap<MemberIndex, SystemTime>,
+    votes: BTreeMap<MemberIndex, (Epoch, SystemTime)>,
     /// The number of consecutive checks of the draining cascade without an offer.
     missed_offer_count: u32,
     skip_end_time: Option<Instant>,
@@ -27,17 +27,20 @@ struct State {
 
 impl CascadeHistory {
     /// Records that `member` accepted packets after `request_time`, and knew no newer directory.
-    pub fn record_vote(&self, member: MemberIndex, request_time: SystemTime) {
-        self.lock_state().vote_times.insert(member, request_time);
+    pub fn record_vote(&self, member: MemberIndex, epoch: Epoch, request_time: SystemTime) {
+        self.lock_state().votes.insert(member, (epoch, request_time));
     }
 
     pub fn clear_votes(&self) {
-        self.lock_state().vote_times.clear();
+        self.lock_state().votes.clear();
     }
 
-    pub fn count_recent_votes(&self) -> usize {
-        let is_recent = |time: &&SystemTime| time.elapsed().is_ok_and(|age| age < MAX_VOTE_AGE);
-        self.lock_state().vote_times.values().filter(is_recent).count()
+    /// A vote for a later epoch shows that `offered_epoch` has closed, and does not count.
+    pub fn count_recent_votes(&self, offered_epoch: Epoch) -> usize {
+        let is_recent = |(epoch, time): &&(Epoch, SystemTime)| {
+            *epoch <= offered_epoch && time.elapsed().is_ok_and(|age| age < MAX_VOTE_AGE)
+        };
+        self.lock_state().votes.values().filter(is_recent).count()
     }
 
     /// A missing offer may be a slow answer, so only repeated ones cause a long skip.

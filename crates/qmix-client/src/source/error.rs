@@ -101,6 +101,11 @@ pub enum InputError {
     )]
     ForeignTip,
     #[error(
+        "a `qmix source send` that may have the same tip was suspended or slow; continue or end it, \
+         and send this tip afterwards only if it is another"
+    )]
+    StalledCommand,
+    #[error(
         "the text contains a passphrase of seven words, with which the newsroom could read your \
          answers and write as you; remove those words"
     )]

@@ -123,9 +123,8 @@ impl Source {
         let (start_time, system_start_time) = (Instant::now(), SystemTime::now());
         let needs_stamps = overload_policy == OverloadPolicy::UseStamps;
         let fault_count = cascade.entry_committee().fault_count();
-        let has_votes = self.reuses_votes && cascade.history.count_recent_votes() > fault_count;
         let evidence =
-            if self.requires_votes && !has_votes { EpochEvidence::Votes } else { evidence };
+            if self.requires_votes && !self.reuses_votes { EpochEvidence::Votes } else { evidence };
         let mut unqueried_members = members.iter().copied();
         let mut requests = FuturesUnordered::new();
         let mut votes = BTreeMap::<Epoch, Vec<(MemberIndex, u64, Connection)>>::new();
@@ -173,13 +172,15 @@ impl Source {
                     suspects.remove(member);
                     proven_minutes.extend(proven_minute);
                     if directory_version <= self.network.get_version() {
-                        cascade.history.record_vote(member, system_start_time);
+                        cascade.history.record_vote(member, epoch.epoch, system_start_time);
                     }
                     let voters = votes.entry(epoch.epoch).or_default();
                     voters.push((member, directory_version, connection));
                     if voters.len() > fault_count
                         || (is_proven_open
                             && evidence == EpochEvidence::ProofOrVotes
+                            && (!self.requires_votes
+                                || cascade.history.count_recent_votes(epoch.epoch) > fault_count)
                             && !failures.has_outage_claim())
                     {
                         self.network.clock.adjust_time(&proven_minutes, fault_count);
@@ -220,7 +221,8 @@ impl Source {
                 }
             }
         }
-        if !failures.includes_honest_member(HealthFailure::is_overload) {
+        // On a slow link, more requests after each timeout would cause further ones.
+        if failures.has_outage_claim() {
             cascade.history.clear_votes();
         }
         if failures.includes_honest_member(HealthFailure::is_authenticated_overload) {

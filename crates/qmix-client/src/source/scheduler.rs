@@ -17,7 +17,7 @@ use qmix_protocol::directory::{Mailbox, MailboxState};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::attempt::has_equal_attempt;
+use super::attempt::check_no_attempt;
 use super::jobs::{
     Job, JobQueues, MAX_CLAIMED_UNSETTLED_COUNT, SchedulerStatus, TipState, UnsettledPacket,
     take_job,
@@ -199,8 +199,10 @@ impl Scheduler {
                 _ => Err(InputError::RepeatedTip { number }.into()),
             };
         }
+        let (outbox, copy) = (self.outbox.clone(), tip.clone());
+        let attempt_check = run_blocking(move || check_no_attempt(&outbox, &copy)).await;
         let (stored_entries, _) = self.outbox.read_entries(view.directory.network)?;
-        self.check_not_stored(&tip, &stored_entries)?;
+        self.check_not_stored(&tip, &stored_entries).and(attempt_check)?;
         let number = self.find_next_number(&stored_entries);
         let (id, fingerprint) = (tip.id, Fingerprint::new(&tip));
         fingerprints.push(ListedTip { id, fingerprint: fingerprint.clone(), thread_id });
@@ -241,11 +243,7 @@ impl Scheduler {
             }
         }
         let is_foreign = foreign_tips.iter().any(|(_, item)| item.recover_id(tip).is_some());
-        if is_foreign || has_equal_attempt(&self.outbox, tip)? {
-            Err(InputError::ForeignTip.into())
-        } else {
-            Ok(())
-        }
+        if is_foreign { Err(InputError::ForeignTip.into()) } else { Ok(()) }
     }
 
     /// Like [`Self::enqueue_tip`], for up to [`Self::get_text_limit`] bytes. Each part takes one slot.

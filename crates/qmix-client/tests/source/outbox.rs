@@ -238,10 +238,30 @@ async fn unreadable_entries_are_skipped_and_kept() {
 async fn running_commands_with_equal_tips_are_separate_and_a_page_refuses_a_copy() {
     let network = MockNetwork::start(&[]).await;
     let attempts = [(); 2].map(|()| SendAttempt::start(&network.open_outbox()).unwrap());
-    attempts.iter().for_each(|attempt| attempt.register_tip(&create_tip()).unwrap());
+    let tip = create_tip().with_mailbox("De sk ");
+    attempts.iter().for_each(|attempt| attempt.register_tip(&tip).unwrap());
     let scheduler = create_scheduler(&network, LONG_INTERVAL).await;
     scheduler.enqueue_tip(create_tip()).await.unwrap_err();
     drop(attempts);
     assert_eq!(network.open_outbox().path().read_dir().unwrap().count(), 0);
     scheduler.enqueue_tip(create_tip()).await.unwrap();
+}
+
+#[tokio::test]
+async fn slow_command_blocks_a_possible_copy_even_if_it_ends_during_the_probe() {
+    let network = MockNetwork::start(&[]).await;
+    let (outbox, scheduler) =
+        (network.open_outbox(), create_scheduler(&network, LONG_INTERVAL).await);
+    let slow_attempt = SendAttempt::start(&outbox.clone().without_text()).unwrap();
+    slow_attempt.register_tip(&create_tip()).unwrap();
+    sleep(std::time::Duration::from_secs(9)).await;
+    let error = scheduler.enqueue_tip(create_tip()).await.unwrap_err();
+    assert!(error.to_string().contains("suspended or slow"), "{error}");
+
+    let attempt = SendAttempt::start(&outbox).unwrap();
+    let repetition = std::thread::spawn(move || attempt.register_tip(&create_tip()));
+    let is_probe = |item: std::fs::DirEntry| item.path().extension() == Some("probe".as_ref());
+    while !repetition.is_finished() && !outbox.path().read_dir().unwrap().flatten().any(is_probe) {}
+    drop(slow_attempt);
+    repetition.join().unwrap().unwrap_err();
 }

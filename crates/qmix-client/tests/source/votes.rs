@@ -44,6 +44,7 @@ async fn mirror_and_two_members_cannot_conceal_a_closure_from_a_page() {
         let is_final =
             || matches!(list_states(&scheduler)[..], [TipState::Saved | TipState::Refused(_)]);
         scheduler.run(wait_until(is_final)).await;
+        assert!(format!("{:?}", list_states(&scheduler)).contains("has closed"), "{mode:?}");
         assert_eq!(network.deliver_tips(), [], "{mode:?}");
     }
 }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use authorities::{Authorities, AuthorityKey, AuthoritySet};
 pub use error::DirectoryError;
-pub use names::compute_skeletons;
+pub use names::{compute_skeletons, fold_name};
 pub use parameters::Parameters;
 pub use replies::ReplyCascade;
 pub use signed::{MAX_DIRECTORY_BYTES, SignedDirectory};

@@ -14,7 +14,7 @@ const MIN_SUGGESTION_SIMILARITY: f64 = 0.66;
 const BLANK_SYMBOLS: [char; 3] = ['\u{2800}', '\u{16fe4}', '\u{1d159}'];
 
 /// Returns `name` in NFKD, without case, whitespace and invisible characters.
-fn fold_name(name: &str) -> String {
+pub fn fold_name(name: &str) -> String {
     let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
     let is_visible = |&character: &char| {
         !character.is_whitespace()

@@ -16,7 +16,7 @@ use clap::{Args, FromArgMatches};
 use qmix_client::config::ClientConfig;
 use qmix_client::embedded::{Slot, build_empty_slot, read_slot};
 use qmix_client::files::{create_directory, read_toml, replace_secret_file};
-use qmix_client::shutdown::wait_for_shutdown;
+use qmix_client::shutdown::{wait_for_hangup, wait_for_shutdown};
 use qmix_client::source::Outbox;
 use qmix_source::serve::{DIRECT_ADDRESS_FILE_NAME, ServeArguments};
 use qmix_ui::exit::{ExitStatus, WithExitStatus};
@@ -143,24 +143,8 @@ async fn run_until_shutdown(future: impl Future<Output = ()>) {
 
 /// Drops `future` when the terminal is closed, so that it deletes its temporary files.
 async fn run_until_hangup(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    #[cfg(target_os = "linux")]
-    if is_hangup_fatal() {
-        use tokio::signal::unix::{SignalKind, signal};
-        let mut hangup = signal(SignalKind::hangup())?;
-        return tokio::select! {
-            _ = hangup.recv() => Ok(()),
-            result = future => result,
-        };
+    tokio::select! {
+        () = wait_for_hangup() => Ok(()),
+        result = future => result,
     }
-    future.await
-}
-
-/// Returns `false` if the process ignores SIGHUP, as under `nohup`. A handler would undo that.
-#[cfg(target_os = "linux")]
-fn is_hangup_fatal() -> bool {
-    const SIGHUP_MASK: u64 = 1;
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
-    let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
-    mask.is_some_and(|mask| mask & SIGHUP_MASK == 0)
 }
