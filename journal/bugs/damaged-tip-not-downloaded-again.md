@@ -12,3 +12,9 @@
 - **Test:** `lost_rows_are_downloaded_again_once_and_a_deleted_tip_is_not`,
   `changed_tips_are_downloaded_again_and_printed_as_repeats`,
   `running_follower_stops_so_that_its_successor_gets_a_changed_tip`.
+- **Check:** A model tester found two regressions of the first version.
+  - Damage to the hashes made intact tips look damaged, and the rescan then stored deleted and present tips again. A tip
+    is now also verified by its hash in the new table, and a rescan takes only flagged entries, whatever the other
+    hashes say (`lost_hashes_repeat_no_tip_and_bring_no_deleted_one_back`).
+  - The rescan resumed the download for a retired key, and reported the batches since its retirement as a gap. Such a
+    key is no longer rescanned, so its damaged tips stay damaged (`rescan_of_a_complete_key_reports_no_gap`).

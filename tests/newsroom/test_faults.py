@@ -245,6 +245,29 @@ def test_inbox_of_an_earlier_format_is_readable_on_a_full_disk(tmp_path: Path) -
     assert "A stored tip." in run_successfully("list", *restored)
 
 
+def test_inbox_opens_if_only_its_log_has_room_for_the_conversion(tmp_path: Path) -> None:
+    sample = REPOSITORY / "crates/qmix-client/tests/newsroom/samples/inbox-v4/inbox"
+    byte_count = (tmp_path / "inbox").write_bytes(sample.read_bytes())
+    for _ in range(2):
+        result = run_command("list", "--store", tmp_path / "inbox", max_file_bytes=byte_count)
+        assert (result.returncode, "A stored tip." in result.stdout) == (0, True), result.stderr
+
+
+def test_withdrawal_of_a_reply_on_a_full_disk_leaves_room_for_the_next(
+    files: list[Argument], tmp_path: Path
+) -> None:
+    insert_thread_tip(tmp_path / "inbox", 1, "tip")
+    for text in ["When?", "Where?"]:
+        (tmp_path / "reply").write_text(text)
+        run_successfully("reply", *files[2:], "--tip=1", tmp_path / "reply")
+    (tmp_path / "disk").mkdir()
+    script = '"$@" --reply=1; head -c 3M /dev/zero >>disk/filler || "$@" --reply=2'
+    delete = [BINARY, "newsroom", "delete-reply", "--store=disk/inbox"]
+    subprocess.run(
+        [*FULL_DISK_COMMAND, "sh", "-ec", script, "sh", *delete], cwd=tmp_path, check=True
+    )
+
+
 def test_inbox_is_not_converted_while_an_earlier_release_has_it_open(tmp_path: Path) -> None:
     copy_earlier_inbox(tmp_path)
     with closing(sqlite3.connect(tmp_path / "inbox")) as old_program:
@@ -262,7 +285,7 @@ def test_successor_of_an_inbox_that_a_process_still_has_open_is_intact(
     insert_tips(tmp_path / "inbox", ["x" * 16_000] * 20)
     run_successfully("backup", *files, "--output", tmp_path / "backup")
     with closing(sqlite3.connect(tmp_path / "inbox", isolation_level=None)) as old_program:
-        old_program.executescript("DELETE FROM tips; VACUUM")
+        old_program.executescript("DELETE FROM tips; VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
         (tmp_path / "inbox").rename(tmp_path / "moved")
         (tmp_path / "inbox-wal").unlink()
         if is_restored:

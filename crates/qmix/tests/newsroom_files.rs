@@ -125,6 +125,20 @@ fn altered_tip_causes_an_error_and_hides_no_other_tip() {
 }
 
 #[test]
+fn repeated_row_id_fails_a_listing_and_repeats_no_tip() {
+    let workspace = Workspace::new(&[b"first", b"second", b"third", b"fourth"]);
+    let mut bytes = fs::read(workspace.get_path("inbox")).unwrap();
+    // A row starts with its id, the length of its header, and the types of its first two columns.
+    let offset = bytes.windows(4).position(|row| row[0] == 3 && row[2..] == [0, 44]).unwrap();
+    bytes[offset] = 2;
+    fs::write(workspace.get_path("inbox"), bytes).unwrap();
+    let output = workspace.run_command("list --store inbox");
+    assert_exit_code(&output, 1, "it has lost tips (count: 1)");
+    assert_eq!(String::from_utf8(output.stdout).unwrap().matches("Tip 2").count(), 1);
+    assert_exit_code(&workspace.run_command("export --store inbox --output csv"), 1, "lost tips");
+}
+
+#[test]
 fn tip_with_an_invalid_column_hides_no_other_tip() {
     for assignment in
         ["tip_id = x'02'", "body = 7", "received_at = -1", "received_at = 1 << 60", "is_read = 'a'"]

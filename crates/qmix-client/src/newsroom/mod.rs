@@ -159,8 +159,8 @@ pub enum NewsroomError {
     )]
     DamagedTip { path: PathBuf, sequence: u64, damaged_count: usize },
     #[error(
-        "the inbox {path} is damaged: it has lost tips (count: {tip_count}); they are downloaded again \
-         if the relays still have them; make a backup and restore it, or an earlier one"
+        "the inbox {path} is damaged: it has lost tips (count: {tip_count}); make a backup and restore \
+         it, which recovers those that the file or the relays still have, or restore an earlier one"
     )]
     LostTips { path: PathBuf, tip_count: u64 },
     #[error(

@@ -97,15 +97,22 @@ impl Subscription {
             };
             let Some(chunk) = chunk else { return Ok(()) };
             // A gap is durable before a cursor passes it. The deleted batches of a rescan are none.
-            let first_new_batch = self.sink.get_start_cursor(cascade).completed_batch.next();
+            let rescan_end = self.sink.get_start_cursor(cascade);
+            let first_new_batch = rescan_end.completed_batch.next();
             for gap in chunk.gaps.iter().filter(|gap| *gap.end() >= first_new_batch) {
                 let (first_batch, last_batch) = (gap.start().0.max(first_new_batch.0), gap.end().0);
                 let notice = Notice::Gap { cascade: cascade.0, first_batch, last_batch };
                 self.sink.clone().record_notice(notice).await?;
             }
-            let segment = build_segment(cascade, position, &chunk);
-            position = segment.range.end;
+            let mut segment = build_segment(cascade, position, None, &chunk);
             let delay = self.sink.reserve_space(&segment)?;
+            // The inbox takes only the requested entries from a segment that ends within a rescan.
+            let mut rescan_segment = None;
+            if position < rescan_end && rescan_end < segment.range.end {
+                rescan_segment = Some(build_segment(cascade, position, Some(rescan_end), &chunk));
+                segment = build_segment(cascade, rescan_end, None, &chunk);
+            }
+            position = segment.range.end;
             if chunk.is_full {
                 pause_end = Instant::now() + DRAIN_PAUSE_DURATION;
             }
@@ -119,7 +126,9 @@ impl Subscription {
                 sleep(delay).await;
             }
             let _guard = self.write_lock.lock().await;
-            self.sink.clone().store_segment(segment).await?;
+            for segment in rescan_segment.into_iter().chain([segment]) {
+                self.sink.clone().store_segment(segment).await?;
+            }
             self.stored_batch.send_replace(completed_batch);
         }
     }
@@ -233,16 +242,25 @@ impl Subscription {
     }
 }
 
-/// Returns the part of `chunk` that follows `start`. A download begins with a whole batch, of which
-/// an earlier follower may have stored some pages.
-fn build_segment(cascade: CascadeId, start: BucketPosition, chunk: &BucketChunk) -> Segment {
+/// Returns the part of `chunk` that follows `start`, up to any `limit`. A download begins with a whole
+/// batch, of which an earlier follower may have stored some pages.
+fn build_segment(
+    cascade: CascadeId,
+    start: BucketPosition,
+    limit: Option<BucketPosition>,
+    chunk: &BucketChunk,
+) -> Segment {
     let get_entries = |page: &VerifiedPage| {
         (page.page().certificate.statement.position.epoch, page.page().entries.clone())
     };
     let batch_end = BucketPosition::after_batch(chunk.completed_batch);
     let end =
         chunk.pages.iter().map(BucketPosition::after_page).fold(start.max(batch_end), Ord::max);
-    let new_pages = chunk.pages.iter().filter(|page| BucketPosition::after_page(page) > start);
+    let end = limit.map_or(end, |limit| end.min(limit));
+    let new_pages = chunk.pages.iter().filter(|page| {
+        let position = BucketPosition::after_page(page);
+        start < position && position <= end
+    });
     Segment {
         range: PageRange { cascade, start, end },
         pages: new_pages.map(get_entries).collect(),

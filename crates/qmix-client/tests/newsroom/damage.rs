@@ -80,6 +80,9 @@ fn repeated_row_id_is_reported() {
     let workspace = create_inbox_with_repeated_row_id();
     let error = workspace.inbox.visit_tips(|_| Ok::<_, NewsroomError>(())).unwrap_err();
     assert!(matches!(error, NewsroomError::DamagedTip { .. }), "{error}");
+    // `list`, `export` and `serve` read the tips by their numbers, and rely on this check.
+    let error = workspace.inbox.verify_tip_count(0).unwrap_err();
+    assert!(matches!(error, NewsroomError::LostTips { tip_count: 1, .. }), "{error}");
 }
 
 #[test]

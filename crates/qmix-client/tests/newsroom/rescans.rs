@@ -4,14 +4,19 @@ use std::fs;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use qmix_client::newsroom::{Follower, Inbox, Notice, Passphrase};
+use qmix_client::newsroom::{
+    ExitNetwork, Follower, Inbox, KeyRing, NewsroomKey, Notice, Passphrase, RingFollower,
+};
 use qmix_crypto::{TipId, TipPart, seal_part, seal_tip, seal_tip_v2};
 use qmix_protocol::BatchNumber;
+use qmix_protocol::directory::MailboxState;
 use rusqlite::Connection;
 use tempfile::TempDir;
 
 use crate::damage::{CELL_COUNT_OFFSET, modify_root_page};
-use crate::exit_group::{CASCADE, CONTEXT, MockExitGroup, Workspace, get_key, wait_for_error};
+use crate::exit_group::{
+    CASCADE, CONTEXT, MockExitGroup, TIMEOUT, Workspace, get_key, wait_for_error,
+};
 use crate::restores::{back_up_inbox, restore_copy};
 use crate::unprinted_tips::print_new_tips;
 
@@ -129,6 +134,47 @@ async fn changed_tips_are_downloaded_again_and_printed_as_repeats() {
     assert_eq!(print_new_tips(&inbox), [(6, true), (7, true), (9, true)]);
     crate::damage::store_tips(&inbox, 1, b"later");
     assert_eq!(print_new_tips(&inbox), [(10, false)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_hashes_repeat_no_tip_and_bring_no_deleted_one_back() {
+    for has_changed_tip in [false, true] {
+        let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+        let database = Connection::open(inbox.path()).unwrap();
+        database.execute("UPDATE tip_digests SET digest = randomblob(32)", []).unwrap();
+        let sql = "UPDATE tips SET body = x'00' WHERE sequence = 2 AND ?1";
+        database.execute(sql, [has_changed_tip]).unwrap();
+        assert_eq!(list_texts(&inbox).len(), 3 - usize::from(has_changed_tip));
+        group.run_follower(Follower::start, &inbox).await;
+        assert_eq!(list_texts(&inbox), ["long tip", "thread", "whole"]);
+        assert_eq!(print_new_tips(&inbox), [(6, true)][..has_changed_tip.into()]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rescan_of_a_complete_key_reports_no_gap() {
+    let new_key = NewsroomKey::from_seed([2; 32]);
+    let mut keys = KeyRing::from(&get_key());
+    keys.add_key(new_key.clone());
+    let (batches, workspace) = (["tip", "after the retirement"].map(seal_text), Workspace::new());
+    let database = Connection::open(workspace.inbox.path()).unwrap();
+    for batch_count in [1, 2] {
+        let group = MockExitGroup::start(&batches[..batch_count]).await;
+        group.replace_key(&new_key);
+        group.modify_directory(|directory| directory.mailboxes[0].state = MailboxState::Retired);
+        let network = ExitNetwork::new(group.directory.subscribe(), None);
+        let follower = RingFollower::start(&network, &keys, &workspace.inbox).unwrap();
+        assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, [].into());
+        follower.get_monitor().get_progress().complete_retired_keys().unwrap();
+        follower.finish().await;
+    }
+    database.execute("UPDATE tips SET body = x'00'", []).unwrap();
+    workspace.inbox.read_tips(&[1]).unwrap();
+    let group = MockExitGroup::start(&batches).await;
+    group.replace_key(&new_key);
+    group.requests.deleted_batch.store(2, Ordering::SeqCst);
+    group.run_ring_follower(&keys, &workspace.inbox).await;
+    assert_eq!(workspace.inbox.list_notices().unwrap(), []);
 }
 
 #[tokio::test(flavor = "multi_thread")]

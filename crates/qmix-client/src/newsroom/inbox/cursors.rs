@@ -22,7 +22,7 @@ const MAIN_TABLE: &str = "cursors";
 const RESCAN_TABLE: &str = "rescan_cursors";
 
 /// Makes the next followers download every batch that the relays still have. Unlike after
-/// [`Inbox::reset_cursors`], a batch that they have deleted is no gap.
+/// [`Inbox::reset_cursors`], a batch that they have deleted is no gap. A complete key has no follower.
 pub(super) fn start_rescan(transaction: &Connection) -> rusqlite::Result<()> {
     let rows: Vec<Option<(i64, u32)>> = (transaction
         .prepare("SELECT key_id, cascade FROM cursors")?)
@@ -32,7 +32,7 @@ pub(super) fn start_rescan(transaction: &Connection) -> rusqlite::Result<()> {
         let cursor = BucketPosition::default();
         write_cursor(transaction, RESCAN_TABLE, key_id, CascadeId(cascade), cursor)?;
     }
-    transaction.execute("UPDATE keys SET is_complete = 0", []).map(drop)
+    Ok(())
 }
 
 fn write_cursor(
@@ -44,7 +44,10 @@ fn write_cursor(
 ) -> rusqlite::Result<()> {
     let (batch, checksum) = (cursor.completed_batch.0, compute_checksum(cascade, cursor));
     let values = params![key_id, cascade.0, batch, cursor.page_count, checksum];
-    let sql = format!("REPLACE INTO {table} VALUES (?1, ?2, ?3, ?4, ?5)");
+    let sql = format!(
+        "INSERT INTO {table} (key_id, cascade, batch, page_count, checksum) VALUES (?1, ?2, ?3, ?4, ?5)
+         ON CONFLICT DO UPDATE SET (batch, page_count, checksum) = (?3, ?4, ?5)"
+    );
     transaction.prepare_cached(&sql)?.execute(values).map(drop)
 }
 
@@ -105,6 +108,18 @@ impl Inbox {
     pub(in crate::newsroom) fn reset_cursors(&self) -> Result<(), NewsroomError> {
         let sql = "DELETE FROM cursors WHERE key_id = ?1";
         self.run_transaction(|transaction| transaction.execute(sql, [self.key_id]).map(drop))
+    }
+
+    /// Returns whether `range` belongs to a rescan, and the inbox has opened all its entries before.
+    pub(super) fn is_repeated_range(
+        &self,
+        transaction: &Connection,
+        range: PageRange,
+    ) -> rusqlite::Result<bool> {
+        let sql = "SELECT 1 FROM rescan_cursors
+                   WHERE key_id = ?1 AND cascade = ?2 AND NOT has_skipped_tips";
+        Ok(transaction.prepare_cached(sql)?.exists(params![self.key_id, range.cascade.0])?
+            && Some(range.end) <= self.read_cursor(transaction, MAIN_TABLE, range.cascade)?)
     }
 
     pub(super) fn advance_cursor(

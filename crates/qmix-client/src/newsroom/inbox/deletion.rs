@@ -26,25 +26,29 @@ impl Inbox {
     /// Creates the file whose space a deletion on a full disk takes, if there is room for it.
     pub(in crate::newsroom) fn reserve_deletion_space(&self) {
         let Some(path) = self.get_sidecar_path(RESERVE_SUFFIX) else { return };
-        if path.metadata().is_ok_and(|metadata| metadata.len() == RESERVE_BYTES as u64) {
-            return;
-        }
-        // A file system could compress zeros.
-        let mut bytes = vec![0; RESERVE_BYTES];
-        rand::fill(&mut bytes[..]);
-        if let Ok(Some((mut file, _))) = self.lock_sidecar_file(RESERVE_SUFFIX)
-            && file.write_all(&bytes).and_then(|()| file.sync_data()).is_err()
+        let byte_count = path.metadata().ok().map(|metadata| metadata.len());
+        if byte_count != Some(RESERVE_BYTES as u64) && !self.fill_reserve() && byte_count.is_none()
         {
             fs::remove_file(path).ok();
         }
     }
 
+    /// Writes as much of the reserve as fits, and returns whether that is all.
+    fn fill_reserve(&self) -> bool {
+        // A file system could compress zeros.
+        let mut bytes = vec![0; RESERVE_BYTES];
+        rand::fill(&mut bytes[..]);
+        let sidecar = self.lock_sidecar_file(RESERVE_SUFFIX).ok().flatten();
+        sidecar.is_some_and(|(mut file, _)| file.write_all(&bytes).and(file.sync_data()).is_ok())
+    }
+
     /// Runs `delete`, and reserves the space again if [`Inbox::retry_on_full_disk`] has freed it.
     pub(super) fn use_reserved_space<T>(&self, delete: impl FnOnce() -> T) -> T {
-        let has_reserve = self.get_sidecar_path(RESERVE_SUFFIX).is_some_and(|path| path.exists());
-        let result = delete();
-        if has_reserve {
-            self.reserve_deletion_space();
+        let has_reserve =
+            || self.get_sidecar_path(RESERVE_SUFFIX).is_some_and(|path| path.exists());
+        let (had_reserve, result) = (has_reserve(), delete());
+        if had_reserve && !has_reserve() {
+            self.fill_reserve();
         }
         result
     }

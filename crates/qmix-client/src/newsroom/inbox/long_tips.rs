@@ -38,6 +38,12 @@ pub(super) fn compute_public_id(tip_id: TipId, manifest: Option<&PartManifest>) 
     TipId(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
+/// Returns the hashes of the entry with `part` of `tip`, without and with its manifest.
+pub(super) fn hash_part_entry(tip: &OpenedTip, part: TipPart) -> (Digest, Digest) {
+    let part_digest = hash_value("qmix/stored-part", &(tip.id, part, &tip.body));
+    (part_digest, hash_value("qmix/stored-listed-part", &(part_digest, &tip.manifest)))
+}
+
 /// Returns the current sequence of the long tip that had `sequence` before a further part arrived.
 pub(super) fn find_successor(
     connection: &Connection,
@@ -101,10 +107,10 @@ impl Inbox {
     pub(super) fn store_part(
         &self,
         transaction: &Connection,
-        OpenedTip { id, body, manifest, starts_thread, .. }: &OpenedTip,
+        tip @ OpenedTip { id, body, manifest, starts_thread, .. }: &OpenedTip,
         part: TipPart,
     ) -> rusqlite::Result<bool> {
-        let part_digest = hash_value("qmix/stored-part", &(id, part, body));
+        let (part_digest, listed_digest) = hash_part_entry(tip, part);
         if part.count == 1 {
             if !self.admit_entry(transaction, part_digest)? {
                 return Ok(false);
@@ -119,7 +125,6 @@ impl Inbox {
             return self.record_entry(transaction, sequence, part_digest).map(|()| true);
         }
         // Format version 3 stored `part_digest`. A copy without the manifest must not suppress a part.
-        let listed_digest = hash_value("qmix/stored-listed-part", &(part_digest, manifest));
         if self.has_digest(transaction, part_digest)?
             || !self.admit_entry(transaction, listed_digest)?
         {
@@ -160,9 +165,11 @@ impl Inbox {
         let public_id =
             earlier_tip.as_ref().map_or_else(|| compute_public_id(*id, manifest), |tip| tip.tip_id);
         // A part can equal its own marker, so an earlier, equal body does not make this a repeat.
-        self.insert_digest(transaction, hash_tip(public_id, thread_id, &body))?;
+        let tip_digest = hash_tip(public_id, thread_id, &body);
+        self.insert_digest(transaction, tip_digest)?;
         let sequence = self.insert_row(transaction, public_id, thread_id, &body)?;
         self.record_entry(transaction, sequence, listed_digest)?;
+        self.record_entry(transaction, sequence, tip_digest)?;
         if let Some(tip) = &earlier_tip {
             move_entries(transaction, tip.sequence, sequence)?;
             let sql = "REPLACE INTO replaced_tips VALUES (?1, ?2)";

@@ -45,15 +45,22 @@ impl Inbox {
         transaction: &Connection,
         digest: Digest,
     ) -> rusqlite::Result<bool> {
-        if self.insert_digest(transaction, digest)? {
-            return Ok(true);
-        }
+        let is_new = self.insert_digest(transaction, digest)?;
         let sql = "DELETE FROM tip_entries WHERE is_missing AND digest = ?1";
         let is_missing = transaction.prepare_cached(sql)?.execute([self.blind_digest(digest)])? > 0;
         if is_missing {
             mark_repeats_through(transaction, read_last_sequence(transaction)? + 1)?;
         }
-        Ok(is_missing)
+        Ok(is_new || is_missing)
+    }
+
+    pub(super) fn is_requested(
+        &self,
+        transaction: &Connection,
+        digest: Digest,
+    ) -> rusqlite::Result<bool> {
+        let sql = "SELECT 1 FROM tip_entries WHERE is_missing AND digest = ?1";
+        transaction.prepare_cached(sql)?.exists([self.blind_digest(digest)])
     }
 
     pub(super) fn record_entry(

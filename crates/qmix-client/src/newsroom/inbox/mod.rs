@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use rusqlite::{Connection, OpenFlags, TransactionBehavior};
+use rusqlite::{Connection, OpenFlags, TransactionBehavior, ffi};
 
 use super::passphrase::Cipher;
 use super::{NewsroomError, Passphrase};
@@ -393,9 +393,17 @@ fn configure_connection(
         // it durable before its cursor is acknowledged. The query opens the log of a new file.
         connection.execute_batch(
             "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 4096;
-             PRAGMA synchronous = FULL; SELECT count(*) FROM sqlite_schema;
-             PRAGMA wal_checkpoint(PASSIVE);",
+             PRAGMA synchronous = FULL; SELECT count(*) FROM sqlite_schema",
         )?;
+        // A checkpoint fsyncs the log before it writes to the database, which may lack room to grow.
+        if let Err(error) = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
+            && !matches!(
+                error.sqlite_error().map(|error| error.extended_code),
+                Some(ffi::SQLITE_FULL | ffi::SQLITE_IOERR_WRITE)
+            )
+        {
+            return Err(error);
+        }
     }
     Ok(format)
 }

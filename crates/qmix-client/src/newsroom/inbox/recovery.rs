@@ -18,9 +18,13 @@ const SKIPPED_STEP_COUNTS: Range<u64> = 1_000..100_000;
 const NUMBER_STEP: u64 = 1_000_000;
 
 impl Inbox {
-    /// Fails if damage has removed a tip whose sequence is above `after`.
+    /// Fails if damage has removed or renumbered a tip whose sequence is above `after`.
     pub fn verify_tip_count(&self, after: u64) -> Result<(), NewsroomError> {
         match self.run(|connection| count_lost_tips(connection, after))? {
+            // The row still exists, and a backup gives it a valid sequence.
+            0 if self.run(|connection| has_renumbered_tip(connection, after))? => {
+                Err(NewsroomError::LostTips { path: self.path.to_path_buf(), tip_count: 1 })
+            }
             0 => Ok(()),
             tip_count => {
                 self.request_tips(&self.run(|connection| list_lost_tips(connection))?);
@@ -35,6 +39,14 @@ fn count_lost_tips(connection: &Connection, after: u64) -> rusqlite::Result<u64>
     let sql = "SELECT max(0,
         (SELECT count(*) FROM tips INDEXED BY tips_by_read_state WHERE +sequence > ?1)
         - (SELECT count(*) FROM tips NOT INDEXED WHERE sequence > ?1))";
+    connection.query_row(sql, [after], |row| row.get(0))
+}
+
+/// The modulus is a prime, so no flipped bit cancels out, and it keeps the sums from overflowing.
+fn has_renumbered_tip(connection: &Connection, after: u64) -> rusqlite::Result<bool> {
+    let sql = "SELECT
+        (SELECT sum(sequence % 1000003) FROM tips INDEXED BY tips_by_read_state WHERE +sequence > ?1)
+        IS NOT (SELECT sum(sequence % 1000003) FROM tips NOT INDEXED WHERE sequence > ?1)";
     connection.query_row(sql, [after], |row| row.get(0))
 }
 

@@ -113,6 +113,7 @@ const VERSION_5_MIGRATION: &str = "
         batch INTEGER NOT NULL,
         page_count INTEGER NOT NULL,
         checksum BLOB NOT NULL,
+        has_skipped_tips INTEGER NOT NULL DEFAULT 0,
         PRIMARY KEY (key_id, cascade)
     ) WITHOUT ROWID;
 
@@ -164,6 +165,7 @@ pub(in crate::newsroom) fn migrate_database(
         if original_version <= 2 {
             // Release 0.1 skipped the entries of seal version 2.
             cursors::start_rescan(transaction)?;
+            transaction.execute("UPDATE rescan_cursors SET has_skipped_tips = 1", [])?;
         }
         transaction.pragma_update(None, "user_version", 5)?;
     }

@@ -8,7 +8,7 @@ use qmix_protocol::{BatchNumber, CascadeId};
 use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
 
 use super::Inbox;
-use super::long_tips::{compute_public_id, count_missing_parts, find_successor};
+use super::long_tips::{compute_public_id, count_missing_parts, find_successor, hash_part_entry};
 use super::missing_entries::forget_entries;
 use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
@@ -86,8 +86,12 @@ impl Inbox {
         // Without an fsync for a cursor alone, the first request after a power loss would show the
         // relays the last batch that had a tip.
         self.run_transaction(|connection| {
-            let mut new_count = 0;
+            // Damage may have removed hashes too, so a rescan does not rely on them.
+            let (is_repeated, mut new_count) = (self.is_repeated_range(connection, range)?, 0);
             for tip in tips {
+                if is_repeated && !self.is_requested(connection, hash_entry(tip))? {
+                    continue;
+                }
                 new_count += usize::from(match tip.part {
                     Some(part) => self.store_part(connection, tip, part)?,
                     None => self.store_whole_tip(connection, tip.id, None, &tip.body)?.is_some(),
@@ -172,9 +176,12 @@ impl Inbox {
     ) -> rusqlite::Result<StoredTip> {
         let mut tip = read_tip(self, row, queried_sequences)?;
         // Format version 1 also allows a file without any hash, which cannot be verified.
-        let sql = "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)";
+        // The copy in `tip_entries` tells a damaged hash from a damaged row.
+        let sql = "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)
+                   OR ?1 IN (SELECT digest FROM tip_entries WHERE sequence = ?2)";
         let digest = hash_tip(tip.tip_id, tip.thread_id, &tip.body);
-        tip.is_damaged |= !transaction.prepare_cached(sql)?.exists([self.blind_digest(digest)])?;
+        let values = params![self.blind_digest(digest), tip.sequence];
+        tip.is_damaged |= !transaction.prepare_cached(sql)?.exists(values)?;
         // Format version 3 stored the source's identifier, and no `first_sequence`. See
         // `keep_printed_ids`.
         if tip.missing_part_count > 0 && row.get::<_, u64>(7).is_err() {
@@ -374,6 +381,15 @@ pub(super) fn read_last_sequence(connection: &Connection) -> rusqlite::Result<u6
 pub(super) fn get_current_hour() -> u64 {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     now - now % ARRIVAL_RESOLUTION_SECONDS
+}
+
+/// Returns the hash by which the inbox recognises a repeat of the entry with `tip`.
+fn hash_entry(tip: &OpenedTip) -> Digest {
+    match tip.part {
+        None => hash_tip(tip.id, None, &tip.body),
+        Some(part) if part.count == 1 => hash_part_entry(tip, part).0,
+        Some(part) => hash_part_entry(tip, part).1,
+    }
 }
 
 pub(super) fn hash_tip(tip_id: TipId, thread_id: Option<u64>, body: &[u8]) -> Digest {

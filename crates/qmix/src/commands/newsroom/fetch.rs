@@ -130,7 +130,10 @@ impl Arguments {
         let notice_result = report_notices(&mailbox.inbox);
         let progress = download_result?;
         drain_result?;
-        progress.complete_retired_keys()?;
+        if let Err(error) = progress.complete_retired_keys() {
+            // The printing may have found a damaged tip, and thereby started a rescan.
+            return printer.result.and(Err(error.into()));
+        }
         if key_result.is_ok() {
             mailbox.inbox.end_repeat_marks()?;
         }

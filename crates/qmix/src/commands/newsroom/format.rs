@@ -123,6 +123,8 @@ pub fn write_tips(
 ) -> anyhow::Result<Option<NewsroomError>> {
     let mut writer = TipWriter::new(format, output)?;
     sequences.sort();
+    // A damaged row id can repeat another. `Inbox::verify_tip_count` reports that.
+    sequences.dedup();
     let result = inbox.visit_selected_tips(&sequences, |tip| {
         report_tip();
         anyhow::Ok(writer.write_tip(tip)?)
