@@ -115,6 +115,16 @@ fn backup_of_an_inbox_with_a_hash_out_of_order_restores() {
 }
 
 #[test]
+#[should_panic(expected = "no backup was written")]
+fn known_issue_inbox_with_a_damaged_page_header_has_no_backup() {
+    // The first byte is the type of the page.
+    let workspace = create_damaged_inbox(|page| page[0] ^= 0x40);
+    let result =
+        write_backup(&get_key(), &workspace.inbox, &workspace.root.path().join("backup"), drop);
+    assert!(result.is_ok(), "no backup was written");
+}
+
+#[test]
 fn lost_row_is_reported_also_after_a_restore() {
     let workspace = create_damaged_inbox(|page| page[CELL_COUNT_OFFSET] ^= 1);
     let error = workspace.inbox.visit_tips(|_| Ok::<_, NewsroomError>(())).unwrap_err();

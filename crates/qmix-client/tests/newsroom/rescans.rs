@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use qmix_client::newsroom::{
-    ExitNetwork, Follower, Inbox, KeyRing, NewsroomKey, Notice, Passphrase, RingFollower,
+    ExitNetwork, Follower, Inbox, KeyRing, NewsroomError, NewsroomKey, Notice, Passphrase,
+    RingFollower,
 };
 use qmix_crypto::{TipId, TipPart, seal_part, seal_tip, seal_tip_v2};
 use qmix_protocol::BatchNumber;
@@ -118,6 +119,31 @@ async fn lost_rows_are_downloaded_again_once_and_a_deleted_tip_is_not() {
             inbox.verify_tip_count(0).ok();
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_row_header_hides_no_other_tip_and_prevents_no_backup() {
+    let (group, Workspace { inbox, root }) = receive_three_tips().await;
+    let path = inbox.path().to_owned();
+    drop(inbox);
+    // The length of the second row's header follows one byte each for its size and its id.
+    modify_root_page(&path, "tips", |page| {
+        page[usize::from(u16::from_be_bytes([page[10], page[11]])) + 2] ^= 0x40;
+    });
+    let workspace = Workspace { inbox: Inbox::open(&path).unwrap(), root };
+    assert_eq!(list_texts(&workspace.inbox), ["long tip", "whole"]);
+    let mut tip_count = 0;
+    let count_tip = |_: &_| {
+        tip_count += 1;
+        Ok::<_, NewsroomError>(())
+    };
+    let error = workspace.inbox.visit_tips(count_tip).unwrap_err();
+    assert!(matches!(error, NewsroomError::DamagedTip { sequence: 3, .. }), "{error}");
+    assert_eq!(tip_count, 2);
+    back_up_inbox(&workspace);
+    let restored = restore_copy(&workspace, "copy");
+    group.run_follower(Follower::start, &restored).await;
+    assert_eq!(list_texts(&restored), ["long tip", "thread", "whole"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -398,7 +398,7 @@ fn configure_connection(
         // A checkpoint fsyncs the log before it writes to the database, which may lack room to grow.
         if let Err(error) = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
             && !matches!(
-                error.sqlite_error().map(|error| error.extended_code),
+                error.sqlite_error().map(|error| error.extended_code.get()),
                 Some(ffi::SQLITE_FULL | ffi::SQLITE_IOERR_WRITE)
             )
         {

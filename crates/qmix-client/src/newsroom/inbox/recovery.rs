@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rusqlite::Connection;
+use rusqlite::{Connection, ErrorCode};
 
 use super::missing_entries::request_entries;
 use super::print_cursor::{UNKNOWN_REPEAT_END, mark_repeats_through};
@@ -56,6 +56,29 @@ fn list_lost_tips(connection: &Connection) -> rusqlite::Result<Vec<u64>> {
     connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
 }
 
+/// Returns `None` instead of the error with which SQLite ends a statement at a damaged row header.
+pub(super) fn skip_unreadable_row<T>(result: rusqlite::Result<T>) -> rusqlite::Result<Option<T>> {
+    match result {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// A query of the ids alone reads no row header.
+fn list_unreadable_tips(copy: &Connection) -> rusqlite::Result<Vec<u64>> {
+    let mut select_row = copy.prepare("SELECT * FROM tips WHERE sequence = ?1")?;
+    let mut sequences = Vec::new();
+    for sequence in
+        copy.prepare("SELECT sequence FROM tips NOT INDEXED")?.query_map([], |row| row.get(0))?
+    {
+        let sequence = sequence?;
+        if skip_unreadable_row(select_row.exists([sequence]))?.is_none() {
+            sequences.push(sequence);
+        }
+    }
+    Ok(sequences)
+}
+
 /// Returns the first finding of SQLite's integrity check.
 fn find_damage(connection: &Connection) -> rusqlite::Result<Option<String>> {
     let result: String =
@@ -74,11 +97,16 @@ pub(in crate::newsroom) fn repair_copy(
     };
     // The count fails if the index itself is unreadable.
     let mut tip_count = count_lost_tips(copy, 0).unwrap_or(0);
-    let lost_sequences = if tip_count > 0 { list_lost_tips(copy)? } else { Vec::new() };
+    let mut lost_sequences = if tip_count > 0 { list_lost_tips(copy)? } else { Vec::new() };
     // The first rebuild replaces damaged pages, on which the second could fail.
     copy.execute_batch("PRAGMA temp_store = MEMORY; VACUUM").ok();
-    if copy.execute_batch("REINDEX; VACUUM").is_err() || find_damage(copy)?.is_some() {
-        tip_count += rebuild_tables(copy)?;
+    let unreadable_sequences = list_unreadable_tips(copy).unwrap_or_default();
+    if !unreadable_sequences.is_empty()
+        || copy.execute_batch("REINDEX; VACUUM").is_err()
+        || find_damage(copy)?.is_some()
+    {
+        tip_count += rebuild_tables(copy, &unreadable_sequences)?;
+        lost_sequences.extend(unreadable_sequences);
     }
     if let Some(damage) = find_damage(copy)? {
         let code = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_CORRUPT);
@@ -93,8 +121,8 @@ pub(in crate::newsroom) fn repair_copy(
 }
 
 /// `VACUUM` keeps the order of the rows, even if a damaged key violates it. This inserts them one by
-/// one, and returns the number of tips that no longer fit their table.
-fn rebuild_tables(copy: &Connection) -> rusqlite::Result<u64> {
+/// one, and returns the number of tips that are unreadable or no longer fit their table.
+fn rebuild_tables(copy: &Connection, unreadable_sequences: &[u64]) -> rusqlite::Result<u64> {
     let count_tips =
         || copy.query_row("SELECT count(*) FROM tips NOT INDEXED", [], |row| row.get::<_, u64>(0));
     let original_count = count_tips()?;
@@ -103,14 +131,18 @@ fn rebuild_tables(copy: &Connection) -> rusqlite::Result<u64> {
     let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name != 'sqlite_sequence'";
     let tables: Vec<String> =
         copy.prepare(sql)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-    tables.iter().try_for_each(|table| rebuild_table(copy, table))?;
+    let sequences = Vec::from_iter(unreadable_sequences.iter().map(u64::to_string));
+    let tip_condition = format!("sequence NOT IN ({})", sequences.join(","));
+    for table in &tables {
+        rebuild_table(copy, table, if table == "tips" { &tip_condition } else { "true" })?;
+    }
     copy.execute_batch("VACUUM")?;
     Ok(original_count.saturating_sub(count_tips()?))
 }
 
 /// Either of two rows whose ids are out of order may be the damaged one. Both get new ids, so that
-/// no printed number names another tip.
-fn rebuild_table(copy: &Connection, name: &str) -> rusqlite::Result<()> {
+/// no printed number names another tip. The table keeps the rows that meet the SQL `condition`.
+fn rebuild_table(copy: &Connection, name: &str, condition: &str) -> rusqlite::Result<()> {
     let quote = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let sql = "SELECT group_concat(sql, ';' ORDER BY type != 'table'),
                       (SELECT name FROM pragma_table_info(?1) WHERE cid = 0),
@@ -120,8 +152,8 @@ fn rebuild_table(copy: &Connection, name: &str) -> rusqlite::Result<()> {
         copy.query_row(sql, [name], |row| row.try_into())?;
     let (table, id) = (quote(name), quote(&first_column));
     copy.execute_batch(&format!(
-        "CREATE TABLE old_rows AS SELECT * FROM {table} NOT INDEXED; DROP TABLE {table};
-         {definitions}"
+        "CREATE TABLE old_rows AS SELECT * FROM {table} NOT INDEXED WHERE {condition};
+         DROP TABLE {table}; {definitions}"
     ))?;
     if let Some(last_id) = last_id {
         copy.execute("INSERT INTO sqlite_sequence VALUES (?1, ?2)", (name, last_id))?;

@@ -10,6 +10,7 @@ use qmix_crypto::TipId;
 use rayon::prelude::*;
 use rusqlite::{OptionalExtension, Row};
 
+use super::recovery::skip_unreadable_row;
 use super::schema::BLOCK_SEQUENCE_COUNT;
 use super::tips::read_sequence;
 use super::{Inbox, StoredTip};
@@ -221,10 +222,23 @@ impl Inbox {
         let sql = "SELECT sequence, is_read, iif(?3, body, NULL) FROM tips
                    WHERE sequence BETWEEN ?1 AND ?2 ORDER BY sequence DESC";
         self.run(|connection| {
-            connection
-                .prepare_cached(sql)?
-                .query_map((first, last, needs_text), read_row)?
-                .collect()
+            let read_rows = |first: u64, last: u64| -> rusqlite::Result<Option<Vec<TipRow>>> {
+                let mut select = connection.prepare_cached(sql)?;
+                skip_unreadable_row(
+                    select.query_map((first, last, needs_text), read_row)?.collect(),
+                )
+            };
+            if let Some(rows) = read_rows(first, last)? {
+                return Ok(rows);
+            }
+            let sql = "SELECT sequence FROM tips NOT INDEXED
+                       WHERE sequence BETWEEN ?1 AND ?2 ORDER BY sequence DESC";
+            let read_single_row = |row: &Row| {
+                let sequence = read_sequence(row, first..=last)?;
+                let row = read_rows(sequence, sequence)?.and_then(|mut rows| rows.pop());
+                Ok(row.unwrap_or(TipRow { sequence, is_read: false, body: Vec::new() }))
+            };
+            connection.prepare_cached(sql)?.query_map([first, last], read_single_row)?.collect()
         })
         .map(BlockSource::Rows)
     }

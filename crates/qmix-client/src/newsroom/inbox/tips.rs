@@ -10,6 +10,7 @@ use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
 use super::Inbox;
 use super::long_tips::{compute_public_id, count_missing_parts, find_successor, hash_part_entry};
 use super::missing_entries::forget_entries;
+use super::recovery::skip_unreadable_row;
 use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
 use crate::newsroom::position::{BucketPosition, PageRange};
@@ -197,7 +198,8 @@ impl Inbox {
     ) -> rusqlite::Result<Option<StoredTip>> {
         let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence = ?1");
         let read_row = |row: &Row| self.verify_tip(transaction, row, ..);
-        transaction.prepare_cached(&sql)?.query_row([sequence], read_row).optional()
+        let result = transaction.prepare_cached(&sql)?.query_row([sequence], read_row).optional();
+        Ok(skip_unreadable_row(result)?.unwrap_or_else(|| Some(build_unreadable_tip(sequence))))
     }
 
     fn list_marked_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
@@ -217,7 +219,24 @@ impl Inbox {
                     std::mem::replace(&mut previous_sequence, tip.sequence) == tip.sequence;
                 Ok(tip)
             };
-            snapshot.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect()
+            let tips =
+                snapshot.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect();
+            if let Some(tips) = skip_unreadable_row(tips)? {
+                return Ok(tips);
+            }
+            let sql = "SELECT sequence FROM tips NOT INDEXED WHERE sequence > ?1 ORDER BY sequence";
+            let read_row = |row: &Row| {
+                self.read_verified_tip(&snapshot, read_sequence(row, after.saturating_add(1)..)?)
+            };
+            let is_incomplete = |tip: &StoredTip| tip.missing_part_count > 0;
+            let tips: Vec<_> = (snapshot.prepare_cached(sql)?.query_map([after], read_row)?)
+                .filter_map(Result::transpose)
+                .filter(|tip| !tip.as_ref().is_ok_and(is_incomplete))
+                .take(limit)
+                .collect::<Result<_, _>>()?;
+            changed_sequences
+                .extend(tips.iter().filter(|tip| tip.is_damaged).map(|tip| tip.sequence));
+            Ok(tips)
         });
         self.request_tips(&changed_sequences);
         tips
@@ -413,6 +432,21 @@ pub(super) fn read_sequence(
         ));
     }
     Ok(sequence)
+}
+
+fn build_unreadable_tip(sequence: u64) -> StoredTip {
+    StoredTip {
+        sequence,
+        first_sequence: sequence,
+        tip_id: TipId([0; 16]),
+        received_at: 0,
+        is_read: false,
+        body: Vec::new(),
+        missing_part_count: 0,
+        thread_id: None,
+        starts_thread: false,
+        is_damaged: true,
+    }
 }
 
 fn read_tip(
