@@ -17,3 +17,9 @@ the flood's price. Web mirrors serve the same files without this queue.
 
 **What remains.** Neither loses or forges a reply. A newsroom's key can publish up to twice its quota, and a source
 without a mirror waits until the flood ends.
+
+**An attempt in the entry group.** Members repaid each early end by making the following epochs up to 10% longer. In a
+model of five days, one cheater of four asked each honest member in turn for early ends. Without repayment, 144 epochs
+took 22.5 hours on the first day and 23.7 on later ones. With it they took 24.0, but the cheater could make epochs last 11
+minutes, which delays every reply and the erasure of keys. That costs more than 1 to 7% of further replies, so it was not
+kept. It would not pass the test either: two quotas fit around the end of any period, also without cheaters.

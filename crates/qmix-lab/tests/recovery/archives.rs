@@ -8,7 +8,7 @@ use qmix_lab::simulator::disk::Disk;
 use qmix_protocol::api::{InclusionQuery, InclusionResponse};
 use qmix_protocol::blob::BlobId;
 use qmix_protocol::directory::Parameters;
-use qmix_protocol::{Epoch, Input, Message};
+use qmix_protocol::{Epoch, Input, Message, repair};
 
 use crate::cascade::{Cascade, ENTRY, build_parameters};
 
@@ -82,6 +82,21 @@ fn lost_archive_keeps_no_member_recovering_while_another_is_down_and_answers_are
         cascade.nodes.get_mut(&ENTRY[1]).unwrap().inputs.extend(delayed_inputs.take());
     }
     assert!(cascade.is_recovered(ENTRY[1]));
+}
+
+#[test]
+fn member_that_withholds_a_chunk_does_not_delay_an_archive_by_its_timeout() {
+    let (mut cascade, _) = start_with_archives();
+    cascade.link_filter = Box::new(|from, _, message| {
+        let Message::Repair(repair::Message::Response { response, .. }) = message else {
+            return true;
+        };
+        from != ENTRY[0] || !matches!(response, repair::CopyResponse::Chunk(_))
+    });
+    cascade.get_disk(ENTRY[1]).blobs.remove(&FIRST_ARCHIVE).unwrap();
+    cascade.restart_members(&ENTRY[1..2]);
+    cascade.run_for_seconds(12);
+    assert!(has_first_archive(&cascade, 1));
 }
 
 #[test]

@@ -1,9 +1,14 @@
 //! Derives the availability and the progress of the cascade from the heartbeats of this group and the next.
 
-use super::{CascadeHealth, Health};
+use super::{CascadeHealth, Health, Heartbeat};
 use crate::api::RefusalReason;
 use crate::committee::{Committee, select_honest_lower_bound};
 use crate::context::Context;
+use crate::ids::MemberSet;
+
+fn is_signer(heartbeat: &Heartbeat) -> bool {
+    !heartbeat.lacks_senders && !heartbeat.state.is_abstaining && !heartbeat.state.is_disk_stalled
+}
 
 impl Health {
     fn evaluate_group(&self, context: &Context, committee: &Committee) -> Option<RefusalReason> {
@@ -12,16 +17,48 @@ impl Health {
         if group == context.own_group() && self.is_starting(context.now) {
             return None;
         }
-        let heartbeats = self.iter_heartbeats(context, group).filter(|item| !item.lacks_senders);
-        let states = heartbeats.map(|heartbeat| &heartbeat.state);
-        let signers = states.filter(|state| !state.is_abstaining && !state.is_disk_stalled);
-        if signers.clone().count() < committee.quorum_size() {
+        let heartbeats = self.iter_heartbeats(context, group).filter(|item| is_signer(item));
+        let signers = heartbeats.map(|heartbeat| &heartbeat.state);
+        if signers.clone().count() < committee.quorum_size()
+            || (group == context.own_group() && !self.has_enough_links(context))
+        {
             Some(RefusalReason::NoQuorum { group })
         } else if signers.filter(|state| !state.is_disk_low).count() < committee.quorum_size() {
             Some(RefusalReason::DiskLow { group })
         } else {
             None
         }
+    }
+
+    /// Returns whether the proposals of a quorum of this group can get their commit votes, as a coin
+    /// view requires. Nobody forwards a proposal or a vote, so it is not enough that each member
+    /// hears some quorum. A quorum with working links always passes.
+    fn has_enough_links(&self, context: &Context) -> bool {
+        let quorum_size = context.committee().quorum_size();
+        let peers = self.peers.iter().filter(|(peer, _)| peer.group == context.own_group());
+        let mut signers = Vec::from_iter(
+            (peers.map(|(peer, (_, heartbeat))| (peer.member, heartbeat)))
+                .chain([(context.own_index(), &self.own)])
+                .filter(|(_, heartbeat)| is_signer(heartbeat))
+                .map(|(member, heartbeat)| (member, heartbeat.unheard_members)),
+        );
+        // A member that an honest peer hears, and this one does not, may have all its links.
+        let hidden_members = Vec::from_iter(self.own.unheard_members.iter().filter(|&member| {
+            let receivers = signers.iter().filter(|(_, unheard)| !unheard.contains(member));
+            receivers.count() > context.committee().fault_count()
+        }));
+        signers.extend(hidden_members.into_iter().map(|member| (member, MemberSet::EMPTY)));
+        let select_receivers = |senders: MemberSet, min_sender_count| -> MemberSet {
+            let receivers = (signers.iter())
+                .filter(|(_, unheard)| senders.difference(*unheard).len() >= min_sender_count);
+            receivers.map(|&(member, _)| member).collect()
+        };
+        let proposers = signers.iter().filter(|&&(proposer, _)| {
+            let preparers = select_receivers(MemberSet::of(proposer), 1);
+            let committers = select_receivers(preparers, quorum_size).intersection(preparers);
+            !select_receivers(committers, quorum_size).is_empty()
+        });
+        proposers.count() >= quorum_size
     }
 
     /// Returns the number of members of this group that see no outage.

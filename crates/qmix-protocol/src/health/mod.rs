@@ -95,15 +95,21 @@ impl Health {
         self.first_poll_time.get_or_insert(context.now);
         self.peers.retain(|_, (time, _)| context.now.since(*time) < UNREACHABLE_TIMEOUT);
         let is_starting = self.is_starting(context.now);
-        let previous_flags = (self.own.lacks_senders, self.own.cascade.unavailable.is_some());
+        let get_flags = |own: &Heartbeat| {
+            (own.lacks_senders, own.unheard_members, own.cascade.unavailable.is_some())
+        };
+        let previous_flags = get_flags(&self.own);
         self.own.is_isolated = self.peers.is_empty() && !is_starting;
         self.own.lacks_senders = !self.has_enough_senders(context) && !is_starting;
+        if !is_starting {
+            let heard_members = self.select_members(context.own_group(), |_| true);
+            self.own.unheard_members = context.other_members().difference(heard_members);
+        }
         self.own.state = state;
         let cascade = self.evaluate_cascade(context);
-        let has_changed = previous_flags != (self.own.lacks_senders, cascade.unavailable.is_some());
         let has_delivered = cascade.delivered_batch > self.own.cascade.delivered_batch;
         self.own.cascade = cascade;
-        if is_heartbeat_due || has_changed || has_delivered {
+        if is_heartbeat_due || previous_flags != get_flags(&self.own) || has_delivered {
             self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
             context.is_due(self.next_heartbeat);
             if self.sent.take_if(|sent| *sent == self.own).is_some() {
@@ -117,7 +123,8 @@ impl Health {
     }
 
     /// A member needs the votes of a quorum of its group, and the fragments of f+1 holders of the
-    /// previous one's last layer. Its own heartbeats use other connections, and do not show that these arrive.
+    /// previous one's last layer. Its own heartbeats use other connections, and do not show that these
+    /// arrive.
     fn has_enough_senders(&self, context: &Context) -> bool {
         let voters = self.select_members(context.own_group(), |state| !state.is_disk_stalled);
         let has_enough_holders = |upstream: &Committee| {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::api::RefusalReason;
-use crate::ids::{BatchNumber, Epoch};
+use crate::ids::{BatchNumber, Epoch, MemberSet};
 
 /// What a member states about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,4 +45,6 @@ pub struct Heartbeat {
     pub is_isolated: bool,
     /// The sender receives from too few peers to work on a batch, so it counts toward no quorum.
     pub lacks_senders: bool,
+    /// The members of its group from which the sender receives no heartbeats.
+    pub unheard_members: MemberSet,
 }

@@ -13,6 +13,9 @@ use crate::ids::{MemberIndex, MemberSet, Time};
 
 /// A member that takes longer to respond is not asked again in this download.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
+/// After this time, the idle holders are asked for the same chunk. A cheater could otherwise delay
+/// each of a thousand archives by the [`RESPONSE_TIMEOUT`].
+const HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 /// How a download recognizes the right manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +42,7 @@ pub(super) enum Progress {
 #[derive(Debug, Default)]
 struct Holder {
     manifest: Option<Manifest>,
-    /// The unanswered request, and its deadline.
+    /// The unanswered request, and when it was sent.
     request: Option<(CopyRequest, Time)>,
 }
 
@@ -81,8 +84,7 @@ impl Download {
     }
 
     fn send_request(&mut self, context: &mut Context, to: MemberIndex, request: CopyRequest) {
-        let deadline = context.now + RESPONSE_TIMEOUT;
-        self.holders.entry(to).or_default().request = Some((request, deadline));
+        self.holders.entry(to).or_default().request = Some((request, context.now));
         context.send_to_member(to, Message::Request { id: self.id, request });
     }
 
@@ -144,7 +146,10 @@ impl Download {
             self.is_delivered = false;
         }
         for member in self.holders.keys().copied().collect::<MemberSet>().iter() {
-            if self.holders[&member].request.is_some_and(|(_, deadline)| context.is_due(deadline)) {
+            if self.holders[&member]
+                .request
+                .is_some_and(|(_, time)| context.is_due(time + RESPONSE_TIMEOUT))
+            {
                 self.remove_holder(member);
             }
         }
@@ -156,7 +161,8 @@ impl Download {
         };
         for member in self.get_selected_holders().iter() {
             if self.holders[&member].request.is_none()
-                && let Some(index) = self.unrequested_indexes.pop()
+                && let Some(index) =
+                    self.unrequested_indexes.pop().or_else(|| self.find_late_index(context))
             {
                 self.send_request(context, member, CopyRequest::Chunk { index });
             }
@@ -181,6 +187,16 @@ impl Download {
         } else {
             Progress::Failed { is_lost }
         }
+    }
+
+    /// Returns a missing chunk whose request has been unanswered for the [`HEDGE_DELAY`].
+    fn find_late_index(&self, context: &mut Context) -> Option<u32> {
+        self.holders.values().find_map(|holder| match holder.request? {
+            (CopyRequest::Chunk { index }, time) if !self.chunks.contains_key(&index) => {
+                context.is_due(time + HEDGE_DELAY).then_some(index)
+            }
+            _ => None,
+        })
     }
 
     fn get_selected_holders(&self) -> MemberSet {

@@ -140,3 +140,21 @@ fn group_whose_last_holders_cannot_hand_a_batch_over_causes_a_refusal() {
         assert_eq!(find_refusal(2), Some(RefusalReason::NoQuorum { group: group.next() }));
     }
 }
+
+#[test]
+fn broken_links_cause_a_refusal_only_if_they_stop_the_agreement() {
+    for group in (0..3).map(GroupIndex) {
+        let find_refusal = |crashed_count, cut_links: &[[u8; 2]]| {
+            find_refusal_after_fault(|from, to| {
+                let is_link =
+                    |link: &[u8; 2]| link.contains(&from.member.0) && link.contains(&to.member.0);
+                let is_cut = to.group == group && cut_links.iter().any(is_link);
+                from.group == group && (from.member.0 < crashed_count || is_cut)
+            })
+        };
+        let cut_links = [[1, 2], [3, 4], [5, 6]];
+        assert_eq!(find_refusal(0, &cut_links), None);
+        assert_eq!(find_refusal(1, &cut_links[..1]), None);
+        assert_eq!(find_refusal(1, &cut_links), Some(RefusalReason::NoQuorum { group }));
+    }
+}
