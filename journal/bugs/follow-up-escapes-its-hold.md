@@ -12,3 +12,5 @@ follow-ups left without **Send it anyway**.
 **Test.** `follow_up_waits_for_a_risk_that_only_its_own_health_check_shows`.
 
 **Other instances.** The same check covers an overload that the slot discovers, and the replacement of an excluded packet.
+A model tester who checked the fix found the same in `source resume`
+(`resume_holds_a_tip_for_a_risk_that_only_its_health_check_shows`).

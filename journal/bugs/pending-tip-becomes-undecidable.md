@@ -23,3 +23,5 @@ deleted their files, or if release 0.3 stored it.
 `pending_tip_expires_only_if_a_later_directory_lacks_its_cascade` now takes members without the hashes.
 
 **Other instances.** A [forgotten epoch](one-gateway-decides-health-check.md) had the same effect.
+A model tester who read the fix found that a repeated `send` beside a page lacked the identities
+(`repetition_beside_a_page_settles_the_tip_of_a_removed_cascade`).

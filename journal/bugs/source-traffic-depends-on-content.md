@@ -13,6 +13,9 @@ to seal a page's tip. `resume` settles a posted part, and refuses only the next 
 
 **Cost.** Up to 100 ms per packet. A disk whose write ends right at such a multiple can still show a difference.
 
+**Measured** for 140 s on an idle machine, through a proxy: the median time from a page's health check to its post was
+103.47 ms for 105 packets of tips and 103.42 ms for 822 of cover (z = 0.2).
+
 **Tests.** `cover_for_an_unlisted_recipient_is_stored_delayed_and_resumed_like_a_tip`,
 `resume_settles_a_posted_part_of_a_long_tip_and_starts_no_other`,
 `send_closes_the_mirrors_connection_at_once_for_a_recipient_that_is_not_open_yet`.

@@ -21,3 +21,4 @@ with 4 whenever its tip stays. A repetition uses the recipient's name, in memory
 **Found later by a model tester of the clients.** Without a cache or a mirror, a repeated `send` exited with 3, which
 means that nothing was sent. It now looks in the outbox, and exits with 4
 (`test_repetition_of_a_pending_tip_is_pending_without_a_directory`).
+A command's entry has a second hash for that, with the folded name. A tip of `--no-stored-text` has none, and still gets 3.

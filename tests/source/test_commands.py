@@ -104,7 +104,7 @@ def test_repetition_of_a_pending_tip_is_pending_without_a_directory(client: Clie
     text = client.write_config(has_proxy=True).read_text()
     url = f"http://127.0.0.1:{client.proxy.server_address[1]}/"
     config.write_text(text.replace(str(client.devnet.path / "directory.bin"), url))
-    command = [BINARY, "source", "send", f"--config={config}", "--to=newsroom-2205"]
+    command = [BINARY, "source", "send", f"--config={config}", "--to=NEWSROOM-2205"]
     for body, expected_code in [(b"tip", EXIT_PENDING), (b"other", EXIT_REFUSED)]:
         assert subprocess.run(command, input=body).returncode == expected_code
 

@@ -152,7 +152,7 @@ fn write_file(
 }
 
 /// A command registers the mailbox's name as it was typed, before it has a directory.
-fn fold_mailbox(tip: &Tip) -> Tip {
+pub(super) fn fold_mailbox(tip: &Tip) -> Tip {
     tip.clone().with_mailbox(&fold_name(&tip.mailbox))
 }
 

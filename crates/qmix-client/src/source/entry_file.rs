@@ -14,7 +14,7 @@ use crate::files::{FileError, read_text};
 
 /// Format 3 adds `requires_proxy`, which a reader of format 2 would ignore, and `number`. Format 4
 /// adds `checksum`, `directory_version`, `final_progress`, `is_route_unknown`, `is_unreported` and
-/// `receipt`. Format 5 adds `entry_identities`.
+/// `receipt`. Format 5 adds `entry_identities` and the fingerprint's `folded`.
 const FORMAT_VERSION: u32 = 5;
 const CHECKSUM_FIELD: &str = "checksum";
 

@@ -222,8 +222,14 @@ impl Source {
                 (packet, requires_proxy, entry)
             }
         };
-        let mut submission =
-            Submission { packet: Some(packet.clone()), requires_proxy, ..Submission::default() };
+        let entry_identities = entry.entry_identities.clone();
+        let mut submission = Submission {
+            packet: Some(packet.clone()),
+            requires_proxy,
+            entry_identities,
+            directory_version: entry.directory_version,
+            ..Submission::default()
+        };
         let result = self.submit(&mut submission, None, stop).await;
         if result.is_ok()
             && let Err(error) = entry.mark_reported()
@@ -323,6 +329,7 @@ impl Source {
         {
             return Err(RefusalError::HeldTip.into());
         }
+        submission.hold_mode = is_waiting_for_page.then_some(CoverMode::Directory);
         let is_recipient_known =
             submission.sealed.as_ref().is_some_and(|sealed| sealed.recipient.is_some());
         match submission.check_recipient(&view, view.directory.version) {

@@ -9,9 +9,10 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use qmix_crypto::{Digest, TipId};
+use qmix_crypto::{Digest, PublicIdentity, TipId};
 use qmix_protocol::directory::Directory;
 
+use super::attempt::fold_mailbox;
 use super::entry_file::read_entry_file;
 use super::outbox_entry::{
     COMMAND_MARKER_EXTENSION, EntryName, LockedNames, OutboxEntry, PROXY_MARKER_EXTENSION,
@@ -181,7 +182,13 @@ impl Outbox {
                 let build_error = || FileError::invalid(&path, "another qmix process has this tip");
                 let packet = packet.ok_or_else(build_error)?;
                 let requires_proxy = stored.requires_proxy || stored.is_route_unknown;
-                let entry = ForeignEntry { outbox: self.clone(), name: *name, network };
+                let entry = ForeignEntry {
+                    outbox: self.clone(),
+                    name: *name,
+                    network,
+                    directory_version: stored.directory_version,
+                    entry_identities: stored.entry_identities.clone(),
+                };
                 return Ok(TipClaim::Locked { id, packet, requires_proxy, entry });
             }
         }
@@ -197,7 +204,11 @@ impl Outbox {
                 return Err(FileError::invalid(&self.get_entry_path(*name), reason));
             }
         }
-        let fingerprint = self.keeps_text.then(|| Fingerprint::new(&tip));
+        let fingerprint = self.keeps_text.then(|| {
+            let mut fingerprint = Fingerprint::new(&tip);
+            fingerprint.folded = Some(Fingerprint::new(&fold_mailbox(&tip)).into());
+            fingerprint
+        });
         let number = find_max_number(&stored_entries).saturating_add(1);
         let submission =
             Submission { fingerprint, number, is_unreported: true, ..Submission::from_tip(tip) };
@@ -207,7 +218,13 @@ impl Outbox {
     /// Returns the identifier of a stored tip that equals `tip`, for a caller without a directory.
     pub fn find_stored_tip(&self, tip: &Tip, network: Digest) -> Result<Option<TipId>, FileError> {
         let (entries, _) = self.read_entries(network)?;
-        Ok(entries.iter().find_map(|(_, stored)| stored.fingerprint.as_ref()?.recover_id(tip)))
+        let folded_tip = fold_mailbox(tip);
+        Ok(entries.iter().find_map(|(_, stored)| {
+            let fingerprint = stored.fingerprint.as_ref()?;
+            fingerprint
+                .recover_id(tip)
+                .or_else(|| fingerprint.folded.as_ref()?.recover_id(&folded_tip))
+        }))
     }
 
     /// Durably makes the entries of `network` require a proxy, also those that cannot be read now or
@@ -396,6 +413,9 @@ pub struct ForeignEntry {
     outbox: Outbox,
     name: EntryName,
     network: Digest,
+    /// These are the fields of its [`Submission`] that settling its packet needs.
+    pub(super) directory_version: u64,
+    pub(super) entry_identities: Vec<PublicIdentity>,
 }
 
 impl ForeignEntry {

@@ -207,6 +207,9 @@ pub(super) struct Fingerprint {
     salt: Digest,
     hash: Digest,
     masked_id: TipId,
+    /// That of a command's tip with a folded mailbox name, for a repetition without a directory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folded: Option<Box<Self>>,
 }
 
 impl Fingerprint {
@@ -216,6 +219,7 @@ impl Fingerprint {
             salt,
             hash: hash_tip(salt, tip, starts_thread(tip)),
             masked_id: mask_id(salt, tip, tip.id),
+            folded: None,
         }
     }
 

@@ -169,3 +169,18 @@ async fn gateway_cannot_give_a_forgotten_epoch_to_a_clock_that_is_weeks_behind()
         assert_eq!(network.deliver_tips().len(), 1);
     }
 }
+
+#[tokio::test]
+async fn repetition_beside_a_page_settles_the_tip_of_a_removed_cascade() {
+    let network = MockNetwork::start(&[]).await;
+    let (outbox, directory) = (network.open_outbox(), &network.directory);
+    let (_, packet) = leave_pending_tip(&network, &outbox).await;
+    let cascades = vec![copy_cascade(directory, 1)];
+    network.publish_directory(Directory { version: 2, cascades, ..directory.clone() });
+    network.lock_state().epoch = Epoch(5001);
+    network.lock_state().included.push(packet.clone());
+    let _scheduler = create_scheduler(&network, CoverMode::Off).await;
+    let result =
+        network.open_source().await.send_with_outbox(create_tip(), &outbox, sleep(TIMEOUT)).await;
+    assert_eq!(result.unwrap().packet, packet);
+}

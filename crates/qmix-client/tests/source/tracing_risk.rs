@@ -135,3 +135,15 @@ async fn follow_up_waits_for_a_risk_that_only_its_own_health_check_shows() {
         assert_eq!(network.deliver_tips(), []);
     }
 }
+
+#[tokio::test]
+async fn resume_holds_a_tip_for_a_risk_that_only_its_health_check_shows() {
+    let network = MockNetwork::start(&[]).await;
+    leave_sealed_tip(&network).await;
+    let mut directory = Directory { version: 2, ..network.directory.clone() };
+    directory.cascades[0].parameters.page_interval_ms = 2000;
+    network.lock_state().served_directory = Some(network.sign_directory(directory));
+    let entry = network.open_outbox().claim_entries(network.directory.network).unwrap().remove(0);
+    network.open_source().await.resume(entry, sleep(TIMEOUT)).await.unwrap_err();
+    assert_eq!((network.deliver_tips(), network.read_outbox_files().len()), (vec![], 1));
+}
