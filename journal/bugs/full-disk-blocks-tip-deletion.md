@@ -12,4 +12,5 @@
 - **Other instances:** Deleting a reply and releasing free pages use the same reserve.
 - **Check:** A model tester found that the reserve was lost if it no longer fitted after a deletion. As much as fits now
   stays (`test_withdrawal_of_a_reply_on_a_full_disk_leaves_room_for_the_next`). An inbox whose disk has had no 512 KiB
-  free since the upgrade has no reserve, so its user must free some space by other means.
+  free since the upgrade has no reserve, so its user must free some space by other means
+  (`test_known_issue_nothing_is_deleted_on_a_disk_that_had_no_room_for_the_reserve`).

@@ -337,3 +337,21 @@ def test_tips_are_deleted_on_a_full_disk(
                 assert json.load(response)["total_count"] == 0
         finally:
             process.terminate()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_nothing_is_deleted_on_a_disk_that_had_no_room_for_the_reserve(
+    files: list[Argument], tmp_path: Path
+) -> None:
+    insert_thread_tip(tmp_path / "inbox", 1, "tip")
+    (tmp_path / "reply").write_text("When?")
+    run_command("reply", *files[2:], "--tip=1", tmp_path / "reply").check_returncode()
+    (tmp_path / "inbox-reserve").unlink()
+    (tmp_path / "disk").mkdir()
+    delete = [BINARY, "newsroom", "delete-reply", "--store=disk/inbox", "--reply=1"]
+    result = subprocess.run(
+        [*FULL_DISK_COMMAND, *delete], cwd=tmp_path, capture_output=True, text=True, check=False
+    )
+    if "No space left" not in result.stderr:
+        result.check_returncode()
+    assert result.returncode == 0
