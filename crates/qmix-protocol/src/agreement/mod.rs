@@ -13,6 +13,7 @@ mod validation;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use qmix_crypto::{CoinSigner, CoinVerifier};
 
@@ -34,6 +35,10 @@ use crate::driver::{DiskState, Event, RecordError, Table};
 use crate::ids::{BatchNumber, MemberIndex, MemberSet};
 use crate::keys::KeysReport;
 use crate::report::{Report, ReportBody, SignedReport, Value};
+
+/// The time for which the sender of an invalid message is ignored, which bounds the cost of verifying
+/// its messages. It must end, since the batch needs that member if it recovers and f others fail.
+const IGNORE_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub enum Output {
@@ -107,16 +112,19 @@ impl Agreement {
         message: Message,
         is_valid: &dyn Fn(&Report) -> bool,
     ) {
-        if !self.links.contains_key(&from) || self.round.ignored_members.contains(from) {
+        if !self.links.contains_key(&from) || self.round.ignored_members.contains_key(&from) {
             return;
         }
         match self.receive_message(context, from, message, is_valid) {
             Ok(()) => {}
             Err(Rejection::Premature) => self.links.entry(from).or_default().schedule_status(false),
             Err(Rejection::Invalid(part)) => {
-                self.round.ignored_members.insert(from);
-                let reason = format!("sent an invalid {part} for batch {}", self.round.batch);
-                context.emit(Event::Suspected { member: from, reason });
+                self.round.ignored_members.insert(from, context.now + IGNORE_DURATION);
+                if !self.round.invalid_senders.contains(from) {
+                    self.round.invalid_senders.insert(from);
+                    let reason = format!("sent an invalid {part} for batch {}", self.round.batch);
+                    context.emit(Event::Suspected { member: from, reason });
+                }
             }
         }
         self.apply_rules(context);
@@ -134,6 +142,11 @@ impl Agreement {
         while !self.is_abstaining() && self.round.poll_timers(context) {
             self.are_rules_due = true;
             self.apply_rules(context);
+        }
+        // The status makes the member repeat what was dropped.
+        for (member, _) in self.round.ignored_members.extract_if(.., |_, end| context.is_due(*end))
+        {
+            self.links.entry(member).or_default().schedule_status(false);
         }
         self.poll_links(context);
     }

@@ -117,8 +117,10 @@ pub(super) struct Round {
     /// Every view entered so far; the last is the current one.
     pub views: Vec<ViewState>,
     pub peers: BTreeMap<MemberIndex, PeerValues>,
-    /// Members that sent an invalid message. They are ignored for the rest of the batch.
-    pub ignored_members: MemberSet,
+    /// Members that sent an invalid message.
+    pub invalid_senders: MemberSet,
+    /// Those whose messages are dropped now, with the time at which that ends.
+    pub ignored_members: BTreeMap<MemberIndex, Time>,
     log: Vec<LogEntry>,
     logged_digests: BTreeSet<Digest>,
 }
@@ -136,7 +138,8 @@ impl Round {
             lock: None,
             views: vec![first_view],
             peers: BTreeMap::new(),
-            ignored_members: MemberSet::EMPTY,
+            invalid_senders: MemberSet::EMPTY,
+            ignored_members: BTreeMap::new(),
             log: Vec::new(),
             logged_digests: BTreeSet::new(),
         }

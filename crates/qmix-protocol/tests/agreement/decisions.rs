@@ -140,13 +140,26 @@ fn a_flood_of_status_messages_gets_one_replay() {
     assert_eq!(replies.count(), 5);
 }
 
-#[test]
-fn the_sender_of_an_invalid_vote_is_reported_once() {
-    let mut group = Group::new(4, 0);
+fn build_invalid_vote() -> Message {
     let (instance, digest) = Default::default();
     let signature = qmix_crypto::Signature([1; 64]);
     let vote = ViewMessage::Vote { phase: Phase::Commit, instance, digest, signature };
-    let message = Message::View { batch: BatchNumber(0), view: 0, message: vote };
+    Message::View { batch: BatchNumber(0), view: 0, message: vote }
+}
+
+#[test]
+fn sender_of_an_invalid_vote_completes_the_quorum_once_it_follows_the_protocol() {
+    let mut group = Group::new(4, 1);
+    let envelopes = (0..2).map(|to| Envelope { from: 2, to, message: build_invalid_vote() });
+    group.in_flight.extend(envelopes);
+    group.run_for(10.0, |envelope| envelope.from == 3);
+    group.assert_decided(0..3);
+}
+
+#[test]
+fn the_sender_of_an_invalid_vote_is_reported_once() {
+    let mut group = Group::new(4, 0);
+    let message = build_invalid_vote();
     group.in_flight.extend((0..10).map(|_| Envelope { from: 3, to: 0, message: message.clone() }));
     group.run_for(0.1, |_| false);
     let reason = "sent an invalid vote for batch 0".to_owned();
