@@ -102,10 +102,12 @@ fn overload_of_links_with_their_true_bandwidth_keeps_90_percent_in_time() {
     assert!(report.passed && saved_rate > 0.9 * rate, "{saved_rate} tips/s: {report}");
 }
 
+/// The rate is set, because these links would carry the highest derived one.
 static FALSE_BANDWIDTH_RUN: LazyLock<(Report, Vec<SavedTip>)> = LazyLock::new(|| {
     let text = format!(
         "duration_seconds = 170\ntraffic.rate = [[0, {}]]\n\
-         network.bandwidth_mbit = 400\nnetwork.declared_bandwidth_mbit = 10000",
+         network.bandwidth_mbit = 400\nnetwork.declared_bandwidth_mbit = 10000\n\
+         parameters.admission_rate = 2528",
         2.0 * compute_tip_capacity(400)
     );
     run_cascade(&text, &["silent"], SILENT_PAIR, 200)

@@ -50,6 +50,13 @@ fn worst_attack_of_a_moving_pair_keeps_the_deadline() {
 }
 
 #[test]
+fn worst_attack_of_a_moving_pair_keeps_the_deadline_at_the_highest_derived_rate() {
+    let text = MOVING_PAIR.replace("bandwidth_mbit = 1000\n", "bandwidth_mbit = 10000\n");
+    assert_ne!(text, MOVING_PAIR);
+    verify_deadline(&Scenario::parse(&text).unwrap(), 125);
+}
+
+#[test]
 fn flood_that_moves_between_three_pairs_keeps_the_deadline() {
     verify_deadline(&Scenario::parse(MOVING_FLOOD).unwrap(), 125);
 }

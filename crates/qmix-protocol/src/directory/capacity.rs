@@ -16,9 +16,9 @@ pub const MIN_BANDWIDTH_MBIT: u32 = 200;
 const MAX_UTILIZATION: f64 = 0.35;
 /// The reserve, in multiples of the cover's rate.
 const RESERVED_COVER_MULTIPLE: f64 = 2.4;
-/// More bandwidth raises the rate no further. It gives groups of 7 the rate of the sizing table's
-/// machine, above which processors and single paths limit a cascade.
-const MAX_USABLE_BANDWIDTH_MBIT: u32 = 1600;
+/// More bandwidth raises the rate no further. Under attack, larger batches miss the deadline on
+/// links of any speed.
+const MAX_USABLE_BANDWIDTH_MBIT: u32 = 1000;
 /// A batch is full, and waits no longer, once its lanes have this multiple of its cover.
 pub(crate) const FULL_BATCH_COVER_MULTIPLE: f64 = 2.0;
 
@@ -106,6 +106,6 @@ mod tests {
         let (parameters, layout) = (Parameters::default(), LayerLayout::new(2).unwrap());
         let rates = [50, MIN_BANDWIDTH_MBIT, 400, 1000, 2500]
             .map(|mbit| parameters.derive_admission_rate(layout, mbit) / 10 * 10);
-        assert_eq!(rates, [0, 160, 500, 1510, 2520]);
+        assert_eq!(rates, [0, 160, 500, 1510, 1510]);
     }
 }
