@@ -11,5 +11,4 @@ threat model's sentence was out of date.
 **A change of cascades.** While two cascades are open, each has half of the senders, as with any two active ones. No rule
 avoids that without refusing tips. Relays and sources learn a version at different times and have no common clock, so
 one cascade cannot close at the moment when the other opens. Either both are open for a while, or neither is, and the
-authority chooses by the order of `cascade drain` and `cascade activate`. No cheater influences the split, and the page
-holds later parts while two cascades are active.
+authority chooses by the order of `cascade drain` and `cascade activate`. No cheater influences the split.
