@@ -22,3 +22,7 @@ Three more scenarios now exceed the rate, and have a marker and a twin. In the s
 **Margin.** The same tester found that `worst-derived-rate.toml` passes at `--scale` 125 and 50, and misses at 100, with 31.8
 and 32.3 s. So the model's noise exceeds the margin of 1.9 s. At 400 Mbit/s, `worst-moving-flood.toml` took 37 to 46 s in 3 of 5
 runs at scales of 40 and 50, and passed all 8 at finer ones. Neither is explained yet.
+
+A similar jump, to 45.9 s at a rate of 1,000, has been traced. A flooder sent junk shards of a batch, and became honest as two
+other members failed. A receiver that needed its fragment kept the junk, until the stuck batch was sent again after 20 s. That
+is three faults for that batch.
