@@ -12,7 +12,7 @@ three alerts, a page asks those gateways again on authenticated connections, and
 model takes the batch interval from the product, varies each batch's end by a link delay, and has rows for Tor.
 
 Where pages must miss batches, the page holds later parts and follow-ups instead of only warning: in an overload, at a
-longer interval, and with several active cascades, which the old promise had overlooked.
+longer interval, and with [over four active cascades](long-tip-with-several-cascades.md).
 
 Mean candidates of 200 with two censoring gateways, in 100 to 200 trials with seed 1:
 

@@ -11,7 +11,7 @@ from .source_page import fill_form, start_source
 def test_later_part_is_held_until_the_source_chooses_to_send_it(
     page: Page, start_server: StartServer, tmp_path: Path
 ) -> None:
-    network, options = tmp_path / "devnet", ["--cascades", "2", "--groups", "1"]
+    network, options = tmp_path / "devnet", ["--cascades", "5", "--groups", "1"]
     with run_until_ready("devnet", "up", "--dir", network, *options):
         page.goto(start_source(start_server, network / "client.toml", tmp_path / "outbox"))
         expect(page.locator("#network-notice")).to_contain_text("easier to trace")

@@ -1,4 +1,4 @@
-//! Continuous operation: one packet per slot, whether or not a tip is waiting.
+//! Continuous operation: one packet per slot and covered cascade, whether or not a tip is waiting.
 //!
 //! A slot carries the oldest queued tip, or else cover. Both take the same path through the health
 //! check, the outbox, the retries and the replacement of an excluded packet. A tip that is refused
@@ -14,6 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use qmix_crypto::{MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
 use qmix_protocol::directory::{Mailbox, MailboxState};
+use rand::seq::SliceRandom;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -27,7 +28,7 @@ use super::outbox_entry::EntryName;
 use super::sealed::{Fingerprint, SealedTip};
 use super::submission::Submission;
 use super::thread::check_replies;
-use super::tracing_risk::{OVERLOAD_INTERVAL_COUNT, TracingRisk};
+use super::tracing_risk::{OVERLOAD_INTERVAL_COUNT, TracingRisk, list_covered_cascades};
 use super::{
     ClaimedEntry, ContentKind, CoverMode, InputError, MAX_TEXT_BYTES, Outbox, OutboxScan, Pacing,
     RefusalError, SendError, Source, Thread, Tip,
@@ -431,9 +432,27 @@ impl Scheduler {
                     .chain(state.queued.drain(..))
                     .collect()
             }
-            _ => self.take_next_job(state).into_iter().collect(),
+            CoverMode::Fixed(_) => self.take_next_job(state).into_iter().collect(),
+            CoverMode::Directory => self.take_job_for_each_cascade(state),
         };
         jobs.iter_mut().for_each(|job| state.start_job(job));
+        jobs
+    }
+
+    /// Returns the next job, and cover for the other covered cascades. A new packet of that job goes to
+    /// a random one, so neither its cascade nor its position depends on its content.
+    fn take_job_for_each_cascade(&self, state: &mut JobQueues) -> Vec<Job> {
+        let mut ids = list_covered_cascades(&self.source.get_directory(), self.source.proxy.is_some());
+        ids.shuffle(&mut rand::rng());
+        let Some(job) = self.take_next_job(state) else { return Vec::new() };
+        let posted_id = job.claim.submission.packet.as_ref().map(|packet| packet.cascade);
+        ids.sort_by_key(|&id| Some(id) != posted_id);
+        let mut jobs = vec![job];
+        jobs.extend((1..ids.len()).filter_map(|_| self.create_cover_job(state)));
+        for (index, job) in jobs.iter_mut().enumerate() {
+            job.claim.submission.preferred_cascade = ids.get(index).copied();
+        }
+        jobs.shuffle(&mut rand::rng());
         jobs
     }
 
@@ -447,6 +466,10 @@ impl Scheduler {
         if let Some(job) = state.take_due_tip() {
             return Some(job);
         }
+        self.create_cover_job(state)
+    }
+
+    fn create_cover_job(&self, state: &mut JobQueues) -> Option<Job> {
         let entry = self.outbox.create_entry(self.source.get_directory().network, true);
         let entry = entry
             .map_err(|error| state.status.refusal = Some(SendError::from(error).to_plain_text()));

@@ -51,6 +51,7 @@ impl Source {
     /// certificates require.
     pub(super) async fn choose_cascade(
         &self,
+        preferred_id: Option<CascadeId>,
         evidence: EpochEvidence,
     ) -> Result<(Arc<DirectoryView>, Admission), RefusalError> {
         let (mut retry_count, start_time) = (0, Instant::now());
@@ -66,7 +67,7 @@ impl Source {
                 }
             }
             let is_view_current = || self.network.get_version() == view.directory.version;
-            let mut result = self.find_accepting_cascade(&view, active_ids, evidence).await;
+            let mut result = self.find_accepting_cascade(&view, active_ids, preferred_id, evidence).await;
             match result {
                 Ok(_) => {}
                 Err(RefusalError::Refusing { cascade, reason: RefusalReason::Inactive }) => {
@@ -120,10 +121,12 @@ impl Source {
 
     /// Returns a uniformly random cascade that accepts packets, among `ids` and the draining ones.
     /// If there is none, it returns the first overloaded one, provided that it takes stamps.
+    /// `preferred_id` precedes the other `ids`, but not the draining cascades.
     async fn find_accepting_cascade(
         &self,
         view: &DirectoryView,
         mut ids: Vec<CascadeId>,
+        preferred_id: Option<CascadeId>,
         evidence: EpochEvidence,
     ) -> Result<Admission, RefusalError> {
         let (mut result, mut overloaded_count) = (Err(RefusalError::NoActiveCascade), 0);
@@ -131,6 +134,11 @@ impl Source {
         ids.extend(view.iter_draining_ids());
         ids.shuffle(&mut rand::rng());
         let is_active = |id: &CascadeId| view.directory.is_cascade_active(*id);
+        if let Some(first_index) = ids.iter().position(is_active)
+            && let Some(index) = ids.iter().position(|id| Some(*id) == preferred_id && is_active(id))
+        {
+            ids.swap(first_index, index);
+        }
         // Draining cascades are usually closed, so those ahead of an active one are checked together.
         for segment in ids.split_inclusive(is_active) {
             let draining_checks = (segment.iter().filter(|id| !is_active(id)))

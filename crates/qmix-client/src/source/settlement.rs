@@ -252,7 +252,7 @@ impl Source {
         let (mut has_posted_cover, mut retry_count) = (false, 0);
         loop {
             let (view, Admission { epoch, mut route, .. }) =
-                match self.choose_cascade(evidence).await {
+                match self.choose_cascade(submission.preferred_cascade, evidence).await {
                     // The replacement of an excluded tip is retried in the same way.
                     Err(_) if has_posted_cover => {
                         sleep(self.timing.draw_retry_delay(retry_count)).await;

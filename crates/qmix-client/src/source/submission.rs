@@ -105,6 +105,9 @@ pub(super) struct Submission {
     pub hold_mode: Option<CoverMode>,
     #[serde(skip)]
     pub post_gate: PostGate,
+    /// The active cascade that is tried first for a new packet, instead of a random one.
+    #[serde(skip)]
+    pub preferred_cascade: Option<CascadeId>,
 }
 
 /// Decides once between the first post of a tip and its user's request to discard it.
@@ -138,7 +141,8 @@ impl Submission {
 
     /// Erases a discarded tip. Its slot continues with cover, so that the traffic does not change.
     pub fn replace_with_cover(&mut self) {
-        *self = Self { requires_proxy: self.requires_proxy, ..Self::new_cover() };
+        let Self { requires_proxy, preferred_cascade, .. } = *self;
+        *self = Self { requires_proxy, preferred_cascade, ..Self::new_cover() };
     }
 
     /// Reduces a tip to what a repetition of its command needs.

@@ -3,13 +3,18 @@
 
 use std::time::Duration;
 
-use qmix_protocol::directory::{CascadeState, Directory, Parameters};
+use qmix_protocol::CascadeId;
+use qmix_protocol::directory::{Cascade, CascadeState, Directory, Parameters};
 use serde::Serialize;
 
-use super::Pacing;
+use super::{CoverMode, Pacing};
 
 /// Another page may have doubled its interval once more, and recovers in four times that interval.
 pub(super) const OVERLOAD_INTERVAL_COUNT: u32 = 8;
+
+/// A slot has a packet for each of at most this many active cascades. Through Tor, that takes five new
+/// circuits per second.
+const MAX_COVERED_CASCADE_COUNT: usize = 4;
 
 /// The reason for which other pages miss batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -17,7 +22,7 @@ pub(super) const OVERLOAD_INTERVAL_COUNT: u32 = 8;
 pub enum TracingRisk {
     /// Pages send less often than the directory says, or have done so recently.
     Overload,
-    /// Each packet goes to only one of them.
+    /// More than `MAX_COVERED_CASCADE_COUNT` are active, so a slot reaches only one of them.
     SeveralCascades,
     /// The directory's page interval is too long for the cascade's batches.
     LongInterval,
@@ -25,15 +30,28 @@ pub enum TracingRisk {
 
 impl TracingRisk {
     pub(super) fn find_in_directory(directory: &Directory, has_proxy: bool) -> Option<Self> {
-        let mut cascades =
-            directory.cascades.iter().filter(|cascade| cascade.state == CascadeState::Active);
-        let parameters = &cascades.next()?.parameters;
-        if cascades.next().is_some() {
+        let mut cascades = iter_active_cascades(directory);
+        if cascades.clone().count() > MAX_COVERED_CASCADE_COUNT {
             return Some(Self::SeveralCascades);
         }
-        let interval = Pacing::new(parameters, has_proxy).get_slot_interval();
-        (interval > compute_max_interval(parameters, has_proxy)).then_some(Self::LongInterval)
+        let interval = Pacing::select(CoverMode::Directory, directory, has_proxy)?.get_slot_interval();
+        cascades
+            .any(|cascade| interval > compute_max_interval(&cascade.parameters, has_proxy))
+            .then_some(Self::LongInterval)
     }
+}
+
+fn iter_active_cascades(directory: &Directory) -> impl Iterator<Item = &Cascade> + Clone {
+    directory.cascades.iter().filter(|cascade| cascade.state == CascadeState::Active)
+}
+
+/// Returns the cascades to each of which a slot sends one packet, so that the page is in all their
+/// batches. The list is empty if pages miss batches anyway, and a slot then has a single packet.
+pub(super) fn list_covered_cascades(directory: &Directory, has_proxy: bool) -> Vec<CascadeId> {
+    if TracingRisk::find_in_directory(directory, has_proxy).is_some() {
+        return Vec::new();
+    }
+    iter_active_cascades(directory).map(|cascade| cascade.id).collect()
 }
 
 /// Returns the interval that gives a page as many packets in a batch as the defaults do.

@@ -1,13 +1,13 @@
 //! A page holds the packets that could be traced while other pages miss batches.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use qmix_client::source::{CoverMode, Passphrase, Thread, TipState, TracingRisk};
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{Cascade, Directory, Parameters, ReplyCascade};
 use tokio::time::sleep;
 
-use crate::mock::{MAILBOX, MockNetwork, TEXT, TIMEOUT, create_tip, wait_until};
+use crate::mock::{Behavior, MAILBOX, MockNetwork, TEXT, TIMEOUT, create_tip, wait_until};
 use crate::scheduler::{create_scheduler, list_states};
 use crate::sealed::leave_sealed_tip;
 use crate::threads::{build_reply_directory, create_thread};
@@ -78,12 +78,14 @@ async fn follow_up_waits_for_the_users_choice_and_a_first_tip_passes_it() {
 }
 
 #[tokio::test]
-async fn directory_is_a_risk_with_a_longer_interval_or_a_second_active_cascade() {
+async fn directory_is_a_risk_with_a_longer_interval_or_a_fifth_active_cascade() {
     let default_ms = Parameters::default().page_interval_ms;
     for (page_interval_ms, cascade_count, expected) in [
         (default_ms, 1, None),
         (default_ms + 1, 1, Some(TracingRisk::LongInterval)),
-        (default_ms, 2, Some(TracingRisk::SeveralCascades)),
+        (default_ms, 4, None),
+        (default_ms + 1, 4, Some(TracingRisk::LongInterval)),
+        (default_ms, 5, Some(TracingRisk::SeveralCascades)),
     ] {
         let network = MockNetwork::start(&[]).await;
         let mut directory = Directory { version: 2, ..network.directory.clone() };
@@ -146,4 +148,29 @@ async fn resume_holds_a_tip_for_a_risk_that_only_its_health_check_shows() {
     let entry = network.open_outbox().claim_entries(network.directory.network).unwrap().remove(0);
     network.open_source().await.resume(entry, sleep(TIMEOUT)).await.unwrap_err();
     assert_eq!((network.deliver_tips(), network.read_outbox_files().len()), (vec![], 1));
+}
+
+/// The members never answer, so a packet asks only its first cascade.
+#[tokio::test]
+async fn each_slot_has_a_packet_for_each_of_four_active_cascades() {
+    let network = MockNetwork::start(&[]).await;
+    let mut directory = Directory { version: 2, ..network.directory.clone() };
+    let build_cascade = |id| Cascade { id: CascadeId(id), ..directory.cascades[0].clone() };
+    directory.cascades = (0..4).map(build_cascade).collect();
+    network.publish_directory(directory);
+    network.lock_state().default_behavior = Behavior::Stall;
+    let scheduler = create_scheduler(&network, CoverMode::Directory).await;
+    let count_asked_cascades = || {
+        let requests = &network.lock_state().requests;
+        let prefixes = (0..4).map(|id| format!("/v1/cascades/{id}/health"));
+        prefixes.filter(|prefix| requests.iter().any(|(path, _)| path.starts_with(prefix))).count()
+    };
+    let steps = async {
+        wait_until(|| count_asked_cascades() > 0).await;
+        let start = Instant::now();
+        wait_until(|| count_asked_cascades() == 4).await;
+        // Three further slots take at least 3.37 s.
+        assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
+    };
+    scheduler.run(steps).await;
 }
