@@ -16,7 +16,10 @@ connection's rate for good. A batch makes 30 transfers in sequence, and has no s
 
 **Fix, in part.** All connections of a relay share one limit on their datagrams. No later run had a drop on an uplink.
 
-Single runs with 24 s of load:
+On the idle machine, one run each then gave 32.9 s and 97.7% saved with short queues and 300 ms, 28.3 s with long queues,
+and 24.5 s with delays of 50 to 300 ms.
+
+Single runs with slowed clocks and 24 s of load:
 
 | Variant | Slowest tip | Median join | Mean handoff |
 |---|---|---|---|

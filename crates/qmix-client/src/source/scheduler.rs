@@ -442,7 +442,8 @@ impl Scheduler {
     /// Returns the next job, and cover for the other covered cascades. A new packet of that job goes to
     /// a random one, so neither its cascade nor its position depends on its content.
     fn take_job_for_each_cascade(&self, state: &mut JobQueues) -> Vec<Job> {
-        let mut ids = list_covered_cascades(&self.source.get_directory(), self.source.proxy.is_some());
+        let mut ids =
+            list_covered_cascades(&self.source.get_directory(), self.source.proxy.is_some());
         ids.shuffle(&mut rand::rng());
         let Some(job) = self.take_next_job(state) else { return Vec::new() };
         let posted_id = job.claim.submission.packet.as_ref().map(|packet| packet.cascade);

@@ -67,7 +67,8 @@ impl Source {
                 }
             }
             let is_view_current = || self.network.get_version() == view.directory.version;
-            let mut result = self.find_accepting_cascade(&view, active_ids, preferred_id, evidence).await;
+            let mut result =
+                self.find_accepting_cascade(&view, active_ids, preferred_id, evidence).await;
             match result {
                 Ok(_) => {}
                 Err(RefusalError::Refusing { cascade, reason: RefusalReason::Inactive }) => {
@@ -135,7 +136,8 @@ impl Source {
         ids.shuffle(&mut rand::rng());
         let is_active = |id: &CascadeId| view.directory.is_cascade_active(*id);
         if let Some(first_index) = ids.iter().position(is_active)
-            && let Some(index) = ids.iter().position(|id| Some(*id) == preferred_id && is_active(id))
+            && let Some(index) =
+                ids.iter().position(|id| Some(*id) == preferred_id && is_active(id))
         {
             ids.swap(first_index, index);
         }

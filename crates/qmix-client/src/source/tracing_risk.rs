@@ -34,7 +34,8 @@ impl TracingRisk {
         if cascades.clone().count() > MAX_COVERED_CASCADE_COUNT {
             return Some(Self::SeveralCascades);
         }
-        let interval = Pacing::select(CoverMode::Directory, directory, has_proxy)?.get_slot_interval();
+        let interval =
+            Pacing::select(CoverMode::Directory, directory, has_proxy)?.get_slot_interval();
         cascades
             .any(|cascade| interval > compute_max_interval(&cascade.parameters, has_proxy))
             .then_some(Self::LongInterval)

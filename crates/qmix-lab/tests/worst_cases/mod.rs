@@ -8,6 +8,7 @@ const SLOW_LINKS: &str = include_str!("../../../../scenarios/simulated/worst-slo
 const FIXED_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-fixed-pair.toml");
 const MOVING_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-derived-rate.toml");
 const MOVING_FLOOD: &str = include_str!("../../../../scenarios/simulated/worst-moving-flood.toml");
+const LAST_BATCH: &str = include_str!("../../../../scenarios/simulated/worst-last-batch.toml");
 
 fn verify_deadline(scenario: &Scenario, scale: u32) -> Report {
     let specification = Specification { scale: scale.try_into().unwrap(), ..Default::default() };
@@ -59,6 +60,12 @@ fn worst_attack_of_a_moving_pair_keeps_the_deadline_at_the_highest_derived_rate(
 #[test]
 fn flood_that_moves_between_three_pairs_keeps_the_deadline() {
     verify_deadline(&Scenario::parse(MOVING_FLOOD).unwrap(), 125);
+}
+
+#[test]
+#[should_panic(expected = "violation Late")]
+fn known_issue_two_faulty_members_make_an_epochs_last_batch_late() {
+    verify_deadline(&Scenario::parse(LAST_BATCH).unwrap(), 125);
 }
 
 #[test]

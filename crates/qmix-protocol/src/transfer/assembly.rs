@@ -27,6 +27,8 @@ struct Slot {
     /// asked for again.
     replaceable_shards: BTreeSet<u32>,
     is_header_replaceable: bool,
+    /// Its shards were dropped as junk since it was last asked.
+    is_cleared: bool,
     /// The sender has sent a wrong shard, and is ignored until it is asked again.
     is_refuted: bool,
 }
@@ -140,6 +142,24 @@ impl Assembly {
         }
     }
 
+    /// Makes room for `added_bytes` of a `sender` whose header is attested. An honest fragment fits its
+    /// reservation, so what prevents that is junk from before the sender became honest again.
+    pub fn drop_junk_shards(&mut self, sender: MemberIndex, added_bytes: usize) {
+        let decoding = self.decodings.iter().find(|item| item.senders.contains(sender));
+        let Some(chunk_count) = decoding.map(|decoding| decoding.header.0.len()) else { return };
+        let Some(slot) = self.slots.get_mut(&sender) else { return };
+        for bytes in slot.shards.split_off(&(chunk_count as u32)).into_values() {
+            slot.shard_byte_count -= bytes.len() + SHARD_OVERHEAD_BYTES;
+        }
+        if self.count_unreserved_bytes(sender, added_bytes) > 0
+            && let Some(slot) = self.slots.get_mut(&sender)
+            && !std::mem::replace(&mut slot.is_cleared, true)
+        {
+            slot.shards.clear();
+            slot.shard_byte_count = 0;
+        }
+    }
+
     pub fn has_delivered(&self) -> bool {
         self.decodings.iter().any(|decoding| decoding.is_delivered)
     }
@@ -211,7 +231,7 @@ impl Assembly {
             }
         }
         let slot = self.slots.entry(sender).or_default();
-        (slot.is_header_replaceable, slot.is_refuted) = (true, false);
+        (slot.is_header_replaceable, slot.is_refuted, slot.is_cleared) = (true, false, false);
         let mut received: BTreeSet<u32> = slot.shards.keys().copied().collect();
         if let Some(decoding) = self.decodings.iter().find(|item| item.senders.contains(sender))
             && !decoding.is_running

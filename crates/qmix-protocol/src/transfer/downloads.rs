@@ -165,7 +165,13 @@ impl Downloads {
         {
             self.record_loss(retired_batch);
             self.overflowing_peers.insert(from);
-            return None;
+            let assembly = self.downloads.get_mut(&object)?.assembly.as_mut()?;
+            if !is_header {
+                assembly.drop_junk_shards(from.member, byte_count);
+            }
+            if assembly.count_unreserved_bytes(from.member, byte_count) > 0 {
+                return None;
+            }
         }
         let download = self.downloads.get_mut(&object)?;
         let assembly = download.assembly.as_mut()?;

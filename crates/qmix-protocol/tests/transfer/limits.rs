@@ -104,6 +104,27 @@ fn junk_of_a_sender_that_has_resynchronized_displaces_no_shard() {
     assert_eq!((&joiner.decoded[..], joiner.received_shard_bytes), (&[blob][..], 0));
 }
 
+/// The junk can arrive after the sender's last resynchronization.
+#[test]
+fn junk_under_the_name_of_an_object_does_not_displace_its_shards() {
+    for junk_index in [0, 1000] {
+        let (mut group, blob) = (Group::new(), build_blob(1, 192_000, 19_200));
+        let bytes = vec![0; blob.byte_count()].into();
+        let junk = Message::Shard { object: STEP, index: junk_index, bytes, is_repeat: false };
+        group.deliver_message(0, JOINER, junk);
+        for holder in [0, 1, 3] {
+            let header = encode_fragment(&blob, holder).header;
+            group.deliver_message(holder, JOINER, Message::Header { object: STEP, header });
+        }
+        fill_push_budget(&mut group, 0);
+        group.push_blob(&[0, 1, 3], STEP, &blob);
+        group.get_node(JOINER).received_shard_bytes = 0;
+        group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
+        let joiner = group.get_node(JOINER);
+        assert_eq!((&joiner.decoded[..], joiner.received_shard_bytes), (&[blob][..], 0));
+    }
+}
+
 #[test]
 fn flood_of_requests_gets_one_first_send_and_a_repeat_per_second() {
     let (mut group, blob) = (Group::new(), build_blob(1, 1920, 1920));
