@@ -14,6 +14,7 @@
 //! | `transport` | The links between members, and each peer's budget |
 //! | `services` | The parts that all members of a relay share |
 //! | `config` | The configuration file and the identity key |
+//! | `removed_entries` | Settles pending tips of removed cascades |
 //! | `buckets` | An exit member's store, and the routes for newsrooms |
 //! | `storage` | Records, secrets and blobs on the disk |
 //! | `uplink` | The scheduler for all outgoing bytes |

@@ -147,6 +147,18 @@ async fn damaged_row_header_hides_no_other_tip_and_prevents_no_backup() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn damaged_header_of_a_hash_is_not_taken_for_a_damaged_tip() {
+    let (_group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+    let path = inbox.path().to_owned();
+    drop(inbox);
+    // The length of the second hash's header follows one byte for its size.
+    modify_root_page(&path, "tip_digests", |page| {
+        page[usize::from(u16::from_be_bytes([page[10], page[11]])) + 1] ^= 0x40;
+    });
+    assert_eq!(list_texts(&Inbox::open(&path).unwrap()), ["long tip", "thread", "whole"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn changed_tips_are_downloaded_again_and_printed_as_repeats() {
     let (group, workspace) = receive_three_tips().await;
     let inbox = workspace.inbox.set_passphrase(&Passphrase::new("passphrase")).unwrap();

@@ -61,7 +61,9 @@ async fn page_reuses_recent_votes_until_it_is_refused() {
     scheduler.run(steps).await;
 
     network.lock_state().default_behavior = DiskLow;
-    scheduler.run(wait_until(|| scheduler.get_status().refusal.is_some())).await;
+    // The end of the first run leaves another refusal, if it has interrupted a check.
+    let is_outage = |text: String| text.contains("out of service");
+    scheduler.run(wait_until(|| scheduler.get_status().refusal.is_some_and(is_outage))).await;
     let connection_count = {
         let state = &mut *network.lock_state();
         state.assigned_behaviors = [(MemberIndex(0), Honest), (MemberIndex(1), Honest)].into();

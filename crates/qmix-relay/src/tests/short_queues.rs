@@ -27,6 +27,13 @@ async fn datagrams_of_one_message_leave_no_faster_than_the_uplink() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a fragment waited for a retransmission")]
 async fn known_issue_flood_behind_a_short_queue_costs_fragments_a_round_trip() {
+    // Whether a burst hits a fragment depends on the threads' timing.
+    for _ in 0..12 {
+        send_fragments_beside_a_flood().await;
+    }
+}
+
+async fn send_fragments_beside_a_flood() {
     const DELAY: Duration = Duration::from_millis(300);
     let (network, mut relays) = (Network::new(), Vec::new());
     for index in 0..4 {

@@ -124,7 +124,11 @@ impl Inbox {
         loop {
             let sequences = self.scan_blocks(filter)?;
             let next_end = self.get_last_sequence()?;
-            if !self.run(|connection| connection.prepare_cached(sql)?.exists([end, first_end]))? {
+            // A damaged row id can stay above the last sequence.
+            if next_end == end
+                || !self
+                    .run(|connection| connection.prepare_cached(sql)?.exists([end, first_end]))?
+            {
                 return Ok(sequences);
             }
             end = next_end;

@@ -177,9 +177,9 @@ impl Inbox {
     ) -> rusqlite::Result<StoredTip> {
         let mut tip = read_tip(self, row, queried_sequences)?;
         // Format version 1 also allows a file without any hash, which cannot be verified.
-        // The copy in `tip_entries` tells a damaged hash from a damaged row.
-        let sql = "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)
-                   OR ?1 IN (SELECT digest FROM tip_entries WHERE sequence = ?2)";
+        // The copy in `tip_entries` is read first, so that a damaged hash is not taken for a damaged tip.
+        let sql = "SELECT 1 WHERE CASE WHEN ?1 IN (SELECT digest FROM tip_entries WHERE sequence = ?2) THEN 1
+                   ELSE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests) END";
         let digest = hash_tip(tip.tip_id, tip.thread_id, &tip.body);
         let values = params![self.blind_digest(digest), tip.sequence];
         tip.is_damaged |= !transaction.prepare_cached(sql)?.exists(values)?;
