@@ -1,9 +1,10 @@
 //! The blocks, inputs and hash lists that a member stores for its group.
 
 use qmix_lab::simulator::disk::Disk;
+use qmix_protocol::api::MissingData;
 use qmix_protocol::blob::BlobId;
 use qmix_protocol::directory::Parameters;
-use qmix_protocol::{BatchNumber, Epoch, Message, Peer};
+use qmix_protocol::{BatchNumber, Epoch, Message, Peer, handoff};
 
 use crate::cascade::{Cascade, ENTRY, EXIT, build_parameters};
 
@@ -139,4 +140,42 @@ fn wiped_member_is_recovering_until_the_seeding_that_it_may_have_confirmed_is_de
     cascade.link_filter = Box::new(|_, _, _| true);
     cascade.run_until(|cascade| cascade.is_recovered(EXIT[0]));
     assert_eq!(cascade.get_status(EXIT[0]).seed_generation, 2);
+}
+
+/// Restarts `peer` as its relay does after damage to its records: with its blobs only.
+fn discard_records(cascade: &mut Cascade, peer: Peer) {
+    let mut disk = Disk::default();
+    disk.blobs = cascade.get_disk(peer).blobs.clone();
+    cascade.replace_disk(peer, disk);
+}
+
+#[test]
+fn wiped_member_restores_the_replay_filter_after_all_others_discarded_their_records() {
+    let mut cascade = Cascade::start(build_parameters());
+    (0..3).for_each(|_| _ = cascade.deliver_packet());
+    let expected_lists = cascade.list_blobs(EXIT[0], is_hash_list);
+    for peer in [EXIT[1], EXIT[2], EXIT[3]] {
+        discard_records(&mut cascade, peer);
+        cascade.run_until(|cascade| cascade.is_recovered(peer));
+    }
+    cascade.replace_disk(EXIT[0], Disk::default());
+    cascade.run_until(|cascade| cascade.is_recovered(EXIT[0]));
+    assert!(cascade.list_blobs(EXIT[0], is_hash_list).is_superset(&expected_lists));
+}
+
+#[test]
+fn member_with_discarded_records_is_recovering_until_it_has_its_batch_certificates() {
+    let mut cascade = Cascade::start(build_parameters());
+    (0..3).for_each(|_| _ = cascade.deliver_packet());
+    cascade.link_filter = Box::new(|_, _, message| {
+        !matches!(message, Message::Handoff(message)
+            if matches!(**message, handoff::Message::CertificateRequest(_)))
+    });
+    discard_records(&mut cascade, EXIT[0]);
+    cascade.run_until(|cascade| cascade.get_status(EXIT[0]).is_signing());
+    cascade.run_for_seconds(5);
+    assert_eq!(cascade.get_status(EXIT[0]).missing_data, [MissingData::ReplayFilter]);
+
+    cascade.link_filter = Box::new(|_, _, _| true);
+    cascade.run_until(|cascade| cascade.is_recovered(EXIT[0]));
 }

@@ -58,8 +58,13 @@ impl CatchUp {
         }
     }
 
-    /// Asks the group for the certificates of the retired `batches`.
-    pub fn request_certificates(&mut self, context: &mut Context, batches: Vec<BatchNumber>) {
+    /// Asks the group for the certificates of the first of the retired `batches`.
+    pub fn request_certificates(
+        &mut self,
+        context: &mut Context,
+        batches: impl Iterator<Item = BatchNumber>,
+    ) {
+        let batches = Vec::from_iter(batches.take(MAX_REQUESTED_CERTIFICATE_COUNT));
         if !batches.is_empty() && context.is_due(self.next_certificate_request) {
             self.next_certificate_request = context.now + RETRY_INTERVAL / 2;
             context.broadcast(Message::CertificateRequest(batches));

@@ -55,6 +55,10 @@ impl RunningMember {
             && (!self.repair.has_verified_archives()
                 || (history.hashes.iter_missing_epochs(Epoch(u64::MAX), required_batch))
                     .any(|epoch| !history.hashes.lost.contains(&epoch)));
+        let is_missing_filter = history.iter_required_batches(next_unretired_batch).any(|batch| {
+            history.get_durable_list(batch).is_none()
+                || self.certifier.get_certificate(batch).is_none()
+        });
         // The member may have confirmed a dealing before it lost its disk, and can verify a copy only
         // once the seeding is decided.
         let is_missing_dealings = self.first_voting_batch > self.ledger.epoch_first_batch
@@ -65,7 +69,7 @@ impl RunningMember {
         let conditions = [
             (MissingData::Decisions, is_cut_off || self.ledger.next_batch < next_batch),
             (MissingData::Packets, is_missing_packets),
-            (MissingData::ReplayFilter, history.is_missing_lists(next_unretired_batch)),
+            (MissingData::ReplayFilter, is_missing_filter),
             (MissingData::EpochArchives, is_missing_archives),
             (MissingData::Secrets, self.keys.is_missing_secrets() || is_missing_dealings),
         ];

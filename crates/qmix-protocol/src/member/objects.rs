@@ -74,10 +74,14 @@ impl RunningMember {
             }
         }
         // The hashes of the retired batches that this member did not filter itself.
-        let unfiltered = self.mixer.history.list_missing(self.certifier.retired_batch());
-        let (certified, uncertified): (Vec<_>, _) = (unfiltered.into_iter())
-            .partition(|&batch| self.certifier.get_certificate(batch).is_some());
-        self.catch_up.request_certificates(context, uncertified);
+        let (history, retired_batch) = (&self.mixer.history, self.certifier.retired_batch());
+        let is_certified = |batch: &BatchNumber| self.certifier.get_certificate(*batch).is_some();
+        let (certified, uncertified): (Vec<_>, _) =
+            history.list_missing(retired_batch).into_iter().partition(is_certified);
+        // Hash lists outlast discarded records, which hold their certificates.
+        let stored_batches = (history.iter_required_batches(retired_batch))
+            .filter(|batch| !is_certified(batch) && history.get_list(*batch).is_some());
+        self.catch_up.request_certificates(context, uncertified.into_iter().chain(stored_batches));
         let hash_lists = certified.into_iter().map(|batch| ObjectId::Batch(batch, Part::Hashes));
         let blocks = self.entry.iter().flat_map(Entry::list_missing);
         let mut missing: Vec<_> = blocks.chain(hash_lists).map(Missing::certified).collect();

@@ -119,14 +119,17 @@ impl History {
         missing.take(FETCH_WINDOW).collect()
     }
 
-    /// Returns whether a kept hash list of a batch before `next_batch` is not durable.
-    pub fn is_missing_lists(&self, next_batch: BatchNumber) -> bool {
-        let mut unarchived =
-            self.hashes.open.iter().filter(|item| !self.hashes.archived.contains(item.0));
-        unarchived.any(|(_, open)| {
+    /// Iterates over the batches before `next_batch` whose lists the member must keep, newest epoch
+    /// first. It also needs their certificates, without which no other member accepts those lists.
+    pub fn iter_required_batches(
+        &self,
+        next_batch: BatchNumber,
+    ) -> impl Iterator<Item = BatchNumber> {
+        let unarchived =
+            self.hashes.open.iter().rev().filter(|item| !self.hashes.archived.contains(item.0));
+        unarchived.flat_map(move |(_, open)| {
             let end = open.last_batch.map_or(next_batch, |batch| batch.next().min(next_batch));
-            (open.first_batch.0..end.0)
-                .any(|batch| !self.durable_lists.contains(&BatchNumber(batch)))
+            (open.first_batch.0..end.0).map(BatchNumber)
         })
     }
 
