@@ -15,7 +15,7 @@ says so in a heartbeat that waits for no commit. Its peers then do not count it 
 **Cost:** One fsync a second, and a heartbeat field. Three disks of a group that each need over 3 s for one write make
 the cascade refuse tips for that time.
 
-**Tests:** `member_with_a_hung_blob_write_refuses_tips`,
+**Tests:** `member_with_a_hung_blob_write_refuses_tips`, `member_with_a_hung_read_refuses_tips`,
 `idle_member_notices_a_hung_disk_and_tells_its_peers_despite_a_pending_commit`,
 `stalled_disks_of_more_than_f_members_cause_a_refusal_until_they_resume`.
 

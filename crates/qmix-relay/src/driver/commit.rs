@@ -7,6 +7,7 @@ use std::time::Instant;
 use qmix_protocol::driver::Secrets;
 
 use super::effects::{Effect, EffectExecutor};
+use super::repair_errors::RepairErrors;
 use crate::runtime::scope::Scope;
 use crate::services::Services;
 use crate::storage::{REPAIR_INTERVAL, RecordChange, RecordLog, SecretsFile};
@@ -38,6 +39,7 @@ struct Writer {
     records: RecordLog,
     secrets: SecretsFile,
     repair_time: Instant,
+    repair_errors: Arc<RepairErrors>,
     executor: Arc<EffectExecutor>,
     pending_action_count: Arc<AtomicUsize>,
 }
@@ -48,6 +50,7 @@ impl Committer {
         services: Arc<Services>,
         records: RecordLog,
         secrets: SecretsFile,
+        repair_errors: Arc<RepairErrors>,
         executor: EffectExecutor,
     ) -> std::io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
@@ -59,6 +62,7 @@ impl Committer {
             records,
             secrets,
             repair_time: Instant::now() + REPAIR_INTERVAL,
+            repair_errors,
             executor: committer.executor.clone(),
             pending_action_count: committer.pending_action_count.clone(),
         };
@@ -126,10 +130,10 @@ impl Writer {
         if Instant::now() < self.repair_time {
             return;
         }
-        let repair = || self.records.repair_file().and(self.secrets.repair_file());
-        if let Err(error) = self.services.disk.time_operation(repair) {
-            tracing::warn!("cannot repair the records or the secrets: {error}");
-        }
+        self.services.disk.time_operation(|| {
+            self.repair_errors.record_result("records", &self.records.repair_file());
+            self.repair_errors.record_result("secrets", &self.secrets.repair_file());
+        });
         self.repair_time = Instant::now() + REPAIR_INTERVAL;
     }
 

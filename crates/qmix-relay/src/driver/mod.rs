@@ -3,6 +3,7 @@
 mod commit;
 mod effects;
 mod jobs;
+mod repair_errors;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use tokio::sync::{oneshot, watch};
 use commit::{Committer, Transaction};
 use effects::{Effect, EffectExecutor};
 use jobs::JobScheduler;
+use repair_errors::RepairErrors;
 use writes::{Target, WriteQueue};
 
 use crate::buckets::BucketStore;
@@ -64,7 +66,8 @@ pub fn start_driver(
     };
     let (status, status_receiver) = watch::channel(Arc::new(initial_status));
     let blobs = Arc::new(storage.blobs);
-    scope.spawn_task(repair_blobs(scope.clone(), blobs.clone()));
+    let repair_errors = Arc::<RepairErrors>::default();
+    scope.spawn_task(repair_blobs(scope.clone(), blobs.clone(), repair_errors.clone()));
     let driver = Driver {
         member,
         start: Instant::now(),
@@ -73,6 +76,7 @@ pub fn start_driver(
             services.clone(),
             storage.records,
             storage.secrets,
+            repair_errors.clone(),
             executor,
         )?,
         writes: WriteQueue::new(scope.clone(), services.clone(), inputs.clone()),
@@ -92,6 +96,7 @@ pub fn start_driver(
         inputs,
         transport,
         blobs,
+        repair_errors,
         buckets,
         status,
     };
@@ -100,18 +105,16 @@ pub fn start_driver(
 }
 
 /// Reads the blobs at an average of at most 2 MB/s.
-async fn repair_blobs(scope: Scope, blobs: Arc<BlobStore>) {
+async fn repair_blobs(scope: Scope, blobs: Arc<BlobStore>, errors: Arc<RepairErrors>) {
     let mut byte_count = 0;
     loop {
         tokio::time::sleep(REPAIR_INTERVAL.max(Duration::from_micros(byte_count / 2))).await;
         let (blobs, (sender, receiver)) = (blobs.clone(), oneshot::channel());
         scope.spawn_blocking(move || drop(sender.send(blobs.repair_files())));
-        match receiver.await {
-            Ok(Ok(count)) => byte_count = count,
-            Ok(Err(error)) => tracing::warn!("cannot repair a blob: {error}"),
-            // The scope reports a panic.
-            Err(_) => return,
-        }
+        // The scope reports a panic.
+        let Ok(result) = receiver.await else { return };
+        errors.record_result("blobs", &result);
+        byte_count = result.unwrap_or(byte_count);
     }
 }
 
@@ -126,6 +129,7 @@ struct Driver {
     writes: WriteQueue,
     jobs: Arc<JobScheduler>,
     blobs: Arc<BlobStore>,
+    repair_errors: Arc<RepairErrors>,
     buckets: Option<Arc<BucketStore>>,
     responders: BTreeMap<RequestId, oneshot::Sender<Response>>,
     next_request_id: RequestId,
@@ -299,6 +303,7 @@ impl Driver {
             self.inputs.push_local(Input::DiskStalled(self.is_disk_stalled));
         }
         let mut status = self.member.get_status(self.get_time());
+        self.repair_errors.update_status(&mut status);
         let reason = if is_suspended {
             status.alarms.push("the member is suspended until its disk writes complete".into());
             Some(RefusalReason::DiskLow { group: status.group })

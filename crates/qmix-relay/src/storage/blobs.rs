@@ -68,10 +68,10 @@ impl BlobStore {
     }
 
     /// Rewrites each loaded blob whose file is damaged, and returns the number of bytes that it read.
-    /// It may run concurrently with any operation.
+    /// It may run concurrently with any operation. A failed write does not end the pass.
     pub fn repair_files(&self) -> io::Result<u64> {
         let ids = Vec::from_iter(self.loaded_blobs.lock().keys().copied());
-        let mut byte_count = 0;
+        let (mut byte_count, mut result) = (0, Ok(()));
         for id in ids {
             let verify = |file: BlobFile| {
                 byte_count += file.data_length;
@@ -82,10 +82,10 @@ impl BlobStore {
                 && let Some(blob) = self.loaded_blobs.lock().get(&id)
             {
                 tracing::warn!("rewriting {}: {error}", self.get_path(id).display());
-                self.write_file(id, blob)?;
+                result = result.and(self.write_file(id, blob));
             }
         }
-        Ok(byte_count)
+        result.map(|()| byte_count)
     }
 
     fn write_file(&self, id: BlobId, blob: &Blob) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! The ordering contract of `Action`, with a full disk and restarts.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -16,7 +17,7 @@ use qmix_protocol::driver::{
 use qmix_protocol::health::{Heartbeat, OwnState};
 use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch, GroupIndex, Input, Message, mixing};
 
-use super::fixture::{Network, build_message, get_peer, stop_relay, wait_until};
+use super::fixture::{Network, Probe, build_message, get_peer, stop_relay, wait_until};
 use crate::MemberHandle;
 use crate::storage::{MemberStorage, sync_failures};
 
@@ -320,10 +321,8 @@ async fn idle_member_notices_a_hung_disk_and_tells_its_peers_despite_a_pending_c
     wait_until("the end of the stall", || is_stalled() == Some(false)).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn running_member_rewrites_its_damaged_files() {
-    let network = Network::new();
-    let [(relay, probe), _peer] = network.start_pair().await;
+/// Makes relay 0 write records, secrets and a blob, damages these files, and returns their paths.
+async fn damage_files(network: &Network, probe: &Probe) -> [PathBuf; 3] {
     let secrets = Action::WriteSecrets(Secrets(vec![9; 32].into()));
     probe.queue_poll([secrets, put_record(1), store_blob(1), emit_event(1)]);
     wait_until("the writes", || {
@@ -335,9 +334,60 @@ async fn running_member_rewrites_its_damaged_files() {
     let blob = std::fs::read_dir(directory.join("blobs")).unwrap().next().unwrap().unwrap();
     let paths = [directory.join("records"), directory.join("secrets"), blob.path()];
     paths.iter().for_each(|path| std::fs::write(path, "damage").unwrap());
+    paths
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_member_rewrites_its_damaged_files() {
+    let network = Network::new();
+    let [(relay, probe), _peer] = network.start_pair().await;
+    let paths = damage_files(&network, &probe).await;
     let is_repaired = |path| std::fs::read(path).is_ok_and(|bytes| bytes.starts_with(b"qmix-"));
     wait_until("the repairs", || paths.iter().all(is_repaired)).await;
     stop_relay(relay).await;
     let state = load_state(&network);
     assert_eq!([state.records.len(), state.secrets.0.len(), state.blobs.len()], [1, 32, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_is_recovering_with_an_alarm_while_it_cannot_repair_its_files() {
+    let network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    *probe.status.lock() = Some(Default::default());
+    let paths = damage_files(&network, &probe).await;
+    // Each repair starts by creating one of these files.
+    let blocked_paths = Vec::from_iter(
+        paths.iter().zip(["tmp", "new", "tmp"]).map(|(path, suffix)| path.with_extension(suffix)),
+    );
+    for (path, blocked_path) in paths.iter().zip(&blocked_paths) {
+        // A repair may run at any time, so the damage is repeated once that has to fail.
+        wait_until("the directory", || std::fs::create_dir(blocked_path).is_ok()).await;
+        std::fs::write(path, "damage").unwrap();
+    }
+    let handle = relay.get_handle();
+    let member = handle.get_member(CascadeId(0)).unwrap();
+    let count_alarms = || member.get_status().alarms.concat().matches("cannot repair").count();
+    wait_until("the alarms", || count_alarms() == 3).await;
+    assert!(handle.get_status().find_recovery_reason(CascadeId(0)).is_some());
+
+    blocked_paths.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
+    wait_until("the repairs", || count_alarms() == 0).await;
+    assert_eq!(handle.get_status().find_recovery_reason(CascadeId(0)), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_with_a_hung_read_refuses_tips() {
+    let network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    *probe.status.lock() = Some(Default::default());
+    wait_until("the status", || member.get_status().refusal.is_none()).await;
+    // Opening a FIFO blocks until its other end is open.
+    let path = network.build_config(0).data_directory.join("cascade-0/secrets");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    wait_until("the refusal", || member.get_status().refusal.is_some()).await;
+    let writer = std::fs::File::options().write(true).open(&path).unwrap();
+    std::fs::remove_file(path).unwrap();
+    drop(writer);
+    wait_until("the end of the refusal", || member.get_status().refusal.is_none()).await;
 }

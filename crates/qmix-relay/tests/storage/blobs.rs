@@ -96,3 +96,17 @@ fn unreadable_blob_is_kept_and_does_not_block_the_start() {
     assert_eq!((state.blobs.len(), state.unloaded_blobs), (0, [ARCHIVE_ID].into()));
     assert_eq!(list_files(&directory.path().join("blobs")), paths);
 }
+
+#[test]
+fn failed_repair_of_one_blob_does_not_prevent_that_of_another() {
+    let directory = TempDir::new().unwrap();
+    let (storage, _) = MemberStorage::open(directory.path()).unwrap();
+    for batch in [1, 2].map(BatchNumber) {
+        storage.blobs.store_blob(BlobId::Input { batch }, &build_blob(9, 4)).unwrap();
+    }
+    let paths = list_files(&directory.path().join("blobs"));
+    fs::remove_file(&paths[0]).and_then(|()| fs::create_dir(&paths[0])).unwrap();
+    fs::write(&paths[1], "damage").unwrap();
+    storage.blobs.repair_files().unwrap_err();
+    assert_eq!(load_state(directory.path()).blobs.len(), 1);
+}
