@@ -8,6 +8,9 @@ use qmix::devnet::{NetworkSpec, RelayId, get_mailbox_name, wait_until_accepting}
 use qmix_client::config::ClientConfig;
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::{Source, Tip};
+use qmix_crypto::Digest;
+use qmix_protocol::BatchNumber;
+use qmix_protocol::blob::BlobId;
 use qmix_protocol::driver::{RecordKey, Table};
 use qmix_relay::storage::MemberStorage;
 use qmix_relay::{Environment, Relay, RelayConfig, RelayHandle};
@@ -49,8 +52,12 @@ struct Group {
 impl Group {
     /// Returns the group and its relays once it has saved one tip.
     async fn start() -> (Self, Vec<RunningRelay>) {
+        Self::start_with_seed(build_spec().seed).await
+    }
+
+    async fn start_with_seed(seed: Digest) -> (Self, Vec<RunningRelay>) {
         let (spec, root) =
-            (NetworkSpec { group_count: 1, ..build_spec() }, TempDir::new().unwrap());
+            (NetworkSpec { seed, group_count: 1, ..build_spec() }, TempDir::new().unwrap());
         let addresses = spec.assign_loopback_addresses(spec.reserve_ports().unwrap());
         let client_config = spec.write_files(root.path(), &addresses, &spec.list_relays()).unwrap();
         let (group, mut relays) = (Self { spec, root, client_config }, Vec::new());
@@ -164,4 +171,33 @@ async fn records_of_a_newer_format_are_refused_although_a_quorum_runs() {
     fs::write(group.get_directory(3).join("records"), &state[0]).unwrap();
     let error = format!("{:#}", group.start_relay(3).await.err().unwrap());
     assert!(error.contains("format version 3") && group.read_state(3) == state, "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_keeps_no_hash_list_of_another_network() {
+    let (other_group, mut other_relays) = Group::start_with_seed(Digest([99; 32])).await;
+    let has_checkpoint = |relay: &RunningRelay| {
+        relay.handle.get_status().members[0].status.retired_batch > BatchNumber::CEREMONY
+    };
+    wait_until(|| has_checkpoint(&other_relays[3])).await;
+    // The receipt follows a write that is later than the checkpoint's.
+    other_relays.remove(0).stop().await;
+    other_group.send_tip().await;
+    for relay in other_relays {
+        relay.stop().await;
+    }
+    let load_blobs = |group: &Group| MemberStorage::open(&group.get_directory(3)).unwrap().1.blobs;
+    let mut foreign_lists = load_blobs(&other_group);
+    foreign_lists.retain(|id, _| matches!(id, BlobId::Hashes { .. }));
+    assert!(!foreign_lists.is_empty());
+
+    let (group, mut relays) = Group::start().await;
+    relays.remove(3).stop().await;
+    fs::remove_dir_all(group.get_directory(3)).unwrap();
+    fs::rename(other_group.get_directory(3), group.get_directory(3)).unwrap();
+    let relay = group.start_relay(3).await.unwrap();
+    wait_until(|| relay.is_running_member()).await;
+    relay.stop().await;
+    let blobs = load_blobs(&group);
+    assert!(foreign_lists.iter().all(|(id, list)| blobs.get(id) != Some(list)));
 }

@@ -119,16 +119,23 @@ impl BlobStore {
     }
 }
 
+/// Returns `None` unless `path` has the name of a blob.
+fn parse_blob_id(path: &Path) -> Option<BlobId> {
+    borsh::from_slice(&hex::decode(path.file_name()?.as_encoded_bytes()).ok()?).ok()
+}
+
+/// Deletes `path` if it is a blob.
+pub(super) fn discard_file(path: &Path) -> io::Result<()> {
+    parse_blob_id(path).map_or(Ok(()), |_| fs::remove_file(path))
+}
+
 /// Returns `None` for a file that is not an intact blob.
 fn load_file(path: &Path) -> Result<Option<(BlobId, Option<Blob>)>, StorageError> {
     if path.extension().is_some_and(|extension| extension == TEMPORARY_EXTENSION) {
         fs::remove_file(path)?;
         return Ok(None);
     }
-    let name = path.file_name().and_then(|name| hex::decode(name.as_encoded_bytes()).ok());
-    let Some(id) = name.and_then(|name| borsh::from_slice::<BlobId>(&name).ok()) else {
-        return Ok(None);
-    };
+    let Some(id) = parse_blob_id(path) else { return Ok(None) };
     let load = || {
         let file = BlobFile::open(path, id)?;
         if !id.is_loaded_at_start() {

@@ -106,6 +106,13 @@ impl MemberStorage {
         SecretsFile::discard(directory)
     }
 
+    /// Deletes every blob durably. No member may be using `directory`.
+    pub(crate) fn discard_blobs(directory: &Path) -> io::Result<()> {
+        let directory = directory.join(BLOB_DIRECTORY_NAME);
+        fs::read_dir(&directory)?.try_for_each(|entry| blobs::discard_file(&entry?.path()))?;
+        sync_directory(&directory)
+    }
+
     fn load(directory: &Path) -> Result<(Self, DiskState), StorageError> {
         let records = RecordLog::open(directory)?;
         let (secrets, content): (_, Secrets) = SecretsFile::open(directory)?;

@@ -12,7 +12,7 @@ use qmix_crypto::IdentitySecret;
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::{Cascade, Directory};
-use qmix_protocol::driver::Secrets;
+use qmix_protocol::driver::{RecordError, Secrets};
 use qmix_protocol::member::Member;
 use qmix_protocol::{CascadeId, GroupIndex, Input, MemberIndex, Peer, Time};
 use rand::TryRngCore;
@@ -143,11 +143,14 @@ impl Supervisor {
         position: Peer,
     ) -> Result<()> {
         let running = self.members.borrow().get(&cascade.id).cloned();
-        let reason = match running.as_ref().map(|member| member.get_status()) {
-            Some(status) if status.has_invalid_record => status.alarms.join("; "),
+        // Invalid records may be another network's, whose blobs have the same names as this one's.
+        let (reason, may_be_foreign) = match running.as_ref().map(|member| member.get_status()) {
+            Some(status) if status.has_invalid_record => (status.alarms.join("; "), true),
             Some(_) => return Ok(()),
             None => match self.add_member(directory, cascade, position).await {
-                Err(error) if is_caused_by_invalid_state(&error) => format!("{error:#}"),
+                Err(error) if is_caused_by_invalid_state(&error) => {
+                    (format!("{error:#}"), error.is::<RecordError>())
+                }
                 result => return result,
             },
         };
@@ -157,7 +160,14 @@ impl Supervisor {
             self.remove_member(cascade.id, &member).await;
         }
         let path = self.services.disk.get_cascade_directory(cascade.id);
-        tokio::task::spawn_blocking(move || MemberStorage::discard_state(&path)).await??;
+        let discard = move || {
+            // The blobs go first, since only the records show that they may be foreign.
+            if may_be_foreign {
+                MemberStorage::discard_blobs(&path)?;
+            }
+            MemberStorage::discard_state(&path)
+        };
+        tokio::task::spawn_blocking(discard).await??;
         self.add_member(directory, cascade, position).await
     }
 
