@@ -14,3 +14,4 @@ needed that sender.
 
 **Test.** `sender_of_an_invalid_vote_completes_the_quorum_once_it_follows_the_protocol`, which fails without the fix. The
 scenario now delivers every saved tip, the slowest in 26.1 s. It has not been shown on real relays.
+`sender_of_invalid_votes_is_reported_once_per_batch_however_long_that_stays_open` covers the report.

@@ -165,3 +165,15 @@ fn the_sender_of_an_invalid_vote_is_reported_once() {
     let reason = "sent an invalid vote for batch 0".to_owned();
     assert_eq!(group.replicas[0].events, [Event::Suspected { member: MemberIndex(3), reason }]);
 }
+
+#[test]
+fn sender_of_invalid_votes_is_reported_once_per_batch_however_long_that_stays_open() {
+    let mut group = Group::new(4, 0);
+    for _ in 0..3 {
+        group.in_flight.push_back(Envelope { from: 3, to: 0, message: build_invalid_vote() });
+        // The sender is ignored for 5 s.
+        group.run_for(6.0, |_| false);
+    }
+    let reason = "sent an invalid vote for batch 0".to_owned();
+    assert_eq!(group.replicas[0].events, [Event::Suspected { member: MemberIndex(3), reason }]);
+}

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use qmix_protocol::api::{EpochKeys, MemberStatus};
 use qmix_protocol::certificate::EpochKeysStatement;
-use qmix_protocol::committee::{Certificate, MultiSignature};
+use qmix_protocol::committee::{Certificate, MultiSignature, Signer};
 use qmix_protocol::packet_format::DirectorySummary;
 use qmix_protocol::{CascadeId, Epoch, MemberSet};
 use tokio::time::timeout;
 
 use super::fixture::{Network, start_probed_relay, wait_until};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn relay_asks_its_group_for_a_missing_version_until_it_arrives() {
+/// Requires that relay 0 fetches version 2 from relay 3 once its member has the status that
+/// `build_status` returns.
+async fn verify_version_request(build_status: impl FnOnce(&Signer) -> MemberStatus) {
     let mut network = Network::new();
     let (relay, probe) = network.start_relay(0).await;
     // The relay gets no uploads, and does not poll the mirror without `run_until`.
@@ -27,17 +28,27 @@ async fn relay_asks_its_group_for_a_missing_version_until_it_arrives() {
 
     let handle = relay.get_handle();
     let signer = &handle.get_member(CascadeId(0)).unwrap().config.signer;
-    let statement = EpochKeysStatement {
-        epoch: Epoch(1),
-        directory: DirectorySummary { version: 2, bucket_count: Some(1) },
-        layer_keys: Vec::new(),
-    };
-    let (signers, signature) = (MemberSet::of(signer.index), signer.sign_bls(&statement));
-    let certificate = Certificate { statement, signature: MultiSignature { signers, signature } };
-    let epoch_keys = [(Epoch(1), Arc::new(EpochKeys { certificates: vec![certificate] }))].into();
-    *probe.status.lock() = Some(MemberStatus { epoch_keys, ..MemberStatus::default() });
+    *probe.status.lock() = Some(build_status(signer));
     wait_until("version 2", || handle.gossip.get_file().directory.version == 2).await;
     assert_eq!(holder_probe.version_failure_count.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_asks_its_group_for_a_missing_version_until_it_arrives() {
+    verify_version_request(|signer| {
+        let statement = EpochKeysStatement {
+            epoch: Epoch(1),
+            directory: DirectorySummary { version: 2, bucket_count: Some(1) },
+            layer_keys: Vec::new(),
+        };
+        let (signers, signature) = (MemberSet::of(signer.index), signer.sign_bls(&statement));
+        let certificate =
+            Certificate { statement, signature: MultiSignature { signers, signature } };
+        let epoch_keys =
+            [(Epoch(1), Arc::new(EpochKeys { certificates: vec![certificate] }))].into();
+        MemberStatus { epoch_keys, ..MemberStatus::default() }
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -56,15 +67,8 @@ async fn relay_downloads_a_version_while_uploads_are_queued() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn relay_asks_its_group_for_the_version_of_a_decided_activation() {
-    let mut network = Network::new();
-    let (relay, probe) = network.start_relay(0).await;
-    probe.version_failure_count.store(usize::MAX, Ordering::SeqCst);
-    let (holder, holder_probe) = network.start_relay(3).await;
-    holder_probe.version_failure_count.store(20, Ordering::SeqCst);
-    network.publish_directory();
-    holder.get_handle().gossip.loader.load().await.unwrap();
-    *probe.status.lock() = Some(MemberStatus { is_activation_missing: true, ..Default::default() });
-    wait_until("version 2", || relay.get_handle().gossip.get_file().directory.version == 2).await;
+    verify_version_request(|_| MemberStatus { is_activation_missing: true, ..Default::default() })
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
