@@ -2,8 +2,8 @@
 
 use qmix_lab::simulator::disk::Disk;
 use qmix_protocol::api::RefusalReason;
-use qmix_protocol::directory::Parameters;
-use qmix_protocol::{BatchNumber, Epoch, Input};
+use qmix_protocol::directory::{CascadeState, Parameters};
+use qmix_protocol::{BatchNumber, Epoch, Input, Peer};
 
 use crate::cascade::{Cascade, ENTRY, EXIT, build_parameters};
 
@@ -147,4 +147,37 @@ fn member_that_returns_to_an_idle_cascade_is_not_slow() {
     cascade.restart_members(&ENTRY[1..2]);
     cascade.run_until(|cascade| cascade.is_recovered(ENTRY[1]));
     assert!(ENTRY.iter().all(|&peer| cascade.get_status(peer).slow_members.is_empty()));
+}
+
+#[test]
+fn drained_member_follows_an_activation_from_the_heartbeats_of_its_group() {
+    let mut cascade = Cascade::start(Parameters { epoch_seconds: 5, ..build_parameters() });
+    let publish_state = |cascade: &mut Cascade, peers: &[Peer], version, state| {
+        for peer in peers {
+            let node = cascade.nodes.get_mut(peer).unwrap();
+            let mut directory = (*node.config.directory).clone();
+            (directory.version, directory.cascades[0].state) = (version, state);
+            node.inputs.push(Input::Directory(directory.into()));
+        }
+    };
+    publish_state(&mut cascade, &[ENTRY, EXIT].concat(), 2, CascadeState::Draining);
+    cascade.run_until(|cascade| ENTRY.iter().all(|&peer| cascade.get_status(peer).is_drained));
+    cascade.stop_members(&ENTRY[2..3]);
+    publish_state(&mut cascade, &ENTRY[..2], 3, CascadeState::Active);
+    cascade.run_for_seconds(1);
+    assert!(!cascade.get_status(ENTRY[3]).is_drained);
+    cascade.deliver_packet();
+}
+
+/// The members cannot tell this from being cut off from a group that moves on.
+#[test]
+fn saved_tip_arrives_after_all_links_were_down_for_many_epochs() {
+    let mut cascade = Cascade::start(Parameters { epoch_seconds: 10, ..build_parameters() });
+    cascade.save_packet();
+    let batch = cascade.get_status(ENTRY[0]).open_batch;
+    cascade.link_filter = Box::new(|_, _, _| false);
+    cascade.run_for_seconds(100);
+    cascade.link_filter = Box::new(|_, _, _| true);
+    cascade.restart_members(&[ENTRY, EXIT].concat());
+    cascade.run_until(|cascade| cascade.get_status(EXIT[3]).retired_batch >= batch);
 }

@@ -7,6 +7,10 @@
 //! They also start together: a member whose directory has the cascade on standby follows a decided
 //! activation. The first epoch is active without a decision, so a standby cascade ends it at once.
 //!
+//! For a drained member a decision is not enough, since members with old directories can cause one.
+//! It starts once f+1 members state that a newer version than its own has the cascade active, and
+//! repeats that statement. Certificates need f+1 honest members, whose statements reach all others.
+//!
 //! A member is *in service* from an activation until no member with an older directory can reverse
 //! the deactivation. It acknowledges blocks only in service, and is drained only afterwards. So once
 //! 2f+1 members are drained, no packet outside their decided batches is ever saved.
@@ -31,8 +35,10 @@ pub(super) struct Activity {
     state: CascadeState,
     /// The version of that directory.
     version: u64,
-    /// In service, the member's newest directory version with an active cascade, or the one with which
-    /// it followed an activation. It is durable.
+    /// See [`crate::health::OwnState::activation_version`].
+    pub activation_version: u64,
+    /// In service, the member's `activation_version`, or the directory version with which it followed a
+    /// decided activation. It is durable.
     pub active_version: Option<u64>,
     earliest_drained_time: Time,
     /// The epoch of the open batch.
@@ -49,8 +55,16 @@ fn get_cascade_state(context: &Context) -> CascadeState {
 impl Activity {
     pub fn new(context: &Context, &EntryLedger { epoch, stage, .. }: &EntryLedger) -> Self {
         let (state, version) = (get_cascade_state(context), context.config.directory.version);
-        let earliest_drained_time = Time::default();
-        Self { state, version, active_version: None, earliest_drained_time, epoch, stage }
+        let (activation_version, active_version, earliest_drained_time) = Default::default();
+        Self {
+            state,
+            version,
+            activation_version,
+            active_version,
+            earliest_drained_time,
+            epoch,
+            stage,
+        }
     }
 
     pub fn handle_batch_opened(&mut self, ledger: &EntryLedger) {
@@ -60,12 +74,17 @@ impl Activity {
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         let version = context.config.directory.version;
         (self.state, self.version) = (get_cascade_state(context), version);
-        // A drained member never follows, because the authority may have removed the cascade.
+        let own_activation_version = if self.is_active() { version } else { 0 };
+        self.activation_version =
+            self.activation_version.max(own_activation_version).max(view.activation_version);
+        // A drained member follows no decision, because the authority may have removed the cascade.
         let is_following = self.state == CascadeState::Standby
             && !self.is_in_service()
             && self.stage.is_active()
             && self.epoch > Epoch(0);
-        if self.is_active() || is_following {
+        // The authority counts a drained member only if it has the newest version.
+        if self.is_active() || is_following || self.activation_version > version {
+            let version = version.max(self.activation_version);
             if self.active_version.replace(version) != Some(version) {
                 Key::ActiveVersion.put(context, &Record::ActiveVersion(version));
             }
@@ -103,12 +122,12 @@ impl Activity {
         self.state == CascadeState::Standby && !self.is_in_service() && self.epoch == Epoch(0)
     }
 
-    /// Returns whether the group takes packets again after the member has drained.
+    /// Returns whether the member lacks a version that activates the cascade, or the group takes packets
+    /// again after the member has drained.
     pub fn is_activation_missing(&self) -> bool {
-        self.is_draining()
-            && !self.is_in_service()
-            && self.stage.is_active()
-            && self.epoch > Epoch(0)
+        let is_decided = !self.is_in_service() && self.stage.is_active() && self.epoch > Epoch(0);
+        (self.is_draining() && is_decided)
+            || (!self.is_active() && self.activation_version > self.version)
     }
 
     pub fn is_draining(&self) -> bool {

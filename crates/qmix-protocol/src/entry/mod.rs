@@ -148,6 +148,10 @@ impl Entry {
         self.admission.progress.is_lane_stopped
     }
 
+    pub fn get_activation_version(&self) -> u64 {
+        self.activity.activation_version
+    }
+
     pub fn poll(&mut self, context: &mut Context, view: &View) {
         if !std::mem::replace(&mut self.has_polled, true) {
             restore::delete_unclaimed_blocks(context, &mut self.lanes);

@@ -28,4 +28,6 @@ pub struct View<'a> {
     pub abstaining_members: MemberSet,
     /// The members whose lanes take packets only in a new epoch, including this one.
     pub stopped_lane_count: usize,
+    /// The highest [`crate::health::OwnState::activation_version`] that f+1 members reach.
+    pub activation_version: u64,
 }

@@ -78,6 +78,8 @@ pub fn build_entry_view<'a>(
         is_batch_requested: health.cascade().is_batch_requested,
         abstaining_members,
         stopped_lane_count: health.count_stopped_lanes(context),
+        activation_version: health
+            .find_honest_lower_bound(context, |state| state.activation_version),
     }
 }
 
@@ -230,6 +232,7 @@ impl RunningMember {
             is_lane_stopped: self.entry.as_ref().is_some_and(Entry::is_lane_stopped),
             undecided_batch_count: self.acceptor.count_accepted_from(self.ledger.next_batch),
             first_retained_epoch: self.mixer.history.hashes.first_retained_epoch,
+            activation_version: self.entry.as_ref().map_or(0, Entry::get_activation_version),
             peel_nanoseconds: context.peel_timer.compute_peel_nanoseconds(&context.config),
         };
         self.health.poll(context, state);

@@ -20,6 +20,8 @@ pub struct OwnState {
     pub undecided_batch_count: u8,
     /// In the entry group, the packet hashes of all earlier epochs have expired.
     pub first_retained_epoch: Epoch,
+    /// In the entry group, this directory version or a later one has the cascade active.
+    pub activation_version: u64,
     /// The time that its processor has recently taken for one layer of one packet, or 0 if it keeps up.
     pub peel_nanoseconds: u32,
 }

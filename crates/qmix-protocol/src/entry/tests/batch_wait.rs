@@ -156,21 +156,49 @@ fn byzantine_member_cannot_choose_the_senders_at_the_first_activation_of_a_new_c
     assert_enough_senders_without_member_3(group);
 }
 
-/// A drained member must acknowledge nothing until its relay has downloaded the version.
-#[test]
-#[should_panic(expected = "has 0 other senders")]
-fn known_issue_byzantine_member_chooses_the_senders_while_a_drained_member_lacks_an_activation() {
+fn build_drained_group() -> Group {
     let mut group = build_group(8);
     group.set_cascade_state(0..MEMBER_COUNT, Draining);
     group.run_until(|group| group.get_status(3).is_drained);
-    assert_enough_senders_without_member_3(group);
+    group
+}
+
+#[test]
+fn byzantine_member_cannot_choose_the_senders_while_a_drained_member_lacks_an_activation() {
+    for false_version in [0, u64::MAX] {
+        let mut group = build_drained_group();
+        group.false_activation_version = Some(false_version);
+        assert_enough_senders_without_member_3(group);
+    }
+}
+
+#[test]
+fn member_that_follows_a_false_statement_makes_the_other_drained_members_follow() {
+    let mut group = build_drained_group();
+    group.set_cascade_state(0..2, Active);
+    // Only member 2 gets the statement of member 0.
+    group.nodes[3].is_running = false;
+    group.run_for_ms(100);
+    (group.false_activation_version, group.nodes[3].is_running) = (Some(0), true);
+    group.run_for_ms(100);
+    assert!(group.nodes.iter().all(|node| node.entry.activity.is_in_service()));
+}
+
+/// Member 0 states a version between those of members 2 and 3, so only member 2 follows.
+#[test]
+#[should_panic(expected = "has 0 other senders")]
+fn known_issue_byzantine_member_chooses_the_senders_if_drained_members_have_different_versions() {
+    let mut group = build_drained_group();
+    group.set_cascade_state(0..0, Standby);
+    group.set_cascade_state(3..4, Draining);
+    group.false_activation_version = Some(group.nodes[3].context.config.directory.version);
+    group.set_cascade_state(0..2, Active);
+    assert_enough_senders_once_active(group);
 }
 
 #[test]
 fn drained_member_asks_for_the_version_of_a_decided_activation() {
-    let mut group = build_group(8);
-    group.set_cascade_state(0..MEMBER_COUNT, Draining);
-    group.run_until(|group| group.get_status(3).is_drained);
+    let mut group = build_drained_group();
     assert!(!group.get_status(3).is_activation_missing);
     group.set_cascade_state(0..3, Active);
     group.run_until(|group| group.get_status(0).refusal.is_none());
@@ -198,6 +226,10 @@ fn member_that_followed_an_activation_follows_the_next_deactivation_and_drains()
 /// which blocks are certified.
 fn assert_enough_senders_without_member_3(mut group: Group) {
     group.set_cascade_state(0..3, Active);
+    assert_enough_senders_once_active(group);
+}
+
+fn assert_enough_senders_once_active(mut group: Group) {
     group.run_until(|group| group.get_status(0).refusal.is_none());
     group.link_filter = Box::new(|from, _, message| {
         from != 0 || !matches!(message, Message::AcknowledgeBlock { .. })

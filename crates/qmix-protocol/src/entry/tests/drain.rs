@@ -49,7 +49,10 @@ fn drained_members_acknowledge_nothing_even_if_the_log_activates_the_cascade() {
     group.set_cascade_state(0..MEMBER_COUNT, Draining);
     group.run_for_ms(75_000);
     assert!(is_quorum_drained(&group));
+    // Member 0 cheats, and member 1 has an activation that a later version has reversed.
     group.set_cascade_state(0..2, Active);
+    group.set_cascade_state(2..MEMBER_COUNT, Draining);
+    group.false_activation_version = Some(u64::MAX);
     group.run_until(|group| group.get_status(1).refusal.is_none());
     assert_eq!(count_block_acknowledgements(&mut group), 1);
 }
@@ -185,7 +188,7 @@ fn group_that_restarts_with_a_draining_directory_closes_an_epoch_with_packets() 
 }
 
 #[test]
-fn member_that_missed_the_reactivation_delays_a_receipt_only_until_it_has_the_version() {
+fn member_that_missed_the_reactivation_delays_no_receipt() {
     let mut group = Group::new(15, build_parameters());
     group.set_cascade_state(0..MEMBER_COUNT, Draining);
     group.run_for_ms(75_000);
@@ -200,11 +203,9 @@ fn member_that_missed_the_reactivation_delays_a_receipt_only_until_it_has_the_ve
 
     group.crash_member(1);
     let submission = group.submit_new_packet(0);
-    group.run_for_ms(5000);
-    assert_eq!(group.get_response(submission), None);
-    group.set_cascade_state(3..4, Active);
     group.run_for_ms(1000);
     assert!(group.is_saved(submission));
+    group.set_cascade_state(3..4, Active);
     group.verify_promises();
     assert_eq!(group.get_open_position().epoch, Epoch(2));
 }
@@ -230,4 +231,24 @@ fn no_member_signs_the_opening_of_an_inactive_epoch_or_drains_without_the_delay(
         assert!(!group.get_status(1).is_drained);
     }
     group.run_until(is_quorum_drained);
+}
+
+#[test]
+fn member_that_followed_its_peers_drains_only_after_the_batch_of_its_last_tip() {
+    let mut group = Group::new(17, build_parameters());
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_for_ms(75_000);
+    group.set_cascade_state(0..3, Active);
+    group.run_for_ms(1000);
+    group.crash_member(1);
+    let submission = group.submit_new_packet(0);
+    group.run_until(|group| group.is_saved(submission));
+    // Member 3 never gets the version of the activation.
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.restart_members(0..MEMBER_COUNT);
+    // A member is not drained for a minute after it leaves service.
+    group.run_for_ms(60_000);
+    group.run_until(|group| group.get_status(3).is_drained);
+    assert_eq!(group.find_batches(submission).len(), 1);
+    assert_eq!(count_block_acknowledgements(&mut group), 0);
 }

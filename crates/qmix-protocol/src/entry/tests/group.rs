@@ -18,7 +18,7 @@ use crate::api::{
 };
 use crate::blob::{Blob, BlobId, Manifest};
 use crate::certificate::{BatchPosition, EpochKeysStatement};
-use crate::committee::{Certificate, Committee, MultiSignature, Signer};
+use crate::committee::{Certificate, Committee, MultiSignature, Signer, select_honest_lower_bound};
 use crate::context::{Context, MemberConfig};
 use crate::directory::{Cascade, CascadeState, Directory, Parameters};
 use crate::driver::{self, Action, BlobReader, DiskState, RequestId};
@@ -77,6 +77,8 @@ pub struct Group {
     /// These members sign no report.
     pub paused_reporters: MemberSet,
     pub is_batch_requested: bool,
+    /// Replaces the `activation_version` in the heartbeats of member 0.
+    pub false_activation_version: Option<u64>,
     pub unavailable: Option<RefusalReason>,
     /// The members that deny that outage.
     pub available_member_count: usize,
@@ -161,6 +163,15 @@ macro_rules! build_view {
             stopped_lane_count: ($group.nodes.iter())
                 .filter(|node| node.is_running && node.entry.is_lane_stopped())
                 .count(),
+            activation_version: select_honest_lower_bound(
+                $group.committee.fault_count(),
+                $group.nodes.iter().enumerate().filter(|item| item.1.is_running).map(
+                    |(index, node)| {
+                        let false_version = $group.false_activation_version.filter(|_| index == 0);
+                        false_version.unwrap_or(node.entry.get_activation_version())
+                    },
+                ),
+            ),
         }
     };
 }
@@ -227,6 +238,7 @@ impl Group {
             paused_reporters: MemberSet::EMPTY,
             undecided_batch_count: 0,
             is_batch_requested: false,
+            false_activation_version: None,
             unavailable: None,
             available_member_count: 0,
             is_retiring: true,
