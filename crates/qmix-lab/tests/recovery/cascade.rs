@@ -180,25 +180,34 @@ impl Cascade {
         }
     }
 
-    fn send_request(&mut self, peer: Peer, request: Request) -> Response {
+    fn queue_request(&mut self, peer: Peer, request: Request) {
         let input = Input::Request { id: RequestId(0), request };
         self.nodes.get_mut(&peer).unwrap().inputs.push(input);
+    }
+
+    fn wait_for_response(&mut self) -> Response {
         self.run_until(|cascade| cascade.response.is_some());
         self.response.take().unwrap()
     }
 
+    /// Posts a packet to the first entry member once that takes packets.
+    pub fn post_packet(&mut self) -> InclusionQuery {
+        let committee = self.nodes[&ENTRY[0]].config.signer.committee.clone();
+        self.run_until(|cascade| cascade.get_status(ENTRY[0]).refusal.is_none());
+        let epoch = self.get_status(ENTRY[0]).submission_epoch.unwrap();
+        let context = committee.get_seal_context(epoch);
+        let packet = sign_packet(&mut self.rng, &context, &[0; BODY_BYTES]);
+        let query = InclusionQuery::new(epoch, &packet);
+        let request = Request::verify_submission(&committee, epoch, packet.into(), 0).unwrap();
+        self.queue_request(ENTRY[0], request);
+        query
+    }
+
     /// Posts packets to the first entry member until one gets a receipt.
     pub fn save_packet(&mut self) -> InclusionQuery {
-        let committee = self.nodes[&ENTRY[0]].config.signer.committee.clone();
         loop {
-            self.run_until(|cascade| cascade.get_status(ENTRY[0]).refusal.is_none());
-            let epoch = self.get_status(ENTRY[0]).submission_epoch.unwrap();
-            let context = committee.get_seal_context(epoch);
-            let packet = sign_packet(&mut self.rng, &context, &[0; BODY_BYTES]);
-            let query = InclusionQuery::new(epoch, &packet);
-            let request = Request::verify_submission(&committee, epoch, packet.into(), 0).unwrap();
-            if let Response::Submit(SubmitResponse::Saved(_)) = self.send_request(ENTRY[0], request)
-            {
+            let query = self.post_packet();
+            if let Response::Submit(SubmitResponse::Saved(_)) = self.wait_for_response() {
                 return query;
             }
         }
@@ -214,7 +223,8 @@ impl Cascade {
     }
 
     pub fn query_inclusion(&mut self, peer: Peer, query: InclusionQuery) -> InclusionResponse {
-        match self.send_request(peer, Request::QueryInclusion(query)) {
+        self.queue_request(peer, Request::QueryInclusion(query));
+        match self.wait_for_response() {
             Response::Inclusion(response) => response,
             response => panic!("an inclusion query got {response:?}"),
         }

@@ -1,7 +1,7 @@
 //! The blocks, inputs and hash lists that a member stores for its group.
 
 use qmix_lab::simulator::disk::Disk;
-use qmix_protocol::api::MissingData;
+use qmix_protocol::api::{InclusionResponse, MissingData};
 use qmix_protocol::blob::BlobId;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::{BatchNumber, Epoch, Message, Peer, handoff};
@@ -178,4 +178,22 @@ fn member_with_discarded_records_is_recovering_until_it_has_its_batch_certificat
 
     cascade.link_filter = Box::new(|_, _, _| true);
     cascade.run_until(|cascade| cascade.is_recovered(EXIT[0]));
+}
+
+#[test]
+fn gateway_that_lost_an_uncertified_block_is_recovering_until_the_epoch_ends() {
+    let mut cascade = Cascade::start(Parameters { epoch_seconds: 30, ..build_parameters() });
+    cascade.link_filter = Box::new(|_, _, message| !matches!(message, Message::Entry(_)));
+    let query = cascade.post_packet();
+    cascade.run_until(|cascade| !cascade.list_blobs(ENTRY[0], is_block).is_empty());
+    cascade.run_for_seconds(1);
+    cascade.get_disk(ENTRY[0]).blobs.retain(|id, _| !is_block(id));
+    cascade.link_filter = Box::new(|_, _, _| true);
+    cascade.restart_members(&ENTRY[..1]);
+    cascade.run_for_seconds(10);
+    assert_eq!(cascade.get_status(ENTRY[0]).missing_data, [MissingData::Packets]);
+
+    cascade.run_until(|cascade| cascade.is_recovered(ENTRY[0]));
+    cascade.deliver_packet();
+    assert!(matches!(cascade.query_inclusion(ENTRY[1], query), InclusionResponse::Excluded(_)));
 }
