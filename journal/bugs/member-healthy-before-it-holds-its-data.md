@@ -26,4 +26,4 @@ no honest member reports missing data at the end of a run.
 
 **Other instances.** The same mistake applied to a member that was only down, to blocks and inputs of unretired batches,
 to seeds, and to a gateway that lost one of its own uncertified blocks. All are covered. The last one's lane still takes
-no tips until the epoch ends.
+no tips until the epoch ends (`gateway_that_lost_an_uncertified_block_is_recovering_until_the_epoch_ends`).
