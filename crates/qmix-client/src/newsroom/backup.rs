@@ -8,8 +8,8 @@ use zeroize::Zeroizing;
 
 use super::inbox::encryption::unlock_cipher;
 use super::inbox::recovery::{mark_as_restored, repair_copy};
-use super::inbox::remove_stale_index;
 use super::inbox::schema::{APPLICATION_ID, FORMAT_VERSION, read_format};
+use super::inbox::{connect_to_file, remove_stale_index};
 use super::passphrase::Cipher;
 use super::{Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase, drain_spool};
 use crate::files::{FileError, TemporaryFile, create_secret_file, persist_new_file};
@@ -188,7 +188,8 @@ fn copy_database(
     file: &TemporaryFile,
     mut report_progress: impl FnMut(f64),
 ) -> rusqlite::Result<Connection> {
-    let mut copy = Connection::open(file.path())?;
+    // A signal may have removed the file, and SQLite must not create it again.
+    let mut copy = connect_to_file(Some(file.path()))?;
     // The file is discarded after a failure and fsynced at the end, so it needs no second file, and
     // a slow disk does not prolong the snapshot.
     copy.execute_batch(
@@ -205,4 +206,19 @@ fn copy_database(
     drop(backup);
     copy.pragma_update(None, "journal_mode", "OFF")?;
     Ok(copy)
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_does_not_recreate_a_file_that_a_signal_has_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = create_secret_file(&directory.path().join("backup")).unwrap();
+        std::fs::remove_file(file.path()).unwrap();
+        let result = copy_database(&mut Connection::open_in_memory().unwrap(), &file, |_| ());
+        assert!(!file.path().exists(), "the unfinished file exists again");
+        assert!(result.is_err());
+    }
 }

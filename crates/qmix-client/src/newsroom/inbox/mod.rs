@@ -328,7 +328,7 @@ fn enable_incremental_vacuum(connection: &Connection) -> rusqlite::Result<()> {
 }
 
 /// Opens a database in memory if `absolute_path` is `None`.
-fn connect_to_file(absolute_path: Option<&Path>) -> rusqlite::Result<Connection> {
+pub(super) fn connect_to_file(absolute_path: Option<&Path>) -> rusqlite::Result<Connection> {
     let flags = OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE;
     absolute_path
         .map_or_else(Connection::open_in_memory, |path| Connection::open_with_flags(path, flags))

@@ -10,7 +10,9 @@ use qmix_protocol::{BatchNumber, MemberIndex};
 use rusqlite::Connection;
 use tokio::time::sleep;
 
-use super::harness::{ALL_MEMBERS, Behavior, Group, TIMEOUT, flip_last_bytes, list_files};
+use super::harness::{
+    ALL_MEMBERS, Behavior, Group, TIMEOUT, UNREACHED_OUTPUT_AGE, flip_last_bytes, list_files,
+};
 use super::refill::stop_other_stores;
 use crate::buckets::{ArchiveConfig, BucketStore, LIMITS};
 
@@ -131,7 +133,8 @@ async fn altered_signature_in_the_backlog_is_found_without_a_reader() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn damaged_and_lost_retained_files_are_found_without_a_reader() {
     let mut group = Group::prepare(1);
-    (group.limits.retention, group.limits.max_output_age) = (LIMITS.retention, TIMEOUT);
+    (group.limits.retention, group.limits.max_output_age) =
+        (LIMITS.retention, UNREACHED_OUTPUT_AGE);
     ALL_MEMBERS.for_each(|member| group.start_store(member));
     (0..2).for_each(|_| group.add_batch(&[(0, 3)]));
     group.fetch_and_acknowledge(0).await;

@@ -9,7 +9,7 @@ use qmix_crypto::Digest;
 use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
 
-use super::harness::{ALL_MEMBERS, Group, TIMEOUT, list_files};
+use super::harness::{ALL_MEMBERS, Group, UNREACHED_OUTPUT_AGE, list_files};
 use crate::buckets::BucketStore;
 
 fn overwrite_bytes(path: &Path, offset: u64, bytes: &[u8]) {
@@ -19,7 +19,7 @@ fn overwrite_bytes(path: &Path, offset: u64, bytes: &[u8]) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flipped_bit_in_a_version_field_loses_nothing() {
     let mut group = Group::prepare(1).start_with_two_batches().await;
-    group.limits.max_output_age = TIMEOUT;
+    group.limits.max_output_age = UNREACHED_OUTPUT_AGE;
     for member in ALL_MEMBERS {
         group.stop_store(member).await;
     }
@@ -51,7 +51,7 @@ async fn flipped_bit_in_a_version_field_loses_nothing() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn output_file_with_an_overwritten_first_sector_is_refilled() {
     let mut group = Group::prepare(1);
-    group.limits.max_output_age = TIMEOUT;
+    group.limits.max_output_age = UNREACHED_OUTPUT_AGE;
     ALL_MEMBERS.for_each(|member| group.start_store(member));
     for (batch, byte) in [(1, 0), (2, 0x55)] {
         group.add_batch(&[(0, 3)]);

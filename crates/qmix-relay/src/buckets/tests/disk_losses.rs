@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use qmix_protocol::BatchNumber;
 
-use super::harness::{ALL_MEMBERS, Group, TIMEOUT, list_files};
+use super::harness::{ALL_MEMBERS, Group, UNREACHED_OUTPUT_AGE, list_files};
 use super::retention::start_with_new_mailbox;
 use crate::buckets::outputs::OutputFile;
 use crate::buckets::{BucketStore, LIMITS};
@@ -21,7 +21,8 @@ async fn wipe_stores_in_turn(group: &mut Group, last_batch: u64) {
 /// Returns a group that has `batch_count` acknowledged batches of 100 tips in retained files.
 pub async fn start_with_retained_files(batch_count: usize) -> Group {
     let mut group = Group::prepare(1);
-    (group.limits.retention, group.limits.max_output_age) = (LIMITS.retention, TIMEOUT);
+    (group.limits.retention, group.limits.max_output_age) =
+        (LIMITS.retention, UNREACHED_OUTPUT_AGE);
     ALL_MEMBERS.for_each(|member| group.start_store(member));
     (0..batch_count).for_each(|_| group.add_batch(&[(0, 100)]));
     group.fetch_and_acknowledge(0).await;

@@ -1,8 +1,10 @@
 //! Newsrooms against members that lie or stall.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use qmix_client::buckets::BucketReader;
 use qmix_client::newsroom::{Follower, NewsroomError};
 use qmix_crypto::TipId;
@@ -10,7 +12,9 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::PAGE_ENTRY_COUNT;
 
-use super::harness::{ALL_MEMBERS, Behavior, Group, Newsroom, get_key, wait_until};
+use super::harness::{
+    ALL_MEMBERS, Behavior, Group, Newsroom, get_key, run_with_paused_clock, wait_until,
+};
 
 fn get_read_count(group: &Group, member: usize) -> usize {
     group.members[member].read_count.load(Ordering::Relaxed)
@@ -93,38 +97,48 @@ test_behaviors! {
     tips_arrive_despite_false_claims_of_deletion: ClaimDeleted,
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stalled_member_is_not_asked_again() {
+/// Returns a group with one batch of 8 pages, and a reader that has read it, although it sent the first
+/// request for one of its pages to the stalled member 2.
+async fn start_reader_that_met_a_stall() -> (Group, BucketReader) {
     // A store that refills would send reads too, so all members answer from one store.
     let mut group = Group::start_shared(2);
     group.set_behavior(2, Behavior::Stall);
     group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
-    let mut newsroom = expect_tips_despite_member(&group, 0, 2).await;
-    let read_count = get_read_count(&group, 2);
-    for _ in 0..3 {
-        group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
-        group.expect_tips(&mut newsroom).await;
+    let is_asked = || group.members[2].due_read_count.load(Ordering::Relaxed) > 0;
+    // All attempts miss the member with a probability of at most (6/7)^200.
+    for _ in 0..200 {
+        let mut reader = group.start_reader(group.connect_client(), 1);
+        let page_count = {
+            let mut read = pin!(group.read_to_end(&mut reader));
+            // Without timers, no request is a hedge.
+            let stall = pin!(wait_until("the stalled member is asked", is_asked));
+            match run_with_paused_clock(select(&mut read, stall)).await {
+                Either::Left(_) => continue,
+                Either::Right(_) => read.await.pages.len(),
+            }
+        };
+        assert_eq!(page_count, 8);
+        return (group, reader);
     }
-    assert_eq!(get_read_count(&group, 2), read_count);
+    panic!("no reader asked the stalled member");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stalled_member_is_not_asked_again_for_prefetched_pages() {
-    let mut group = Group::start_shared(2);
-    group.set_behavior(2, Behavior::Stall);
-    let mut reader = group.start_reader(group.connect_client(), 1);
-    // The first batch's pages can miss a member. The prefetched pages of the second go to all.
-    for _ in 0..2 {
-        group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
-        assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8);
-    }
-    let read_count = get_read_count(&group, 2);
-    assert!(read_count > 0);
-    for _ in 0..3 {
-        group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
-        assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8);
-    }
-    assert_eq!(get_read_count(&group, 2), read_count);
+/// This includes prefetched pages. A hedge may go to the member, so no honest one may be late.
+#[tokio::test]
+async fn stalled_member_is_not_asked_again() {
+    let (mut group, mut reader) = start_reader_that_met_a_stall().await;
+    // The pages of the second batch were requested from all members before the stall showed.
+    group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
+    assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8);
+    run_with_paused_clock(async {
+        for index in 3..6 {
+            group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
+            assert_eq!(group.read_to_end(&mut reader).await.pages.len(), 8, "batch {index}");
+        }
+    })
+    .await;
+    let last_batch = group.members[2].last_read_batch.load(Ordering::Relaxed);
+    assert!(last_batch <= 2, "the stalled member was asked for batch {last_batch}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -8,7 +8,9 @@ use qmix_protocol::context::encode;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::Acknowledgement;
 
-use super::harness::{ALL_MEMBERS, CASCADE, Group, TIMEOUT, get_key, list_files, wait_until};
+use super::harness::{
+    ALL_MEMBERS, CASCADE, Group, UNREACHED_OUTPUT_AGE, get_key, list_files, wait_until,
+};
 use crate::buckets::ArchiveConfig;
 use crate::buckets::state::Floors;
 
@@ -103,7 +105,7 @@ async fn write_sample_store() {
     for number in 1..=4 {
         if number == 4 {
             group.stop_store(0).await;
-            group.limits.max_output_age = TIMEOUT;
+            group.limits.max_output_age = UNREACHED_OUTPUT_AGE;
             group.start_store(0);
         }
         let tip = (0, qmix_crypto::TipId([number; 16]), format!("tip {number}").into());

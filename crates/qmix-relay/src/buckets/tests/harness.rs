@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::Router;
@@ -28,7 +28,7 @@ use qmix_protocol::mailbox::{ReadQuery, ReadReply, compute_bucket_root};
 use qmix_protocol::{BatchNumber, CascadeId, Epoch, MemberIndex, MemberSet};
 use rayon::prelude::*;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::buckets::{ArchiveConfig, BucketStore, Limits, StoreConfig};
@@ -45,6 +45,8 @@ pub const ALL_MEMBERS: std::ops::Range<usize> = 0..MEMBER_COUNT;
 pub const MAILBOXES_PER_BUCKET: usize = 2;
 /// Only a test that fails waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
+/// No output file reaches this age in a test.
+pub const UNREACHED_OUTPUT_AGE: Duration = Duration::from_secs(3600);
 pub const TEST_LIMITS: Limits = Limits {
     maintenance_interval: Duration::from_millis(100),
     refill_interval: Duration::from_millis(200),
@@ -102,6 +104,8 @@ pub struct Member {
     pub read_count: AtomicUsize,
     /// Like `read_count`, without the long polls and prefetches for a future batch.
     pub due_read_count: AtomicUsize,
+    /// The highest batch of any read.
+    pub last_read_batch: AtomicU64,
 }
 
 impl Volume for Member {
@@ -138,6 +142,7 @@ async fn build_response(
     if operation == "read" {
         member.read_count.fetch_add(1, Ordering::Relaxed);
         let mut query: ReadQuery = borsh::from_slice(&body).unwrap();
+        member.last_read_batch.fetch_max(query.batch.0, Ordering::Relaxed);
         let is_due = query.batch <= *store.served_batch.borrow();
         member.due_read_count.fetch_add(is_due.into(), Ordering::Relaxed);
         query.batch.0 += u64::from(behavior == Behavior::OmitBatch);
@@ -200,6 +205,15 @@ pub struct Group {
     expected_tips: BTreeMap<usize, BTreeSet<(TipId, Vec<u8>)>>,
     store_tasks: Vec<JoinSet<()>>,
     _servers: JoinSet<()>,
+}
+
+impl Drop for Group {
+    /// A store holds its member as its volume, so the store's threads would never end.
+    fn drop(&mut self) {
+        for member in &self.members {
+            member.store.lock().unwrap_or_else(PoisonError::into_inner).take();
+        }
+    }
 }
 
 pub fn get_key(mailbox: usize) -> NewsroomKey {
@@ -472,10 +486,12 @@ impl Group {
         (output, certificate): &(Blob, BatchCertificate),
         members: impl IntoIterator<Item = usize>,
     ) {
-        for store in members.into_iter().map(|member| self.get_store(member)) {
+        let stores = Vec::from_iter(members.into_iter().map(|member| self.get_store(member)));
+        // A store that learned of the certificate before it had the output would refill the batch.
+        for store in &stores {
             store.store_output(certificate.statement.position.number, output).unwrap();
-            store.publish_output(certificate).unwrap();
         }
+        stores.iter().for_each(|store| store.publish_output(certificate).unwrap());
     }
 
     pub fn add_batch(&mut self, tip_counts: &[(usize, usize)]) {
@@ -587,10 +603,26 @@ pub struct Newsroom {
 pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let poll = async {
         while !condition() {
-            sleep(Duration::from_millis(20)).await;
+            // This also ends in `run_with_paused_clock`.
+            spawn_blocking(|| std::thread::sleep(Duration::from_millis(20))).await.unwrap();
         }
     };
     timeout(TIMEOUT, poll).await.unwrap_or_else(|_| panic!("timeout before {description}"));
+}
+
+/// Runs `future` while no timer fires, so an honest member is never late, however slow the machine is.
+/// Needs a current-thread runtime.
+pub async fn run_with_paused_clock<T>(future: impl Future<Output = T>) -> T {
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    // Tokio does not advance a paused clock while a blocking task runs.
+    let watchdog = spawn_blocking(move || receiver.recv_timeout(TIMEOUT));
+    tokio::time::pause();
+    let output = tokio::select! {
+        output = future => output,
+        _ = watchdog => panic!("the operation waits for a timer or a stalled member"),
+    };
+    tokio::time::resume();
+    output
 }
 
 /// Returns all files under `directory`.

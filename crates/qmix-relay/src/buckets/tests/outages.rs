@@ -8,7 +8,7 @@ use qmix_protocol::mailbox::ReadReply;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::time::{sleep, timeout};
 
-use super::harness::{ALL_MEMBERS, Group, TIMEOUT, list_files};
+use super::harness::{ALL_MEMBERS, Group, TIMEOUT, UNREACHED_OUTPUT_AGE, list_files};
 use crate::buckets::{BucketStore, LIMITS};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -34,7 +34,8 @@ async fn acknowledged_pages_that_cannot_be_read_are_not_reported_as_deleted() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unreadable_retained_file_is_not_reported_as_deleted() {
     let mut group = Group::prepare(1);
-    (group.limits.retention, group.limits.max_output_age) = (LIMITS.retention, TIMEOUT);
+    (group.limits.retention, group.limits.max_output_age) =
+        (LIMITS.retention, UNREACHED_OUTPUT_AGE);
     group.start_shared_store();
     group.add_batch(&[(0, 3)]);
     group.fetch_and_acknowledge(0).await;

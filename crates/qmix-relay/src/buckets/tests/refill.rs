@@ -2,7 +2,7 @@
 
 use qmix_protocol::BatchNumber;
 
-use super::harness::{ALL_MEMBERS, Behavior, Group, TIMEOUT, flip_last_bytes};
+use super::harness::{ALL_MEMBERS, Behavior, Group, UNREACHED_OUTPUT_AGE, flip_last_bytes};
 use crate::buckets::BucketStore;
 
 pub async fn stop_other_stores(group: &mut Group) {
@@ -66,7 +66,7 @@ async fn damaged_output_files_are_replaced() {
     let mut group = Group::prepare(2);
     ALL_MEMBERS.skip(1).for_each(|member| group.start_store(member));
     let limits = group.limits;
-    group.limits.max_output_age = TIMEOUT;
+    group.limits.max_output_age = UNREACHED_OUTPUT_AGE;
     group.start_store(0);
     group.add_batch(&[(0, 3)]);
     group.add_batch(&[(0, 3)]);

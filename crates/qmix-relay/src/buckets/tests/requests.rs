@@ -1,7 +1,7 @@
 //! Which requests a reader sends, and when.
 
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::Request;
@@ -14,7 +14,8 @@ use tokio::time::timeout;
 use tower::ServiceExt;
 
 use super::harness::{
-    ALL_MEMBERS, Behavior, CASCADE, Group, MEMBER_COUNT, TIMEOUT, get_bucket, wait_until,
+    ALL_MEMBERS, Behavior, CASCADE, Group, MEMBER_COUNT, TIMEOUT, get_bucket,
+    run_with_paused_clock, wait_until,
 };
 use crate::buckets::{READ_SLOT_COUNT, build_router};
 
@@ -22,23 +23,25 @@ fn list_read_counts(group: &Group) -> Vec<usize> {
     group.members.iter().map(|member| member.read_count.load(Ordering::Relaxed)).collect()
 }
 
-async fn wait_for_reads(group: &Group, min_count: usize) -> Instant {
+async fn wait_for_reads(group: &Group, min_count: usize) {
     wait_until("the reads arrive", || list_read_counts(group).iter().sum::<usize>() >= min_count)
         .await;
-    Instant::now()
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[tokio::test]
 async fn late_page_is_requested_from_two_more_members_at_once() {
     let group = Group::start_shared(1);
     ALL_MEMBERS.for_each(|member| group.set_behavior(member, Behavior::Stall));
     let client = group.connect_client();
     let _reader = group.start_reader(client.clone(), 1);
-    let first_time = wait_for_reads(&group, 1).await;
-    client.record_certified_batch(BatchNumber(1));
-    let (second_time, third_time) =
-        (wait_for_reads(&group, 2).await, wait_for_reads(&group, 3).await);
-    assert!(third_time - second_time < (second_time - first_time) * 3 / 4);
+    run_with_paused_clock(async {
+        wait_for_reads(&group, 1).await;
+        client.record_certified_batch(BatchNumber(1));
+        // A second hedge would need three times this delay.
+        tokio::time::advance(MIN_HEDGE_DELAY).await;
+        wait_for_reads(&group, 3).await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -88,15 +91,19 @@ async fn busy_members_send_a_page_once() {
 }
 
 /// Each member that a newsroom asks needs a connection and its own IP packets.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[tokio::test]
 async fn current_newsroom_uses_f_plus_one_members() {
     let mut group = Group::start_shared(1);
     let mut newsroom = group.start_newsroom(0);
     let mut counts = Vec::new();
     // The 12 s exceed the interval of the probes in an idle cascade, and cover two acknowledgements.
     for _ in 0..13 {
-        group.add_batch(&[(0, 1)]);
-        group.expect_tips(&mut newsroom).await;
+        // A late page would be requested from further members.
+        run_with_paused_clock(async {
+            group.add_batch(&[(0, 1)]);
+            group.expect_tips(&mut newsroom).await;
+        })
+        .await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         counts.push(group.network.list_received_bytes()[&CASCADE].clone());
     }
