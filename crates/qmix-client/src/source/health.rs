@@ -15,6 +15,7 @@ use qmix_protocol::{Epoch, MemberIndex, MemberSet};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::congestion::HealthRequest;
 use super::failures::{Failures, HealthFailure};
 use super::network::CascadeView;
 use super::{MAX_RESPONSE_BYTES, RefusalError, Source, VerifiedEpoch};
@@ -286,8 +287,21 @@ impl Source {
         is_stamped: bool,
     ) -> Result<Offer, HealthFailure> {
         let options = ConnectOptions { is_health_check: !is_stamped, ..Default::default() };
+        // Only a page with cover has slots to skip.
+        let request = self.reuses_votes.then(|| {
+            self.network.congestion.add_request(HealthRequest {
+                cascade: cascade.id,
+                fault_count: cascade.entry_committee().fault_count(),
+                member,
+                start_time: Instant::now(),
+            })
+        });
         let mut connection = self.connect_member_with(cascade, member, options).await?;
-        match request_health(&mut connection, cascade, is_stamped).await? {
+        let health = request_health(&mut connection, cascade, is_stamped).await?;
+        if let Some(request) = request {
+            self.network.congestion.record_answer(&request);
+        }
+        match health {
             Health::Refusing(refusal) => Err(HealthFailure::Refused(refusal.reason)),
             Health::Accepting { keys, .. } if keys.get_packet_format() == PacketFormat::V1 => {
                 Err(HealthFailure::OutdatedFormat)

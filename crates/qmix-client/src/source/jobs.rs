@@ -156,6 +156,8 @@ pub(super) struct JobQueues {
     pub next_tip_time: Option<Instant>,
     /// Until then, other pages may be slowed by an overload.
     pub overload_end_time: Option<Instant>,
+    /// The end of [`TracingRisk::SlowLink`].
+    pub congestion_end_time: Option<Instant>,
     pub status: SchedulerStatus,
 }
 

@@ -34,6 +34,7 @@ mod attempt;
 mod builder;
 mod cascade_history;
 mod clock;
+mod congestion;
 mod entry_file;
 mod epoch;
 mod error;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::cascade_history::CascadeHistory;
 use super::clock::NetworkClock;
+use super::congestion::CongestionDetector;
 use super::epoch::VerificationCache;
 use super::mirror::Mirror;
 use super::{InputError, Source};
@@ -25,6 +26,7 @@ use crate::directory::LoadError;
 pub(super) struct Network {
     pub mirror: Mirror,
     pub clock: NetworkClock,
+    pub congestion: CongestionDetector,
     /// The time at which the last wait for the mirror ended. Locked during a wait.
     fetch_time: Mutex<Instant>,
     /// The start of the last search of all mirrors.
@@ -40,9 +42,9 @@ impl Network {
     /// See [`Mirror::load`] for `late_timeout`.
     pub async fn load(mirror: Mirror, late_timeout: Option<Duration>) -> Result<Self, LoadError> {
         let view = watch::Sender::new(DirectoryView::new(mirror.load(late_timeout).await?));
-        let (clock, search_time, has_overload, overload_claim) = Default::default();
+        let (clock, congestion, search_time, has_overload, overload_claim) = Default::default();
         let fetch_time = Mutex::new(Instant::now());
-        Ok(Self { mirror, clock, fetch_time, search_time, view, has_overload, overload_claim })
+        Ok(Self { mirror, clock, congestion, fetch_time, search_time, view, has_overload, overload_claim })
     }
 
     /// Returns `false` if it returned `true` less than `min_interval` ago.

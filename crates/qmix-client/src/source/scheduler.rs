@@ -419,10 +419,22 @@ impl Scheduler {
         } else {
             None
         };
+        if state.congestion_end_time > Some(now) {
+            state.status.tracing_risk.get_or_insert(TracingRisk::SlowLink);
+        }
     }
 
     fn fill_slot(&self) -> Vec<Job> {
         let state = &mut *self.lock_state();
+        // Each further packet would delay the earlier ones, until all of them time out.
+        if let Some(pacing) = state.pacing
+            && self.source.network.congestion.is_congested(self.source.timing.health_hedge_delay)
+        {
+            let duration = pacing.get_slot_interval() * OVERLOAD_INTERVAL_COUNT;
+            state.congestion_end_time = Some(Instant::now() + duration);
+            self.update_tracing_risk(state, false);
+            return Vec::new();
+        }
         let mut jobs: Vec<_> = match self.cover_mode {
             CoverMode::Off => {
                 let retry_count = state.unsettled.len().min(MAX_CLAIMED_UNSETTLED_COUNT);

@@ -16,7 +16,7 @@ pub(super) const OVERLOAD_INTERVAL_COUNT: u32 = 8;
 /// circuits per second.
 const MAX_COVERED_CASCADE_COUNT: usize = 4;
 
-/// The reason for which other pages miss batches.
+/// The reason for which pages miss batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TracingRisk {
@@ -26,6 +26,8 @@ pub enum TracingRisk {
     SeveralCascades,
     /// The directory's page interval is too long for the cascade's batches.
     LongInterval,
+    /// This page skips slots, or has done so recently, so it stands out if it is in every batch of a tip.
+    SlowLink,
 }
 
 impl TracingRisk {

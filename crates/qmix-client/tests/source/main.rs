@@ -15,6 +15,7 @@ mod reply_benchmark;
 mod reply_posts;
 mod scheduler;
 mod sealed;
+mod slow_link;
 mod slow_replies;
 mod stale_directory;
 mod threads;

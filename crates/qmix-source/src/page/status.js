@@ -17,6 +17,7 @@ export const TRACING_RISK_TEXTS = {
   overload: "the network is overloaded and everyone sends less often",
   several_cascades: "the network spreads its users over several sets of relays",
   long_interval: "the network’s operator has everyone send less often",
+  slow_link: "your connection is too slow for the program’s packets",
 };
 
 /** @type {any} The JSON of the program's last status, or null before the first. */

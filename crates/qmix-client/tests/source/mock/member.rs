@@ -25,7 +25,7 @@ use qmix_protocol::{CascadeId, Epoch, GroupIndex, MemberSet};
 use tokio::net::TcpListener;
 
 use super::https::HttpsServer;
-use super::{Behavior, MockNetwork, TimestampDefect};
+use super::{Behavior, MockNetwork, TimestampDefect, wait_until};
 
 const OVERLOADED: Refusal = Refusal { reason: RefusalReason::Overloaded, retry_after_ms: u32::MAX };
 const INACTIVE: Refusal = Refusal { reason: RefusalReason::Inactive, ..OVERLOADED };
@@ -82,6 +82,7 @@ impl Member {
 
     /// Returns the member's behavior and the open epoch.
     async fn register_request(&self, uri: &Uri, body: &[u8]) -> (Behavior, Epoch) {
+        wait_until(|| !self.network.lock_state().is_link_blocked).await;
         let (behavior, epoch) = {
             let mut state = self.network.lock_state();
             state.requests.push((uri.to_string(), body.len()));

@@ -109,6 +109,8 @@ pub struct State {
     pub has_opening_proof: bool,
     /// Each handshake that asks for a health check gets the alert of an overloaded relay.
     pub has_handshake_alerts: bool,
+    /// Every request waits until this is cleared, as in the queue of a slow link.
+    pub is_link_blocked: bool,
     /// The members' time minus the system time.
     pub clock_offset_minutes: i32,
     /// The directory that the members serve.
@@ -217,6 +219,7 @@ impl MockNetwork {
                 max_entry_directory_version: u64::MAX,
                 has_opening_proof: true,
                 has_handshake_alerts: false,
+ is_link_blocked: false,
                 clock_offset_minutes: 0,
                 served_directory: None,
                 faults: faults.iter().copied().collect(),
