@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 from collections.abc import Iterator
+from ipaddress import ip_address
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -61,7 +62,7 @@ def context(browser: Browser) -> Iterator[BrowserContext]:
     assert [text for text in errors + violations if SCREENSHOT_STYLE_HASH not in text] == []
     # The source's program opens its page through a local file.
     hosts = {urlsplit(url).hostname for url in urls if not url.startswith("file:///")}
-    assert hosts <= {"127.0.0.1", "localhost"}
+    assert all(ip_address(host or "").is_loopback for host in hosts - {"localhost"})
 
 
 @pytest.fixture

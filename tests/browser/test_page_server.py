@@ -1,6 +1,7 @@
 """The token and the origin checks of the server that both pages share."""
 
 import http.client
+import socket
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -141,8 +142,7 @@ def test_open_tab_gives_no_token_to_a_service_worker(
         assert open_tab.evaluate("location.href") == url
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_false_page_outlasts_a_restart_on_a_fixed_port(
+def test_false_page_does_not_outlast_a_restart_on_a_fixed_port(
     context: BrowserContext, devnet: Devnet, tmp_path: Path
 ) -> None:
     arguments, page = build_arguments("source", devnet, tmp_path), context.new_page()
@@ -156,3 +156,38 @@ def test_known_issue_false_page_outlasts_a_restart_on_a_fixed_port(
     with run_until_ready(*arguments, "--port", port) as url:
         page.goto(url)
         assert "A false page" not in page.content()
+        load_page(page, url)
+        assert request_script(page) == 200
+
+
+@pytest.mark.parametrize("role", ["source", "newsroom"])
+def test_fixed_port_has_a_new_origin_in_each_run_and_keeps_tunnels_and_open_tabs(
+    role: str, context: BrowserContext, devnet: Devnet, tmp_path: Path
+) -> None:
+    tabs, hosts = [context.new_page(), context.new_page()], set()
+    # A socket that is bound and does not listen reserves the port for the server.
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        arguments = build_arguments(role, devnet, tmp_path)
+        port = reservation.getsockname()[1]
+        for run_index in range(3):
+            with run_until_ready(*arguments, "--port", str(port)) as url:
+                hosts.add(urlsplit(url).hostname)
+                if run_index == 0:
+                    load_page(tabs[0], url)
+                    load_page(tabs[1], f"http://127.0.0.1:{port}{urlsplit(url).path}")
+                assert [request_script(tab) for tab in tabs] == [200, 200]
+    assert len(hosts - {"127.0.0.1"}) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_reload_shows_a_false_page_while_the_program_is_stopped(
+    context: BrowserContext, devnet: Devnet, tmp_path: Path
+) -> None:
+    page = context.new_page()
+    with run_until_ready(*build_arguments("source", devnet, tmp_path)) as url:
+        page.goto(url)
+    with hold_port(url):
+        page.reload()
+        assert page.locator("#network-notice").count() == 1, "the tab shows another server's page"

@@ -2,8 +2,9 @@
 //!
 //! While qmix is stopped, another local user can listen on its port. A reload then gives that user
 //! the token in the URL, and lets them install a service worker that sees later URLs of that origin.
-//! So each run has new tokens, and prints a URL with a new port. It also listens on the ports of
-//! earlier runs, where a tab that stayed open gets a new token with a key that is in no URL.
+//! So each run has new tokens, and prints a URL with a new origin: a new port, or for a fixed
+//! port a new loopback address. It also listens on the addresses of earlier runs, where a tab that
+//! stayed open gets a new token with a key that is in no URL.
 
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -19,12 +20,14 @@ const MAX_EARLIER_ADDRESSES: usize = 8;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PageAddress {
+    #[serde(default = "get_default_ip")]
+    pub(super) ip: Ipv4Addr,
     pub port: u16,
     /// Valid only for the process that generated it.
     #[serde(with = "hex")]
     token: [u8; 16],
-    /// Shared with the scripts of the tabs on `port`. Each port has its own, so the holder of one
-    /// port cannot forward a challenge to another.
+    /// Shared with the scripts of the tabs at this address. Each has its own, so the holder of one
+    /// address cannot forward a challenge to another.
     #[serde(with = "hex")]
     pub(super) key: [u8; 32],
 }
@@ -42,21 +45,29 @@ pub(super) struct PageListener {
     pub socket: TcpListener,
 }
 
-/// Listens on `port`, or on a new port if it is 0, and on the free ports that the file at `path`
-/// lists. The first listener is that of `port`.
+/// Listens on `port`, or on a new port if it is 0, and on the free addresses that the file at `path`
+/// lists. The first listener is the one to print.
 pub(super) async fn bind_listeners(port: u16, path: &Path) -> anyhow::Result<Vec<PageListener>> {
     let stored_addresses = read_toml::<AddressFile>(path)
         .map_or_else(|_| Vec::new(), |file| [vec![file.current], file.earlier].concat());
-    // The earlier ports are bound first, so that the new port is none of them.
+    let (fixed_addresses, earlier_addresses): (Vec<_>, Vec<_>) = (stored_addresses.into_iter())
+        .partition(|address| (address.ip, address.port) == (Ipv4Addr::LOCALHOST, port));
+    // The earlier addresses are bound first, so that the new one is none of them.
     let mut listeners = Vec::new();
-    let earlier_addresses = stored_addresses.iter().filter(|address| address.port != port);
-    for address in earlier_addresses.take(MAX_EARLIER_ADDRESSES) {
-        listeners.extend(bind_listener(address.port, address.key).await);
+    for address in earlier_addresses.iter().take(MAX_EARLIER_ADDRESSES) {
+        listeners.extend(bind_listener(address.ip, address.port, address.key).await);
     }
-    let earlier = listeners.iter().map(|listener| listener.address).collect();
-    let stored_address = stored_addresses.iter().find(|address| address.port == port);
-    let key = stored_address.map_or_else(rand::random, |address| address.key);
-    listeners.insert(0, bind_listener(port, key).await?);
+    let key = fixed_addresses.first().map_or_else(rand::random, |address| address.key);
+    listeners.insert(0, bind_listener(Ipv4Addr::LOCALHOST, port, key).await?);
+    // This fails on macOS, which has only 127.0.0.1.
+    if port != 0
+        && let Ok(mut listener) = bind_listener(draw_loopback_ip(), port, rand::random()).await
+    {
+        // The printed token is also valid at 127.0.0.1, where a tunnel ends.
+        listener.address.token = listeners[0].address.token;
+        listeners.insert(0, listener);
+    }
+    let earlier = listeners[1..].iter().map(|listener| listener.address).collect();
     let content = toml::to_string(&AddressFile { current: listeners[0].address, earlier })?;
     // A full disk must not keep the user from opening the page to delete tips.
     if let Err(error) = replace_secret_file(path, content.as_bytes()) {
@@ -65,10 +76,19 @@ pub(super) async fn bind_listeners(port: u16, path: &Path) -> anyhow::Result<Vec
     Ok(listeners)
 }
 
-async fn bind_listener(port: u16, key: [u8; 32]) -> anyhow::Result<PageListener> {
-    let socket = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
-    let socket = socket.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
-    let address = PageAddress { port: socket.local_addr()?.port(), token: rand::random(), key };
+/// Omits the broadcast address, and 127.0.0.0/16, which has the addresses of system services.
+fn draw_loopback_ip() -> Ipv4Addr {
+    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))
+}
+
+fn get_default_ip() -> Ipv4Addr {
+    Ipv4Addr::LOCALHOST
+}
+
+async fn bind_listener(ip: Ipv4Addr, port: u16, key: [u8; 32]) -> anyhow::Result<PageListener> {
+    let socket = TcpListener::bind((ip, port)).await;
+    let socket = socket.with_context(|| format!("cannot listen on {ip}:{port}"))?;
+    let address = PageAddress { ip, port: socket.local_addr()?.port(), token: rand::random(), key };
     Ok(PageListener { address, socket })
 }
 
@@ -79,7 +99,7 @@ impl PageAddress {
     }
 
     pub fn get_url(&self) -> String {
-        format!("http://127.0.0.1:{}{}", self.port, self.get_path_prefix())
+        format!("http://{}:{}{}", self.ip, self.port, self.get_path_prefix())
     }
 
     /// Returns a nonce and the encrypted path prefix, with `challenge` as associated data.

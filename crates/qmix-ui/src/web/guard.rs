@@ -30,7 +30,7 @@ pub async fn guard_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let result = check_origin(address.port, &request).and_then(|()| {
+    let result = check_origin(&address, &request).and_then(|()| {
         match request.headers().get("qmix-challenge") {
             Some(challenge) => Ok(Some(address.answer_challenge(challenge.as_bytes()))),
             None => check_token(&address, request.uri().path()).map(|()| None),
@@ -62,14 +62,14 @@ fn check_token(address: &PageAddress, path: &str) -> Result<(), String> {
     Ok(())
 }
 
-fn check_origin(port: u16, request: &Request) -> Result<(), String> {
+fn check_origin(&PageAddress { ip, port, .. }: &PageAddress, request: &Request) -> Result<(), String> {
     let (method, headers) = (request.method(), request.headers());
     let get_header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     // A site that points its own name at 127.0.0.1 has the same origin as its requests.
     let host = get_header("host").unwrap_or_default();
     let (name, host_port) = host.split_once(':').unwrap_or((host, "80"));
-    if !matches!(name, "127.0.0.1" | "localhost") || host_port.parse() != Ok(port) {
-        return Err(format!("the Host header must be 127.0.0.1:{port} or localhost:{port}"));
+    if (name != "localhost" && name.parse() != Ok(ip)) || host_port.parse() != Ok(port) {
+        return Err(format!("the Host header must be {ip}:{port} or localhost:{port}"));
     }
     let origin = format!("http://{host}");
     let is_allowed_origin = get_header("origin").map_or(method.is_safe(), |value| value == origin);

@@ -4,6 +4,7 @@ mod address;
 mod connections;
 mod guard;
 
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use axum::Router;
@@ -23,7 +24,7 @@ pub type ApiResult<T> = Result<T, (StatusCode, String)>;
 
 #[derive(Debug, clap::Args)]
 pub struct PageArguments {
-    /// The port on 127.0.0.1 [default: a new one at each start, which is safer on a shared computer]
+    /// The port on 127.0.0.1, and on the new loopback address that each start prints [default: a new one at each start]
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     pub port: u16,
 }
@@ -43,7 +44,7 @@ pub struct PageServer {
 }
 
 impl PageServer {
-    /// Listens on 127.0.0.1. The file at `address_path` lets open tabs continue in the next run.
+    /// Listens on loopback addresses. The file at `address_path` lets open tabs continue in the next run.
     pub async fn bind(arguments: &PageArguments, address_path: &Path) -> anyhow::Result<Self> {
         let result = bind_listeners(arguments.port, address_path).await;
         Ok(Self { listeners: result.with_exit_status(ExitStatus::BadInput)? })
@@ -69,6 +70,10 @@ impl PageServer {
             router.route(path, get(([(CONTENT_TYPE, content_type)], content)))
         });
         crate::outln!("ready {}", self.get_url());
+        let ip = self.listeners[0].address.ip;
+        if ip != Ipv4Addr::LOCALHOST {
+            crate::errln!("Through a tunnel, replace {ip} in this address by 127.0.0.1.");
+        }
         let attach_router =
             |PageListener { address, socket }| (socket, guard_router(address, router.clone()));
         connections::serve_connections(self.listeners.into_iter().map(attach_router)).await;
