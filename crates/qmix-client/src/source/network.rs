@@ -44,7 +44,16 @@ impl Network {
         let view = watch::Sender::new(DirectoryView::new(mirror.load(late_timeout).await?));
         let (clock, congestion, search_time, has_overload, overload_claim) = Default::default();
         let fetch_time = Mutex::new(Instant::now());
-        Ok(Self { mirror, clock, congestion, fetch_time, search_time, view, has_overload, overload_claim })
+        Ok(Self {
+            mirror,
+            clock,
+            congestion,
+            fetch_time,
+            search_time,
+            view,
+            has_overload,
+            overload_claim,
+        })
     }
 
     /// Returns `false` if it returned `true` less than `min_interval` ago.

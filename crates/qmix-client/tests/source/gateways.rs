@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use qmix_client::source::{InputError, RefusalError, SendError, Timing, Tip};
 use qmix_protocol::api::RefusalReason;
-use qmix_protocol::directory::{CascadeState, Directory, MailboxState};
+use qmix_protocol::directory::{CascadeState, MailboxState};
 
 use crate::mock::{Behavior, MockNetwork, TEXT, TIMEOUT, UNHEDGED, create_tip};
 
@@ -87,9 +87,7 @@ async fn silent_group_is_refused_at_the_health_timeout() {
 #[tokio::test]
 async fn only_active_cascades_are_chosen() {
     let network = MockNetwork::start(&[]).await;
-    let mut directory = Directory { version: 2, ..network.directory.clone() };
-    directory.cascades[0].state = CascadeState::Standby;
-    network.publish_directory(directory);
+    network.publish_change(|directory| directory.cascades[0].state = CascadeState::Standby);
     let error = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap_err();
     assert!(matches!(error, SendError::Refused(RefusalError::NoActiveCascade)), "{error}");
 }
@@ -97,9 +95,7 @@ async fn only_active_cascades_are_chosen() {
 #[tokio::test]
 async fn closed_mailbox_is_an_input_error() {
     let network = MockNetwork::start(&[]).await;
-    let mut directory = Directory { version: 2, ..network.directory.clone() };
-    directory.mailboxes[0].state = MailboxState::Closed;
-    network.publish_directory(directory);
+    network.publish_change(|directory| directory.mailboxes[0].state = MailboxState::Closed);
     let error = network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap_err();
     assert!(matches!(error, SendError::Input(InputError::RetiredMailbox { .. })), "{error}");
 }
@@ -107,9 +103,7 @@ async fn closed_mailbox_is_an_input_error() {
 #[tokio::test]
 async fn unknown_or_retired_mailbox_is_an_input_error_and_sends_only_cover() {
     let network = MockNetwork::start(&[]).await;
-    let mut directory = Directory { version: 2, ..network.directory.clone() };
-    directory.mailboxes[0].state = MailboxState::Retired;
-    network.publish_directory(directory);
+    network.publish_change(|directory| directory.mailboxes[0].state = MailboxState::Retired);
     let source = network.open_source().await;
     let error = source.send(Tip::new("nobody", TEXT).unwrap(), TIMEOUT).await.unwrap_err();
     assert!(matches!(error, SendError::Input(InputError::UnknownMailbox { .. })), "{error}");

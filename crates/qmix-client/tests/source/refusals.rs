@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qmix_client::source::{CoverMode, RefusalError, SendError, Timing};
 use qmix_protocol::api::RefusalReason;
-use qmix_protocol::directory::{CascadeState, Directory};
+use qmix_protocol::directory::CascadeState;
 
 use crate::mock::Behavior::{Disconnect, DiskLow, Honest, Inactive, NotReady, Stall};
 use crate::mock::{MockNetwork, TIMEOUT, UNHEDGED, create_tip, wait_until};
@@ -58,9 +58,7 @@ async fn two_silent_members_do_not_block_a_check_that_needs_votes() {
 #[tokio::test]
 async fn two_members_turn_no_source_away_from_a_draining_cascade() {
     let network = MockNetwork::start(&[Inactive, Inactive]).await;
-    let mut directory = Directory { version: 2, ..network.directory.clone() };
-    directory.cascades[0].state = CascadeState::Draining;
-    network.publish_directory(directory);
+    network.publish_change(|directory| directory.cascades[0].state = CascadeState::Draining);
     network.open_source().await.send(create_tip(), TIMEOUT).await.unwrap();
 }
 

@@ -102,9 +102,7 @@ async fn directory_is_a_risk_with_a_longer_interval_or_a_fifth_active_cascade() 
 #[tokio::test]
 async fn resume_sends_no_tip_that_the_page_would_hold_unless_a_command_repeats_it() {
     let network = MockNetwork::start(&[]).await;
-    let mut directory = Directory { version: 2, ..network.directory.clone() };
-    directory.cascades[0].parameters.page_interval_ms = 2000;
-    network.publish_directory(directory);
+    network.publish_change(|directory| directory.cascades[0].parameters.page_interval_ms = 2000);
     leave_sealed_tip(&network).await;
     let (source, outbox) = (network.open_source().await, network.open_outbox());
     let entry = outbox.claim_entries(network.directory.network).unwrap().remove(0);

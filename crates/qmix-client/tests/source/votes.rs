@@ -79,9 +79,7 @@ async fn page_reuses_recent_votes_until_it_is_refused() {
 #[tokio::test]
 async fn slow_answers_do_not_close_a_draining_cascade() {
     let network = MockNetwork::start(&[]).await;
-    let mut directory = Directory { version: 2, ..network.directory.clone() };
-    directory.cascades[0].state = CascadeState::Draining;
-    network.publish_directory(directory);
+    network.publish_change(|directory| directory.cascades[0].state = CascadeState::Draining);
     let source = network.open_source().await;
     network.lock_state().default_behavior = Stall;
     let timing = Timing { health_hedge_delay: Duration::from_millis(100), ..UNHEDGED };

@@ -62,7 +62,10 @@ fn check_token(address: &PageAddress, path: &str) -> Result<(), String> {
     Ok(())
 }
 
-fn check_origin(&PageAddress { ip, port, .. }: &PageAddress, request: &Request) -> Result<(), String> {
+fn check_origin(
+    &PageAddress { ip, port, .. }: &PageAddress,
+    request: &Request,
+) -> Result<(), String> {
     let (method, headers) = (request.method(), request.headers());
     let get_header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     // A site that points its own name at 127.0.0.1 has the same origin as its requests.

@@ -219,7 +219,7 @@ impl MockNetwork {
                 max_entry_directory_version: u64::MAX,
                 has_opening_proof: true,
                 has_handshake_alerts: false,
- is_link_blocked: false,
+                is_link_blocked: false,
                 clock_offset_minutes: 0,
                 served_directory: None,
                 faults: faults.iter().copied().collect(),
@@ -277,6 +277,13 @@ impl MockNetwork {
     pub fn publish_directory(&self, directory: Directory) {
         let signed = self.sign_directory(directory);
         std::fs::write(self.root.path().join("directory.bin"), signed.encode()).unwrap();
+    }
+
+    /// Publishes version 2, which differs from version 1 by `change`.
+    pub fn publish_change(&self, change: impl FnOnce(&mut Directory)) {
+        let mut directory = Directory { version: 2, ..self.directory.clone() };
+        change(&mut directory);
+        self.publish_directory(directory);
     }
 
     pub async fn open_source(&self) -> Source {
