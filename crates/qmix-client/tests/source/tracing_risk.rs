@@ -100,6 +100,21 @@ async fn directory_is_a_risk_with_a_longer_interval_or_a_fifth_active_cascade() 
 }
 
 #[tokio::test]
+#[should_panic(expected = "the follow-up is held")]
+async fn known_issue_follow_up_is_held_for_lack_of_a_crowd_with_five_active_cascades() {
+    let network = MockNetwork::start(&[]).await;
+    let mut directory = build_reply_directory(&network);
+    let build_cascade = |id| Cascade { id: CascadeId(id), ..directory.cascades[0].clone() };
+    directory.cascades = (0..5).map(build_cascade).collect();
+    network.publish_directory(directory);
+    let scheduler = create_scheduler(&network, CoverMode::Directory).await;
+    scheduler.run(async {}).await;
+    let thread = Some(create_thread(&network, true).await.0);
+    scheduler.enqueue_text(MAILBOX.into(), TEXT.into(), thread).await.unwrap();
+    assert!(list_states(&scheduler) == [TipState::Queued], "the follow-up is held");
+}
+
+#[tokio::test]
 async fn resume_sends_no_tip_that_the_page_would_hold_unless_a_command_repeats_it() {
     let network = MockNetwork::start(&[]).await;
     network.publish_change(|directory| directory.cascades[0].parameters.page_interval_ms = 2000);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use qmix_client::source::{CoverMode, InputError, SendError, Timing, TipState};
-use qmix_protocol::MemberIndex;
 use qmix_protocol::directory::{CascadeState, Directory, MailboxState};
+use qmix_protocol::{CascadeId, MemberIndex};
 
 use crate::mock::Behavior::{ConcealVersion, DiskLow, Honest, Stall};
 use crate::mock::{MAILBOX, MockNetwork, TIMEOUT, UNHEDGED, create_tip, wait_until};
@@ -108,4 +108,22 @@ async fn known_issue_page_posts_nothing_to_a_cheater_in_the_first_seconds_of_an_
         scheduler.run(wait_until(|| !is_queued())).await;
         assert!(scheduler.cancel_tip(id).await.unwrap(), "a packet was posted during the outage");
     }
+}
+
+/// Only the members of the new cascade have version 2, as in the first seconds of its spread.
+#[tokio::test]
+#[should_panic(expected = "the sources are in different cascades")]
+async fn known_issue_mirror_splits_the_sources_while_a_version_spreads() {
+    let network = MockNetwork::start(&[]).await;
+    let send_tip = async || {
+        network.open_source().await.with_required_votes().send(create_tip(), TIMEOUT).await.unwrap()
+    };
+    let new_network = MockNetwork::start_cascade(CascadeId(1), &[]).await;
+    let first = send_tip().await;
+    network.publish_change(|directory| {
+        directory.cascades[0].state = CascadeState::Standby;
+        directory.cascades.extend(new_network.directory.cascades.clone());
+    });
+    let second = send_tip().await;
+    assert!(first.packet.cascade == second.packet.cascade, "the sources are in different cascades");
 }

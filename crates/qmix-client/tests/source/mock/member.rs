@@ -21,7 +21,7 @@ use qmix_protocol::api::{
 use qmix_protocol::committee::Signer;
 use qmix_protocol::context::encode;
 use qmix_protocol::replies::ReplyStatus;
-use qmix_protocol::{CascadeId, Epoch, GroupIndex, MemberSet};
+use qmix_protocol::{Epoch, GroupIndex, MemberSet};
 use tokio::net::TcpListener;
 
 use super::https::HttpsServer;
@@ -44,15 +44,17 @@ struct Member {
 }
 
 pub async fn serve_member(network: Arc<MockNetwork>, signer: Signer, listener: TcpListener) {
+    let cascade = signer.committee.cascade;
+    let format_path = |suffix| format!("/v1/cascades/{cascade}/{suffix}");
     let member = Member { network, signer, challenge_time: Arc::default() };
     let router = Router::new()
         .route("/v1/cascades/{cascade}/health", get(get_health))
         .route("/v1/cascades/{cascade}/stamped-health", get(get_health))
         .route(CHALLENGE_PATH, get(issue_challenge))
-        .route("/v1/cascades/0/epochs/{epoch}/packets", post(submit_packet))
-        .route("/v1/cascades/0/inclusion", post(query_inclusion))
-        .route("/v1/cascades/0/epoch", get(get_epoch))
-        .route("/v1/cascades/0/buckets/{operation}", post(serve_replies))
+        .route(&format_path("epochs/{epoch}/packets"), post(submit_packet))
+        .route(&format_path("inclusion"), post(query_inclusion))
+        .route(&format_path("epoch"), get(get_epoch))
+        .route(&format_path("buckets/{operation}"), post(serve_replies))
         .route(RELAY_FILE_PATH, get(get_directory))
         .route(RELAY_VERSION_PATH, get(get_directory_version))
         .with_state(member.clone());
@@ -210,7 +212,7 @@ async fn submit_packet(
     bytes: Bytes,
 ) -> Vec<u8> {
     let (behavior, open_epoch) = member.register_request(&uri, &bytes).await;
-    let packet = Packet { cascade: CascadeId(0), epoch, bytes };
+    let packet = Packet { cascade: member.signer.committee.cascade, epoch, bytes };
     let packet_hash = qmix_crypto::hash_packet(&packet.bytes);
     member.network.lock_state().posts.push(packet.clone());
     let stamp_level = uri.query().map_or(0, |query| {

@@ -151,6 +151,11 @@ pub struct MockNetwork {
 
 impl MockNetwork {
     pub async fn start(faults: &[Behavior]) -> Arc<Self> {
+        Self::start_cascade(CascadeId(0), faults).await
+    }
+
+    /// The directory of a network with another `id` can list the cascade too.
+    pub async fn start_cascade(id: CascadeId, faults: &[Behavior]) -> Arc<Self> {
         let rng = &mut rand::rng();
         let mut listeners = Vec::new();
         for _ in 0..MEMBER_COUNT {
@@ -159,19 +164,19 @@ impl MockNetwork {
         let secrets: Vec<_> =
             (0..GROUP_COUNT * MEMBER_COUNT).map(|_| IdentitySecret::generate(rng)).collect();
         let describe_relay = |index: usize| RelayDescriptor {
-            name: format!("relay-{index}"),
+            name: format!("relay-{id}-{index}"),
             bandwidth_mbit: None,
             identity: secrets[index].get_public(),
-            peer_address: format!("peer-{index}.invalid:1"),
+            peer_address: format!("peer-{id}-{index}.invalid:1"),
             public_address: listeners
                 .get(index)
-                .map_or(format!("public-{index}.invalid:1"), |item| {
+                .map_or(format!("public-{id}-{index}.invalid:1"), |item| {
                     item.local_addr().unwrap().to_string()
                 }),
         };
         let relays: Vec<_> = (0..secrets.len()).map(describe_relay).collect();
         let cascade = Cascade {
-            id: CascadeId(0),
+            id,
             state: CascadeState::Active,
             parameters: Parameters::default(),
             groups: relays.chunks(MEMBER_COUNT).map(<[_]>::to_vec).collect(),
