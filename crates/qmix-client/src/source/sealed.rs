@@ -169,6 +169,21 @@ fn collect_candidates(directory: &Directory, recipient: &Mailbox) -> BTreeSet<Ma
         .collect()
 }
 
+/// Fails if `thread_key` is newer than the key of `mailbox`, as in a cascade whose epoch is behind. The
+/// thief of the old key would get a reply key and a manifest that the inbox trusts for the new one.
+pub(super) fn check_thread_key(
+    directory: &Directory,
+    mailbox: &Mailbox,
+    thread_key: MailboxPublicKey,
+) -> Result<(), RefusalError> {
+    let newer_keys =
+        directory.mailboxes.iter().filter(|item| item.added_version > mailbox.added_version);
+    match newer_keys.map(|item| item.sealing_key).any(|key| key == thread_key) {
+        true => Err(RefusalError::MailboxNotOpen { name: mailbox.name.clone() }),
+        false => Ok(()),
+    }
+}
+
 /// Returns whether `tip` has a new passphrase.
 pub(super) fn starts_thread(tip: &Tip) -> bool {
     tip.thread.as_ref().is_some_and(|thread| !thread.is_follow_up)

@@ -14,7 +14,7 @@ use super::builder::Payload;
 use super::health::{Admission, EpochEvidence, Route};
 use super::network::DirectoryView;
 use super::post::Exchange;
-use super::sealed::{SealedTip, seal_entry};
+use super::sealed::{SealedTip, check_thread_key, seal_entry};
 use super::submission::Submission;
 use super::{
     ContentKind, CoverMode, OutboxEntry, Packet, RefusalError, Saved, SendError, Source,
@@ -383,6 +383,7 @@ async fn build_packet(
                 sealed.as_mut().map(|sealed| sealed.update_keys(view, tip, key)).transpose()?;
             epoch.check_mailbox(mailbox)?;
             if let Some(thread_key) = thread_key.filter(|_| part_count > 1) {
+                check_thread_key(directory, mailbox, thread_key)?;
                 Payload::Entry(seal_entry(directory, mailbox, thread_key, tip, part_index)?)
             } else {
                 let reply_key = (tip.thread.as_ref())

@@ -267,6 +267,28 @@ async fn long_tip_that_starts_before_the_new_key_opens_has_the_old_keys_reply_ke
     assert_eq!(network.count_distinct_packets(), 9);
 }
 
+/// The older epoch stands for that of a second cascade, whose keys do not name the replacement yet.
+#[tokio::test]
+async fn long_tip_that_starts_with_the_new_key_sends_no_part_to_the_old_one() {
+    let network = MockNetwork::start(&[]).await;
+    publish_replacement(&network, 0, true);
+    open_new_key(&network);
+    let scheduler = enqueue_long_tip(&network).await;
+    let is_final =
+        || matches!(list_states(&scheduler)[..], [TipState::Saved | TipState::Refused(_)]);
+    let steps = async {
+        network.wait_until(|state| !state.included.is_empty()).await;
+        network.lock_state().max_entry_directory_version = 2;
+        wait_until(is_final).await;
+    };
+    scheduler.run(steps).await;
+    assert_eq!(network.deliver_parts().len(), 0, "the old key opens the new key's reply key");
+    drop(scheduler);
+    open_new_key(&network);
+    run_until_saved(&create_scheduler(&network, CoverMode::Off).await).await;
+    assert_eq!(count_old_key_parts(&network), 0);
+}
+
 #[tokio::test]
 async fn long_tip_sends_no_part_to_a_leaked_key_and_continues_after_a_restart() {
     let network = MockNetwork::start(&[]).await;
