@@ -1,18 +1,24 @@
 # Another local user can serve a false page on a stopped program's port
 
 **Found in** the project's own records. A reload shows that user's page. It can leave a service worker, which with
-`--port` also replaces the page of later runs.
+`--port` also replaced the page of later runs.
 
-**No fix is possible for a reused address.** A browser trusts a loopback origin by its address alone, and any user may
-bind a free port. The service worker answers before a request reaches qmix, so no header such as `Clear-Site-Data` can
-remove it. A service worker of qmix would be replaced by an update from the same origin. A certificate would have to be
-installed in the browser.
+**Cause.** A browser trusts a loopback origin by its address alone, and any user may bind a free port. The service worker
+answers before a request reaches qmix, so no header such as `Clear-Site-Data` can remove it. Only a new origin helps, and
+with `--port` every run had the same one.
 
-Only a new origin helps, and by default each run prints one with a new port. With `--port`, that would take another
-address in 127.0.0.0/8, which macOS lacks, and which breaks the tunnels that a fixed port is for. A random name under
-`.localhost` would work if the program also bound `::1`. It was not built: system resolvers and some browsers do not know
-such names, so scripts could no longer use the printed address.
+**Fix.** With `--port`, each run also listens on a random address in 127.0.0.0/8, and prints that one. The same token works
+at 127.0.0.1, for tunnels, and open tabs continue at their earlier addresses.
 
-**Tests.** `test_known_issue_false_page_outlasts_a_restart_on_a_fixed_port`. That the default is safe:
-`test_token_from_a_reload_is_invalid_after_the_restart_and_an_open_tab_continues`,
-`test_open_tab_gives_no_token_to_a_service_worker`.
+A model tester proposed a random name under `.localhost`, with `::1` bound too. That also gives a new origin. But glibc's
+resolver has no rule for such names: `getent hosts a.localhost` finds nothing on Debian 12 without a network. Scripts, and
+browsers that rely on the system's resolver, would ask the DNS server. It would learn of the start outside Tor, and could
+answer with its own address and get the token. An address needs no lookup.
+
+**What stays.** macOS has only 127.0.0.1, and a tunnel's near end has a fixed address, so `--port` is unchanged there.
+No fix is possible for a reload while qmix is stopped, since no code of qmix runs. A service worker of qmix would be
+replaced by an update from the same origin, and a certificate would have to be installed in the browser.
+
+**Tests.** `test_false_page_does_not_outlast_a_restart_on_a_fixed_port`,
+`test_fixed_port_has_a_new_origin_in_each_run_and_keeps_tunnels_and_open_tabs`, and for the rest
+`test_known_issue_reload_shows_a_false_page_while_the_program_is_stopped`.

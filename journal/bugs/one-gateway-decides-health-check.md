@@ -19,8 +19,8 @@ also delay 5 of 7 slots instead of 2 (calculated), and pages that miss batches e
 cascade in 8 s, as at a long interval. A false claim of a version delays more tips, since more members are asked.
 
 **Found by a model tester who checked the fix.** At 32 kbit/s, late answers left no recent votes, and three connections
-in each slot kept the link saturated. A slot now asks one member first, and timeouts clear no votes. That was not enough:
-at 32 to 36 kbit/s, the tester's run still saves a tip only without this fix. Cover alone needs about 44 kbit/s.
+in each slot kept the link saturated. A slot now asks one member first, and timeouts clear no votes. That was not enough,
+so the page also [skips slots](page-congests-slow-link.md) on such a link.
 
 **Tests.** `page_posts_nothing_to_a_first_gateway_that_denies_an_outage`,
 `gateway_cannot_give_a_forgotten_epoch_to_a_clock_that_is_weeks_behind`,

@@ -1,0 +1,28 @@
+# A page congested its own link and refused its tips
+
+**Found by** a model tester who checked [the votes of a health check](one-gateway-decides-health-check.md). At 32 to 36
+kbit/s, the page no longer saved a tip.
+
+**Cause.** The page answered slowness with more traffic. A late answer causes a hedge to two more members, and lets the
+recent votes expire, so each slot opened three or more connections. Slots went on at a fixed rate, so the link's queue
+never drained. Votes only raised the rate at which this starts. An earlier attempt, with fewer requests for votes, did not
+cure it.
+
+**Fix.** The page skips its slots while f+1 members of one group have left a health request unanswered for the hedge
+delay, and no later request has an answer. Two silent members cannot cause that. Neither can a dead cascade or a slow Tor
+circuit while other requests are answered. A page that misses batches would stand out by being in all those of one tip,
+so it holds later parts and follow-ups for eight intervals after a skipped slot.
+
+One run with one group, links shaped by `tc`, and 45 s for a tip:
+
+| kbit/s | 16 | 24 | 32 | 34 | 36 | 48 |
+|---|---|---|---|---|---|---|
+| Before the votes | refused | saved | saved | saved | saved | saved |
+| With the votes | refused | refused | refused | refused | refused | saved |
+| With this fix | saved | saved | saved | saved | saved | saved |
+
+**Cost.** After its link was down without errors, a page resumes only once a waiting request is answered or times out. Whoever
+delays all of a page's connections makes it skip slots, as dropping them did before.
+
+**Tests.** `page_starts_no_packet_and_holds_a_follow_up_while_its_link_is_congested`,
+`congestion_needs_three_overdue_members_of_one_group_and_no_later_answer`.
