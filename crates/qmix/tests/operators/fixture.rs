@@ -3,16 +3,18 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use qmix::authority::Workspace;
 use qmix_protocol::directory::Directory;
 use tempfile::TempDir;
 
-use crate::support::{assert_exit_code, create_command};
+use crate::support::{assert_exit_code, create_command, wait_until};
 
 /// Each party has its own subdirectory of the root, and all paths in commands are relative to it.
 pub struct Operators {
     pub root: TempDir,
+    pub has_started_relay: AtomicBool,
     /// Each relay has its own loopback address, so all use the default ports.
     subnet: String,
 }
@@ -21,7 +23,8 @@ impl Operators {
     /// Creates three authority keys, of which two must sign.
     pub fn new(url: &str) -> Self {
         let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
-        let operators = Self { root: TempDir::new().unwrap(), subnet };
+        let operators =
+            Self { root: TempDir::new().unwrap(), has_started_relay: false.into(), subnet };
         let keys = [0, 1, 2].map(|index| {
             operators.run(&format!("authority keygen --key signer-{index}/secret.key"))
         });
@@ -106,14 +109,24 @@ impl Operators {
         self.publish_to(path);
     }
 
-    /// Passes `--force` only if too few relays answer, since many tests start none.
+    /// Passes `--force` only before the test has started a relay, as the guide does. Afterwards it waits
+    /// for the answers of relays that are starting.
     #[track_caller]
     pub fn publish_to(&self, path: &str) -> String {
         let line = format!("authority --dir authority publish --output {path}");
-        let output = self.get_output(&line);
-        if String::from_utf8_lossy(&output.stderr).contains("too few relays answer") {
+        let lacks_answers = |output: &Output| {
+            String::from_utf8_lossy(&output.stderr).contains("too few relays answer")
+        };
+        let mut output = self.get_output(&line);
+        if lacks_answers(&output) && !self.has_started_relay.load(Ordering::SeqCst) {
             return self.run(&format!("{line} --force"));
         }
+        wait_until(|| {
+            if lacks_answers(&output) {
+                output = self.get_output(&line);
+            }
+            !lacks_answers(&output)
+        });
         assert_exit_code(&output, 0, "");
         String::from_utf8(output.stdout).unwrap()
     }

@@ -6,6 +6,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 use std::sync::Mutex;
+use std::sync::atomic::Ordering;
 
 use axum::http::StatusCode;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -76,6 +77,7 @@ impl Network {
     pub fn spawn_relay(&self, index: usize, mut command: Command) {
         let log_path = self.operators.get_path(&format!("relay-{index}/relay.log"));
         command.stderr(File::options().create(true).append(true).open(log_path).unwrap());
+        self.operators.has_started_relay.store(true, Ordering::SeqCst);
         self.relays.lock().unwrap().insert(index, Process(command.spawn().unwrap()));
     }
 
