@@ -6,9 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::RangeBounds;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use futures_util::future::join_all;
@@ -24,12 +25,31 @@ use super::BucketStore;
 
 /// A peer with a longer retention gets no answer.
 const MAX_AGE: Duration = Duration::from_hours(31 * 24);
+/// A clock that is behind the history for this long counts as right.
+const CLOCK_ERROR_DURATION: Duration = Duration::from_hours(24);
 
 /// The floors of the listed buckets in each hour since 1970. Each is a file in `directory`, with the
-/// hour as its name. A lost or damaged file only takes one member's vote.
+/// hour as its name. A lost or damaged file only takes one member's vote, whereas floors under too early
+/// an hour would expire pages early. So the history leaves out what a clock that is behind would record.
 pub struct FloorHistory {
     directory: PathBuf,
     floors_by_hour: Mutex<BTreeMap<u64, Vec<BatchNumber>>>,
+    clock: Mutex<ClockState>,
+}
+
+struct ClockState {
+    /// The time of the last record or of the start, by the monotonic clock and as an hour.
+    last_reading: (Instant, u64),
+    /// Since then, the history has had an hour that is still to come.
+    lag_start: Option<Instant>,
+}
+
+impl ClockState {
+    /// Returns whether the clock was set forward since `last_reading`.
+    fn has_jumped(&self) -> bool {
+        let (instant, hour) = self.last_reading;
+        compute_hour(instant.elapsed()) > hour + 1
+    }
 }
 
 /// Returns the number of the hour that contains the time `age` ago.
@@ -45,31 +65,65 @@ impl FloorHistory {
             Some((hour, borsh::from_slice(&read_bytes(&entry.path(), MAX_REPLY_BYTES).ok()?).ok()?))
         };
         let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
-        Self { floors_by_hour: Mutex::new(entries.filter_map(read_entry).collect()), directory }
+        let floors_by_hour = Mutex::new(entries.filter_map(read_entry).collect());
+        let last_reading = (Instant::now(), compute_hour(Duration::ZERO));
+        let clock = Mutex::new(ClockState { last_reading, lag_start: None });
+        Self { directory, floors_by_hour, clock }
     }
 
     /// Returns the last floors that are at least `age` old, or an empty list.
     pub fn find_floors(&self, age: Duration) -> Vec<BatchNumber> {
+        let end_hour = compute_hour(age);
+        if self.clock.lock().has_jumped() {
+            return Vec::new();
+        }
         let history = self.floors_by_hour.lock();
-        let last = history.range(..compute_hour(age)).next_back();
-        last.map(|(_, floors)| floors.clone()).unwrap_or_default()
+        history.range(..end_hour).next_back().map(|(_, floors)| floors.clone()).unwrap_or_default()
+    }
+
+    fn get_path(&self, hour: u64) -> PathBuf {
+        self.directory.join(hour.to_string())
     }
 
     /// Blocks.
-    fn record_floors(&self, floors: Vec<BatchNumber>) -> Result<()> {
-        let hour = compute_hour(Duration::ZERO);
-        let get_path = |hour: u64| self.directory.join(hour.to_string());
-        let history = self.floors_by_hour.lock();
-        let is_known = history.range(..=hour).next_back().is_some_and(|(_, last)| *last == floors);
-        let old_hours = history.range(..compute_hour(MAX_AGE)).rev().skip(1);
-        let old_hours = Vec::from_iter(old_hours.map(|(&hour, _)| hour));
-        drop(history);
-        for hour in old_hours {
-            self.floors_by_hour.lock().remove(&hour);
-            fs::remove_file(get_path(hour)).ok();
+    fn remove_hours(&self, hours: impl RangeBounds<u64>) {
+        let entries = Vec::from_iter(self.floors_by_hour.lock().extract_if(hours, |_, _| true));
+        entries.into_iter().for_each(|(hour, _)| drop(fs::remove_file(self.get_path(hour))));
+    }
+
+    /// Removes the entries that a wrong clock has made, and returns the current hour unless the clock is
+    /// behind. Blocks.
+    fn check_clock(&self) -> Option<u64> {
+        let (now, hour) = (Instant::now(), compute_hour(Duration::ZERO));
+        let clock = self.clock.lock();
+        let (has_jumped, (_, last_hour)) = (clock.has_jumped(), clock.last_reading);
+        drop(clock);
+        if has_jumped {
+            let first_hour = last_hour.saturating_sub(CLOCK_ERROR_DURATION.as_secs() / 3600);
+            self.remove_hours(first_hour..=last_hour);
         }
+        let is_behind = self.floors_by_hour.lock().range(hour + 1..).next().is_some();
+        let mut clock = self.clock.lock();
+        let lag_start = is_behind.then(|| clock.lag_start.unwrap_or(now));
+        *clock = ClockState { last_reading: (now, hour), lag_start };
+        drop(clock);
+        if lag_start.is_some_and(|start| now - start < CLOCK_ERROR_DURATION) {
+            return None;
+        }
+        self.remove_hours(hour + 1..);
+        Some(hour)
+    }
+
+    /// Every hour gets an entry, so that the last one shows a clock that is behind. Blocks.
+    pub fn record_floors(&self, floors: Vec<BatchNumber>) -> Result<()> {
+        let Some(hour) = self.check_clock() else { return Ok(()) };
+        let history = self.floors_by_hour.lock();
+        let is_known = history.get(&hour) == Some(&floors);
+        let first_hour = history.range(..compute_hour(MAX_AGE)).next_back().map(|(&hour, _)| hour);
+        drop(history);
+        self.remove_hours(..first_hour.unwrap_or_default());
         if !is_known {
-            write_public_file(&get_path(hour), &encode(&floors))?;
+            write_public_file(&self.get_path(hour), &encode(&floors))?;
             self.floors_by_hour.lock().insert(hour, floors);
         }
         Ok(())
@@ -121,5 +175,40 @@ impl BucketStore {
             self.backlog.expire_through(bucket, batch)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WEEK: Duration = Duration::from_hours(7 * 24);
+
+    fn load_with_entry(hour: u64) -> (tempfile::TempDir, FloorHistory) {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(hour.to_string()), encode(&vec![BatchNumber(1)])).unwrap();
+        let history = FloorHistory::load(directory.path().into());
+        (directory, history)
+    }
+
+    #[test]
+    fn floors_from_before_a_forward_correction_of_the_clock_do_not_count_as_old() {
+        let wrong_hour = compute_hour(WEEK * 2);
+        let (directory, history) = load_with_entry(wrong_hour);
+        assert_eq!(history.find_floors(WEEK), [BatchNumber(1)]);
+        history.clock.lock().last_reading.1 = wrong_hour;
+        assert_eq!(history.find_floors(WEEK), []);
+        history.record_floors(vec![BatchNumber(1)]).unwrap();
+        assert_eq!(FloorHistory::load(directory.path().into()).find_floors(WEEK), []);
+    }
+
+    #[test]
+    fn entry_of_a_clock_that_was_ahead_pauses_the_history_for_a_day() {
+        let (_directory, history) = load_with_entry(u32::MAX.into());
+        for expected_batch in [1, 2] {
+            history.record_floors(vec![BatchNumber(2)]).unwrap();
+            assert!(history.floors_by_hour.lock().values().eq([&[BatchNumber(expected_batch)]]));
+            history.clock.lock().lag_start = Some(Instant::now() - CLOCK_ERROR_DURATION);
+        }
     }
 }

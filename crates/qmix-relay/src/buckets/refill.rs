@@ -300,9 +300,12 @@ impl BucketStore {
             let Some(chunk_start) = batches.next() else { continue };
             let chunk_end = batches.next_back().unwrap_or(chunk_start);
             let pages = chunk.pages.into_iter().map(move |page| (bucket, page.page().clone()));
+            // One peer may answer after another has repaired the object, and withhold its earlier pages.
+            let replaces_object = (purpose, chunk_end) == (Purpose::Repair, last_batch)
+                && (peers == self.peers || self.has_damaged_object(range).await?);
             self.run_blocking(move |store| {
                 store.volume.check_writable()?;
-                if purpose == Purpose::Repair && chunk_end == last_batch {
+                if replaces_object {
                     store.backlog.delete_spanning_object(range)?;
                 }
                 store.backlog.insert_pages(pages)?;

@@ -146,7 +146,9 @@ impl BucketStore {
         (range, purpose): (BucketRange, Purpose),
     ) -> Result<()> {
         if purpose == Purpose::Repair {
-            self.download_range(range, purpose, MemberSet::of(peer)).await?;
+            if self.download_range(range, purpose, MemberSet::of(peer)).await? {
+                self.lock_state().abandoned_ranges.remove(&range);
+            }
         } else {
             let first_batch = self.run_blocking(Self::find_expired_batch).await?.next();
             let rest = BucketRange { first_batch: first_batch.max(range.first_batch), ..range };

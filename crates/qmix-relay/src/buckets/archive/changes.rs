@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use object_store::ObjectMeta;
 use object_store::path::Path as ObjectPath;
@@ -22,7 +22,8 @@ pub struct ChangeTracker {
     location: String,
     /// For each bucket number, the modification time up to which its objects are intact.
     checked_times: Mutex<BTreeMap<u32, SystemTime>>,
-    /// The entity tags of this process's uploads that no finished check has covered.
+    /// The entity tags of the objects that this process has uploaded or found intact, until a finished
+    /// check covers them.
     upload_tags: Mutex<HashMap<ObjectPath, String>>,
 }
 
@@ -63,6 +64,16 @@ impl ChangeTracker {
         // A future time would hide the writes before it.
         let last_time = times.filter(|&time| time <= SystemTime::now()).max();
         self.checked_times.lock().extend(last_time.map(|time| (bucket.0, time)));
+    }
+
+    /// Records that the objects of `bucket` that were written before `object` are intact.
+    pub fn record_check_before(&self, bucket: BucketIndex, object: &ObjectMeta) {
+        let time = SystemTime::from(object.last_modified) - Duration::from_nanos(1);
+        if time <= SystemTime::now() {
+            let mut checked_times = self.checked_times.lock();
+            let checked_time = checked_times.entry(bucket.0).or_insert(time);
+            *checked_time = time.max(*checked_time);
+        }
     }
 
     /// A failure only repeats some checks after the next start. Blocks.

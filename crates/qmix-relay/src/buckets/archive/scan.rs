@@ -11,8 +11,8 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStore;
 use object_store::path::Path as ObjectPath;
+use object_store::{ObjectMeta, ObjectStore};
 use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::MAX_REPLY_BYTES;
@@ -22,6 +22,7 @@ use super::requests::LISTING_TIMEOUT;
 use super::{Archive, DamagedObject, SCAN_TASK};
 use crate::buckets::BucketStore;
 use crate::buckets::backlog::Record;
+use crate::buckets::state::BucketRange;
 use crate::buckets::verification::RecordCursor;
 
 const CONCURRENT_CHECK_COUNT: usize = 8;
@@ -132,12 +133,45 @@ impl BucketStore {
         buckets.extend(self.lock_state().floors.iter().map(|(bucket, _)| bucket));
         let scans = stream::iter(buckets).then(|bucket| self.scan_bucket(archive, bucket));
         let outcome = scans.try_collect::<()>().await;
+        self.save_checks().await.and(outcome)
+    }
+
+    async fn save_checks(self: &Arc<Self>) -> Result<()> {
         self.run_blocking(|store| {
             store.archive.iter().for_each(|archive| archive.changes.save());
             Ok(())
         })
         .await
-        .and(outcome)
+    }
+
+    /// Checks the changed `objects` of one bucket from the oldest on, and records its progress, so that
+    /// an outage, a restart or a damaged object does not repeat the download of a whole bucket.
+    async fn verify_changed_objects(
+        self: &Arc<Self>,
+        archive: &Archive,
+        mut objects: Vec<(Record, ObjectMeta)>,
+    ) -> Result<()> {
+        objects.sort_by_key(|(_, item)| item.last_modified);
+        let verify = |(object, item): (Record, ObjectMeta)| async move {
+            (object.range.bucket, item, self.verify_object(archive, object).await)
+        };
+        let mut checks = stream::iter(objects).map(verify).buffered(CONCURRENT_CHECK_COUNT);
+        let (mut has_damage, mut save_time) = (false, Instant::now());
+        while let Some((bucket, item, is_intact)) = checks.next().await {
+            if !has_damage {
+                archive.changes.record_check_before(bucket, &item);
+            }
+            if is_intact? {
+                archive.changes.record_upload(item.location, item.e_tag);
+            } else {
+                has_damage = true;
+            }
+            if save_time.elapsed() >= self.limits.verification_interval {
+                self.save_checks().await?;
+                save_time = Instant::now();
+            }
+        }
+        Ok(())
     }
 
     /// Has missing, truncated and overwritten objects refilled, and deletes unindexed ones up to the floor.
@@ -162,7 +196,7 @@ impl BucketStore {
             if item.size != OBJECT_HEADER_BYTES + object.byte_count
                 || archive.changes.is_changed(bucket, &item)
             {
-                changed.push(object);
+                changed.push((object, item.clone()));
             }
             listed.push(item);
         }
@@ -171,7 +205,7 @@ impl BucketStore {
             missing.iter().try_for_each(|&item| store.report_object_damage(item, &error).map(drop))
         };
         self.run_blocking(report_missing).await?;
-        self.verify_objects(archive, &changed).await?;
+        self.verify_changed_objects(archive, changed).await?;
         // A restart forgets the damage that is not repaired yet.
         if self.lock_state().damaged_ranges.iter().all(|range| range.bucket != bucket) {
             archive.changes.record_check(bucket, &listed);
@@ -226,10 +260,37 @@ impl BucketStore {
     async fn verify_objects(self: &Arc<Self>, archive: &Archive, objects: &[Record]) -> Result<()> {
         let checks =
             stream::iter(objects.to_vec()).map(|object| self.verify_object(archive, object));
-        checks.buffer_unordered(CONCURRENT_CHECK_COUNT).try_collect().await
+        checks.buffer_unordered(CONCURRENT_CHECK_COUNT).map_ok(drop).try_collect().await
     }
 
-    async fn verify_object(self: &Arc<Self>, archive: &Archive, object: Record) -> Result<()> {
+    /// Returns whether `object` is intact.
+    async fn verify_object(self: &Arc<Self>, archive: &Archive, object: Record) -> Result<bool> {
+        let Some(error) = self.find_object_damage(archive, object).await? else { return Ok(true) };
+        self.run_blocking(move |store| store.report_object_damage(object, &error)).await?;
+        Ok(false)
+    }
+
+    /// Returns whether the index has an object of exactly `range` that is lost or damaged now.
+    pub(in crate::buckets) async fn has_damaged_object(
+        self: &Arc<Self>,
+        range: BucketRange,
+    ) -> Result<bool> {
+        let find = move |store: &Self| store.backlog.find_page(range.bucket, range.last_batch, 0);
+        let record = self.run_blocking(find).await?.map(|(record, _)| record);
+        match (record.filter(|record| record.is_archived && record.range == range), &self.archive) {
+            (Some(object), Some(archive)) => {
+                Ok(self.find_object_damage(archive, object).await?.is_some())
+            }
+            (object, _) => Ok(object.is_some()),
+        }
+    }
+
+    /// Returns `None` if `object` is intact, and fails during an outage.
+    async fn find_object_damage(
+        self: &Arc<Self>,
+        archive: &Archive,
+        object: Record,
+    ) -> Result<Option<anyhow::Error>> {
         let is_outage =
             |result: &Result<_>| result.as_ref().is_err_and(|error| !error.is::<DamagedObject>());
         let mut pages = archive.download_object(&object).await;
@@ -240,14 +301,13 @@ impl BucketStore {
             archive.probe_location().await?;
         }
         self.run_blocking(move |store| {
-            let error = match pages {
+            Ok(match pages {
                 Ok(pages) if pages.iter().all(|page| store.verify_signature(&page.certificate)) => {
-                    return Ok(());
+                    None
                 }
-                Ok(_) => anyhow!("a certificate is invalid"),
-                Err(error) => error,
-            };
-            store.report_object_damage(object, &error).map(drop)
+                Ok(_) => Some(anyhow!("a certificate is invalid")),
+                Err(error) => Some(error),
+            })
         })
         .await
     }

@@ -114,10 +114,13 @@ impl Backlog {
     /// checksums, so `floors` bound the deletion.
     pub fn expire_records(&self, floors: &Floors, horizon: SystemTime) -> Result<()> {
         self.run_transaction(|connection| {
+            // A release that follows a younger one is from a clock that was behind.
             let mut expire = connection.prepare_cached(
-                "UPDATE releases SET unix_seconds = 0 WHERE unix_seconds BETWEEN 1 AND ?1",
+                "UPDATE releases SET unix_seconds = 0 WHERE unix_seconds BETWEEN 1 AND ?1
+                 AND NOT EXISTS (SELECT 1 FROM releases AS earlier WHERE bucket = releases.bucket
+                     AND last_batch < releases.last_batch AND unix_seconds BETWEEN ?1 + 1 AND ?2)",
             )?;
-            expire.execute([get_unix_seconds(horizon)])?;
+            expire.execute([horizon, SystemTime::now()].map(get_unix_seconds))?;
             // A refilled batch has no file, so its release marks its end.
             let mut raise_evicted = connection.prepare_cached(
                 "UPDATE evictions SET last_batch = expired.batch

@@ -47,17 +47,27 @@ impl Replies {
     }
 
     fn store_expiry_epoch(&self, log: &ReplyLog) -> Result<()> {
-        let text = log.get_expiry_epoch().to_string();
+        // A damaged digit would expire files early, so the value is stored twice.
+        let text = format!("{0}\n{0}\n", log.get_expiry_epoch());
         Ok(write_public_file(&self.get_expiry_path(), text.as_bytes())?)
     }
 
     /// Adds the stored expiry epoch to `log`, which has the stored files.
-    pub(super) fn load_expiry_epoch(&self, log: &mut ReplyLog) -> Result<()> {
+    pub fn load_expiry_epoch(&self, log: &mut ReplyLog) -> Result<()> {
         // Only a certain absence means release 0.2.
         if self.get_expiry_path().try_exists().unwrap_or(true) {
             // A damaged value counts as epoch 0, until `run_expiry_loop` gets the peers' values.
-            let epoch = read_text(&self.get_expiry_path()).ok().and_then(|text| text.parse().ok());
-            log.raise_expiry_epoch(Epoch(epoch.unwrap_or_default()));
+            let text = read_text(&self.get_expiry_path()).unwrap_or_default();
+            let epochs = Vec::from_iter(text.split('\n').map(|line| line.parse().ok().map(Epoch)));
+            match epochs[..] {
+                [Some(epoch), Some(copy), _] => log.raise_expiry_epoch(epoch.min(copy)),
+                // Release 0.3 stored one copy, which stays valid if this write fails.
+                [Some(epoch)] => {
+                    log.raise_expiry_epoch(epoch);
+                    self.store_expiry_epoch(log).ok();
+                }
+                _ => {}
+            }
             return Ok(());
         }
         // Release 0.2 stored no value, and deleted files by their count.

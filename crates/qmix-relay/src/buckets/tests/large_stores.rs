@@ -1,7 +1,8 @@
 //! Damage in a store that no round with a time limit covers. A limit of 0 stands for such a store.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rusqlite::Connection;
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -104,4 +105,34 @@ async fn hung_read_that_its_reader_abandons_raises_an_alarm_until_it_returns() {
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     result.expect("the hung read raises no alarm");
     wait_until("the alarm ends", || !has_alarm(&store)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn check_of_a_bucket_keeps_its_progress_up_to_a_damaged_object() {
+    let mut group = Group::prepare_with_archive();
+    ALL_MEMBERS.for_each(|member| group.start_store(member));
+    // Each page of a batch with several is an object.
+    group.add_batch(&[(0, 600)]);
+    group.wait_until_settled(ALL_MEMBERS).await;
+    let is_archived = |store: &BucketStore| {
+        store.backlog.get_usage().unwrap().values().all(|usage| usage.local_bytes == 0)
+    };
+    group.wait_for_stores("the pages are archived", [0], is_archived).await;
+    for member in ALL_MEMBERS {
+        group.stop_store(member).await;
+    }
+    let (paths, checks_path) = (group.list_objects(0), group.get_path(0).join("archive-checks"));
+    fs::remove_file(&checks_path).ok();
+    let get_time = |index: usize| UNIX_EPOCH + Duration::from_secs(1000 + index as u64);
+    flip_last_bytes(paths.last().unwrap(), 1);
+    for (index, path) in paths.iter().enumerate() {
+        fs::File::open(path).unwrap().set_modified(get_time(index)).unwrap();
+    }
+    group.start_store(0);
+    let is_checked = |store: &BucketStore| store.lock_state().is_archive_verified;
+    group.wait_for_stores("the first check has ended", [0], is_checked).await;
+    let (_, times): (String, BTreeMap<u32, SystemTime>) =
+        serde_json::from_slice(&fs::read(checks_path).unwrap()).unwrap();
+    let expected_times = get_time(paths.len() - 2)..get_time(paths.len() - 1);
+    assert!(times.get(&0).is_some_and(|time| expected_times.contains(time)), "{times:?}");
 }

@@ -1,6 +1,7 @@
 //! Seven real stores behind real HTTPS servers, read by real newsroom clients.
 
 mod archive;
+mod clocks;
 mod completeness;
 mod damaged_backlog;
 mod damaged_versions;
@@ -14,6 +15,7 @@ mod large_stores;
 mod measurements;
 mod outages;
 mod refill;
+mod repairs;
 mod replies;
 mod requests;
 mod retention;

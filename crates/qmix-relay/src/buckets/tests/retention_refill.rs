@@ -211,3 +211,26 @@ async fn page_that_was_acknowledged_late_outlives_its_file_after_a_loss_of_the_b
             .is_none()
     );
 }
+
+/// A refill is one release, so counting its pages would delete all of them for the next file.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "retained data takes more than half of the space")]
+async fn known_issue_refilled_pages_and_retained_files_take_at_most_half_of_the_space() {
+    // Each batch takes about 212 kB.
+    const FREE_BYTES: u64 = 300_000;
+    let mut group = start_with_retained_files(1).await;
+    group.wipe_store(0).await;
+    *group.members[0].free_bytes.lock().unwrap() = Some(FREE_BYTES);
+    group.start_store(0);
+    wait_for_page(&group, 1).await;
+    group.add_batch(&[(0, 100)]);
+    group.fetch_and_acknowledge(0).await;
+    group.wait_until_settled([0]).await;
+    let is_measured = |store: &BucketStore| {
+        let status = store.get_status();
+        status.acknowledged_batch.0 == 2 && status.retained_bytes == status.stored_bytes
+    };
+    group.wait_for_stores("all data counts as retained", [0], is_measured).await;
+    let retained_bytes = group.get_store(0).get_status().retained_bytes;
+    assert!(retained_bytes <= FREE_BYTES, "retained data takes more than half of the space");
+}

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::MailboxState;
 use qmix_protocol::replies::{
-    MIN_RETAINED_FILE_COUNT, REPLY_BUCKET, RETENTION_PERIOD, ReplyHeader,
+    MIN_RETAINED_FILE_COUNT, REPLY_BUCKET, RETENTION_PERIOD, ReplyHeader, ReplyLog,
 };
 
 use super::*;
@@ -114,4 +114,27 @@ async fn unreadable_expiry_epoch_is_not_taken_for_that_of_release_0_2() {
     let is_loaded = |store: &BucketStore| store.get_reply_status().is_some();
     group.wait_for_stores("the files are loaded", [0], is_loaded).await;
     assert!(path.is_symlink(), "the store wrote the epoch of the count limit");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_changed_byte_raises_the_stored_expiry_epoch() {
+    let mut group = Group::start_with_replies();
+    group.add_epoch(0, &[]);
+    group.wait_for_file(ALL_MEMBERS, 0).await;
+    let (store, path) = (group.stop_store(0).await, group.get_path(0).join("replies/expiry-epoch"));
+    let load_epoch = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        let mut log = ReplyLog::new(store.group.committee.clone());
+        store.replies.load_expiry_epoch(&mut log).unwrap();
+        log.get_expiry_epoch()
+    };
+    // The format of release 0.3.
+    assert_eq!(load_epoch(b"123"), Epoch(123));
+    let intact = fs::read(&path).unwrap();
+    assert_eq!(load_epoch(&intact), Epoch(123));
+    for (index, byte) in (0..intact.len()).flat_map(|index| b"9\n\0".map(|byte| (index, byte))) {
+        let mut damaged = intact.clone();
+        damaged[index] = byte;
+        assert!(load_epoch(&damaged) <= Epoch(123), "{damaged:?} raises the epoch");
+    }
 }
