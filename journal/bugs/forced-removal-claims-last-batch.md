@@ -10,7 +10,7 @@ made until the publication. It also published the number as `last_batch`, so no 
 **Fix.** The directory marks such a cascade, in a named value of its custodian that earlier readers ignore. Its checks use
 the latest batch that f+1 stores report, and it ends without a `last_batch`.
 
-**Cost.** Every inbox reports a possible gap when its service ends, as after a forced removal without a custodian.
+**Cost.** Every inbox reports a possible gap when its service ends, and now also [at the removal](forced-removal-reports-gap-late.md).
 
 **Test.** `forced_removal_to_a_custodian_gives_no_last_batch_and_later_batches_are_awaited`.
 

@@ -8,7 +8,6 @@ order of cascades is right once replies have returned to one.
 
 **Fix.** One newsroom's replies in one cascade keep their certified order. The cascades are merged by the newsroom's times.
 
-**Cost.** If a newsroom's clock is set back just when replies move to another cascade, those two cascades' replies can be
-out of order. Nothing certified compares them.
+**Cost.** A wrong clock then reordered replies after any move, which has [its own entry](fast-clock-reorders-replies.md).
 
 **Test.** `replies_keep_their_order_when_they_return_to_an_earlier_cascade`.

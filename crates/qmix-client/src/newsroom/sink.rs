@@ -118,8 +118,8 @@ impl Sink {
         run_blocking(move || self.recipients.iter().try_for_each(record)).await
     }
 
-    /// Records a notice, once, for each ended cascade that may have had further tips for a mailbox
-    /// with `added_version`. It blocks.
+    /// Records a notice, once, for each ended or undrained cascade that may have had further tips for a
+    /// mailbox with `added_version`. It blocks.
     pub fn report_ended_cascades(
         &self,
         directory: &Directory,
@@ -128,6 +128,12 @@ impl Sink {
         /// The cursor of a cascade that has been reported.
         const FINAL_BATCH: BatchNumber = BatchNumber(i64::MAX as u64);
         for Recipient { inbox, arrival, .. } in &self.recipients {
+            for removed in &directory.removed_cascades {
+                if removed.undrained_version.is_some_and(|version| added_version < version.into()) {
+                    inbox.record_notice(Notice::UndrainedCascade { cascade: removed.id.0 })?;
+                    arrival.notify_one();
+                }
+            }
             for ended in
                 directory.ended_cascades.iter().filter(|item| added_version < item.ended_version)
             {

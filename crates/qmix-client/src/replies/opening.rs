@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, UNIX_EPOCH};
 
 use qmix_crypto::{ReplySeed, SealContext};
+use qmix_protocol::CascadeId;
 use qmix_protocol::directory::MailboxState;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -67,16 +68,17 @@ impl ReplyReader {
             let cascade_index = cascades.rposition(|cascade| cascade.id.0 == context.cascade);
             (cascade_index, context.epoch, reply.unix_seconds)
         });
-        // Replies can return to an earlier cascade, and nothing certified orders two cascades' files. So
-        // those are merged by a time that never decreases among one newsroom's replies in one cascade.
+        // Once replies have returned to an earlier cascade, nothing certified orders two cascades' files.
+        // Only those are merged by a time that never decreases among one newsroom's replies in a cascade.
         let mut latest_times = HashMap::new();
         let mut matches =
             Vec::from_iter(matches.into_iter().map(|(reply, signer, text, context)| {
                 let time = latest_times.entry((&signer.name, context.cascade)).or_default();
                 *time = reply.unix_seconds.max(*time);
-                (reply, signer, text, *time)
+                let rank = self.directory.compute_reply_rank(CascadeId(context.cascade));
+                (reply, signer, text, (rank, *time))
             }));
-        matches.sort_by_key(|&(.., time)| time);
+        matches.sort_by_key(|&(.., key)| key);
         let (mut seen, now) = (HashSet::new(), UNIX_EPOCH.elapsed().unwrap_or_default());
         (matches.into_iter().filter(|(reply, ..)| seen.insert(reply.sealed.encapsulation)))
             .map(|(reply, signer, text, _)| OpenedReply {

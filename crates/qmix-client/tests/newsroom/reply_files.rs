@@ -19,7 +19,7 @@ async fn start_reader(seed: &ReplySeed, times: &[u64]) -> (MockExitGroup, ReplyR
 }
 
 /// Like [`start_reader`], with replies that are signed for `cascade`.
-async fn start_reader_of_cascade(
+pub async fn start_reader_of_cascade(
     seed: &ReplySeed,
     times: &[u64],
     cascade: CascadeId,

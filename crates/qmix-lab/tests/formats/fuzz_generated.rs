@@ -119,6 +119,7 @@ fn generated_directories_cannot_be_signed_with_forged_identities() {
             authority_sets,
             reply_cascades,
             ended_cascades,
+            ..Default::default()
         };
         let has_cascades = !directory.cascades.is_empty();
         let mut signed = SignedDirectory::new(directory);

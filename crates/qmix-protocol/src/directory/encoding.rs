@@ -15,11 +15,13 @@ use super::{
     ReplyCascade,
 };
 use crate::encoding::encode;
+use crate::ids::CascadeId;
 
 pub(super) const FORMAT_VERSION: u8 = 4;
 /// The bit of a seal version that holds `is_closed_by_replacement`. Release 0.2 reads it as a higher
 /// seal version of a closed key, which has no effect.
 const REPLACEMENT_FLAG: u8 = 0x80;
+const RESUMED_REPLIES_NAME: &str = "resumed_replies";
 
 /// The fields that format 3 appends.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -49,12 +51,17 @@ impl Directory {
             removed_cascades,
             authority_sets,
             reply_cascades,
+            resumed_reply_cascade,
             ended_cascades,
         } = self;
         let collect_values =
             |cascade| NamedValues(collect_stored_values(cascade, removed_cascades));
+        let mut named_parameters = Vec::from_iter(cascades.iter().map(collect_values));
+        if let Some(values) = named_parameters.first_mut() {
+            values.0.extend(resumed_reply_cascade.map(|id| (RESUMED_REPLIES_NAME.into(), id.0)));
+        }
         let extension = Extension {
-            named_parameters: cascades.iter().map(collect_values).collect(),
+            named_parameters,
             seal_versions: mailboxes.iter().map(encode_seal_version).collect(),
             removed_cascades: removed_cascades.clone(),
             authority_sets: authority_sets.clone(),
@@ -82,6 +89,9 @@ impl Directory {
         } = if has_extension { Extension::deserialize(input)? } else { Extension::default() };
         let ended_cascades =
             if format_version == 4 { Vec::deserialize(input)? } else { Vec::new() };
+        let resumed_reply_cascade = (named_parameters.first_mut())
+            .and_then(|values| values.0.remove(RESUMED_REPLIES_NAME))
+            .map(CascadeId);
         let mut directory = Self {
             network,
             version,
@@ -91,6 +101,7 @@ impl Directory {
             removed_cascades,
             authority_sets,
             reply_cascades,
+            resumed_reply_cascade,
             ended_cascades,
         };
         for (index, cascade) in directory.cascades.iter_mut().enumerate() {
@@ -103,8 +114,8 @@ impl Directory {
         let mut values_by_id = BTreeMap::from_iter(ids.zip(&mut named_parameters));
         for removed in &mut directory.removed_cascades {
             let values = values_by_id.get_mut(&removed.custodian);
-            let value = values.and_then(|values| values.0.remove(&format_undrained_name(removed)));
-            removed.is_undrained = value.is_some();
+            removed.undrained_version =
+                values.and_then(|values| values.0.remove(&format_undrained_name(removed)));
         }
         for (index, mailbox) in directory.mailboxes.iter_mut().enumerate() {
             let byte = seal_versions.get(index).copied().unwrap_or(1);
@@ -160,8 +171,9 @@ fn collect_stored_values(
         values.extend(relay.bandwidth_mbit.map(|mbit| (format_bandwidth_name(index), mbit.get())));
     }
     let served = removed_cascades.iter().filter(|removed| removed.custodian == cascade.id);
-    let undrained = served.filter(|removed| removed.is_undrained);
-    values.extend(undrained.map(|removed| (format_undrained_name(removed), 1)));
+    values.extend(
+        served.filter_map(|item| Some((format_undrained_name(item), item.undrained_version?))),
+    );
     values
 }
 

@@ -44,6 +44,9 @@ pub struct Directory {
     pub authority_sets: Vec<AuthoritySet>,
     /// Sources read the replies of all these cascades, and newsrooms post to the last.
     pub reply_cascades: Vec<ReplyCascade>,
+    /// Replies may have alternated among the reply cascades up to this one. Encoded among the named values
+    /// of the first cascade.
+    pub resumed_reply_cascade: Option<CascadeId>,
     /// The cascades whose buckets no relay serves any more.
     pub ended_cascades: Vec<EndedCascade>,
 }
@@ -69,10 +72,10 @@ pub struct RemovedCascade {
     pub exit_identities: Vec<PublicIdentity>,
     pub last_batch: BatchNumber,
     pub custodian: CascadeId,
-    /// It was removed before it had drained, so batches after `last_batch` may hold tips. Encoded among
-    /// the named values of `custodian`.
+    /// The version that removed it, if it had not drained. Tips may then be lost, or in batches after
+    /// `last_batch`. Encoded among the named values of `custodian`.
     #[borsh(skip)]
-    pub is_undrained: bool,
+    pub undrained_version: Option<u32>,
 }
 
 /// The record from which an inbox learns that it lacks batches that it can no longer fetch.

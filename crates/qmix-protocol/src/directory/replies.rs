@@ -23,14 +23,35 @@ impl Directory {
         self.reply_cascades.iter().copied().find(|cascade| cascade.id == id)
     }
 
+    /// Returns a number that is lower for cascade `id` than for any cascade whose replies all follow its
+    /// own. Cascades whose replies may alternate have the same number.
+    pub fn compute_reply_rank(&self, id: CascadeId) -> usize {
+        let cascades = &self.reply_cascades;
+        // Release 0.3 only moved a resumed cascade to the end of the list.
+        let is_resumed = |index: &usize| {
+            self.resumed_reply_cascade == Some(cascades[*index].id)
+                || (cascades[..*index].iter())
+                    .any(|earlier| earlier.added_version > cascades[*index].added_version)
+        };
+        let index = cascades.iter().position(|cascade| cascade.id == id);
+        index.max((0..cascades.len()).rfind(is_resumed)).unwrap_or_default()
+    }
+
     /// Drops the reply cascades that are no longer listed. Unless the last one is active, moves
     /// replies to an active cascade, provided that some newsroom's program can send them.
     pub fn update_reply_cascades(&mut self) {
-        let listed =
-            self.reply_cascades.iter().filter(|item| self.get_bucket_group(item.id).is_some());
-        let mut entries = Vec::from_iter(listed.copied());
+        let is_listed = |item: &&ReplyCascade| self.get_bucket_group(item.id).is_some();
+        let mut entries = Vec::from_iter(self.reply_cascades.iter().filter(is_listed).copied());
+        let resumed_id = self.resumed_reply_cascade;
+        let mut merged =
+            self.reply_cascades.iter().rev().skip_while(|item| Some(item.id) != resumed_id);
+        self.resumed_reply_cascade = merged.find(is_listed).map(|item| item.id);
         let first_active = self.cascades.iter().find(|item| item.state == CascadeState::Active);
         if let Some(index) = entries.iter().rposition(|item| self.is_cascade_active(item.id)) {
+            let id = entries[index].id;
+            if self.reply_cascades.last().is_some_and(|last| last.id != id) {
+                self.resumed_reply_cascade = Some(id);
+            }
             entries[index..].rotate_left(1);
         } else if let Some(cascade) = first_active
             && self.mailboxes.iter().any(|mailbox| mailbox.seal_version >= 2)

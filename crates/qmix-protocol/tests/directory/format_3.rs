@@ -37,7 +37,7 @@ fn build_extended_directory() -> Directory {
     let mut directory = Directory { version: 6, ..build_directory() };
     directory.cascades[0].parameters.admission_rate = 900;
     directory.removed_cascades.push(RemovedCascade {
-        is_undrained: false,
+        undrained_version: None,
         id: CascadeId(2),
         exit_identities: (10..14).map(|index| build_relay(index).identity).collect(),
         last_batch: BatchNumber(70),

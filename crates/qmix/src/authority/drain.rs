@@ -171,7 +171,7 @@ impl Removal<'_> {
                 .iter()
                 .map(|relay| relay.identity.clone())
                 .collect(),
-            is_undrained: drained_batch.is_err(),
+            undrained_version: drained_batch.is_err().then_some(u32::try_from(draft.version)?),
             last_batch: if self.is_forced {
                 drained_batch.unwrap_or_default()
             } else {
@@ -229,8 +229,10 @@ impl Removal<'_> {
         let stores = self.list_stores(removed.id, relays);
         let mut batches: Vec<_> = stores.iter().map(|store| store.latest_batch).collect();
         batches.sort();
-        let stored_batch =
-            batches.into_iter().nth_back(relays.len() / 3).filter(|_| removed.is_undrained);
+        let stored_batch = batches
+            .into_iter()
+            .nth_back(relays.len() / 3)
+            .filter(|_| removed.undrained_version.is_some());
         RemovedCascade {
             last_batch: stored_batch.unwrap_or_default().max(removed.last_batch),
             ..removed
@@ -279,8 +281,11 @@ impl Removal<'_> {
     /// Lists `removed` as ended, so that an inbox that lacks any of its batches reports a gap.
     fn end_service(&self, draft: &mut Directory, removed: &RemovedCascade) -> Result<()> {
         self.check_unneeded(removed)?;
-        let (id, last_batch) = (removed.id, (!removed.is_undrained).then_some(removed.last_batch));
-        draft.ended_cascades.push(EndedCascade { id, last_batch, ended_version: draft.version });
+        let (last_batch, ended_version) = match removed.undrained_version {
+            Some(version) => (None, version.into()),
+            None => (Some(removed.last_batch), draft.version),
+        };
+        draft.ended_cascades.push(EndedCascade { id: removed.id, last_batch, ended_version });
         Ok(())
     }
 
@@ -400,7 +405,7 @@ mod tests {
             exit_identities: Vec::new(),
             last_batch,
             custodian: id,
-            is_undrained: false,
+            undrained_version: None,
         };
         Removal { published, answers, is_forced }.find_custodian(&draft, &holder, &removed)
     }
@@ -411,7 +416,7 @@ mod tests {
         answers: &Answers,
         is_forced: bool,
     ) -> Result<Directory> {
-        let mut draft = published.clone();
+        let mut draft = Directory { version: published.version + 1, ..published.clone() };
         draft.cascades.retain(|cascade| cascade.id.0 != 0);
         Removal { published, answers, is_forced }.update_draft(&mut draft, CascadeId(0))?;
         let file = SignedDirectory::decode(&SignedDirectory::new(draft).encode())?;
@@ -441,6 +446,8 @@ mod tests {
         assert!(format!("{error:#}").contains("have not fetched batch 11"), "{error:#}");
         let published = remove_first_cascade(&published, &build_reports(11, 11), false).unwrap();
         assert_eq!(published.ended_cascades[0].last_batch, None);
+        // The first removal was version 1, so a key of version 1 or 2 has no gap.
+        assert_eq!((published.version, published.ended_cascades[0].ended_version), (2, 1));
     }
 
     #[test]

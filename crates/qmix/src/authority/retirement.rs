@@ -39,7 +39,7 @@ pub async fn check_mailbox_is_fetched(
                 _ => 0,
             };
             let mut last_batch = removed.map(|removed| removed.last_batch);
-            if removed.is_some_and(|removed| removed.is_undrained) {
+            if removed.is_some_and(|removed| removed.undrained_version.is_some()) {
                 let latest = exit_group.fetch_batch_before_version(u64::MAX).await;
                 last_batch = last_batch.max(latest.map(|position| position.number));
             }

@@ -134,7 +134,7 @@ fn describe_authorities(previous: &AuthoritySet, current: &AuthoritySet) -> Vec<
 
 fn describe_removed_cascade(removed: &RemovedCascade) -> String {
     let RemovedCascade { id, last_batch, custodian, .. } = removed;
-    let extent = match removed.is_undrained {
+    let extent = match removed.undrained_version.is_some() {
         true => ", although it had not drained".into(),
         false => format!(" up to batch {last_batch}"),
     };

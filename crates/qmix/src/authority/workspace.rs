@@ -263,6 +263,8 @@ impl Workspace {
         let mut directory = draft.directory;
         directory.reply_cascades =
             self.published.iter().flat_map(|item| item.reply_cascades.clone()).collect();
+        directory.resumed_reply_cascade =
+            self.published.as_ref().and_then(|item| item.resumed_reply_cascade);
         directory.update_reply_cascades();
         self.check_draft(&directory)?;
         if self.read_draft()?.is_none_or(|stored| *stored.get_unverified() != directory) {

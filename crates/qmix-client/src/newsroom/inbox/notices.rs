@@ -19,6 +19,9 @@ pub enum Notice {
     OtherInbox,
     /// The service of a cascade ended before the inbox had all its batches.
     EndedCascade { cascade: u32 },
+    /// A cascade was removed before it had delivered all its tips. The directory keeps saying so, so a
+    /// dismissal keeps the row, with a negative identifier.
+    UndrainedCascade { cascade: u32 },
     /// Damage to the database has removed this many tips.
     LostTips { tip_count: u64 },
 }
@@ -32,6 +35,10 @@ impl Notice {
     /// Stores the notice unless the inbox has an equal one.
     pub(super) fn insert_row(self, transaction: &Connection) -> rusqlite::Result<()> {
         let content = serde_json::to_string(&self).expect("a notice has only integer fields");
+        // An ignored row would still write the table's sequence, which fails on a full disk.
+        if transaction.prepare("SELECT 1 FROM notices WHERE content = ?1")?.exists([&content])? {
+            return Ok(());
+        }
         transaction
             .execute("INSERT OR IGNORE INTO notices (content) VALUES (?1)", [content])
             .map(drop)
@@ -51,6 +58,11 @@ impl fmt::Display for Notice {
                 formatter,
                 "tips may be missing: the authority removed cascade {cascade} before this inbox had \
                  all its batches; look for another inbox with this key, or a newer backup"
+            ),
+            Self::UndrainedCascade { cascade } => write!(
+                formatter,
+                "tips may be missing: the authority removed cascade {cascade} before it had drained, so \
+                 its last tips may never arrive"
             ),
             Self::LostTips { tip_count } => write!(
                 formatter,
@@ -78,13 +90,19 @@ impl Inbox {
             let notice = serde_json::from_str(row.get_ref(1)?.as_str()?);
             Ok((row.get(0)?, notice.map_err(FromSqlError::other)?))
         };
-        let sql = "SELECT notice_id, content FROM notices ORDER BY notice_id";
+        let sql = "SELECT notice_id, content FROM notices WHERE notice_id > 0 ORDER BY notice_id";
         self.run(|connection| connection.prepare_cached(sql)?.query_map([], read_notice)?.collect())
     }
 
     /// Removes the notices whose identifier is at most `last_id`.
     pub fn dismiss_notices(&self, last_id: u64) -> Result<(), NewsroomError> {
-        let sql = "DELETE FROM notices WHERE notice_id <= ?1";
-        self.run_transaction(|transaction| transaction.execute(sql, [last_id]).map(drop))
+        let statements = [
+            "UPDATE notices SET notice_id = -notice_id
+             WHERE notice_id BETWEEN 1 AND ?1 AND content GLOB '{\"undrained_cascade\":*'",
+            "DELETE FROM notices WHERE notice_id BETWEEN 1 AND ?1",
+        ];
+        self.run_transaction(|transaction| {
+            statements.iter().try_for_each(|sql| transaction.execute(sql, [last_id]).map(drop))
+        })
     }
 }

@@ -30,7 +30,7 @@ async fn replace_member(group: &mut Group) {
             exit_identities,
             last_batch,
             custodian,
-            is_undrained: false,
+            undrained_version: None,
         };
         directory.removed_cascades.push(removed);
     });

@@ -1,0 +1,19 @@
+# One reply from a fast clock put a later cascade's replies first
+
+**Found.** A model tester of the fixes posted one reply with a clock that was 2 hours ahead, and then moved replies to a new
+cascade. The source read the third reply first.
+
+**Cause.** The [fix for replies that return to a cascade](reactivation-reorders-replies.md) merged all cascades by the
+newsroom's times, although the directory orders them exactly unless replies have returned.
+
+**Fix.** The directory names the last cascade to which replies returned, in a named value that earlier readers ignore. Times
+merge only the cascades up to that one. The order of the list alone shows a first return, but not a second one. No rule on
+the times could work, since a last reply from a fast clock looks like a return.
+
+**Cost.** Authorities of 0.3 cannot sign a directory with that value.
+
+**Tests.** `replies_keep_their_order_in_a_new_cascade_after_the_clock_was_ahead`, `replies_keep_their_order_when_they_return_twice`.
+
+**What remains.** If replies return to a cascade and the newsroom's clock is wrong by more than the time between two of them,
+they can be out of order (`known_issue_replies_that_return_to_a_cascade_keep_their_order_despite_a_wrong_clock`). An exact
+order needs the directory version in each reply file, which is a new format for every source.
