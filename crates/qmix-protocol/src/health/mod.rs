@@ -4,6 +4,7 @@
 mod cascade;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 pub use crate::message::heartbeat::{CascadeHealth, Heartbeat, OwnState};
@@ -14,6 +15,10 @@ use crate::ids::{GroupIndex, MemberSet, Peer, Time};
 
 /// Heartbeats are most of an idle relay's cost, so one that is unchanged follows after two intervals.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// A changed flag is sent early, but no sooner after the last heartbeat, since a peer can toggle some.
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A longer time between two polls means that the member was paused or suspended.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A peer that is silent for this long no longer counts toward its group's quorum.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -25,7 +30,13 @@ pub struct Health {
     next_heartbeat: Time,
     /// What was sent at the start of the current interval.
     sent: Option<Heartbeat>,
+    /// The earliest time at which a changed flag is sent.
+    next_early_heartbeat: Time,
     first_poll_time: Option<Time>,
+    /// The time of the latest poll or heartbeat.
+    last_active_time: Option<Time>,
+    /// The time in which the member last did not run.
+    last_pause: Option<Range<Time>>,
     /// A heartbeat has arrived since the last evaluation.
     is_outdated: bool,
 }
@@ -39,8 +50,19 @@ impl Health {
     }
 
     pub fn handle_heartbeat(&mut self, now: Time, from: Peer, heartbeat: Heartbeat) {
-        self.peers.insert(from, (now, heartbeat));
+        self.record_activity(now);
+        // What is processed just after a pause may have been buffered since its start.
+        let pause =
+            self.last_pause.as_ref().filter(|pause| now.since(pause.end) < HEARTBEAT_INTERVAL);
+        self.peers.insert(from, (pause.map_or(now, |pause| pause.start), heartbeat));
         self.is_outdated = true;
+    }
+
+    fn record_activity(&mut self, now: Time) {
+        let start = self.last_active_time.replace(now).unwrap_or(now);
+        if now.since(start) > MAX_POLL_INTERVAL {
+            self.last_pause = Some(start..now);
+        }
     }
 
     /// Returns the other members of `group` that are reachable and whose state satisfies `predicate`.
@@ -87,6 +109,7 @@ impl Health {
     }
 
     pub fn poll(&mut self, context: &mut Context, state: OwnState) {
+        self.record_activity(context.now);
         let is_heartbeat_due = context.is_due(self.next_heartbeat)
             || state.is_disk_stalled != self.own.state.is_disk_stalled;
         if !std::mem::take(&mut self.is_outdated) && !is_heartbeat_due {
@@ -109,13 +132,17 @@ impl Health {
         let cascade = self.evaluate_cascade(context);
         let has_delivered = cascade.delivered_batch > self.own.cascade.delivered_batch;
         self.own.cascade = cascade;
-        if is_heartbeat_due || previous_flags != get_flags(&self.own) || has_delivered {
+        if previous_flags != get_flags(&self.own) {
+            self.next_heartbeat = self.next_heartbeat.min(self.next_early_heartbeat);
+        }
+        if context.is_due(self.next_heartbeat) || is_heartbeat_due || has_delivered {
             self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
             context.is_due(self.next_heartbeat);
             if self.sent.take_if(|sent| *sent == self.own).is_some() {
                 return;
             }
             self.sent = Some(self.own.clone());
+            self.next_early_heartbeat = context.now + MIN_HEARTBEAT_INTERVAL;
             for group in context.list_linked_groups() {
                 context.send_to_group(group, self.own.clone());
             }

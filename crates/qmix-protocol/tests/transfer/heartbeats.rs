@@ -7,8 +7,8 @@ use qmix_crypto::IdentitySecret;
 use qmix_protocol::api::RefusalReason;
 use qmix_protocol::committee::Committee;
 use qmix_protocol::context::{Context, MemberConfig};
-use qmix_protocol::health::{CascadeHealth, Health, OwnState};
-use qmix_protocol::{Action, BatchNumber, CascadeId, GroupIndex, Message, Peer, Time};
+use qmix_protocol::health::{CascadeHealth, Health, Heartbeat, OwnState};
+use qmix_protocol::{Action, BatchNumber, CascadeId, GroupIndex, MemberIndex, Message, Peer, Time};
 
 use crate::group::Group;
 
@@ -25,6 +25,41 @@ fn only_unchanged_heartbeats_are_skipped_and_never_two_in_a_row() {
     let send_times: Vec<_> = (0..=6000).step_by(100).filter(sends_heartbeat).collect();
     // At 2,000 ms the member notices that it is isolated.
     assert_eq!(send_times, [0, 800, 1600, 2000, 2800, 3600, 4000, 4400, 5200, 6000]);
+}
+
+fn build_peer(member: u8) -> Peer {
+    Peer { group: GroupIndex(0), member: MemberIndex(member) }
+}
+
+#[test]
+fn peer_that_toggles_its_isolation_causes_at_most_ten_heartbeats_per_second() {
+    let (mut group, mut health) = (Group::new(), Health::default());
+    let context = &mut group.get_node(0).context;
+    let sends_heartbeat = |&time_ms: &u64| {
+        context.now = Time(Duration::from_millis(time_ms));
+        let heartbeat = Heartbeat { is_isolated: time_ms % 2 == 0, ..Heartbeat::default() };
+        health.handle_heartbeat(context.now, build_peer(1), heartbeat);
+        health.poll(context, OwnState::default());
+        !std::mem::take(&mut context.actions).is_empty()
+    };
+    let count = (0..4000).filter(sends_heartbeat).filter(|&time_ms| time_ms >= 3000).count();
+    assert!((1..=10).contains(&count), "{count} heartbeats");
+}
+
+#[test]
+fn heartbeats_that_were_buffered_during_a_pause_make_no_quorum() {
+    let (mut group, mut health) = (Group::new(), Health::default());
+    let context = &mut group.get_node(0).context;
+    let mut is_available = |time_ms| {
+        context.now = Time(Duration::from_millis(time_ms));
+        for member in 1..7 {
+            health.handle_heartbeat(context.now, build_peer(member), Heartbeat::default());
+        }
+        health.poll(context, OwnState::default());
+        health.cascade().unavailable.is_none()
+    };
+    assert!((0..=3200).step_by(400).all(&mut is_available));
+    assert_eq!([9000, 9100, 9400].map(is_available), [false, false, true]);
 }
 
 /// Returns the 21 members of a cascade.
