@@ -211,8 +211,16 @@ fn expected_miss_of_the_saved_share_fails_once_it_is_met_and_excuses_nothing_els
         ("min_saved_percent = 99.9\nmax_end_to_end_seconds = 12", &[ViolationKind::Late]),
     ] {
         let text = format!("[expectations]\nexpects_saved_percent_miss = true\n{expectations}");
+        let text = format!("[parameters]\nadmission_rate = 1\n{text}");
         assert_eq!(list_kinds(&check_history(&text, HISTORY)), expected_kinds, "{expectations}");
     }
+}
+
+#[test]
+fn expected_miss_of_the_saved_share_excuses_no_refusal_below_the_rate() {
+    let text = "[parameters]\nadmission_rate = 10\n\
+                [expectations]\nexpects_saved_percent_miss = true\nmin_saved_percent = 99.9";
+    assert_eq!(list_kinds(&check_history(text, HISTORY)), [ViolationKind::UnmetExpectation]);
 }
 
 #[test]

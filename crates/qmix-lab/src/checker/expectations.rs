@@ -5,6 +5,9 @@ use super::resources::compute_growth_percent;
 use crate::report::{Report, ViolationKind};
 use crate::scenario::Scenario;
 
+/// With `expects_saved_percent_miss`, a run must still save this part of its load up to `admission_rate`.
+const MIN_ADMITTED_FRACTION: f64 = 0.9;
+
 pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mut Violations) {
     let (expected, measurements) = (&scenario.expectations, &report.measurements);
     if report.tips.saved == 0 {
@@ -35,12 +38,24 @@ pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mu
     let to_float = |limit: Option<u64>| limit.map(|limit| limit as f64);
     let overload_seconds = expected.overload_after_seconds.unwrap_or(f64::INFINITY);
     let rows = report.timeline.iter().filter(|row| f64::from(row.second) < overload_seconds);
-    let (saved_count, offered_count) =
-        rows.fold((0, 0), |(saved, offered), row| (saved + row.saved, offered + row.offered));
+    let (saved_count, offered_count) = rows
+        .clone()
+        .fold((0, 0), |(saved, offered), row| (saved + row.saved, offered + row.offered));
     let saved_percent = 100.0 * saved_count as f64 / offered_count.max(1) as f64;
     let last_saved_second = report.timeline.iter().rfind(|row| row.saved > 0);
-    let min_saved_percent =
-        expected.min_saved_percent.filter(|_| !expected.expects_saved_percent_miss);
+    let (min_saved_percent, min_throughput) = if expected.expects_saved_percent_miss {
+        let min_rate = MIN_ADMITTED_FRACTION
+            * f64::from(scenario.parameters.admission_rate)
+            * f64::from(scenario.topology.cascades);
+        let min_count: f64 =
+            rows.map(|row| min_rate.min(MIN_ADMITTED_FRACTION * row.offered as f64)).sum();
+        (
+            Some(100.0 * min_count / offered_count.max(1) as f64),
+            expected.min_throughput.map(|limit| limit.min(min_rate)),
+        )
+    } else {
+        (expected.min_saved_percent, expected.min_throughput)
+    };
     if expected.expects_saved_percent_miss
         && expected.min_saved_percent.is_none_or(|limit| saved_percent >= limit)
     {
@@ -50,7 +65,7 @@ pub(super) fn check_report(scenario: &Scenario, report: &Report, violations: &mu
     }
     let minimums = [
         ("min_saved_percent", min_saved_percent, saved_percent),
-        ("min_throughput", expected.min_throughput, compute_throughput(scenario, report)),
+        ("min_throughput", min_throughput, compute_throughput(scenario, report)),
         ("min_epoch_count", to_float(expected.min_epoch_count), report.epoch_count as f64),
         (
             "min_max_tips_per_batch",

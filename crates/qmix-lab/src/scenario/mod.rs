@@ -165,7 +165,8 @@ pub struct Expectations {
     pub max_end_to_end_seconds: Option<f64>,
     pub max_p99_delivery_seconds: Option<f64>,
     pub min_saved_percent: Option<f64>,
-    /// The run is expected to miss `min_saved_percent`, and fails if it meets it.
+    /// The run is expected to miss `min_saved_percent`, and fails if it meets it. That limit and
+    /// `min_throughput` then fall to 90% of the load that is within `admission_rate`.
     pub expects_saved_percent_miss: bool,
     /// `min_saved_percent` does not count the tips that are submitted from this time on.
     pub overload_after_seconds: Option<f64>,

@@ -148,6 +148,20 @@ fn stall_below_the_latency_limit_causes_no_refusal() {
 }
 
 #[test]
+fn gateway_refuses_while_its_groups_mixing_is_behind_although_no_batch_is_late() {
+    let mut group = build_group(1000);
+    group.is_retiring = false;
+    group.nodes[0].entry.set_first_unmixed_batch(BatchNumber(1));
+    assert_eq!(measure_saved_rate(&mut group, 0..1, 1), 200);
+    group.run_for_ms(11_000);
+    let status = group.get_status(0);
+    assert_eq!(status.refusal.unwrap().reason, RefusalReason::Overloaded);
+    assert!(status.alarms.is_empty() && measure_saved_rate(&mut group, 0..1, 1) == 0);
+    group.nodes[0].entry.set_first_unmixed_batch(BatchNumber(u64::MAX));
+    assert_eq!(measure_saved_rate(&mut group, 0..1, 1), 200);
+}
+
+#[test]
 fn late_batch_of_few_tips_raises_an_alarm_and_only_a_growing_backlog_closes_the_cascade() {
     let mut group = build_group(1000);
     group.is_retiring = false;
