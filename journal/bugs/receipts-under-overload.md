@@ -26,8 +26,8 @@ With 1 core nothing is refused. With 0.6 cores and two stalling members per grou
 limit is also at least 400 tips/s, because a small job's time is mostly scheduling delay, and a busy machine would refuse
 small loads. With 0.4 cores and two stalling members, tips then take 33 s.
 
-**Cost.** Slow or shared processors admit less, and are half idle. A machine that only just passes `qmix relay check` may
-admit less than its `admission_rate`. Heartbeats have two more fields.
+**Cost.** Slow or shared processors admit less, and are half idle. `qmix relay check`
+[requires the same](check-passed-processors-that-limit-tips.md). Heartbeats have two more fields.
 
 **Tests.** `saturated_processors_make_no_saved_tip_late`, `entry_group_learns_of_more_than_f_slow_processors_in_any_group`,
 `entry_group_whose_mixing_falls_behind_refuses_before_a_batch_is_late`, and for the remainder

@@ -1,8 +1,8 @@
-//! The erasure code: each member has one shard of a chunk, and any f+1 shards give the chunk.
+//! The erasure code: each member has one shard of a chunk, and any k shards give the chunk.
 //!
-//! It is a Reed-Solomon code over GF(2^16). The shard of member i is a polynomial of degree f at
-//! point i, and those of members 0 to f are the chunk itself. So one interpolation both encodes and
-//! decodes, and computes only the shards that are needed.
+//! It is a Reed-Solomon code over GF(2^16). The shard of member i is a polynomial of degree k-1 at
+//! point i, and those of the first k members are the chunk itself. So one interpolation both encodes
+//! and decodes, and computes only the shards that are needed.
 
 use bytes::Bytes;
 use qmix_crypto::{Chunk, LayerLayout};
@@ -11,7 +11,7 @@ use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, GfElement, ta
 
 use crate::blob::Blob;
 use crate::ids::{MemberIndex, MemberSet};
-use crate::message::transfer::{ChunkSummary, Header};
+use crate::message::transfer::{ChunkSummary, Header, ObjectId, Part};
 
 /// The block size of the Reed-Solomon library.
 const SHARD_ALIGNMENT_BYTES: usize = 64;
@@ -22,6 +22,32 @@ type Block = [u8; SHARD_ALIGNMENT_BYTES];
 /// A member's index and its shard, whose trailing zeros may be left out.
 type Point<'a> = (usize, &'a [u8]);
 
+#[derive(Clone, Copy, Debug)]
+pub struct ErasureCode {
+    /// The number k of shards that give a chunk.
+    pub required_shard_count: usize,
+}
+
+impl ErasureCode {
+    /// Returns the code of every object but a step. f+1 honest members have such an object.
+    pub fn new(layout: LayerLayout) -> Self {
+        Self { required_shard_count: layout.fault_count() + 1 }
+    }
+
+    /// Returns the code of the steps, whose shards only 2f holders push. See
+    /// [`crate::committee::Committee::get_shard_senders`].
+    pub fn for_steps(layout: LayerLayout) -> Self {
+        Self { required_shard_count: layout.fault_count() }
+    }
+
+    pub fn for_object(layout: LayerLayout, object: ObjectId) -> Self {
+        match object {
+            ObjectId::Batch(_, Part::Step { .. }) => Self::for_steps(layout),
+            _ => Self::new(layout),
+        }
+    }
+}
+
 /// One member's shards of all chunks of a blob.
 #[derive(Clone, derive_more::Debug)]
 pub struct Fragment {
@@ -31,30 +57,25 @@ pub struct Fragment {
 }
 
 impl Fragment {
-    pub fn encode(blob: &Blob, layout: LayerLayout, sender: MemberIndex) -> Self {
-        Self::encode_chunks(blob.chunks.par_iter().cloned(), layout, sender)
+    pub fn encode(blob: &Blob, code: ErasureCode, sender: MemberIndex) -> Self {
+        Self::encode_chunks(blob.chunks.par_iter().cloned(), code, sender)
     }
 
     /// The fragment shares no memory with `chunks`, so each chunk is freed once it is encoded.
     pub fn encode_chunks(
         chunks: impl IndexedParallelIterator<Item = Chunk>,
-        layout: LayerLayout,
+        code: ErasureCode,
         sender: MemberIndex,
     ) -> Self {
-        let encode = |chunk: Chunk| {
-            (ChunkSummary::from(&chunk), encode_shard(layout, chunk.bytes(), sender))
-        };
+        let encode =
+            |chunk: Chunk| (ChunkSummary::from(&chunk), encode_shard(code, chunk.bytes(), sender));
         let (summaries, shards): (Vec<_>, _) = chunks.map(encode).unzip();
         Self { header: Header(summaries.into()), shards }
     }
 }
 
-fn count_required_shards(layout: LayerLayout) -> usize {
-    layout.fault_count() + 1
-}
-
-fn get_shard_length(layout: LayerLayout, chunk_length: usize) -> usize {
-    let length = chunk_length.div_ceil(count_required_shards(layout));
+fn get_shard_length(code: ErasureCode, chunk_length: usize) -> usize {
+    let length = chunk_length.div_ceil(code.required_shard_count);
     length.max(1).next_multiple_of(SHARD_ALIGNMENT_BYTES)
 }
 
@@ -66,7 +87,7 @@ fn compute_coefficient(points: &[Point], index: usize, target: usize) -> GfEleme
     factors.sum::<i32>().rem_euclid(GF_MODULUS.into()) as GfElement
 }
 
-/// Appends the shard of member `target` to `output`, given f+1 `points`.
+/// Appends the shard of member `target` to `output`, given k `points`.
 fn append_shard(points: &[Point], target: usize, shard_length: usize, output: &mut Vec<u8>) {
     if let Some((_, shard)) = points.iter().find(|(index, _)| *index == target) {
         output.extend_from_slice(shard);
@@ -90,22 +111,22 @@ fn append_shard(points: &[Point], target: usize, shard_length: usize, output: &m
     }
 }
 
-fn encode_shard(layout: LayerLayout, chunk: &[u8], sender: MemberIndex) -> Bytes {
-    let shard_length = get_shard_length(layout, chunk.len());
+fn encode_shard(code: ErasureCode, chunk: &[u8], sender: MemberIndex) -> Bytes {
+    let shard_length = get_shard_length(code, chunk.len());
     let parts = chunk.chunks(shard_length).chain(std::iter::repeat(&[][..]));
-    let points: Vec<_> = (0..count_required_shards(layout)).zip(parts).collect();
+    let points: Vec<_> = (0..code.required_shard_count).zip(parts).collect();
     let mut shard = Vec::with_capacity(shard_length);
     append_shard(&points, sender.index(), shard_length, &mut shard);
     shard.into()
 }
 
-/// Combines exactly f+1 `shards` of the right length.
+/// Combines exactly k `shards` of the right length.
 fn combine_shards<'a>(
-    layout: LayerLayout,
+    code: ErasureCode,
     chunk_length: usize,
     shards: impl Iterator<Item = &'a (MemberIndex, Bytes)>,
 ) -> Chunk {
-    let shard_length = get_shard_length(layout, chunk_length);
+    let shard_length = get_shard_length(code, chunk_length);
     let points: Vec<_> = shards.map(|(sender, shard)| (sender.index(), &shard[..])).collect();
     let mut bytes = Vec::with_capacity(points.len() * shard_length);
     (0..points.len()).for_each(|target| append_shard(&points, target, shard_length, &mut bytes));
@@ -113,27 +134,26 @@ fn combine_shards<'a>(
     Chunk::new(bytes.into())
 }
 
-/// Returns the chunk of `summary` if f+1 of `shards` are right, with the senders of those that were
+/// Returns the chunk of `summary` if k of `shards` are right, with the senders of those that were
 /// found to be wrong. The senders must be distinct members.
 pub fn decode_chunk(
-    layout: LayerLayout,
+    code: ErasureCode,
     summary: ChunkSummary,
     shards: &[(MemberIndex, Bytes)],
 ) -> Option<(Chunk, MemberSet)> {
     let chunk_length = summary.length as usize;
-    let shard_length = get_shard_length(layout, chunk_length);
+    let shard_length = get_shard_length(code, chunk_length);
     let usable = shards.iter().filter(|(_, shard)| shard.len() == shard_length);
     let senders: MemberSet = usable.map(|(sender, _)| *sender).collect();
     let mut suspects = MemberSet::EMPTY;
-    for subset in
-        senders.iter_subsets().filter(|subset| subset.len() == count_required_shards(layout))
+    for subset in senders.iter_subsets().filter(|subset| subset.len() == code.required_shard_count)
     {
         let select =
             |members: MemberSet| shards.iter().filter(move |(sender, _)| members.contains(*sender));
-        let chunk = combine_shards(layout, chunk_length, select(subset));
+        let chunk = combine_shards(code, chunk_length, select(subset));
         if chunk.digest() == summary.digest {
             let wrong = select(suspects.difference(subset))
-                .filter(|(sender, shard)| *shard != encode_shard(layout, chunk.bytes(), *sender));
+                .filter(|(sender, shard)| *shard != encode_shard(code, chunk.bytes(), *sender));
             let faulty_senders = wrong.map(|(sender, _)| *sender).collect();
             return Some((chunk, faulty_senders));
         }

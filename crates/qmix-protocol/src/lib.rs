@@ -18,7 +18,7 @@ pub mod ledger;
 pub mod link_share;
 pub mod mailbox;
 pub mod packet_format;
-mod peel_timer;
+pub mod peel_timer;
 mod peer_blocklist;
 pub mod rate_limit;
 pub mod replies;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::committee::Committee;
 use crate::directory::capacity::PacketWork;
+use crate::fragment::ErasureCode;
 use crate::ids::Peer;
 
 /// A peer may use its mean share of this duration at once. It exceeds the batch interval.
@@ -21,16 +22,18 @@ pub struct LinkShare {
 impl LinkShare {
     /// `committee` is that of the sender or the receiver.
     pub fn new(committee: &Committee, sender: Peer, receiver: Peer) -> Self {
-        let required_count = (committee.fault_count() + 1) as f64;
+        let required_count = ErasureCode::new(committee.layout).required_shard_count as f64;
+        let step_shard_count = ErasureCode::for_steps(committee.layout).required_shard_count as f64;
         let copy_count = PacketWork::new(committee.layout).copy_count;
         let fragment_fraction = (copy_count * required_count).recip();
         let (mean_fraction, peak_fraction) = match sender.group.cmp(&receiver.group) {
             Ordering::Equal => {
                 let joins = committee.iter_joins(receiver.member);
                 let steps =
-                    joins.filter(|step| committee.get_holders(step - 1).contains(sender.member));
+                    joins.filter(|step| committee.get_shard_senders(*step).contains(sender.member));
+                let step_fraction = steps.count() as f64 / (copy_count * step_shard_count);
                 // One further fragment covers the sender's lane or the exit's output, and fetches.
-                ((steps.count() + 1) as f64 * fragment_fraction, required_count.recip())
+                (step_fraction + fragment_fraction, required_count.recip())
             }
             // The sender passes its fragment of a handoff to all members at once.
             Ordering::Less => (fragment_fraction, (committee.member_count() as f64).recip()),

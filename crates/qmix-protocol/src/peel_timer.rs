@@ -2,23 +2,29 @@
 
 use std::time::Duration;
 
+use qmix_crypto::LayerLayout;
+
 use crate::config::MemberConfig;
+use crate::directory::Parameters;
 use crate::directory::capacity::PacketWork;
 use crate::ids::Time;
 
 /// The part of its time for which a member may peel. It also verifies, codes and transfers packets,
 /// and a batch's layers run in sequence.
-const MAX_UTILIZATION: f64 = 0.5;
+pub const MAX_UTILIZATION: f64 = 0.5;
 /// The weight of a job falls by a factor of e in this time. The result outlasts any idle time.
 const TIME_CONSTANT: Duration = Duration::from_secs(10);
 /// A longer time between two results counts as this much, because the process may have been paused.
 const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(2);
 
 /// Returns the packets per second, beside the cover, that a member with `peel_nanoseconds` mixes in time.
-pub fn compute_mixing_rate(config: &MemberConfig, peel_nanoseconds: u32) -> f64 {
-    let layer_count = PacketWork::new(config.signer.committee.layout).layer_count;
-    let cover_rate = f64::from(config.parameters.min_batch_size)
-        / config.parameters.get_min_batch_interval().as_secs_f64();
+pub fn compute_mixing_rate(
+    parameters: &Parameters,
+    layout: LayerLayout,
+    peel_nanoseconds: u32,
+) -> f64 {
+    let layer_count = PacketWork::new(layout).layer_count;
+    let cover_rate = parameters.compute_cover_rate();
     MAX_UTILIZATION * 1e9 / (f64::from(peel_nanoseconds) * layer_count) - cover_rate
 }
 
@@ -57,6 +63,8 @@ impl PeelTimer {
         let nanoseconds = (1e9 * self.busy_seconds / self.peeled_packet_count.max(1.0)) as u32;
         let lane_count = config.signer.committee.member_count() as f64;
         let max_rate = lane_count * config.compute_lane_rate(&config.directory);
-        if compute_mixing_rate(config, nanoseconds) < max_rate { nanoseconds } else { 0 }
+        let rate =
+            compute_mixing_rate(&config.parameters, config.signer.committee.layout, nanoseconds);
+        if rate < max_rate { nanoseconds } else { 0 }
     }
 }

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use bytes::Bytes;
 use qmix::devnet::NetworkSpec;
+use qmix_crypto::BUCKET_ENTRY_BYTES;
 use qmix_crypto::packet::MIXED_PACKET_BYTES;
-use qmix_crypto::{BUCKET_ENTRY_BYTES, LayerLayout};
 use qmix_protocol::MemberIndex;
-use qmix_protocol::transfer::{Header, Message, ObjectId, Part, decode_chunk};
+use qmix_protocol::transfer::{ErasureCode, Header, Message, ObjectId, Part, decode_chunk};
 use rayon::prelude::*;
 
 use super::disks::get_peer;
@@ -23,22 +23,19 @@ pub(super) type Steps = BTreeMap<usize, Vec<Vec<ObservedPacket>>>;
 /// What all members sent of one object.
 #[derive(Default)]
 struct Transfer {
-    header: Option<Header>,
+    header: Option<(ErasureCode, Header)>,
     /// By the chunk's index: the time of its first shard, and its shards.
     chunks: BTreeMap<u32, (u64, Vec<(MemberIndex, Bytes)>)>,
 }
 
 impl Transfer {
     /// Returns `None` unless the object crossed the links in full.
-    fn decode_packets(
-        &self,
-        layout: LayerLayout,
-        packet_length: usize,
-    ) -> Option<Vec<ObservedPacket>> {
+    fn decode_packets(&self, packet_length: usize) -> Option<Vec<ObservedPacket>> {
         let mut packets = Vec::new();
-        for (index, &summary) in (0..).zip(self.header.as_ref()?.0.iter()) {
+        let (code, header) = self.header.as_ref()?;
+        for (index, &summary) in (0..).zip(header.0.iter()) {
             let (time, shards) = self.chunks.get(&index)?;
-            let bytes = decode_chunk(layout, summary, shards)?.0.bytes().clone();
+            let bytes = decode_chunk(*code, summary, shards)?.0.bytes().clone();
             packets.extend(bytes.chunks(packet_length).map(|item| (bytes.slice_ref(item), *time)));
         }
         Some(packets)
@@ -65,8 +62,8 @@ pub(super) fn read_transfers(spec: &NetworkSpec, run: &Run) -> Result<impl Itera
             let step = peer.group.index() * layer_count + step;
             let slices = batches.entry(batch).or_default().entry(step).or_default();
             slices.resize_with(slices.len().max(slice + 1), Transfer::default);
-            if let Message::Header { header, .. } = message {
-                slices[slice].header = Some(header);
+            if let Message::Header { object, header } = message {
+                slices[slice].header = Some((ErasureCode::for_object(layout, object), header));
             } else if let Message::Shard { index, bytes, .. } = message {
                 let (first_time, shards) =
                     slices[slice].chunks.entry(index).or_insert((time, vec![]));
@@ -78,7 +75,7 @@ pub(super) fn read_transfers(spec: &NetworkSpec, run: &Run) -> Result<impl Itera
     let decode_step = move |(step, slices): (usize, Vec<Transfer>)| {
         let is_exit_output = step == usize::from(spec.group_count) * layer_count;
         let packet_length = if is_exit_output { BUCKET_ENTRY_BYTES } else { MIXED_PACKET_BYTES };
-        let slices = slices.iter().map(|slice| slice.decode_packets(layout, packet_length));
+        let slices = slices.iter().map(|slice| slice.decode_packets(packet_length));
         Some((step, slices.collect::<Option<_>>()?))
     };
     Ok(batches

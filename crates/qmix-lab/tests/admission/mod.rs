@@ -56,12 +56,14 @@ fn derive_rate(bandwidth_mbit: u32) -> f64 {
     Parameters::default().derive_admission_rate(LayerLayout::new(2).unwrap(), bandwidth_mbit).into()
 }
 
-/// Returns the tips per second that fill a link of `bandwidth_mbit` beside the cover.
+/// Returns the tips per second that fill a link of `bandwidth_mbit` beside the cover, while five
+/// lanes carry them.
 fn compute_tip_capacity(bandwidth_mbit: u32) -> f64 {
-    let parameters = Parameters::default();
-    let cover_rate =
-        1e3 * f64::from(parameters.min_batch_size) / f64::from(parameters.min_batch_interval_ms);
-    PacketWork::new(LayerLayout::new(2).unwrap()).compute_link_capacity(bandwidth_mbit) - cover_rate
+    let cover_rate = Parameters::default().compute_cover_rate();
+    let mut work = PacketWork::new(LayerLayout::new(2).unwrap());
+    // A gateway sends its lane to six members, and the lane has a fifth of the tips, not a seventh.
+    work.copy_count += 6.0 / 5.0 - 6.0 / 7.0;
+    work.compute_link_capacity(bandwidth_mbit) - cover_rate
 }
 
 fn assert_only_late_tips(report: &Report) {
@@ -153,15 +155,18 @@ fn late_batches_of_mostly_cover_cause_an_alarm_and_no_refusal() {
     assert!(matches!(alarms[..], [text] if text.contains("delivers late")), "{alarms:?}");
 }
 
-/// The processors carry about two thirds of a load that is below the derived rate.
+/// The processors carry about two thirds of a load that is below the rate.
 fn run_saturated_cascade(faults: &str) -> Report {
     let text = "name = 'test'\nseed = 1\nduration_seconds = 45\ntraffic.rate = [[0, 1500]]\n\
-                network = { delay_ms = [50, 300], bandwidth_mbit = 1000 }";
+                network = { delay_ms = [50, 300], bandwidth_mbit = 1000 }\n\
+                parameters.admission_rate = 1515";
     let specification =
         Specification { scale: 125.try_into().unwrap(), cores: 0.4, ..Default::default() };
     let scenario = Scenario::parse(&format!("{text}\n{faults}")).unwrap();
     let report = run_scenario(&scenario, specification, None, false).unwrap();
     assert_only_late_tips(&report);
+    // 90% of the lowest limit, which is 400 tips/s.
+    assert!(report.tips.saved >= 360 * 45, "{report}");
     report
 }
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use qmix_crypto::Chunk;
 use qmix_protocol::blob::Blob;
-use qmix_protocol::transfer::{self, Fragment, ObjectId, Part, decode_chunk};
+use qmix_protocol::transfer::{self, ErasureCode, Fragment, ObjectId, Part, decode_chunk};
 use qmix_protocol::{BatchNumber, Epoch, MemberIndex, Message};
 
 use crate::group::{Group, MIN_BATCH_SIZE, Tip, convert_posted};
 
-/// The first step that members 0, 1 and 2 all send. Their shards are the thirds of a chunk.
+/// The first step that members 0, 1 and 2 all attest.
 const STEP: usize = 7;
 const OBJECT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Step { step: STEP as u8, slice: 0 });
 
@@ -29,10 +29,10 @@ fn mix_victim(group: &mut Group) -> Tip {
 }
 
 /// Returns the true step with only the victim's packet in its first two thirds. The shards of members
-/// 0 and 1 and the true shard of member 2 decode to it, so only the count of headers can reject it.
+/// 0 and 1 decode to it, so only the count of headers can reject it.
 fn forge_step() -> Blob {
     let mut group = Group::start();
-    let (victim, layout) = (mix_victim(&mut group), group.committee.layout);
+    let (victim, code) = (mix_victim(&mut group), ErasureCode::for_steps(group.committee.layout));
     let (mut summary, mut shards) = (None, Vec::new());
     for (sender, message) in &group.messages {
         match message {
@@ -45,31 +45,36 @@ fn forge_step() -> Blob {
             _ => {}
         }
     }
-    let mut bytes = decode_chunk(layout, summary.unwrap(), &shards).unwrap().0.bytes().to_vec();
-    bytes[..2 * shards[0].1.len()].fill(0);
+    let mut bytes = decode_chunk(code, summary.unwrap(), &shards).unwrap().0.bytes().to_vec();
+    let forged_length = bytes.len() * 2 / 3;
+    bytes[..forged_length].fill(0);
     let peeled = group.peel_packets(0..STEP, &[convert_posted(&[victim.packet])]);
     bytes[..peeled.byte_count()].copy_from_slice(peeled.chunks[0].bytes());
-    let forged = Blob { chunks: vec![Chunk::new(bytes.into())] };
-    let shard = Fragment::encode(&forged, layout, MemberIndex(2)).shards.remove(0);
-    assert!(shards.contains(&(MemberIndex(2), shard)));
-    forged
+    Blob { chunks: vec![Chunk::new(bytes.into())] }
 }
 
 /// The first `colluder_count` members send the forged step. Runs are deterministic, so it fits this one.
 fn run_attack(colluder_count: usize) -> Outcome {
     let (mut group, forged) = (Group::start(), forge_step());
     let layout = group.committee.layout;
+    let code = ErasureCode::for_steps(layout);
     let peel_forged = |step| group.peel_packets(STEP..step, &forged.to_slices());
     let results: Vec<_> = (STEP + 1..=layout.layer_count()).map(peel_forged).collect();
 
     let mut delayed_senders = BTreeSet::new();
     group.interceptor = Box::new(move |sender, mut message| {
         let is_colluder = sender.index() < colluder_count;
-        let forge_fragment = || Fragment::encode(&forged, layout, sender);
+        let forge_fragment = || Fragment::encode(&forged, code, sender);
         match &mut message {
             Message::Transfer(transfer::Message::Header { object: OBJECT, header }) => {
                 if is_colluder {
-                    *header = forge_fragment().header;
+                    let mut fragment = forge_fragment();
+                    *header = fragment.header;
+                    // A colluder sends its shard even if an honest holder would push only the header.
+                    let (object, bytes) = (OBJECT, fragment.shards.remove(0));
+                    let shard =
+                        transfer::Message::Shard { object, index: 0, bytes, is_repeat: false };
+                    return vec![message, shard.into()];
                 } else if delayed_senders.insert(sender) {
                     // The true step is incomplete until the joiner requests it again.
                     return vec![];
@@ -92,7 +97,7 @@ fn run_attack(colluder_count: usize) -> Outcome {
             header.describes_blob(result)
         }
         Message::Transfer(transfer::Message::Shard { bytes, .. }) => {
-            Fragment::encode(result, layout, sender).shards.contains(bytes)
+            Fragment::encode(result, code, sender).shards.contains(bytes)
         }
         _ => false,
     };

@@ -10,10 +10,15 @@ const MOVING_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-de
 const MOVING_FLOOD: &str = include_str!("../../../../scenarios/simulated/worst-moving-flood.toml");
 const LAST_BATCH: &str = include_str!("../../../../scenarios/simulated/worst-last-batch.toml");
 
+/// The part of the load within the rate that every attack must leave saved.
+const MIN_SAVED_FRACTION: f64 = 0.9;
+
 fn verify_deadline(scenario: &Scenario, scale: u32) -> Report {
     let specification = Specification { scale: scale.try_into().unwrap(), ..Default::default() };
     let report = run_scenario(scenario, specification, None, false).unwrap();
-    assert!(report.passed && report.tips.saved > 0, "{report}");
+    let admitted_count = f64::from(scenario.parameters.admission_rate) * scenario.duration_seconds;
+    let min_saved_count = MIN_SAVED_FRACTION * admitted_count.min(report.tips.offered as f64);
+    assert!(report.passed && report.tips.saved as f64 >= min_saved_count, "{report}");
     report
 }
 
@@ -22,7 +27,7 @@ fn verify_no_refusal_below_the_rate(text: &str, load: u32, scale: u32) {
     let rate = Scenario::parse(text).unwrap().parameters.admission_rate;
     let text = text.replace(&format!("[[0, {load}]]"), &format!("[[0, {}]]", rate * 88 / 100));
     let report = verify_deadline(&Scenario::parse(&text).unwrap(), scale);
-    assert_eq!(report.tips.saved, report.tips.offered, "{report}");
+    assert!(report.tips.saved == report.tips.offered, "tips were refused below the rate: {report}");
 }
 
 #[test]
@@ -51,6 +56,11 @@ fn worst_attack_of_a_moving_pair_keeps_the_deadline() {
 }
 
 #[test]
+fn worst_attack_of_a_moving_pair_keeps_the_deadline_at_another_scale() {
+    verify_deadline(&Scenario::parse(MOVING_PAIR).unwrap(), 100);
+}
+
+#[test]
 fn worst_attack_of_a_moving_pair_keeps_the_deadline_at_the_highest_derived_rate() {
     let text = MOVING_PAIR.replace("bandwidth_mbit = 1000\n", "bandwidth_mbit = 10000\n");
     assert_ne!(text, MOVING_PAIR);
@@ -63,14 +73,12 @@ fn flood_that_moves_between_three_pairs_keeps_the_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "violation Late")]
-fn known_issue_two_faulty_members_make_an_epochs_last_batch_late() {
+fn epochs_last_batch_keeps_the_deadline_with_two_faulty_members() {
     verify_deadline(&Scenario::parse(LAST_BATCH).unwrap(), 125);
 }
 
 #[test]
 #[should_panic(expected = "tips were refused below the rate")]
 fn known_issue_flood_that_moves_between_three_pairs_causes_no_refusal() {
-    let report = verify_deadline(&Scenario::parse(MOVING_FLOOD).unwrap(), 125);
-    assert!(report.tips.saved == report.tips.offered, "tips were refused below the rate: {report}");
+    verify_no_refusal_below_the_rate(MOVING_FLOOD, 1330, 125);
 }

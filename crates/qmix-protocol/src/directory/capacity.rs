@@ -13,12 +13,14 @@ pub const PAYLOAD_FRACTION: f64 = 0.93;
 pub const MIN_BANDWIDTH_MBIT: u32 = 200;
 /// The part of the slowest link, less its reserve, that all lanes may take together. A batch crosses
 /// about 30 links in sequence, so its transfers must take much less than the batch interval.
-const MAX_UTILIZATION: f64 = 0.35;
+const MAX_UTILIZATION: f64 = 0.392;
 /// The reserve, in multiples of the cover's rate.
-const RESERVED_COVER_MULTIPLE: f64 = 2.4;
+const RESERVED_COVER_MULTIPLE: f64 = 2.14;
+/// Entry members admit at least this part of the cover's rate, which hardly delays a batch.
+const MIN_ADMITTED_COVER_FRACTION: f64 = 0.1;
 /// More bandwidth raises the rate no further. Under attack, larger batches miss the deadline on
 /// links of any speed.
-const MAX_USABLE_BANDWIDTH_MBIT: u32 = 1000;
+const MAX_USABLE_BANDWIDTH_MBIT: u32 = 700;
 /// A batch is full, and waits no longer, once its lanes have this multiple of its cover.
 pub(crate) const FULL_BATCH_COVER_MULTIPLE: f64 = 2.0;
 
@@ -42,12 +44,14 @@ impl PacketWork {
         let (fault_count, member_count) =
             (layout.fault_count() as f64, layout.member_count() as f64);
         let held_fraction = (2.0 * fault_count + 1.0) / member_count;
-        let fragment_count = (layout.layer_count() - 1) as f64 * held_fraction + member_count;
+        // A joiner gets 2f fragments, of which f give the step.
+        let step_copy_count = 2.0 * (layout.layer_count() - 1) as f64 / member_count;
+        let handoff_copy_count = member_count / (fault_count + 1.0);
         let lane_copy_count = 1.0 - 1.0 / member_count;
         Self {
             packet_length: MIXED_PACKET_BYTES,
             layer_count: layout.layer_count() as f64 * held_fraction,
-            copy_count: fragment_count / (fault_count + 1.0) + lane_copy_count,
+            copy_count: step_copy_count + handoff_copy_count + lane_copy_count,
         }
     }
 
@@ -58,6 +62,11 @@ impl PacketWork {
 }
 
 impl Parameters {
+    /// Returns the packets per second of the batches' cover.
+    pub fn compute_cover_rate(&self) -> f64 {
+        f64::from(self.min_batch_size) / self.get_min_batch_interval().as_secs_f64()
+    }
+
     /// Returns an upper bound on the packets per second, cover included, while every lane takes its
     /// limit.
     pub fn compute_peak_packet_rate(&self, layout: LayerLayout) -> f64 {
@@ -76,36 +85,59 @@ impl Parameters {
     pub fn derive_admission_rate(&self, layout: LayerLayout, bandwidth_mbit: u32) -> u32 {
         let capacity = PacketWork::new(layout)
             .compute_link_capacity(bandwidth_mbit.min(MAX_USABLE_BANDWIDTH_MBIT));
-        let cover_rate =
-            f64::from(self.min_batch_size) / self.get_min_batch_interval().as_secs_f64();
         let quorum_fraction = (2 * layout.fault_count() + 1) as f64 / layout.member_count() as f64;
-        (MAX_UTILIZATION * (capacity - RESERVED_COVER_MULTIPLE * cover_rate) * quorum_fraction)
-            as u32
+        (MAX_UTILIZATION
+            * (capacity - RESERVED_COVER_MULTIPLE * self.compute_cover_rate())
+            * quorum_fraction) as u32
     }
 }
 
 impl Cascade {
     /// Returns the rate that the entry members apply: `admission_rate`, or the derived rate of the
     /// lowest stated bandwidth if that is lower. An earlier release has derived a higher one.
-    /// `admission_rate` applies with `rate_override`, and if the cover alone exceeds that link.
+    /// With `rate_override`, it is always `admission_rate`.
     pub fn compute_admitted_rate(&self, layout: LayerLayout) -> u32 {
+        let parameters = &self.parameters;
+        let min_rate =
+            (MIN_ADMITTED_COVER_FRACTION * parameters.compute_cover_rate()).ceil() as u32;
         let min_bandwidth_mbit = self.iter_members().filter_map(|relay| relay.bandwidth_mbit).min();
         min_bandwidth_mbit
-            .map(|mbit| self.parameters.derive_admission_rate(layout, mbit.get()))
-            .filter(|&rate| rate > 0 && self.parameters.rate_override == 0)
-            .map_or(self.parameters.admission_rate, |rate| rate.min(self.parameters.admission_rate))
+            .filter(|_| parameters.rate_override == 0)
+            .map(|mbit| parameters.derive_admission_rate(layout, mbit.get()).max(min_rate))
+            .map_or(parameters.admission_rate, |rate| rate.min(parameters.admission_rate))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use qmix_crypto::IdentitySecret;
+
     use super::*;
+    use crate::directory::{CascadeState, RelayDescriptor};
+    use crate::ids::CascadeId;
+
+    #[test]
+    fn slower_link_never_admits_more_even_if_the_cover_alone_exceeds_it() {
+        let compute_rate = |mbit: u32| {
+            let (name, peer_address, public_address) = Default::default();
+            let identity = IdentitySecret::from_seed([0; 32]).get_public();
+            let bandwidth_mbit = mbit.try_into().ok();
+            let relay =
+                RelayDescriptor { name, identity, peer_address, public_address, bandwidth_mbit };
+            let parameters = Parameters { min_batch_size: 2000, ..Parameters::default() };
+            let (id, state, groups) = (CascadeId(0), CascadeState::Active, vec![vec![relay]]);
+            Cascade { id, state, parameters, groups }
+                .compute_admitted_rate(LayerLayout::new(2).unwrap())
+        };
+        let rates = [50, 200, 210, 400, 1000].map(compute_rate);
+        assert!(rates.is_sorted() && rates[0] == 58, "{rates:?}");
+    }
 
     #[test]
     fn derived_rates_are_those_of_the_documentation() {
         let (parameters, layout) = (Parameters::default(), LayerLayout::new(2).unwrap());
         let rates = [50, MIN_BANDWIDTH_MBIT, 400, 1000, 2500]
-            .map(|mbit| parameters.derive_admission_rate(layout, mbit) / 10 * 10);
-        assert_eq!(rates, [0, 160, 500, 1510, 1510]);
+            .map(|mbit| parameters.derive_admission_rate(layout, mbit));
+        assert_eq!(rates, [0, 166, 503, 1010, 1010]);
     }
 }

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::driver::{Job, Work};
 use crate::ids::BatchNumber;
 use crate::packet_format::PacketFormat;
-use crate::transfer::{Fragment, Missing, ObjectId, Part};
+use crate::transfer::{ErasureCode, Fragment, Missing, ObjectId, Part};
 
 /// The step and the slice at which a run of consecutive layers starts.
 type RunStart = (u8, u8);
@@ -141,7 +141,7 @@ impl Batch {
         let work = Work { byte_count: 2 * count_bytes(&outputs), ..Work::default() };
         context.run_job(batch.0, work, move |_| {
             let (output, packet_count) = merge_slices(layout, mode, &outputs);
-            let fragment = Fragment::encode(&output, layout, own_index);
+            let fragment = Fragment::encode(&output, ErasureCode::new(layout), own_index);
             JobOutput::Merged { batch, output, packet_count, fragment }.into()
         });
     }

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use crate::blob::{Blob, CHUNK_PACKET_COUNT};
 use crate::config::MemberConfig;
-use crate::fragment::Fragment;
+use crate::fragment::{ErasureCode, Fragment};
 use crate::ids::MemberIndex;
 use crate::job::RunResult;
 use crate::packet_format::PacketFormat;
@@ -53,7 +53,7 @@ pub fn compute_run(
             Peeler::new(secrets, packets, exit_bucket_count.map(SelectorRanges::new))
         }
     };
-    let mut result = RunResult::default();
+    let (mut result, code) = (RunResult::default(), ErasureCode::for_steps(layout));
     for step in secrets.iter().map(|secret| secret.layer() + 1) {
         peeler.peel_next_layer();
         peeler.visit_sorted(|packets| {
@@ -61,11 +61,10 @@ pub fn compute_run(
                 result.output = Some(packets.concat().into());
             } else {
                 // Each shard then has the size of an output chunk, and needs no padding.
-                let chunks =
-                    gather_chunks(packets, (layout.fault_count() + 1) * CHUNK_PACKET_COUNT);
+                let chunks = gather_chunks(packets, code.required_shard_count * CHUNK_PACKET_COUNT);
                 result
                     .fragments
-                    .push((step as u8, Fragment::encode_chunks(chunks, layout, own_index)));
+                    .push((step as u8, Fragment::encode_chunks(chunks, code, own_index)));
             }
         });
     }

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use qmix_crypto::{Chunk, LayerLayout};
 use rayon::prelude::*;
 
-use super::Header;
+use super::{Header, ObjectId};
 use crate::blob::Blob;
-use crate::fragment::decode_chunk;
+use crate::fragment::{ErasureCode, decode_chunk};
 use crate::ids::{MemberIndex, MemberSet};
 use crate::job::DecodingResult;
 
@@ -53,7 +53,7 @@ impl Decoding {
 
 /// The shards of the undecoded chunks, for a job.
 pub struct DecodingTask {
-    layout: LayerLayout,
+    code: ErasureCode,
     header: Header,
     shards: Vec<(u32, Vec<(MemberIndex, Bytes)>)>,
 }
@@ -64,7 +64,7 @@ impl DecodingTask {
     }
 
     pub fn decode_chunks(mut self) -> DecodingResult {
-        let (layout, header) = (self.layout, &self.header);
+        let (code, header) = (self.code, &self.header);
         let create_result = || DecodingResult {
             header: header.clone(),
             chunks: Vec::new(),
@@ -81,7 +81,7 @@ impl DecodingTask {
                 }
                 shards.retain(|(sender, _)| !result.faulty_senders.contains(*sender));
                 let (chunk, faulty_senders) =
-                    decode_chunk(layout, header.0[*index as usize], shards).unzip();
+                    decode_chunk(code, header.0[*index as usize], shards).unzip();
                 result.faulty_senders =
                     result.faulty_senders.union(faulty_senders.unwrap_or_default());
                 result.chunks.push((*index, chunk));
@@ -100,6 +100,7 @@ impl DecodingTask {
 #[derive(Debug)]
 pub struct Assembly {
     layout: LayerLayout,
+    code: ErasureCode,
     slots: BTreeMap<MemberIndex, Slot>,
     /// Only a forked lane block gives two: honest members may hold either fork.
     decodings: Vec<Decoding>,
@@ -108,9 +109,10 @@ pub struct Assembly {
 }
 
 impl Assembly {
-    pub fn new(layout: LayerLayout) -> Self {
+    pub fn new(layout: LayerLayout, object: ObjectId) -> Self {
         Self {
             layout,
+            code: ErasureCode::for_object(layout, object),
             slots: BTreeMap::new(),
             decodings: Vec::new(),
             reserved_bytes: 0,
@@ -121,7 +123,7 @@ impl Assembly {
     /// Reserves memory for each sender's fragment of an object of `object_byte_count`.
     pub fn reserve_bytes(&mut self, object_byte_count: usize) {
         // A quarter more covers the header, padding and bookkeeping.
-        let byte_count = object_byte_count / (self.layout.fault_count() + 1) * 5 / 4;
+        let byte_count = object_byte_count / self.code.required_shard_count * 5 / 4;
         self.reserved_bytes = self.reserved_bytes.max(byte_count);
     }
 
@@ -243,7 +245,7 @@ impl Assembly {
         received.into_iter().collect()
     }
 
-    /// Returns a task for each header under which every undecoded chunk has f+1 untried shards.
+    /// Returns a task for each header under which every undecoded chunk has enough untried shards.
     pub fn take_tasks(&mut self) -> Vec<DecodingTask> {
         let mut tasks = Vec::new();
         if !std::mem::take(&mut self.has_new_data) {
@@ -256,7 +258,7 @@ impl Assembly {
             };
             let is_ready = |index| {
                 !decoding.tried.contains(&index)
-                    && iter_shards(index).count() > self.layout.fault_count()
+                    && iter_shards(index).count() >= self.code.required_shard_count
             };
             if !decoding.is_running
                 && !decoding.is_delivered
@@ -270,7 +272,7 @@ impl Assembly {
                 decoding.tried.extend(shards.iter().map(|(index, _)| index));
                 decoding.is_running = true;
                 let header = decoding.header.clone();
-                tasks.push(DecodingTask { layout: self.layout, header, shards });
+                tasks.push(DecodingTask { code: self.code, header, shards });
             }
         }
         tasks

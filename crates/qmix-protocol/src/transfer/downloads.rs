@@ -7,7 +7,7 @@ use qmix_crypto::packet::MIXED_PACKET_BYTES;
 
 use super::assembly::Assembly;
 use super::route::{Senders, get_senders, is_push_receiver};
-use super::{Header, JobOutput, Message, Missing, ObjectId, Part};
+use super::{ErasureCode, Header, JobOutput, Message, Missing, ObjectId, Part};
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::driver::{Job, Work};
@@ -18,7 +18,7 @@ use crate::window::{BATCH_WINDOW, RETRY_INTERVAL, is_in_window};
 
 /// Time for which data in flight can arrive before the member fetches the object from its group.
 const FETCH_DELAY: Duration = Duration::from_millis(300);
-/// Upper bound on [`compute_unreserved_limit`], for an `admission_rate` above 6,200.
+/// Upper bound on [`compute_unreserved_limit`], for an `admission_rate` above 4,100.
 const MAX_UNRESERVED_BYTES: usize = 64 << 20;
 /// A member that lags behind a flood's burst gets the shards of this many full batch waits early.
 const UNRESERVED_WAIT_COUNT: f64 = 2.0;
@@ -37,15 +37,15 @@ struct Download {
     delivered: Option<(Header, MemberSet)>,
 }
 
-fn create_assembly(context: &Context, senders: Senders) -> Assembly {
-    Assembly::new(context.config.committees[senders.group.index()].layout)
+fn create_assembly(context: &Context, senders: Senders, object: ObjectId) -> Assembly {
+    Assembly::new(context.config.committees[senders.group.index()].layout, object)
 }
 
 impl Download {
-    fn new(context: &Context, senders: Senders) -> Self {
+    fn new(context: &Context, senders: Senders, object: ObjectId) -> Self {
         Self {
             senders,
-            assembly: Some(create_assembly(context, senders)),
+            assembly: Some(create_assembly(context, senders, object)),
             missing_since: None,
             is_fetching: false,
             request_times: BTreeMap::new(),
@@ -60,7 +60,9 @@ impl Download {
     }
 
     fn send_due_requests(&mut self, context: &mut Context, missing: &Missing, may_be_lost: bool) {
-        let assembly = self.assembly.get_or_insert_with(|| create_assembly(context, self.senders));
+        let assembly = self
+            .assembly
+            .get_or_insert_with(|| create_assembly(context, self.senders, missing.object));
         assembly.reserve_bytes(missing.byte_count);
         if std::mem::replace(&mut self.is_fetching, missing.needs_fetch) != missing.needs_fetch {
             self.missing_since = None;
@@ -125,7 +127,8 @@ fn compute_unreserved_limit(context: &Context) -> usize {
     let seconds = UNRESERVED_WAIT_COUNT * f64::from(wait_ms) / 1e3;
     let packet_count = parameters.compute_peak_packet_rate(committee.layout) * seconds;
     let byte_count = (packet_count * MIXED_PACKET_BYTES as f64) as usize;
-    (byte_count / (committee.fault_count() + 1)).min(MAX_UNRESERVED_BYTES)
+    (byte_count / ErasureCode::for_steps(committee.layout).required_shard_count)
+        .min(MAX_UNRESERVED_BYTES)
 }
 
 impl Downloads {
@@ -145,7 +148,7 @@ impl Downloads {
             return None;
         }
         if is_push_expected(context, retired_batch, object) {
-            self.downloads.entry(object).or_insert_with(|| Download::new(context, senders));
+            self.downloads.entry(object).or_insert_with(|| Download::new(context, senders, object));
         } else if let ObjectId::Batch(batch, _) = object
             && batch.0 > retired_batch.0 + BATCH_WINDOW
         {
@@ -271,7 +274,9 @@ impl Downloads {
         let missing: BTreeMap<_, _> = missing.iter().map(|item| (item.object, item)).collect();
         for &object in missing.keys() {
             if let Some(senders) = get_senders(context, object, context.own_position()) {
-                self.downloads.entry(object).or_insert_with(|| Download::new(context, senders));
+                self.downloads
+                    .entry(object)
+                    .or_insert_with(|| Download::new(context, senders, object));
             }
         }
         self.downloads.retain(|&object, download| {

@@ -1,8 +1,8 @@
 //! Moves blobs between members as erasure-coded fragments.
 //!
-//! Every member that has an object sends its own fragment, and any f+1 fragments under equal headers
-//! give the object. One of their senders is honest, so the result is trusted, and no transfer waits
-//! for a particular member.
+//! Every member that has an object sends its own fragment, with a header that has the object's
+//! digests. One of any f+1 equal headers is honest, so what decodes to them is trusted, and no transfer
+//! waits for a particular member.
 
 mod assembly;
 mod downloads;
@@ -11,7 +11,7 @@ mod uploads;
 
 use std::collections::BTreeMap;
 
-pub use crate::fragment::{Fragment, decode_chunk};
+pub use crate::fragment::{ErasureCode, Fragment, decode_chunk};
 pub use crate::job::TransferOutput as JobOutput;
 pub use crate::message::transfer::{ChunkSummary, Header, Message, ObjectId, Part};
 

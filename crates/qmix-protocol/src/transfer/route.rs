@@ -59,3 +59,13 @@ pub fn is_push_receiver(context: &Context, object: ObjectId, receiver: Peer) -> 
         _ => false,
     }
 }
+
+/// Returns whether this member's push of `object` has shards. It sends them on request in any case.
+pub fn is_shard_sender(context: &Context, object: ObjectId) -> bool {
+    match object {
+        ObjectId::Batch(_, Part::Step { step, .. }) => {
+            context.committee().get_shard_senders(step.into()).contains(context.own_index())
+        }
+        _ => true,
+    }
+}

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::route::{is_push_receiver, may_send};
-use super::{Fragment, JobOutput, Message, ObjectId, Part};
+use super::route::{is_push_receiver, is_shard_sender, may_send};
+use super::{ErasureCode, Fragment, JobOutput, Message, ObjectId, Part};
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::driver::{Action, Job, Work};
@@ -32,7 +32,7 @@ fn send_fragment(
     is_repeat: bool,
 ) {
     context.send(to, Message::Header { object, header: header.clone() });
-    // A chunk needs any f+1 senders, so more senders finish sooner if each starts elsewhere.
+    // A chunk needs only some senders, so more senders finish sooner if each starts elsewhere.
     let start = shards.len() * context.own_index().index() / context.committee().member_count();
     for index in (start..shards.len()).chain(0..start) {
         let (index, bytes) = (index as u32, shards[index].clone());
@@ -62,10 +62,11 @@ impl Uploads {
         for peer in list_push_receivers(context, object) {
             if !upload.done_peers.contains(&peer)
                 && upload.repeat_times.insert(peer, context.now + RETRY_INTERVAL).is_none()
+                && is_shard_sender(context, object)
             {
                 send_fragment(context, peer, object, &fragment, &[], false);
             } else {
-                // It shows the peer that this member takes part.
+                // It attests the object, and shows the peer that this member takes part.
                 context.send(peer, Message::Header { object, header: fragment.header.clone() });
             }
         }
@@ -97,10 +98,11 @@ impl Uploads {
         } else if let Some(blob) = blob {
             let waiting_peers = &mut self.uploads.entry(object).or_default().waiting_peers;
             if waiting_peers.is_none() {
-                let (layout, own_index) = (context.committee().layout, context.own_index());
+                let code = ErasureCode::for_object(context.committee().layout, object);
+                let own_index = context.own_index();
                 let work = Work { byte_count: blob.byte_count(), ..Work::default() };
                 context.run_job(Job::URGENT, work, move |_| {
-                    let fragment = Fragment::encode(&blob, layout, own_index);
+                    let fragment = Fragment::encode(&blob, code, own_index);
                     JobOutput::Encoded { object, fragment }.into()
                 });
             }

@@ -7,7 +7,7 @@ use qmix_protocol::transfer::{Message, Missing, ObjectId, Part};
 use qmix_protocol::window::RETRY_INTERVAL;
 use qmix_protocol::{BatchNumber, Epoch, MemberIndex};
 
-use crate::group::{Group, build_blob, encode_fragment};
+use crate::group::{Group, build_blob, encode_object};
 
 const BLOCK: ObjectId = ObjectId::Block { epoch: Epoch(0), lane: MemberIndex(1), height: 1 };
 const ONE_FETCH: Duration = Duration::from_millis(300);
@@ -68,9 +68,9 @@ fn late_shard_of_a_replaced_fork_is_not_reported_as_misbehavior() {
     let (mut group, block, fork) = (Group::new(), build_blob(1, 900, 900), build_blob(2, 900, 900));
     group.expect_object(0, Missing::certified(BLOCK), &block);
     // A header overtakes the shards that were sent before it.
-    let header = encode_fragment(&block, 2).header;
+    let header = encode_object(BLOCK, &block, 2).header;
     group.deliver_message(2, 0, Message::Header { object: BLOCK, header });
-    let bytes = encode_fragment(&fork, 2).shards.remove(0);
+    let bytes = encode_object(BLOCK, &fork, 2).shards.remove(0);
     group.deliver_message(
         2,
         0,

@@ -11,11 +11,12 @@ use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::{Context, MemberConfig};
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, Parameters};
 use qmix_protocol::driver::{BlobReader, JobOutput};
-use qmix_protocol::transfer::{Fragment, Message, Missing, ObjectId, Part, Transfers};
+use qmix_protocol::transfer::{ErasureCode, Fragment, Message, Missing, ObjectId, Part, Transfers};
 use qmix_protocol::{Action, BatchNumber, CascadeId, GroupIndex, MemberIndex, Peer, Time};
 use rand::{RngCore, SeedableRng};
 
-/// The packets after the first layer of order 1, which [`HOLDERS`] send to [`JOINER`].
+/// The packets after the first layer of order 1, which [`HOLDERS`] send to [`JOINER`]. Holder 1
+/// pushes only its header.
 pub const STEP: ObjectId = build_step(1);
 pub const HOLDERS: [u8; 5] = [0, 1, 3, 4, 6];
 pub const JOINER: u8 = 2;
@@ -32,8 +33,14 @@ pub fn build_blob(seed: u64, byte_count: usize, chunk_length: usize) -> Blob {
     Blob::split(bytes.into(), chunk_length)
 }
 
+/// Encodes `blob` as a step.
 pub fn encode_fragment(blob: &Blob, sender: u8) -> Fragment {
-    Fragment::encode(blob, LayerLayout::new(2).unwrap(), MemberIndex(sender))
+    encode_object(STEP, blob, sender)
+}
+
+pub fn encode_object(object: ObjectId, blob: &Blob, sender: u8) -> Fragment {
+    let code = ErasureCode::for_object(LayerLayout::new(2).unwrap(), object);
+    Fragment::encode(blob, code, MemberIndex(sender))
 }
 
 struct EmptyDisk;

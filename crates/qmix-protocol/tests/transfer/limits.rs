@@ -13,13 +13,15 @@ const INPUT: ObjectId = ObjectId::Batch(BatchNumber(1), Part::Input);
 
 #[test]
 fn overflow_is_dropped_and_requested_later_while_a_known_batch_keeps_its_slot() {
-    let (small, large) = (build_blob(1, 3 << 20, 600_000), build_blob(2, 210 << 20, 600_000));
+    let (small, large) = (build_blob(1, 3 << 20, 600_000), build_blob(2, 140 << 20, 600_000));
     let mut group = Group::new();
     group.set_admission_rate(u32::MAX);
     group.expect_object(JOINER, Missing::pushed(STEP, small.byte_count()), &small);
-    group.push_blob(&[0, 1], build_step(2), &large);
+    group.push_blob(&[0, 4], build_step(2), &large);
     group.push_blob(&[0, 1, 3], STEP, &small);
-    group.push_blob(&[3], build_step(2), &large);
+    let header = encode_fragment(&large, 3).header;
+    group.deliver_message(3, JOINER, Message::Header { object: build_step(2), header });
+    group.run_until_idle();
     assert_eq!(group.get_node(JOINER).decoded, std::slice::from_ref(&small));
 
     group.get_node(JOINER).received_shard_bytes = 0;
@@ -33,26 +35,24 @@ fn overflow_is_dropped_and_requested_later_while_a_known_batch_keeps_its_slot() 
 #[test]
 fn bytes_stored_for_an_unknown_size_follow_the_admission_rate() {
     const SHARD_BYTES: usize = 256 << 10;
-    let blob = build_blob(1, 3 * 320 * SHARD_BYTES, 3 * SHARD_BYTES);
+    let blob = build_blob(1, 2 * 320 * SHARD_BYTES, 2 * SHARD_BYTES);
     let fragments = [0, 1, 3].map(|holder| (holder, encode_fragment(&blob, holder)));
-    for (admission_rate, expected_mib) in [(364, 5), (942, 13), (6000, 62)] {
+    for (admission_rate, expected_mib) in [(364, 8), (942, 20), (4000, 63)] {
         let mut group = Group::new();
         group.set_admission_rate(admission_rate);
-        // Only the first fragment exceeds the limit: the other two follow their attested header.
+        // Only the first fragment exceeds the limit: the other one follows its attested header.
         group.push_fragment(0, STEP, fragments[0].1.clone());
         for (holder, fragment) in &fragments[1..] {
             let header = fragment.header.clone();
             group.deliver_message(*holder, JOINER, Message::Header { object: STEP, header });
         }
-        for (holder, fragment) in &fragments[1..] {
-            group.push_fragment(*holder, STEP, fragment.clone());
-        }
+        group.push_fragment(3, STEP, fragments[2].1.clone());
         group.get_node(JOINER).received_shard_bytes = 0;
         group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
         group.run_for(RETRY_INTERVAL);
         let joiner = group.get_node(JOINER);
         assert_eq!(joiner.decoded, std::slice::from_ref(&blob));
-        let stored_bytes = blob.byte_count() / 3 - joiner.received_shard_bytes;
+        let stored_bytes = blob.byte_count() / 2 - joiner.received_shard_bytes;
         assert_eq!(stored_bytes >> 20, expected_mib, "admission_rate is {admission_rate}");
     }
 }

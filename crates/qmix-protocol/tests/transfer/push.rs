@@ -1,6 +1,6 @@
 //! A joiner gets its step from any three honest holders, without a request or a timer.
 
-use qmix_protocol::transfer::{Fragment, Message, Missing};
+use qmix_protocol::transfer::{Fragment, Message, Missing, ObjectId, Part};
 use qmix_protocol::window::RETRY_INTERVAL;
 use qmix_protocol::{Action, BatchNumber, MemberIndex, MemberSet};
 
@@ -9,7 +9,7 @@ use crate::group::{
 };
 
 #[test]
-fn third_fragment_completes_the_step_and_stops_the_other_holders() {
+fn third_header_completes_the_step_and_stops_the_other_holders() {
     let (mut group, blob) = (Group::new(), build_blob(1, 19_200, 1920));
     group.push_blob(&[6, 4], STEP, &blob);
     assert_eq!(group.get_node(JOINER).decoded, []);
@@ -17,6 +17,40 @@ fn third_fragment_completes_the_step_and_stops_the_other_holders() {
     assert_eq!(group.get_node(JOINER).received_shard_bytes, blob.byte_count());
     assert_eq!(group.get_node(JOINER).decoded, [blob]);
     assert_eq!(group.get_node(6).cancellations, [(JOINER, STEP)]);
+}
+
+/// The previous joiner is the last holder to get the result, so its shards would be on the critical path.
+#[test]
+fn previous_joiner_pushes_only_its_header_even_if_two_other_holders_are_silent() {
+    let (committee, blob) =
+        (Group::new().get_node(0).context.committee().clone(), build_blob(1, 1920, 1920));
+    for step in 2..committee.layout.layer_count() {
+        let object = ObjectId::Batch(BatchNumber(1), Part::Step { step: step as u8, slice: 0 });
+        let [previous_joiner, joiner] =
+            [step - 1, step].map(|step| committee.get_joiner(step).unwrap());
+        let others = committee.get_holders(step - 1).difference(MemberSet::of(previous_joiner));
+        for senders in others.iter_subsets().filter(|subset| subset.len() == 2) {
+            let mut group = Group::new();
+            group.push_blob(&Vec::from_iter(senders.iter().map(|member| member.0)), object, &blob);
+            let node = group.get_node(joiner.0);
+            assert_eq!((node.received_shard_bytes, node.decoded.len()), (blob.byte_count(), 0));
+            group.push_blob(&[previous_joiner.0], object, &blob);
+            let node = group.get_node(joiner.0);
+            assert_eq!((node.received_shard_bytes, node.decoded.len()), (blob.byte_count(), 1));
+        }
+    }
+}
+
+#[test]
+fn holder_that_pushes_only_its_header_sends_its_shards_on_request() {
+    let (mut group, blob) = (Group::new(), build_blob(1, 1920, 1920));
+    group.expect_object(JOINER, Missing::pushed(STEP, blob.byte_count()), &blob);
+    let header = encode_fragment(&blob, 3).header;
+    group.deliver_message(3, JOINER, Message::Header { object: STEP, header });
+    group.push_blob(&[0, 1], STEP, &blob);
+    assert_eq!(group.get_node(JOINER).decoded, []);
+    group.run_for(RETRY_INTERVAL);
+    assert_eq!(group.get_node(JOINER).decoded, [blob]);
 }
 
 #[test]
@@ -36,15 +70,15 @@ fn two_byzantine_members_that_send_first_neither_change_nor_delay_the_step() {
     ];
     for forge_fragment in forgeries {
         let mut group = Group::new();
-        for byzantine_member in [0, 1] {
+        for byzantine_member in [0, 3] {
             group.push_fragment(byzantine_member, STEP, forge_fragment(byzantine_member));
         }
-        group.push_blob(&[3, 4, 6], STEP, &blob);
+        group.push_blob(&[1, 4, 6], STEP, &blob);
         let joiner = group.get_node(JOINER);
         assert_eq!(joiner.decoded, std::slice::from_ref(&blob));
         assert_eq!(
             joiner.context.get_misbehaving_members(),
-            MemberSet::from_iter([0, 1].map(MemberIndex))
+            MemberSet::from_iter([0, 3].map(MemberIndex))
         );
     }
 }
@@ -90,7 +124,7 @@ fn request_that_crosses_the_push_causes_no_repeat() {
     group.push_blob(&[0], STEP, &blob);
     group.deliver_message(JOINER, 0, Message::Request { object: STEP, received: vec![] });
     group.run_until_idle();
-    assert_eq!(group.get_node(JOINER).received_shard_bytes, blob.byte_count() / 3);
+    assert_eq!(group.get_node(JOINER).received_shard_bytes, blob.byte_count() / 2);
 }
 
 #[test]

@@ -6,7 +6,9 @@ use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
 use qmix_crypto::{Digest, hash_bytes};
 use qmix_protocol::blob::{Blob, Manifest};
-use qmix_protocol::transfer::{Fragment, Header, Message, ObjectId, Part, decode_chunk};
+use qmix_protocol::transfer::{
+    ErasureCode, Fragment, Header, Message, ObjectId, Part, decode_chunk,
+};
 use qmix_protocol::{MemberIndex, Peer};
 
 use super::Checker;
@@ -20,7 +22,7 @@ pub struct SentFragments {
 }
 
 enum Shards {
-    /// Fewer than f+1 members have sent theirs.
+    /// Too few members have sent theirs to decode the chunk.
     Sent(BTreeMap<MemberIndex, Bytes>),
     /// The hash of each member's shard of the decoded chunk.
     Expected(Vec<Digest>),
@@ -82,7 +84,7 @@ impl Checker {
         Ok(())
     }
 
-    /// The first f+1 shards must decode to the chunk in the header, and later ones must encode it.
+    /// The first shards must decode to the chunk in the header, and later ones must encode it.
     fn check_shard(
         &mut self,
         from: Peer,
@@ -95,6 +97,7 @@ impl Checker {
         let summary =
             *header.0.get(index as usize).context("a shard's index is not in its header")?;
         let committee = &self.committees[from.group.index()];
+        let code = ErasureCode::for_object(committee.layout, object);
         match shards.entry(index).or_insert(Shards::Sent(BTreeMap::new())) {
             Shards::Expected(hashes) => ensure!(
                 hashes[from.member.index()] == hash_shard(bytes),
@@ -103,9 +106,8 @@ impl Checker {
             Shards::Sent(sent) => {
                 let first = sent.entry(from.member).or_insert(bytes.clone());
                 ensure!(first == bytes, "the sender has two shards for chunk {index}");
-                if sent.len() > committee.fault_count() {
-                    let decoded =
-                        decode_chunk(committee.layout, summary, &Vec::from_iter(sent.clone()));
+                if sent.len() >= code.required_shard_count {
+                    let decoded = decode_chunk(code, summary, &Vec::from_iter(sent.clone()));
                     let (chunk, _) = decoded.with_context(|| {
                         format!("the shards of chunk {index} do not match the header")
                     })?;
@@ -113,7 +115,7 @@ impl Checker {
                     let fragments = committee
                         .members()
                         .iter()
-                        .map(|member| Fragment::encode(&blob, committee.layout, member));
+                        .map(|member| Fragment::encode(&blob, code, member));
                     let hashes = fragments.map(|fragment| hash_shard(&fragment.shards[0]));
                     shards.insert(index, Shards::Expected(hashes.collect()));
                 }

@@ -40,8 +40,12 @@ impl ProcessorLimit {
         if view.peel_nanoseconds == 0 || backlog as f64 <= self.reserve {
             return None;
         }
-        let rate = compute_mixing_rate(&context.config, view.peel_nanoseconds)
-            .max(MIN_RATE_FRACTION * self.reserve);
+        let rate = compute_mixing_rate(
+            &context.config.parameters,
+            context.committee().layout,
+            view.peel_nanoseconds,
+        )
+        .max(MIN_RATE_FRACTION * self.reserve);
         if recent_rate >= MIN_FILL_FRACTION * rate {
             self.filled_until = context.now + ALARM_DURATION;
         }

@@ -175,12 +175,11 @@ impl Group<'_> {
     /// with a lower load.
     fn find_undersized_members(&self, members: &[MemberReport]) -> Vec<Problem> {
         let Cascade { parameters, .. } = self.cascade;
-        let (rate, layout) = (parameters.admission_rate, LayerLayout::new(self.fault_count()));
+        let Ok(layout) = LayerLayout::new(self.fault_count()) else { return Vec::new() };
+        let rate = self.cascade.compute_admitted_rate(layout);
         let core_count = Sizing::new(rate).core_count;
-        let is_slow = |mbit: NonZeroU32| {
-            let derive_rate = |&layout| parameters.derive_admission_rate(layout, mbit.get());
-            layout.as_ref().is_ok_and(|layout| derive_rate(layout) < rate)
-        };
+        let is_slow =
+            |mbit: NonZeroU32| parameters.derive_admission_rate(layout, mbit.get()) < rate;
         let build_notice = |kind, resource: String, is_short: &dyn Fn(&MemberReport) -> bool| {
             let indexes = members.iter().filter(|item| is_short(item)).map(|item| item.member.0);
             let indexes = Vec::from_iter(indexes);

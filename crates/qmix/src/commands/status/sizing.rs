@@ -12,7 +12,7 @@ const USABLE_MEMORY_FRACTION: f64 = 0.9;
 const TIP_RATES: [f64; 2] = [100.0, 2500.0];
 const CORE_COUNTS: [f64; 2] = [3.0, 8.0];
 const MEMORY_BYTES: [f64; 2] = [4e9, 8e9];
-const MONTHLY_TRAFFIC_BYTES: [f64; 2] = [20e12, 140e12];
+const MONTHLY_TRAFFIC_BYTES: [f64; 2] = [22e12, 157e12];
 const DAILY_ENTRY_BYTES: [f64; 2] = [0.3e9, 7e9];
 const DAILY_EXIT_BYTES: [f64; 2] = [78e9, 560e9];
 

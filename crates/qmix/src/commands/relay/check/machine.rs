@@ -14,7 +14,7 @@ use qmix_relay::process::raise_file_limit;
 use qmix_relay::storage::LOW_FREE_BYTES;
 use qmix_relay::{MIN_UDP_BUFFER_BYTES, RelayConfig, UDP_BUFFER_BYTES, enlarge_udp_buffers};
 
-use super::processor::measure_capacity;
+use super::processor::{compute_min_capacity, measure_capacity};
 use super::{Finding, Report};
 use crate::commands::relay::storage::{
     EXIT_STORAGE_BYTES, describe_storage, find_storage_directory, measure_free_bytes,
@@ -36,6 +36,7 @@ pub struct Role {
     pub layout: LayerLayout,
     pub group_index: usize,
     pub group_count: usize,
+    /// Its `admission_rate` is the one that the entry members apply.
     pub parameters: Parameters,
     pub mailbox_count: usize,
     /// The bandwidth of its descriptor in the directory.
@@ -73,13 +74,13 @@ impl Role {
         let admission_rate =
             self.derive_admission_rate(config.bandwidth_mbit).max(self.parameters.admission_rate);
         let parameters = Parameters { admission_rate, ..self.parameters.clone() };
-        let peak_rate = parameters.compute_peak_packet_rate(self.layout);
+        let min_capacity = compute_min_capacity(&parameters, self.layout);
         let measurement = format!(
-            "{capacity:.0} packets/s with {core_count} of its cores; expected at least {peak_rate:.0}"
+            "{capacity:.0} packets/s with {core_count} of its cores; expected at least {min_capacity:.0}"
         );
         let advice =
             "Add cores, raise thread_count, or state less with `qmix relay set-bandwidth`.";
-        Finding::new(capacity >= peak_rate, measurement, advice)
+        Finding::new(capacity >= min_capacity, measurement, advice)
     }
 
     fn check_bandwidth(&self, bandwidth_mbit: NonZeroU32) -> Finding {

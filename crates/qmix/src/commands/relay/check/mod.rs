@@ -90,11 +90,15 @@ impl<'a> Membership<'a> {
     }
 
     fn build_role(&self, directory: &Directory) -> Result<Role> {
+        let layout = LayerLayout::new(self.cascade.groups[0].len() / 3)?;
         Ok(Role {
-            layout: LayerLayout::new(self.cascade.groups[0].len() / 3)?,
+            layout,
             group_index: self.position.group.index(),
             group_count: self.cascade.groups.len(),
-            parameters: self.cascade.parameters.clone(),
+            parameters: Parameters {
+                admission_rate: self.cascade.compute_admitted_rate(layout),
+                ..self.cascade.parameters.clone()
+            },
             mailbox_count: directory.mailboxes.len(),
             listed_bandwidth_mbit: self.descriptor.bandwidth_mbit,
         })
@@ -150,5 +154,34 @@ impl Arguments {
             .await;
         ensure!(report.failure_count == 0, "{} of the checks failed", report.failure_count);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qmix_crypto::IdentitySecret;
+    use qmix_protocol::CascadeId;
+    use qmix_protocol::directory::CascadeState;
+
+    use super::*;
+
+    /// An earlier release derived the listed rate.
+    #[test]
+    fn check_uses_the_rate_that_the_relays_apply() {
+        let (name, peer_address, public_address) = Default::default();
+        let identity = IdentitySecret::from_seed([0; 32]).get_public();
+        let bandwidth_mbit = 1000.try_into().ok();
+        let relay =
+            RelayDescriptor { name, identity, peer_address, public_address, bandwidth_mbit };
+        for (rate_override, expected_rate) in [(0, 1010), (1, 3541)] {
+            let parameters =
+                Parameters { admission_rate: 3541, rate_override, ..Parameters::default() };
+            let groups = vec![vec![relay.clone(); 7]];
+            let cascade =
+                Cascade { id: CascadeId(0), state: CascadeState::Active, parameters, groups };
+            let membership = Membership::find(&cascade, &relay.identity).unwrap();
+            let role = membership.build_role(&Directory::default()).unwrap();
+            assert_eq!(role.parameters.admission_rate, expected_rate);
+        }
     }
 }

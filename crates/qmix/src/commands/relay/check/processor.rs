@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use qmix_crypto::packet::{derive_cover, peel_layers};
 use qmix_crypto::{Digest, LayerContext, LayerLayout, LayerSeed, SealContext, hash_bytes};
+use qmix_protocol::directory::Parameters;
 use qmix_protocol::directory::capacity::PacketWork;
+use qmix_protocol::peel_timer::MAX_UTILIZATION;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The size of the measured block, which is small enough to be peeled on the calling thread.
@@ -14,6 +16,9 @@ const SAMPLE_PACKET_COUNT: usize = 64;
 const SAMPLE_RUN_COUNT: usize = 5;
 /// Coding, sending, receiving and checking a byte take as long as hashing it this often.
 const HASHES_PER_TRANSFER: f64 = 25.0;
+
+/// The traffic of f flooding peers makes a member's peeling take up to this factor longer.
+const FLOOD_SLOWDOWN_FACTOR: f64 = 1.25;
 
 /// The CPU seconds of two operations on one packet.
 struct PacketCosts {
@@ -52,4 +57,29 @@ pub fn measure_capacity(layout: LayerLayout, work: PacketWork, core_count: usize
     let seconds = work.layer_count * costs.peel_seconds
         + work.copy_count * HASHES_PER_TRANSFER * costs.hash_seconds;
     core_count as f64 / seconds
+}
+
+/// Returns the lowest capacity at which the entry members do not limit full lanes because of this member.
+pub fn compute_min_capacity(parameters: &Parameters, layout: LayerLayout) -> f64 {
+    FLOOD_SLOWDOWN_FACTOR * parameters.compute_peak_packet_rate(layout) / MAX_UTILIZATION
+}
+
+#[cfg(test)]
+mod tests {
+    use qmix_protocol::peel_timer::compute_mixing_rate;
+
+    use super::*;
+
+    #[test]
+    fn processor_that_passes_is_not_limited_by_the_entry_members() {
+        let layout = LayerLayout::new(2).unwrap();
+        for admission_rate in [166, 503, 1010] {
+            let parameters = Parameters { admission_rate, ..Parameters::default() };
+            let layer_rate =
+                compute_min_capacity(&parameters, layout) * PacketWork::new(layout).layer_count;
+            // A flood takes a sixth of the processor.
+            let rate = compute_mixing_rate(&parameters, layout, (1.2e9 / layer_rate) as u32);
+            assert!(rate >= 1.4 * f64::from(admission_rate), "{rate} for {admission_rate}");
+        }
+    }
 }
