@@ -5,8 +5,8 @@ without a receipt could not learn whether its tip had arrived, once a member rep
 
 **Cause.** Only the removed entry group had the hashes of its packets, and its members had stopped.
 
-**Fix.** A drained member has every packet in a closed epoch, whose archive is complete and has checksums. At the
-removal it writes `removed-entry.toml`, and the relay then signs answers from those archives until its operator deletes
+**Fix.** A drained member has every packet in a closed epoch, whose archive is complete and has checksums. It writes
+`removed-entry.toml`, and after the removal the relay signs answers from those archives until its operator deletes
 them. The outbox stores the entry group's identities with each packet, and finds their addresses in the other cascades.
 A member that was not drained answers nothing, since after `--force` its last batches may never arrive.
 

@@ -1,32 +1,39 @@
 //! Answers to inclusion queries after a cascade's removal, for sources that were offline.
 //!
 //! A drained entry member has every packet in a closed epoch, and an epoch's archive exists only once
-//! it is complete. So the archives on the disk suffice, and no member has to run.
+//! it is complete. So the archives on the disk suffice, and no member has to run. The member records
+//! that it has drained at once, since its relay may be down when the cascade is removed.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use qmix_client::files::{FileError, read_toml, write_public_file};
+use parking_lot::Mutex;
+use qmix_client::files::{FileError, read_toml, sync_directory, write_public_file};
 use qmix_crypto::{Digest, IdentitySecret, PublicIdentity};
-use qmix_protocol::api::{ExcludedStatement, IncludedStatement, InclusionQuery, InclusionResponse};
+use qmix_protocol::api::{
+    ExcludedStatement, IncludedStatement, InclusionQuery, InclusionResponse, MemberStatus,
+};
 use qmix_protocol::committee::{Committee, Signer};
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::filter::search_archive;
 use qmix_protocol::{CascadeId, GroupIndex, MemberIndex};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
-use crate::storage::BlobStore;
+use crate::runtime::scope::Scope;
+use crate::storage::{BlobStore, ignore_missing};
 
 /// In the cascade's directory.
 const FILE_NAME: &str = "removed-entry.toml";
 const FORMAT_VERSION: u32 = 1;
 /// Further queries are answered with `Pending`, so that the source asks again.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 2;
+const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Exists only if the member was drained. Otherwise a batch with the packet may never be delivered.
+/// Exists only while the member is drained. Otherwise a batch with the packet may never be delivered.
 #[derive(Serialize, Deserialize)]
 struct RemovedEntryFile {
     format_version: u32,
@@ -45,8 +52,52 @@ impl RemovedEntries {
         Self { secret: secret.into(), permits: Semaphore::new(MAX_CONCURRENT_QUERY_COUNT).into() }
     }
 
-    /// Lets the archives in `directory` answer for the drained entry member of `config`. Blocks.
-    pub fn record_member(directory: &Path, config: &MemberConfig) -> Result<()> {
+    /// Calls [`Self::update_file`] whenever the entry member of `config` drains or returns to service.
+    pub async fn record_drains(
+        scope: Scope,
+        directory: PathBuf,
+        config: MemberConfig,
+        statuses: watch::Receiver<Arc<MemberStatus>>,
+    ) {
+        let recorded_state = Arc::new(Mutex::new(None));
+        loop {
+            let status = statuses.borrow().clone();
+            let state = get_drained_state(&status);
+            if state != *recorded_state.lock() {
+                let (directory, config) = (directory.clone(), config.clone());
+                let recorded_state = recorded_state.clone();
+                // The disk's probe reports a failing write, and the scope a panic.
+                let _ = scope
+                    .spawn_blocking(move || {
+                        if Self::update_file(&directory, &config, &status).is_ok() {
+                            *recorded_state.lock() = state;
+                        }
+                    })
+                    .await;
+            }
+            tokio::time::sleep(UPDATE_INTERVAL).await;
+        }
+    }
+
+    /// Records whether the entry member of `config` is drained, if `status` shows that. Returns whether
+    /// the archives in `directory` answer after a removal. Blocks.
+    pub fn update_file(
+        directory: &Path,
+        config: &MemberConfig,
+        status: &MemberStatus,
+    ) -> Result<bool> {
+        let path = directory.join(FILE_NAME);
+        match get_drained_state(status) {
+            Some(true) => Self::record_member(directory, config)?,
+            Some(false) if ignore_missing(fs::remove_file(&path))?.is_some() => {
+                sync_directory(directory)?;
+            }
+            _ => {}
+        }
+        Ok(path.try_exists()?)
+    }
+
+    fn record_member(directory: &Path, config: &MemberConfig) -> Result<()> {
         let Signer { committee, index, .. } = &config.signer;
         let cascade =
             config.directory.get_cascade(committee.cascade).context("it is not listed")?;
@@ -79,6 +130,11 @@ impl RemovedEntries {
         // Anyone can repeat the query, so the failure is not logged.
         result.unwrap_or(Some(InclusionResponse::Pending))
     }
+}
+
+/// Returns whether the member has drained, or `None` if it has not loaded its state yet.
+fn get_drained_state(status: &MemberStatus) -> Option<bool> {
+    (!status.is_recovering).then_some(status.drained_batch.is_some())
 }
 
 fn load_signer(

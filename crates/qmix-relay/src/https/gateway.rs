@@ -10,7 +10,9 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 use qmix_client::connection::HealthList;
 use qmix_client::stamp::CHALLENGE_PATH;
-use qmix_protocol::api::{Health, Refusal, RefusalReason, Request, Response, SubmitResponse};
+use qmix_protocol::api::{
+    Health, InclusionResponse, Refusal, RefusalReason, Request, Response, SubmitResponse,
+};
 use qmix_protocol::context::encode;
 use qmix_protocol::packet_format::POSTED_FORMAT_VERSION;
 use qmix_protocol::{CascadeId, Epoch, GroupIndex};
@@ -230,6 +232,9 @@ async fn query_inclusion(
     };
     let directory = relay.services.disk.get_cascade_directory(cascade);
     let response = relay.services.removed_entries.answer_query(directory, cascade, query).await;
+    // A member that has failed to start may hold epochs that have no archive yet.
+    let is_listed = relay.get_directory().get_cascade(cascade).is_some();
+    let response = response.map(|item| if is_listed { InclusionResponse::Pending } else { item });
     response.map(|response| encode(&response)).ok_or(error)
 }
 

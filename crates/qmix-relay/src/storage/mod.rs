@@ -209,7 +209,7 @@ fn create_file(path: &Path) -> io::Result<File> {
 }
 
 /// Maps a `NotFound` error to `None`.
-fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),

@@ -100,18 +100,15 @@ impl Supervisor {
         for (id, member) in running.iter().filter(|(id, _)| directory.get_cascade(**id).is_none()) {
             let (path, config) =
                 (self.services.disk.get_cascade_directory(*id), member.config.clone());
-            let has_answers =
-                config.signer.committee.group == GroupIndex(0) && member.get_status().is_drained;
-            let location = path.display().to_string();
-            if has_answers {
-                let record = move || RemovedEntries::record_member(&path, &config);
-                if let Err(error) = tokio::task::spawn_blocking(record).await? {
-                    tracing::warn!(
-                        "sources cannot ask about their tips of cascade {id}: {error:#}"
-                    );
-                }
-            }
+            let (location, status) = (path.display().to_string(), member.get_status());
             self.remove_member(*id, member).await;
+            let update = move || RemovedEntries::update_file(&path, &config, &status);
+            let has_answers = tokio::task::spawn_blocking(update).await?.unwrap_or_else(|error| {
+                tracing::warn!(
+                    "sources may not get answers for their tips of cascade {id}: {error:#}"
+                );
+                true
+            });
             if find_store_index(&directory, *id, &identity).is_none() {
                 let time = if has_answers { " in a week" } else { "" };
                 tracing::info!("cascade {id} was removed, so {location} can be deleted{time}");
@@ -255,6 +252,12 @@ impl Supervisor {
             timestamps,
         });
         if position.group == GroupIndex(0) {
+            member.scope.spawn_task(RemovedEntries::record_drains(
+                member.scope.clone(),
+                self.services.disk.get_cascade_directory(cascade.id),
+                member.config.clone(),
+                member.status.clone(),
+            ));
             member.scope.spawn_task(member.clone().collect_timestamps(self.directory.subscribe()));
             let fetch = |peer| {
                 let (statuses, member) = (member.status.clone(), member.clone());

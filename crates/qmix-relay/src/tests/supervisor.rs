@@ -1,7 +1,13 @@
 //! Start-up checks and directory changes.
 
+use qmix_client::connection::{Connection, ConnectionError};
+use qmix_crypto::Digest;
+use qmix_protocol::api::{InclusionQuery, InclusionResponse, MemberStatus};
+use qmix_protocol::blob::BlobId;
+use qmix_protocol::context::encode;
 use qmix_protocol::directory::{Cascade, CascadeState};
-use qmix_protocol::{CascadeId, Input};
+use qmix_protocol::filter::ReplayFilter;
+use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch, Input};
 
 use super::fixture::{Network, stop_relay, wait_until};
 use crate::{Environment, Relay, RelayConfig};
@@ -50,4 +56,42 @@ fn configuration_with_a_byte_order_mark_and_crlf_loads() {
     std::fs::write(&path, format!("thread_cuont = 1\n{text}")).unwrap();
     let error = RelayConfig::load(&path).unwrap_err().to_string();
     assert!(error.contains("line 1") && error.contains("thread_cuont"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drained_entry_member_that_is_down_at_the_removal_answers_from_its_archives() {
+    for is_reactivated in [false, true] {
+        let mut network = Network::new();
+        let (relay, probe) = network.start_relay(0).await;
+        let path = network.build_config(0).data_directory.join("cascade-0/removed-entry.toml");
+        let (id, blob) =
+            (BlobId::EpochHashes { epoch: Epoch(0) }, ReplayFilter::default().build_archive());
+        probe.queue_poll([Action::StoreBlob { id, blob }]);
+        let is_stored = |input: &Input| matches!(input, Input::BlobStored(_));
+        wait_until("the archive", || probe.count_inputs(is_stored) == 1).await;
+        let drained_batch = Some(BatchNumber(1));
+        *probe.status.lock() = Some(MemberStatus { drained_batch, ..Default::default() });
+        wait_until("the record of the drain", || path.exists()).await;
+        if is_reactivated {
+            *probe.status.lock() = Some(MemberStatus::default());
+            wait_until("the deletion of that record", || !path.exists()).await;
+        }
+        stop_relay(relay).await;
+
+        network.directory.cascades[0].id = CascadeId(1);
+        network.publish_directory();
+        let (relay, _) = network.start_relay(0).await;
+        let handle = relay.get_handle();
+        let task = tokio::spawn(relay.run_until(std::future::pending()));
+        wait_until("the removal", || handle.get_member(CascadeId(1)).is_some()).await;
+        let query = encode(&InclusionQuery { epoch: Epoch(0), packet_hash: Digest::default() });
+        let mut connection = Connection::open(network.get_descriptor(0), None).await.unwrap();
+        let result = connection.post("/v1/cascades/0/inclusion", query.into(), 1000).await;
+        match result.map(|bytes| borsh::from_slice(&bytes).unwrap()) {
+            Ok(InclusionResponse::Excluded(_)) if !is_reactivated => {}
+            Err(ConnectionError::Status { status: 404, .. }) if is_reactivated => {}
+            result => panic!("is_reactivated is {is_reactivated}, and the result is {result:?}"),
+        }
+        task.abort();
+    }
 }
