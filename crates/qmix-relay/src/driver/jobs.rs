@@ -4,16 +4,19 @@
 //! needs no parallelism never waits for that pool.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qmix_protocol::Input;
-use qmix_protocol::driver::Job;
+use qmix_protocol::blob::{BlobId, Manifest};
+use qmix_protocol::driver::{BlobReader, Job};
 
 use crate::input_queue::InputQueue;
 use crate::runtime::scope::Scope;
-use crate::storage::BlobStore;
+use crate::services::Services;
+use crate::storage::{BlobStore, Disk};
 
 /// The background jobs that run at once. The other classes get one slot for each thread of the
 /// pool, because much of a small job is serial. See `journal/relay-runtime.md`.
@@ -27,6 +30,7 @@ const CLASSES: [RangeInclusive<u64>; 3] = [
 
 pub struct JobScheduler {
     pub scope: Scope,
+    pub services: Arc<Services>,
     pub inputs: Arc<InputQueue>,
     pub blobs: Arc<BlobStore>,
     pub state: Mutex<JobState>,
@@ -70,10 +74,31 @@ impl JobScheduler {
     }
 
     fn run_job(self: Arc<Self>, class_index: usize, job: Job) {
-        let output = (job.function)(&self.blobs.create_reader());
+        let reader = TimedReader { reader: self.blobs.create_reader(), disk: &self.services.disk };
+        let output = (job.function)(&reader);
         self.inputs.push_local(Input::JobFinished(output));
         let mut state = self.state.lock();
         state.running_counts[class_index] -= 1;
         self.start_jobs(&mut state);
+    }
+}
+
+/// A hung read keeps its job's slot, and so must stall the disk like a hung write.
+struct TimedReader<'a, R> {
+    reader: R,
+    disk: &'a Disk,
+}
+
+impl<R: BlobReader> BlobReader for TimedReader<'_, R> {
+    fn get_blob_length(&self, id: BlobId) -> io::Result<u64> {
+        self.disk.time_operation(|| self.reader.get_blob_length(id))
+    }
+
+    fn read_manifest(&self, id: BlobId) -> io::Result<Manifest> {
+        self.disk.time_operation(|| self.reader.read_manifest(id))
+    }
+
+    fn read_blob(&self, id: BlobId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.time_operation(|| self.reader.read_blob(id, offset, buffer))
     }
 }

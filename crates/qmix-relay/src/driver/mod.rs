@@ -67,7 +67,12 @@ pub fn start_driver(
     let (status, status_receiver) = watch::channel(Arc::new(initial_status));
     let blobs = Arc::new(storage.blobs);
     let repair_errors = Arc::<RepairErrors>::default();
-    scope.spawn_task(repair_blobs(scope.clone(), blobs.clone(), repair_errors.clone()));
+    scope.spawn_task(repair_blobs(
+        scope.clone(),
+        services.clone(),
+        blobs.clone(),
+        repair_errors.clone(),
+    ));
     let driver = Driver {
         member,
         start: Instant::now(),
@@ -82,6 +87,7 @@ pub fn start_driver(
         writes: WriteQueue::new(scope.clone(), services.clone(), inputs.clone()),
         jobs: Arc::new(JobScheduler {
             scope: scope.clone(),
+            services: services.clone(),
             inputs: inputs.clone(),
             blobs: blobs.clone(),
             state: Default::default(),
@@ -105,12 +111,18 @@ pub fn start_driver(
 }
 
 /// Reads the blobs at an average of at most 2 MB/s.
-async fn repair_blobs(scope: Scope, blobs: Arc<BlobStore>, errors: Arc<RepairErrors>) {
+async fn repair_blobs(
+    scope: Scope,
+    services: Arc<Services>,
+    blobs: Arc<BlobStore>,
+    errors: Arc<RepairErrors>,
+) {
     let mut byte_count = 0;
     loop {
         tokio::time::sleep(REPAIR_INTERVAL.max(Duration::from_micros(byte_count / 2))).await;
-        let (blobs, (sender, receiver)) = (blobs.clone(), oneshot::channel());
-        scope.spawn_blocking(move || drop(sender.send(blobs.repair_files())));
+        let (blobs, services) = (blobs.clone(), services.clone());
+        let (sender, receiver) = oneshot::channel();
+        scope.spawn_blocking(move || drop(sender.send(blobs.repair_files(&services.disk))));
         // The scope reports a panic.
         let Ok(result) = receiver.await else { return };
         errors.record_result("blobs", &result);

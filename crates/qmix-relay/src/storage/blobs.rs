@@ -16,8 +16,8 @@ use rayon::prelude::*;
 
 use super::direct_io::write_slices;
 use super::{
-    PREAMBLE_BYTES, StorageError, create_directory, create_file, encode_preamble, ignore_missing,
-    strip_preamble, sync_directory, sync_file,
+    Disk, PREAMBLE_BYTES, StorageError, create_directory, create_file, encode_preamble,
+    ignore_missing, strip_preamble, sync_directory, sync_file,
 };
 
 pub(super) const MAGIC: &[u8; 8] = b"qmix-blb";
@@ -69,20 +69,22 @@ impl BlobStore {
 
     /// Rewrites each loaded blob whose file is damaged, and returns the number of bytes that it read.
     /// It may run concurrently with any operation. A failed write does not end the pass.
-    pub fn repair_files(&self) -> io::Result<u64> {
+    pub fn repair_files(&self, disk: &Disk) -> io::Result<u64> {
         let ids = Vec::from_iter(self.loaded_blobs.lock().keys().copied());
         let (mut byte_count, mut result) = (0, Ok(()));
         for id in ids {
             let verify = |file: BlobFile| {
                 byte_count += file.data_length;
-                file.index.iter().try_for_each(|entry| file.read_chunk(entry).map(drop))
+                let verify_chunk = |entry| disk.time_operation(|| file.read_chunk(entry).map(drop));
+                file.index.iter().try_for_each(verify_chunk)
             };
+            let file = disk.time_operation(|| BlobFile::open(&self.get_path(id), id));
             // The lock keeps other operations on the blob from starting.
-            if let Err(error) = BlobFile::open(&self.get_path(id), id).and_then(verify)
+            if let Err(error) = file.and_then(verify)
                 && let Some(blob) = self.loaded_blobs.lock().get(&id)
             {
                 tracing::warn!("rewriting {}: {error}", self.get_path(id).display());
-                result = result.and(self.write_file(id, blob));
+                result = result.and(disk.time_operation(|| self.write_file(id, blob)));
             }
         }
         result.map(|()| byte_count)

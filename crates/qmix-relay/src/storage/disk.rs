@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::fs::TryLockError;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -104,15 +105,18 @@ impl Disk {
                 Ok(Err(error)) => format!("{error:#}"),
                 Err(error) => error.to_string(),
             };
-            let mut state = self.state.lock();
-            if state.get_write_error().is_none() {
-                tracing::error!("retrying a write in {}: {message}", self.directory.display());
-            }
-            state.last_error = Some((Instant::now(), message));
-            drop(state);
+            self.record_write_error(message);
             std::thread::sleep(RETRY_INTERVAL);
         }
         false
+    }
+
+    fn record_write_error(&self, message: String) {
+        let mut state = self.state.lock();
+        if state.get_write_error().is_none() {
+            tracing::error!("retrying a write in {}: {message}", self.directory.display());
+        }
+        state.last_error = Some((Instant::now(), message));
     }
 
     /// Calls `operation`, which stalls the disk if it takes longer than [`STALL_TIMEOUT`].
@@ -132,10 +136,15 @@ impl Disk {
     }
 
     /// Writes to the lock file once. Between batches the members write nothing, and would notice a
-    /// hung disk only after the cascade had taken further tips.
+    /// hung or failing disk only after the cascade had taken further tips.
     pub(crate) fn write_probe(&self) {
-        // The members' own writes report errors.
-        let _ = self.time_operation(|| self.volume.write_probe(&self.lock_file));
+        match self.time_operation(|| self.volume.write_probe(&self.lock_file)) {
+            // A full disk is low anyway, and a suspended member would delete nothing from it.
+            Err(error) if error.kind() != ErrorKind::StorageFull => {
+                self.record_write_error(error.to_string());
+            }
+            _ => {}
+        }
     }
 
     /// Updates the free space. A file system that cannot be queried counts as full.

@@ -1,6 +1,6 @@
 //! The ordering contract of `Action`, with a full disk and restarts.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -15,11 +15,13 @@ use qmix_protocol::driver::{
     BlobReader, DiskState, Event, Job, JobOutput, RecordKey, Secrets, Table,
 };
 use qmix_protocol::health::{Heartbeat, OwnState};
-use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch, GroupIndex, Input, Message, mixing};
+use qmix_protocol::{
+    Action, BatchNumber, CascadeId, Epoch, GroupIndex, Input, Message, mixing, repair,
+};
 
 use super::fixture::{Network, Probe, build_message, get_peer, stop_relay, wait_until};
-use crate::MemberHandle;
 use crate::storage::{MemberStorage, sync_failures};
+use crate::{MemberHandle, Relay};
 
 const BLOB_ID: BlobId = BlobId::Input { batch: BatchNumber(1) };
 
@@ -375,19 +377,69 @@ async fn member_is_recovering_with_an_alarm_while_it_cannot_repair_its_files() {
     assert_eq!(handle.get_status().find_recovery_reason(CascadeId(0)), None);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn member_with_a_hung_read_refuses_tips() {
-    let network = Network::new();
-    let (relay, probe) = network.start_relay(0).await;
-    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
-    *probe.status.lock() = Some(Default::default());
-    wait_until("the status", || member.get_status().refusal.is_none()).await;
-    // Opening a FIFO blocks until its other end is open.
-    let path = network.build_config(0).data_directory.join("cascade-0/secrets");
-    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+/// Replaces `path` with a FIFO, calls `start_read`, and requires that `member` refuses tips while its
+/// read blocks.
+async fn verify_hung_read(path: &Path, member: &MemberHandle, start_read: impl FnOnce()) {
+    let fifo_path = path.with_extension("fifo");
+    assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    // A read blocks for as long as this end is open.
+    let writer = std::fs::File::options().read(true).write(true).open(&fifo_path).unwrap();
+    std::fs::rename(fifo_path, path).unwrap();
+    start_read();
     wait_until("the refusal", || member.get_status().refusal.is_some()).await;
-    let writer = std::fs::File::options().write(true).open(&path).unwrap();
     std::fs::remove_file(path).unwrap();
     drop(writer);
     wait_until("the end of the refusal", || member.get_status().refusal.is_none()).await;
+}
+
+/// Returns relay 0 once its member takes tips and has stored a blob with `id`, and that blob's path.
+async fn start_relay_with_blob(network: &Network, id: BlobId) -> (Relay, Arc<Probe>, PathBuf) {
+    let (relay, probe) = network.start_relay(0).await;
+    *probe.status.lock() = Some(Default::default());
+    probe.queue_poll([Action::StoreBlob { id, blob: Blob::default() }]);
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    wait_until("the blob", || {
+        probe.count_inputs(|input| matches!(input, Input::BlobStored(_))) == 1
+            && member.get_status().refusal.is_none()
+    })
+    .await;
+    let directory = network.build_config(0).data_directory.join("cascade-0/blobs");
+    (relay, probe, std::fs::read_dir(directory).unwrap().next().unwrap().unwrap().path())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_with_a_hung_read_refuses_tips() {
+    let verify_repair = async |is_blob| {
+        let network = Network::new();
+        let (relay, _probe, blob_path) = start_relay_with_blob(&network, BLOB_ID).await;
+        let secrets_path = network.build_config(0).data_directory.join("cascade-0/secrets");
+        let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+        verify_hung_read(if is_blob { &blob_path } else { &secrets_path }, &member, || {}).await;
+    };
+    tokio::join!(verify_repair(false), verify_repair(true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_with_a_hung_archive_read_refuses_tips() {
+    let (network, id) = (Network::new(), BlobId::EpochHashes { epoch: Epoch(0) });
+    let (relay, probe, path) = start_relay_with_blob(&network, id).await;
+    let function = Box::new(move |reader: &dyn BlobReader| -> JobOutput {
+        let byte_count = reader.get_blob_length(id).ok();
+        repair::JobOutput::ArchiveVerified { epoch: Epoch(0), byte_count }.into()
+    });
+    let job = Job { priority: Job::BACKGROUND, work: Default::default(), function };
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    verify_hung_read(&path, &member, || probe.queue_poll([Action::RunJob(job)])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_member_is_suspended_while_syncs_fail() {
+    let network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    let member = relay.get_handle().get_member(CascadeId(0)).unwrap();
+    let is_suspended = || member.get_status().alarms.concat().contains("suspended");
+    probe.is_probe_failing.store(true, Ordering::SeqCst);
+    wait_until("the suspension", is_suspended).await;
+    probe.is_probe_failing.store(false, Ordering::SeqCst);
+    wait_until("the end of the suspension", || !is_suspended()).await;
 }

@@ -76,6 +76,8 @@ pub struct Probe {
     pub is_disk_full: AtomicBool,
     /// Writes neither complete nor fail while it is set.
     pub is_disk_blocked: AtomicBool,
+    /// Only the relay's periodic sync fails while it is set.
+    pub is_probe_failing: AtomicBool,
     pub failed_write_count: AtomicUsize,
     pub is_partitioned: AtomicBool,
     /// Replaces the member's status.
@@ -197,6 +199,9 @@ impl Volume for Probe {
 
     fn write_probe(&self, _: &std::fs::File) -> io::Result<()> {
         self.wait_for_disk();
+        if self.is_probe_failing.load(Ordering::SeqCst) {
+            return Err(io::Error::other("the sync failed"));
+        }
         Ok(())
     }
 }

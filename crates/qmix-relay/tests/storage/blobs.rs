@@ -1,10 +1,11 @@
 use std::fs;
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use qmix_protocol::blob::{Blob, BlobId};
 use qmix_protocol::driver::BlobReader;
 use qmix_protocol::{BatchNumber, Epoch};
-use qmix_relay::storage::MemberStorage;
+use qmix_relay::storage::{Disk, LocalVolume, MemberStorage};
 use tempfile::TempDir;
 
 use crate::{list_files, load_state};
@@ -107,6 +108,7 @@ fn failed_repair_of_one_blob_does_not_prevent_that_of_another() {
     let paths = list_files(&directory.path().join("blobs"));
     fs::remove_file(&paths[0]).and_then(|()| fs::create_dir(&paths[0])).unwrap();
     fs::write(&paths[1], "damage").unwrap();
-    storage.blobs.repair_files().unwrap_err();
+    let volume = Arc::new(LocalVolume(directory.path().into()));
+    storage.blobs.repair_files(&Disk::open(directory.path(), volume).unwrap()).unwrap_err();
     assert_eq!(load_state(directory.path()).blobs.len(), 1);
 }
