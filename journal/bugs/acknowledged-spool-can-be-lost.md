@@ -14,3 +14,5 @@
 - **What limits it:** A running follower notices the deletion and downloads the batches again. So does any later run
   within the relays' retention, normally 7 days. After that, the inbox reports a gap.
 - **Test:** `known_issue_deleted_spool_loses_acknowledged_tips_that_the_relays_have_dropped`.
+- **Check:** A second model developer found one option that the argument omits: acknowledging after a fixed delay, which
+  depends on no tip. The relays' retention already is such a delay, of 7 days, so this would only lengthen it.

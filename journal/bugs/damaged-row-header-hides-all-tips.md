@@ -8,5 +8,4 @@
 - **Cost:** Such a row cannot be deleted, only left behind by a backup and a restore.
 - **Test:** `damaged_row_header_hides_no_other_tip_and_prevents_no_backup`.
 - **Other instances:** In the tester's run before this fix, 58 of 735 single flips left no backup, ten of them in an empty
-  table. Damage to the structure of a page, or to a row header of another table, is not repaired
-  (`known_issue_inbox_with_a_damaged_page_header_has_no_backup`).
+  table. `damaged-page-prevents-backup.md` covers damage to a page, or to a row header of another table.

@@ -7,8 +7,8 @@
 - **Fix:** A table lists the hashes of each tip's entries until the tip is deleted. Any read that finds a tip changed or
   lost flags them and starts a rescan, which admits each flagged entry once. The hashes themselves stay, because they
   also verify the rows. The new copy is printed with `may_repeat`.
-- **Cost:** Inbox format 5, with one more row for each entry. New tips wait behind the rescan. The tips that earlier
-  releases stored have no such rows, and stay damaged or lost.
+- **Cost:** Inbox format 5, with one more row for each entry. See also `new-tips-wait-for-rescan.md` and
+  `earlier-releases-tips-not-downloaded-again.md`.
 - **Test:** `lost_rows_are_downloaded_again_once_and_a_deleted_tip_is_not`,
   `changed_tips_are_downloaded_again_and_printed_as_repeats`,
   `running_follower_stops_so_that_its_successor_gets_a_changed_tip`.
@@ -17,4 +17,7 @@
     is now also verified by its hash in the new table, and a rescan takes only flagged entries, whatever the other
     hashes say (`lost_hashes_repeat_no_tip_and_bring_no_deleted_one_back`).
   - The rescan resumed the download for a retired key, and reported the batches since its retirement as a gap. Such a
-    key is no longer rescanned, so its damaged tips stay damaged (`rescan_of_a_complete_key_reports_no_gap`).
+    key is no longer rescanned, so its damaged tips stay damaged (`rescan_of_a_complete_key_reports_no_gap`,
+    `known_issue_damaged_tip_of_a_retired_key_is_not_downloaded_again`).
+- **Open:** `fetch` prints the new copy although it may have printed the old one. Its cursor passes a damaged or lost tip
+  like a printed one, so omitting the copy could omit the tip (`known_issue_damaged_tip_is_printed_again_with_a_mark`).

@@ -9,3 +9,5 @@
   process does that for it. That program is `serve`. `directory-views.md`, one directory up, has two more options.
 - **Default:** Without the option, `fetch` opens no entry until it has disconnected.
 - **Test:** `test_known_issue_fetch_with_wait_disconnects_at_its_first_tip`.
+- **Check:** A second model developer confirmed the argument. Printing the tip at once and staying for the whole time
+  would satisfy "up to this long", but `fetch --wait 3600 && notify` would then report a tip an hour late.

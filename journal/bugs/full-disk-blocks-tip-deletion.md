@@ -8,9 +8,14 @@
   kill would then corrupt the inbox.
 - **Cost:** 512 KiB. Another program that takes the freed space at once still makes the deletion fail.
 - **Test:** `test_tips_are_deleted_on_a_full_disk`. Its predecessor moved only the database to the full disk, without
-  the files beside it, and so left no deletion that survives a kill any room.
+  the files beside it. That case still fails, as `test_known_issue_no_tip_is_deleted_on_a_full_disk_without_the_reserve`.
 - **Other instances:** Deleting a reply and releasing free pages use the same reserve.
 - **Check:** A model tester found that the reserve was lost if it no longer fitted after a deletion. As much as fits now
   stays (`test_withdrawal_of_a_reply_on_a_full_disk_leaves_room_for_the_next`). An inbox whose disk has had no 512 KiB
   free since the upgrade has no reserve, so its user must free some space by other means
   (`test_known_issue_nothing_is_deleted_on_a_disk_that_had_no_room_for_the_reserve`).
+- **Why that stays open:** A second model developer went through the sources of room, on paper. A deletion changes several
+  pages, so it needs a log to survive a kill. A log on another file system is lost with a tmpfs, and no later process
+  would find it. Holes punched into the tip's own pages destroy it before the commit, and a short tip has no such page.
+  The inbox need not have free pages, and the spool holds acknowledged tips. Each option risks tips to save the user from
+  freeing 512 KiB.

@@ -8,3 +8,5 @@
   second record, or its further parts are lost. That record could omit the printed parts, but a script that replaces a
   tip by its `tip_id`, as the guide allows, would then lose them.
 - **Test:** `known_issue_long_tip_that_pauses_for_hours_is_printed_again`.
+- **Check:** A second model developer confirmed the argument. The changelog of 0.3 also tells scripts to skip each line whose
+  `missing_part_count` is above 0. Such a script would lose the first parts if the last record omitted them.

@@ -11,3 +11,5 @@
   `test_fetch_marks_tips_as_repeats_until_a_restored_inbox_has_caught_up`. The test of the samples of format version 3
   had required unmarked tips from its backup.
 - **Other instances:** A new inbox at a lost one's path marks its tips too.
+- **Open:** The repeats themselves. The backup and the relays are the same whether or not the lost inbox printed a tip, so
+  a restored inbox either repeats it or may omit it (`known_issue_restored_inbox_prints_tips_again_with_a_mark`).

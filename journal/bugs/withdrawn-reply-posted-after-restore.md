@@ -12,3 +12,5 @@
   program can tell. Holding back every restored reply would instead stop the wanted ones after each move, which
   `restored_reply_may_have_been_posted_and_is_posted_only_if_no_file_has_it` forbids. The test is
   `known_issue_reply_that_was_withdrawn_after_a_backup_is_posted_from_another_disk`.
+- **Check:** A second model developer confirmed the argument. The network could record a withdrawal only by a post, which
+  `delete-reply` cannot make offline, and which would show that a reply was written.

@@ -7,6 +7,7 @@ import signal
 import sqlite3
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from contextlib import closing
 from pathlib import Path
@@ -318,11 +319,10 @@ def test_known_issue_fetch_with_wait_disconnects_at_its_first_tip(
     assert time.monotonic() - start_time >= 120
 
 
-@pytest.mark.parametrize(("tip_count", "path"), [(1, "tips/1"), (24, "tips?text=junk&before=99")])
-def test_tips_are_deleted_on_a_full_disk(
-    devnet: Devnet, files: list[Argument], tmp_path: Path, tip_count: int, path: str
-) -> None:
-    insert_tips(tmp_path / "inbox", ["junk" * 4000] * tip_count)
+def delete_tips_on_full_disk(
+    devnet: Devnet, files: list[Argument], tmp_path: Path, path: str
+) -> tuple[int, int]:
+    """Returns the status of the request DELETE api/path, and the number of remaining tips."""
     disk = tmp_path / "disk"
     disk.mkdir()
     serve = [BINARY, "newsroom", "serve", "--config", devnet.config, *files[:3], disk / "inbox"]
@@ -332,11 +332,32 @@ def test_tips_are_deleted_on_a_full_disk(
             _, url = next(iter(process.stdout or [])).split()
             headers = {"origin": "/".join(url.split("/")[:3])}
             request = urllib.request.Request(f"{url}api/{path}", method="DELETE", headers=headers)
-            urllib.request.urlopen(request).close()
-            with urllib.request.urlopen(f"{url}api/status") as response:
-                assert json.load(response)["total_count"] == 0
+            try:
+                deletion = urllib.request.urlopen(request)
+            except urllib.error.HTTPError as error:
+                deletion = error
+            with deletion, urllib.request.urlopen(f"{url}api/status") as response:
+                return deletion.status, json.load(response)["total_count"]
         finally:
             process.terminate()
+
+
+@pytest.mark.parametrize(("tip_count", "path"), [(1, "tips/1"), (24, "tips?text=junk&before=99")])
+def test_tips_are_deleted_on_a_full_disk(
+    devnet: Devnet, files: list[Argument], tmp_path: Path, tip_count: int, path: str
+) -> None:
+    insert_tips(tmp_path / "inbox", ["junk" * 4000] * tip_count)
+    status, remaining_count = delete_tips_on_full_disk(devnet, files, tmp_path, path)
+    assert (status // 100, remaining_count) == (2, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_no_tip_is_deleted_on_a_full_disk_without_the_reserve(
+    devnet: Devnet, files: list[Argument], tmp_path: Path
+) -> None:
+    insert_tips(tmp_path / "inbox", ["junk"])
+    (tmp_path / "inbox-reserve").unlink()
+    assert delete_tips_on_full_disk(devnet, files, tmp_path, "tips/1")[1] == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

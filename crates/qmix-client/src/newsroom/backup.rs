@@ -39,10 +39,10 @@ pub fn write_backup(
     let tip_error = inbox.visit_tips(|_| Ok::<_, NewsroomError>(())).err();
     let (file, to_error) = (create_secret_file(path)?, NewsroomError::for_database(path));
     let copy = inbox.run(|source| Ok(copy_database(source, &file, report_progress)))?;
-    let copy = copy.map_err(&to_error)?;
+    let mut copy = copy.map_err(&to_error)?;
     // This completes the erasure of the tips that were deleted during the copy.
     inbox.truncate_log();
-    let damage = repair_copy(&copy, inbox.cipher.as_deref()).map_err(|cause| {
+    let damage = repair_copy(&mut copy, inbox.cipher.as_deref()).map_err(|cause| {
         match cause.sqlite_error_code() {
             Some(ErrorCode::DatabaseCorrupt) => NewsroomError::for_database(inbox.path())(cause),
             _ => to_error(cause),
@@ -124,12 +124,13 @@ pub fn restore_inbox(
         keys.save(key_path)?;
     }
     let write_copy = || {
-        let copy = copy_database(&mut backup, &file, report_progress)?;
+        let mut copy = copy_database(&mut backup, &file, report_progress)?;
         copy.pragma_update(None, "application_id", APPLICATION_ID)?;
-        copy.execute_batch("PRAGMA secure_delete = ON; DROP TABLE secret_key")?;
-        if let Some(damage) = repair_copy(&copy, cipher.as_ref())? {
+        copy.pragma_update(None, "secure_delete", true)?;
+        if let Some(damage) = repair_copy(&mut copy, cipher.as_ref())? {
             tracing::warn!("{} is damaged ({damage}); restoring its readable rows", path.display());
         }
+        copy.execute_batch("DROP TABLE secret_key")?;
         mark_as_restored(&copy)
     };
     write_copy().map_err(|cause| match cause.sqlite_error_code() {

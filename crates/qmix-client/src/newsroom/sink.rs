@@ -7,14 +7,14 @@ use qmix_crypto::Digest;
 use qmix_protocol::directory::Directory;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::inbox::Cursors;
 use super::position::BucketPosition;
 use super::segment::Segment;
 use super::signed_batches::raise_signed_batch;
 use super::spool::Spool;
-use super::spool_model::{DrainState, SpoolModel};
+use super::spool_model::{DrainState, RESCAN_BYTES_PER_SECOND, SpoolModel};
 use super::{Inbox, NewsroomError, NewsroomKey, Notice};
 use crate::threads::{run_blocking, run_computation};
 
@@ -23,6 +23,14 @@ pub(super) struct Recipient {
     pub inbox: Inbox,
     /// Notified when `inbox` may have new tips or notices.
     pub arrival: Notify,
+}
+
+/// What the inbox must have reached when the spool is drained.
+#[derive(Clone)]
+struct SpooledCursors {
+    download_cursors: Cursors,
+    /// The end of each rescan in the background that the spool has completely, until the inbox has it.
+    rescan_ends: Cursors,
 }
 
 pub(super) struct Sink {
@@ -37,8 +45,9 @@ pub(super) struct Sink {
     start_cursors: Vec<Cursors>,
     /// Like `start_cursors`, but lower for a cascade that is being rescanned.
     download_cursors: Vec<Cursors>,
-    /// The cursors that the inbox must reach when the spool is drained.
-    spooled_cursors: Mutex<Cursors>,
+    spooled_cursors: Mutex<SpooledCursors>,
+    /// Held for the time that a segment takes at [`RESCAN_BYTES_PER_SECOND`].
+    rescan_turn: tokio::sync::Mutex<()>,
     /// Grows with each appended segment. 1 stands for the segments of earlier runs.
     pub spooled_count: watch::Sender<u64>,
     /// Draining pauses while this has a receiver.
@@ -68,7 +77,11 @@ impl Sink {
         let capacity_bytes = spool.as_ref().map_or(0, |spool| spool.capacity_bytes);
         Ok(Self {
             network,
-            spooled_cursors: Mutex::new(download_cursors[0].clone()),
+            spooled_cursors: Mutex::new(SpooledCursors {
+                download_cursors: download_cursors[0].clone(),
+                rescan_ends: Cursors::new(),
+            }),
+            rescan_turn: Default::default(),
             start_cursors,
             download_cursors,
             recipients,
@@ -87,6 +100,31 @@ impl Sink {
     /// Returns the position at which the download starts.
     pub fn get_download_cursor(&self, cascade: CascadeId) -> BucketPosition {
         find_lowest_cursor(&self.download_cursors, cascade)
+    }
+
+    /// Returns the position from which new batches are downloaded beside a rescan. A follower that
+    /// opens no entry gains nothing from that, and reads everything in order.
+    pub fn get_background_rescan_end(&self, cascade: CascadeId) -> Option<BucketPosition> {
+        let end = self.get_start_cursor(cascade);
+        (self.spool.is_some() && self.has_drain_task && self.get_download_cursor(cascade) < end)
+            .then_some(end)
+    }
+
+    /// The delay does not depend on the tips.
+    pub async fn wait_for_rescan_turn(&self, segment: &Segment) {
+        let _turn = self.rescan_turn.lock().await;
+        sleep(Duration::from_secs_f64(
+            segment.count_entry_bytes() as f64 / RESCAN_BYTES_PER_SECOND,
+        ))
+        .await;
+    }
+
+    /// Records that the spool has a whole rescan, and the new batches up to `position`.
+    pub fn finish_rescan(&self, cascade: CascadeId, position: BucketPosition) {
+        let mut cursors = self.lock_spooled_cursors();
+        cursors.download_cursors.insert(cascade, position);
+        cursors.rescan_ends.insert(cascade, self.get_start_cursor(cascade));
+        self.spooled_count.send_modify(|count| *count += 1);
     }
 
     /// Returns the acknowledgement key whose use by another inbox is reported. Without a spool, as
@@ -153,7 +191,7 @@ impl Sink {
         Ok(())
     }
 
-    fn lock_spooled_cursors(&self) -> MutexGuard<'_, Cursors> {
+    fn lock_spooled_cursors(&self) -> MutexGuard<'_, SpooledCursors> {
         self.spooled_cursors.lock().expect("no holder panics")
     }
 
@@ -176,7 +214,9 @@ impl Sink {
         let Some(spool) = self.spool.clone() else { return self.store_directly(segment).await };
         run_blocking(move || {
             spool.append_segment(&segment)?;
-            self.lock_spooled_cursors().insert(segment.range.cascade, segment.range.end);
+            let mut cursors = self.lock_spooled_cursors();
+            let cursor = cursors.download_cursors.entry(segment.range.cascade).or_default();
+            *cursor = segment.range.advance_cursor(*cursor);
             self.spooled_count.send_modify(|count| *count += 1);
             Ok(())
         })
@@ -244,7 +284,11 @@ impl Sink {
             self.drain_pauses.is_closed() && should_continue()
         })?;
         if is_drained {
-            for (cascade, cursor) in expected_cursors {
+            for (cascade, end) in expected_cursors.rescan_ends {
+                inbox.end_rescan(cascade, end)?;
+                self.lock_spooled_cursors().rescan_ends.remove(&cascade);
+            }
+            for (cascade, cursor) in expected_cursors.download_cursors {
                 inbox.verify_cursor(cascade, cursor.completed_batch)?;
             }
         }

@@ -9,6 +9,8 @@ use tokio::time::Instant;
 
 /// The assumed rate of draining. `journal/newsroom-spool.md` compares it with the real one.
 const DRAIN_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// The rate of all of a follower's rescans in the background. The rest is left for new batches.
+pub(super) const RESCAN_BYTES_PER_SECOND: f64 = DRAIN_BYTES_PER_SECOND / 2.0;
 /// Exceeds the size of one segment.
 const MIN_CAPACITY_BYTES: u64 = 16 << 20;
 /// A tip can take twice the size of its entry in the inbox. The other half is slack.

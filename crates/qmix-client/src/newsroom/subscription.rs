@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use qmix_protocol::ids::BucketIndex;
-use qmix_protocol::mailbox::VerifiedPage;
+use qmix_protocol::mailbox::{MAX_REPLY_BYTES, VerifiedPage};
 use qmix_protocol::{BatchNumber, CascadeId, MemberIndex, MemberSet};
 use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::task::JoinSet;
@@ -24,6 +24,8 @@ const MAX_ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(60);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Limit on the bytes that are requested or downloaded, and not consumed yet.
 const BUFFER_BYTES: usize = 128 << 20;
+/// The same for a rescan in the background. It limits the bytes that new batches wait for on the link.
+const RESCAN_BUFFER_BYTES: usize = MAX_REPLY_BYTES + (1 << 20);
 /// Draining the spool resumes this long after the last full chunk.
 const DRAIN_PAUSE_DURATION: Duration = Duration::from_secs(2);
 /// A subscription that is at most this far behind never pauses draining, which would delay new tips.
@@ -32,22 +34,24 @@ const MAX_CURRENT_LAG_BATCH_COUNT: u64 = 4;
 pub(super) struct Subscription {
     pub group: Arc<ExitGroup>,
     pub sink: Arc<Sink>,
-    /// Every recipient's tips up to this batch are durable.
+    /// Every recipient's tips up to this batch are durable, also those that a rescan downloads again.
     pub stored_batch: watch::Sender<BatchNumber>,
-    /// Held from the start of a write until `stored_batch` includes it.
-    pub write_lock: Mutex<()>,
+    /// Held from the start of a write until `stored_batch` includes it. During a rescan in the
+    /// background, it has the position of the other download, which `stored_batch` reaches afterwards.
+    pub write_lock: Mutex<Option<BucketPosition>>,
     initial_check: OnceCell<()>,
 }
 
 impl Subscription {
     pub fn new(group: Arc<ExitGroup>, sink: Arc<Sink>) -> Self {
         let start_cursor = sink.get_download_cursor(group.committee.cascade);
+        let rescan_end = sink.get_background_rescan_end(group.committee.cascade);
         let stored_batch = watch::Sender::new(start_cursor.completed_batch);
         Self {
             group,
             sink,
             stored_batch,
-            write_lock: Mutex::new(()),
+            write_lock: Mutex::new(rescan_end),
             initial_check: OnceCell::new(),
         }
     }
@@ -61,20 +65,53 @@ impl Subscription {
     ) -> Result<(), NewsroomError> {
         let interval =
             MAX_ACKNOWLEDGEMENT_INTERVAL.min(ACKNOWLEDGEMENT_INTERVAL_PER_CASCADE * cascade_count);
-        let position = self.sink.get_download_cursor(self.group.committee.cascade);
-        let (group, first_batch) = (self.group.clone(), position.completed_batch.next());
-        let reader = BucketReader::start_for_mailbox(
-            group,
-            bucket,
-            added_version,
-            first_batch,
-            BUFFER_BYTES,
-        );
+        let start_reader = |position: BucketPosition, buffer_bytes| {
+            let (group, first_batch) = (self.group.clone(), position.completed_batch.next());
+            BucketReader::start_for_mailbox(group, bucket, added_version, first_batch, buffer_bytes)
+        };
+        let start = self.sink.get_download_cursor(self.group.committee.cascade);
+        let rescan_end = *self.write_lock.lock().await;
+        let rescan = async {
+            if let Some(end) = rescan_end {
+                self.rescan_bucket(start_reader(start, RESCAN_BUFFER_BYTES), start, end).await?;
+            }
+            std::future::pending().await
+        };
+        let position = rescan_end.unwrap_or(start);
+        let reader = start_reader(position, BUFFER_BYTES);
         let members = reader.get_polled_members();
         tokio::select! {
             result = self.store_bucket(reader, position) => result,
+            result = rescan => result,
             result = self.acknowledge_periodically(&members, interval) => result,
         }
+    }
+
+    /// Stores the pages from `position` to `end` again, slowly enough that no new tip waits for them.
+    async fn rescan_bucket(
+        &self,
+        mut reader: BucketReader,
+        mut position: BucketPosition,
+        end: BucketPosition,
+    ) -> Result<(), NewsroomError> {
+        let cascade = self.group.committee.cascade;
+        while position < end {
+            let Some(chunk) = reader.read_chunk().await else { return Ok(()) };
+            let segment = build_segment(cascade, position, Some(end), &chunk);
+            position = segment.range.end;
+            self.sink.wait_for_rescan_turn(&segment).await;
+            sleep(self.sink.reserve_space(&segment)?).await;
+            let _guard = self.write_lock.lock().await;
+            self.sink.clone().store_segment(segment).await?;
+            if position < end {
+                self.stored_batch.send_replace(position.completed_batch);
+            }
+        }
+        let mut guard = self.write_lock.lock().await;
+        let new_position = guard.take().unwrap_or(end);
+        self.sink.finish_rescan(cascade, new_position);
+        self.stored_batch.send_replace(new_position.completed_batch);
+        Ok(())
     }
 
     async fn store_bucket(
@@ -125,11 +162,14 @@ impl Subscription {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            let _guard = self.write_lock.lock().await;
+            let mut guard = self.write_lock.lock().await;
             for segment in rescan_segment.into_iter().chain([segment]) {
                 self.sink.clone().store_segment(segment).await?;
             }
-            self.stored_batch.send_replace(completed_batch);
+            match &mut *guard {
+                Some(new_position) => *new_position = position,
+                None => _ = self.stored_batch.send_replace(completed_batch),
+            }
         }
     }
 

@@ -4,7 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use qmix_client::newsroom::{Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase, write_backup};
+use qmix_client::newsroom::{
+    Inbox, KeyRing, NewsroomError, NewsroomKey, Notice, Passphrase, write_backup,
+};
 use qmix_crypto::TipId;
 use qmix_protocol::BatchNumber;
 use rusqlite::Connection;
@@ -12,7 +14,7 @@ use rusqlite::Connection;
 use crate::exit_group::{CASCADE, MockExitGroup, Workspace, build_entries, get_key};
 use crate::restores::{back_up_inbox, restore_copy};
 
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
 /// The offset of the low byte of the cell count in a page of SQLite.
 pub const CELL_COUNT_OFFSET: usize = 4;
 
@@ -115,13 +117,14 @@ fn backup_of_an_inbox_with_a_hash_out_of_order_restores() {
 }
 
 #[test]
-#[should_panic(expected = "no backup was written")]
-fn known_issue_inbox_with_a_damaged_page_header_has_no_backup() {
+fn inbox_with_a_damaged_page_header_has_a_backup() {
     // The first byte is the type of the page.
     let workspace = create_damaged_inbox(|page| page[0] ^= 0x40);
     let result =
         write_backup(&get_key(), &workspace.inbox, &workspace.root.path().join("backup"), drop);
-    assert!(result.is_ok(), "no backup was written");
+    assert_eq!(result.unwrap().len(), 1);
+    let notices = restore_copy(&workspace, "copy").list_notices().unwrap();
+    assert_eq!(notices, [(1, Notice::LostTips { tip_count: 3 })]);
 }
 
 #[test]

@@ -61,6 +61,8 @@ pub struct Requests {
     pub deleted_batch: AtomicU64,
     /// This many of the last batches do not exist yet.
     pub hidden_batch_count: watch::Sender<usize>,
+    /// Requests for the batches up to this one wait.
+    pub stalled_batch: watch::Sender<u64>,
     reply_files: Mutex<Vec<Arc<ReplyFile>>>,
 }
 
@@ -139,6 +141,8 @@ async fn serve_request(
             if query.batch <= deleted_batch {
                 return encode(&ReadReply::DeletedThrough(deleted_batch));
             }
+            let mut stalled_batch = backlog.requests.stalled_batch.subscribe();
+            stalled_batch.wait_for(|&batch| batch < query.batch.0).await.unwrap();
             let later_count = backlog.batches.len() - query.batch.index();
             let mut hidden_count = backlog.requests.hidden_batch_count.subscribe();
             hidden_count.wait_for(|&count| count <= later_count).await.unwrap();

@@ -2,6 +2,8 @@
 
 mod conversion;
 mod damage;
+mod damaged_pages;
+mod earlier_tips;
 mod exit_group;
 mod forged_parts;
 #[path = "../source/mock/https.rs"]

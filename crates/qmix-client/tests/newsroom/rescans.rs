@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use qmix_client::newsroom::{
@@ -13,6 +14,7 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::directory::MailboxState;
 use rusqlite::Connection;
 use tempfile::TempDir;
+use tokio::time::timeout;
 
 use crate::damage::{CELL_COUNT_OFFSET, modify_root_page};
 use crate::exit_group::{
@@ -21,12 +23,12 @@ use crate::exit_group::{
 use crate::restores::{back_up_inbox, restore_copy};
 use crate::unprinted_tips::print_new_tips;
 
-fn seal_text(text: &str) -> Bytes {
+pub fn seal_text(text: &str) -> Bytes {
     let (key, id) = (get_key().get_public().sealing_key, TipId(rand::random()));
     seal_tip_v2(&mut rand::rng(), CONTEXT.network, 0, &key, id, text.as_bytes()).unwrap().into()
 }
 
-fn seal_parts(texts: &[&str]) -> Bytes {
+pub fn seal_parts(texts: &[&str]) -> Bytes {
     let (key, id) = (get_key().get_public().sealing_key, TipId(rand::random()));
     let seal = |(index, text): (u8, &&str)| {
         let part = TipPart { index, count: texts.len() as u8, reply_key: [9; 32] };
@@ -36,7 +38,7 @@ fn seal_parts(texts: &[&str]) -> Bytes {
 }
 
 /// Returns the texts of the intact tips, in alphabetical order.
-fn list_texts(inbox: &Inbox) -> Vec<String> {
+pub fn list_texts(inbox: &Inbox) -> Vec<String> {
     let tips = inbox.search_tips(&Default::default(), 99).unwrap().into_iter();
     let tips = tips.filter(|tip| !tip.is_damaged);
     let mut texts = Vec::from_iter(tips.map(|tip| String::from_utf8(tip.body).unwrap()));
@@ -84,14 +86,17 @@ async fn converted_inbox_of_0_1_gets_the_tips_that_it_has_skipped() {
 }
 
 /// Returns an inbox with a whole tip, a tip with a reply key and a long tip, and one deleted tip.
-async fn receive_three_tips() -> (MockExitGroup, Workspace) {
+/// The group hides a fifth batch with the tip "later".
+pub async fn receive_three_tips() -> (MockExitGroup, Workspace) {
     let batches = [
         seal_text("deleted"),
         seal_text("whole"),
         seal_parts(&["thread"]),
         seal_parts(&["long ", "tip"]),
+        seal_text("later"),
     ];
     let (group, workspace) = (MockExitGroup::start(&batches).await, Workspace::new());
+    group.requests.hidden_batch_count.send_replace(1);
     group.run_follower(Follower::start, &workspace.inbox).await;
     workspace.inbox.delete_tips(&[1]).unwrap();
     print_new_tips(&workspace.inbox);
@@ -189,8 +194,8 @@ async fn lost_hashes_repeat_no_tip_and_bring_no_deleted_one_back() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn rescan_of_a_complete_key_reports_no_gap() {
+/// Returns the inbox of a retired key, after a follower for which its only tip was damaged.
+async fn damage_tip_of_a_complete_key(deleted_batch: u64) -> Workspace {
     let new_key = NewsroomKey::from_seed([2; 32]);
     let mut keys = KeyRing::from(&get_key());
     keys.add_key(new_key.clone());
@@ -210,20 +215,97 @@ async fn rescan_of_a_complete_key_reports_no_gap() {
     workspace.inbox.read_tips(&[1]).unwrap();
     let group = MockExitGroup::start(&batches).await;
     group.replace_key(&new_key);
-    group.requests.deleted_batch.store(2, Ordering::SeqCst);
+    group.requests.deleted_batch.store(deleted_batch, Ordering::SeqCst);
     group.run_ring_follower(&keys, &workspace.inbox).await;
-    assert_eq!(workspace.inbox.list_notices().unwrap(), []);
+    workspace
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rescan_of_a_complete_key_reports_no_gap() {
+    assert_eq!(damage_tip_of_a_complete_key(2).await.inbox.list_notices().unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the tip stays damaged")]
+async fn known_issue_damaged_tip_of_a_retired_key_is_not_downloaded_again() {
+    assert_eq!(
+        list_texts(&damage_tip_of_a_complete_key(0).await.inbox),
+        ["tip"],
+        "the tip stays damaged"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn running_follower_stops_so_that_its_successor_gets_a_changed_tip() {
     let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
     let follower = group.start_follower(Follower::start, &inbox);
-    let database = Connection::open(inbox.path()).unwrap();
-    database.execute("UPDATE tips SET body = x'00' WHERE sequence = 2", []).unwrap();
-    inbox.read_tips(&[2]).unwrap();
+    damage_whole_tip(&inbox);
     let later_group = MockExitGroup::start(&[(); 5].map(|()| seal_text("later"))).await;
     group.directory.send_replace(later_group.directory.borrow().clone());
     let error = wait_for_error(follower).await;
     assert!(error.to_string().contains("lacks tips of earlier batches"), "{error}");
+}
+
+/// Changes the text of the tip "whole", and lets the inbox notice that.
+fn damage_whole_tip(inbox: &Inbox) {
+    let database = Connection::open(inbox.path()).unwrap();
+    database.execute("UPDATE tips SET body = x'00' WHERE sequence = 2", []).unwrap();
+    inbox.read_tips(&[2]).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_tip_does_not_wait_for_a_rescan() {
+    for is_restarted in [false, true] {
+        let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+        damage_whole_tip(&inbox);
+        group.requests.stalled_batch.send_replace(4);
+        group.requests.hidden_batch_count.send_replace(0);
+        let mut follower = group.start_follower(Follower::start, &inbox);
+        let tips = timeout(TIMEOUT, follower.next_tips()).await.expect("the tip waits").unwrap().1;
+        assert_eq!(tips[0].body, b"later");
+        assert_eq!(follower.get_monitor().get_progress()[0].stored_batch.0, 0);
+        if is_restarted {
+            drop(follower);
+            follower = group.start_follower(Follower::start, &inbox);
+        }
+        group.requests.stalled_batch.send_replace(0);
+        assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
+        assert_eq!(list_texts(&inbox), ["later", "long tip", "thread", "whole"]);
+        inbox.verify_cursor(CASCADE, BatchNumber(5)).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the new tip waits")]
+async fn known_issue_new_tip_waits_for_the_backlog_of_a_restored_inbox() {
+    let (group, _) = receive_three_tips().await;
+    let workspace = Workspace::new();
+    back_up_inbox(&workspace);
+    group.requests.stalled_batch.send_replace(4);
+    group.requests.hidden_batch_count.send_replace(0);
+    let mut follower = group.start_follower(Follower::start, &restore_copy(&workspace, "copy"));
+    // The backlog never arrives, so no timeout would be long enough.
+    timeout(Duration::from_secs(1), follower.next_tips())
+        .await
+        .expect("the new tip waits")
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the tip is printed twice")]
+async fn known_issue_damaged_tip_is_printed_again_with_a_mark() {
+    let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+    damage_whole_tip(&inbox);
+    group.run_follower(Follower::start, &inbox).await;
+    assert_eq!(print_new_tips(&inbox), [], "the tip is printed twice");
+}
+
+#[test]
+#[should_panic(expected = "the tip is printed twice")]
+fn known_issue_restored_inbox_prints_tips_again_with_a_mark() {
+    let workspace = Workspace::new();
+    crate::damage::store_tips(&workspace.inbox, 1, b"tip");
+    back_up_inbox(&workspace);
+    print_new_tips(&workspace.inbox);
+    assert_eq!(print_new_tips(&restore_copy(&workspace, "copy")), [], "the tip is printed twice");
 }

@@ -4,7 +4,7 @@
 //! row counts as missing, and the follower then downloads all that the relays still have.
 //!
 //! A rescan downloads the batches before a cursor again, for tips that the inbox has skipped or lost.
-//! It has a cursor of its own until it reaches the other one.
+//! It has a cursor of its own until it reaches the other one, or where that was at the follower's start.
 
 use std::collections::BTreeMap;
 
@@ -137,11 +137,33 @@ impl Inbox {
             Some(rescan) if rescan < cursor => {
                 write_cursor(transaction, RESCAN_TABLE, self.key_id, cascade, rescan)
             }
-            Some(_) => {
-                let sql = "DELETE FROM rescan_cursors WHERE key_id = ?1 AND cascade = ?2";
-                transaction.execute(sql, params![self.key_id, cascade.0]).map(drop)
-            }
+            Some(_) => self.delete_rescan_cursor(transaction, cascade),
         }
+    }
+
+    /// Ends the rescan of `cascade` if it has reached `end`, where the main cursor was at its start.
+    pub(in crate::newsroom) fn end_rescan(
+        &self,
+        cascade: CascadeId,
+        end: BucketPosition,
+    ) -> Result<(), NewsroomError> {
+        self.run_transaction(|transaction| {
+            if self.read_cursor(transaction, RESCAN_TABLE, cascade)? >= Some(end) {
+                self.delete_rescan_cursor(transaction, cascade)?;
+            }
+            Ok(())
+        })?;
+        self.truncate_log();
+        Ok(())
+    }
+
+    fn delete_rescan_cursor(
+        &self,
+        transaction: &Connection,
+        cascade: CascadeId,
+    ) -> rusqlite::Result<()> {
+        let sql = "DELETE FROM rescan_cursors WHERE key_id = ?1 AND cascade = ?2";
+        transaction.execute(sql, params![self.key_id, cascade.0]).map(drop)
     }
 
     fn read_cursor(

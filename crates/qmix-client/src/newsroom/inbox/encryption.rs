@@ -11,6 +11,7 @@ use rusqlite::types::{FromSql, ToSql, ValueRef};
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, params};
 use zeroize::Zeroizing;
 
+use super::recovery::skip_unreadable_row;
 use super::schema::read_format;
 use super::{Inbox, TRUNCATION_TIMEOUT};
 use crate::newsroom::passphrase::Cipher;
@@ -33,7 +34,12 @@ pub(in crate::newsroom) fn unlock_cipher(
             let read_row = |row: &Row| Ok(row.get::<_, Vec<u8>>(0).unwrap_or_default());
             connection.query_row(&format!("SELECT * FROM {table}"), [], read_row).optional()
         };
-        tables.filter_map(|table| read_copy(table).transpose()).collect::<Result<Vec<_>, _>>()
+        let (copies, errors): (Vec<_>, Vec<_>) = tables.map(read_copy).partition(Result::is_ok);
+        // Either table tells whether the inbox has a passphrase, so damage to one is no error.
+        for error in errors {
+            if copies.is_empty() { error.map(drop) } else { skip_unreadable_row(error).map(drop) }?;
+        }
+        copies.into_iter().filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()
     };
     let mut copies = read_copies().map_err(NewsroomError::for_database(path))?;
     if copies.is_empty() {
@@ -139,7 +145,7 @@ impl Inbox {
 
     /// Returns the value that the database stores for `digest`.
     pub(super) fn blind_digest(&self, digest: Digest) -> [u8; 32] {
-        self.cipher.as_ref().map_or(digest, |cipher| cipher.blind_digest(digest)).0
+        blind_digest(self.cipher.as_deref(), digest)
     }
 
     /// Returns the values of the columns `tip_id` and `body`.
@@ -152,10 +158,24 @@ impl Inbox {
 
     /// Inverts [`Inbox::encode_columns`]. Returns `None` for a damaged ciphertext.
     pub(super) fn decode_columns(&self, tip_id: TipId, body: Vec<u8>) -> Option<(TipId, Vec<u8>)> {
-        let Some(cipher) = &self.cipher else { return Some((tip_id, body)) };
-        let plaintext = cipher.decrypt(&body)?;
-        plaintext.split_first_chunk().map(|(&tip_id, body)| (TipId(tip_id), body.into()))
+        decode_columns(self.cipher.as_deref(), tip_id, body)
     }
+}
+
+/// See [`Inbox::blind_digest`].
+pub(super) fn blind_digest(cipher: Option<&Cipher>, digest: Digest) -> [u8; 32] {
+    cipher.map_or(digest, |cipher| cipher.blind_digest(digest)).0
+}
+
+/// See [`Inbox::decode_columns`].
+pub(super) fn decode_columns(
+    cipher: Option<&Cipher>,
+    tip_id: TipId,
+    body: Vec<u8>,
+) -> Option<(TipId, Vec<u8>)> {
+    let Some(cipher) = cipher else { return Some((tip_id, body)) };
+    let plaintext = cipher.decrypt(&body)?;
+    plaintext.split_first_chunk().map(|(&tip_id, body)| (TipId(tip_id), body.into()))
 }
 
 fn convert_column<T: FromSql + ToSql>(

@@ -9,6 +9,7 @@ use qmix_protocol::directory::{Directory, Mailbox};
 use rusqlite::{Connection, Row, params};
 
 use super::Inbox;
+use super::recovery::skip_unreadable_row;
 use crate::newsroom::{KeyRing, NewsroomError, NewsroomKey};
 
 /// The value of `is_complete` for a complete key. No flipped bit turns 0 into it.
@@ -110,7 +111,8 @@ impl Inbox {
         self.run(|connection| {
             let mut select = connection.prepare("SELECT path_digest FROM key_file")?;
             let rows = select.query_map([], |row| Ok(row.get(0).ok()))?;
-            rows.filter_map(Result::transpose).collect()
+            Ok(skip_unreadable_row(rows.filter_map(Result::transpose).collect())?
+                .unwrap_or_default())
         })
     }
 

@@ -14,6 +14,7 @@ use qmix_crypto::{Digest, OpenedTip, PartManifest, TipId, TipPart, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
+use super::encryption::blind_digest;
 use super::missing_entries::move_entries;
 use super::print_cursor::hash_print_event;
 use super::threads::{UNKNOWN_KEY_ID, find_thread, mark_thread_start, merge_empty_thread};
@@ -68,11 +69,8 @@ pub(super) fn keep_printed_ids(
     let tips: Vec<(u64, usize)> =
         transaction.prepare(sql)?.query_map([], read_row)?.collect::<Result<_, _>>()?;
     let is_printed = |sequence| {
-        let digest = hash_print_event(sequence, false);
-        let digest = cipher.map_or(digest, |cipher| cipher.blind_digest(digest));
-        transaction
-            .prepare_cached("SELECT 1 FROM tip_digests WHERE digest = ?1")?
-            .exists([digest.0])
+        let digest = blind_digest(cipher, hash_print_event(sequence, false));
+        transaction.prepare_cached("SELECT 1 FROM tip_digests WHERE digest = ?1")?.exists([digest])
     };
     // A tip with several parts had earlier sequences, which no row records. Each sequence has a
     // hash, so their count bounds a damaged one.
@@ -103,12 +101,14 @@ impl Inbox {
         self.run(|connection| connection.query_row(sql, [first_sequence], |row| row.get(0)))
     }
 
-    /// Returns whether the inbox has never held this part.
+    /// Returns whether the inbox has never held this part, or has requested it again. `is_earlier` is
+    /// the result of [`Inbox::request_earlier_entry`].
     pub(super) fn store_part(
         &self,
         transaction: &Connection,
         tip @ OpenedTip { id, body, manifest, starts_thread, .. }: &OpenedTip,
         part: TipPart,
+        is_earlier: bool,
     ) -> rusqlite::Result<bool> {
         let (part_digest, listed_digest) = hash_part_entry(tip, part);
         if part.count == 1 {
@@ -116,16 +116,20 @@ impl Inbox {
                 return Ok(false);
             }
             let thread_id = self.ensure_thread(transaction, self.key_id, part.reply_key)?;
-            let Some(sequence) = self.store_whole_tip(transaction, *id, thread_id, body)? else {
+            let digest = hash_tip(*id, thread_id, body);
+            if !self.admit_entry(transaction, digest)? && !is_earlier {
                 return Ok(false);
-            };
+            }
+            let sequence = self.insert_row(transaction, *id, thread_id, body)?;
+            self.record_entry(transaction, sequence, digest)?;
             if *starts_thread {
                 mark_thread_start(transaction, sequence)?;
             }
             return self.record_entry(transaction, sequence, part_digest).map(|()| true);
         }
         // Format version 3 stored `part_digest`. A copy without the manifest must not suppress a part.
-        if self.has_digest(transaction, part_digest)?
+        if (self.has_digest(transaction, part_digest)?
+            && !self.is_requested(transaction, listed_digest)?)
             || !self.admit_entry(transaction, listed_digest)?
         {
             return Ok(false);

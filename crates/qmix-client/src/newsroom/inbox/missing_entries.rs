@@ -21,7 +21,12 @@ pub(super) fn request_entries(transaction: &Connection, sequences: &[u64]) -> ru
     if row_count > 0 { start_rescan(transaction) } else { Ok(()) }
 }
 
-/// Assigns the entries of the incomplete tip `sequence` to its successor.
+pub(super) fn has_requested_entries(transaction: &Connection) -> rusqlite::Result<bool> {
+    let sql = "SELECT 1 FROM tip_entries INDEXED BY missing_entries WHERE is_missing";
+    transaction.prepare_cached(sql)?.exists([])
+}
+
+/// Assigns the entries of the incomplete or renumbered tip `sequence` to its successor.
 pub(super) fn move_entries(
     transaction: &Connection,
     sequence: u64,
@@ -60,7 +65,7 @@ impl Inbox {
         digest: Digest,
     ) -> rusqlite::Result<bool> {
         let sql = "SELECT 1 FROM tip_entries WHERE is_missing AND digest = ?1";
-        transaction.prepare_cached(sql)?.exists([self.blind_digest(digest)])
+        self.query_digest(transaction, sql, digest)
     }
 
     pub(super) fn record_entry(

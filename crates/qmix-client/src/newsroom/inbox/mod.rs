@@ -3,6 +3,7 @@
 mod conversion;
 mod cursors;
 mod deletion;
+mod earlier_tips;
 pub(super) mod encryption;
 mod keys;
 mod long_tips;
@@ -11,6 +12,7 @@ mod notices;
 mod print_cursor;
 pub(super) mod recovery;
 mod replies;
+mod salvage;
 pub(super) mod schema;
 mod search;
 mod threads;
@@ -103,7 +105,11 @@ impl Inbox {
         let inbox = Self::initialize(path.into(), Some(absolute_path.into()), passphrase)?;
         let cipher = inbox
             .run(|connection| Ok(encryption::unlock_cipher(connection, path, passphrase)))??;
-        Ok(Self { cipher: cipher.map(Arc::new), ..inbox })
+        let inbox = Self { cipher: cipher.map(Arc::new), ..inbox };
+        if let Err(error) = inbox.record_earlier_tips() {
+            tracing::debug!("the next command records the tips of earlier releases: {error}");
+        }
+        Ok(inbox)
     }
 
     /// Returns an inbox that is lost with the process, for tests and measurements.

@@ -8,6 +8,7 @@ use qmix_crypto::{Digest, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row};
 
+use super::recovery::is_indexed;
 use super::tips::{get_current_hour, read_last_sequence};
 use super::{Inbox, StoredTip};
 use crate::newsroom::NewsroomError;
@@ -126,7 +127,9 @@ impl Inbox {
     }
 
     fn may_be_printed_elsewhere(&self, sequence: u64) -> Result<bool, NewsroomError> {
-        Ok(sequence <= self.run(|connection| read_repeat_end(connection))?)
+        self.run(|connection| {
+            Ok(sequence <= read_repeat_end(connection)? || !is_indexed(connection, sequence)?)
+        })
     }
 
     /// Calls `print` with each tip for which no earlier call, in any process, has succeeded, unless

@@ -1,14 +1,21 @@
 //! Damage that the hashes of single rows do not reveal, and the changes that a restored copy needs.
 
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
+use std::time::Duration;
 
-use rusqlite::{Connection, ErrorCode};
+use qmix_crypto::TipId;
+use rusqlite::backup::Backup;
+use rusqlite::{Connection, ErrorCode, Row};
 
-use super::missing_entries::request_entries;
+use super::encryption::{blind_digest, decode_columns};
+use super::missing_entries::{move_entries, request_entries};
 use super::print_cursor::{UNKNOWN_REPEAT_END, mark_repeats_through};
 use super::replies::mark_pending_replies_as_posting;
-use super::schema::migrate_database;
-use super::{Inbox, Notice};
+use super::salvage::{Scan, copy_readable_rows};
+use super::schema::{migrate_database, read_format};
+use super::tips::hash_tip;
+use super::{INCREMENTAL_VACUUM, Inbox, Notice, set_connection_options};
 use crate::newsroom::NewsroomError;
 use crate::newsroom::passphrase::Cipher;
 
@@ -16,6 +23,12 @@ use crate::newsroom::passphrase::Cipher;
 /// backup use different numbers too.
 const SKIPPED_STEP_COUNTS: Range<u64> = 1_000..100_000;
 const NUMBER_STEP: u64 = 1_000_000;
+/// Inserts the lost rows that other tables have too, and the one that must exist.
+const RESTORE_REDUNDANT_ROWS: &str = "
+    INSERT OR IGNORE INTO tip_digests SELECT digest FROM tip_entries;
+    INSERT INTO data_key SELECT * FROM data_key_copy WHERE NOT EXISTS (SELECT 1 FROM data_key);
+    INSERT INTO data_key_copy SELECT * FROM data_key WHERE NOT EXISTS (SELECT 1 FROM data_key_copy);
+    INSERT INTO reply_revision SELECT 0 WHERE NOT EXISTS (SELECT 1 FROM reply_revision);";
 
 impl Inbox {
     /// Fails if damage has removed or renumbered a tip whose sequence is above `after`.
@@ -50,124 +63,119 @@ fn has_renumbered_tip(connection: &Connection, after: u64) -> rusqlite::Result<b
     connection.query_row(sql, [after], |row| row.get(0))
 }
 
+/// Returns whether `sequence` is a number that the inbox has assigned, and not a damaged row id.
+pub(super) fn is_indexed(connection: &Connection, sequence: u64) -> rusqlite::Result<bool> {
+    let sql = "SELECT 1 FROM tips INDEXED BY tips_by_read_state WHERE is_read IN (0, 1) AND sequence = ?1";
+    Ok(skip_unreadable_row(connection.prepare_cached(sql)?.exists([sequence]))? == Some(true))
+}
+
 fn list_lost_tips(connection: &Connection) -> rusqlite::Result<Vec<u64>> {
     let sql = "SELECT +sequence FROM tips INDEXED BY tips_by_read_state WHERE +sequence > 0
                EXCEPT SELECT +sequence FROM tips NOT INDEXED";
     connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
 }
 
-/// Returns `None` instead of the error with which SQLite ends a statement at a damaged row header.
+/// Returns `None` instead of the error with which SQLite ends a statement at a damaged row header
+/// or page.
 pub(super) fn skip_unreadable_row<T>(result: rusqlite::Result<T>) -> rusqlite::Result<Option<T>> {
     match result {
-        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt) => Ok(None),
+        Err(error)
+            if matches!(
+                error.sqlite_error_code(),
+                Some(ErrorCode::DatabaseCorrupt | ErrorCode::TooBig)
+            ) =>
+        {
+            Ok(None)
+        }
         result => result.map(Some),
     }
 }
 
-/// A query of the ids alone reads no row header.
-fn list_unreadable_tips(copy: &Connection) -> rusqlite::Result<Vec<u64>> {
-    let mut select_row = copy.prepare("SELECT * FROM tips WHERE sequence = ?1")?;
-    let mut sequences = Vec::new();
-    for sequence in
-        copy.prepare("SELECT sequence FROM tips NOT INDEXED")?.query_map([], |row| row.get(0))?
-    {
-        let sequence = sequence?;
-        if skip_unreadable_row(select_row.exists([sequence]))?.is_none() {
-            sequences.push(sequence);
-        }
-    }
-    Ok(sequences)
-}
-
 /// Returns the first finding of SQLite's integrity check.
 fn find_damage(connection: &Connection) -> rusqlite::Result<Option<String>> {
-    let result: String =
-        connection.pragma_query_value(None, "integrity_check", |row| row.get(0))?;
-    Ok((result != "ok").then_some(result))
+    let result = connection.pragma_query_value(None, "integrity_check", |row| row.get(0));
+    let finding: String = skip_unreadable_row(result)?.unwrap_or("a page is unreadable".into());
+    Ok((finding != "ok").then_some(finding))
 }
 
 /// Converts a `copy` of an inbox to the current format, and rebuilds it from its rows if it is
-/// damaged. Returns a description of that damage. Fails if damage remains.
+/// damaged. Returns a description of that damage.
 pub(in crate::newsroom) fn repair_copy(
-    copy: &Connection,
+    copy: &mut Connection,
     cipher: Option<&Cipher>,
 ) -> rusqlite::Result<Option<String>> {
     let Some(damage) = find_damage(copy)? else {
         return migrate_database(copy, cipher).map(|()| None);
     };
-    // The count fails if the index itself is unreadable.
-    let mut tip_count = count_lost_tips(copy, 0).unwrap_or(0);
-    let mut lost_sequences = if tip_count > 0 { list_lost_tips(copy)? } else { Vec::new() };
-    // The first rebuild replaces damaged pages, on which the second could fail.
-    copy.execute_batch("PRAGMA temp_store = MEMORY; VACUUM").ok();
-    let unreadable_sequences = list_unreadable_tips(copy).unwrap_or_default();
-    if !unreadable_sequences.is_empty()
-        || copy.execute_batch("REINDEX; VACUUM").is_err()
-        || find_damage(copy)?.is_some()
-    {
-        tip_count += rebuild_tables(copy, &unreadable_sequences)?;
-        lost_sequences.extend(unreadable_sequences);
-    }
-    if let Some(damage) = find_damage(copy)? {
-        let code = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_CORRUPT);
-        return Err(rusqlite::Error::SqliteFailure(code, Some(format!("it is damaged: {damage}"))));
-    }
-    migrate_database(copy, cipher)?;
-    request_entries(copy, &lost_sequences)?;
-    if tip_count > 0 {
-        Notice::LostTips { tip_count }.insert_row(copy)?;
-    }
+    let mut target = Connection::open_in_memory()?;
+    let (application_id, version) = read_format(copy)?;
+    set_connection_options(&target, false)?;
+    target.pragma_update(None, "auto_vacuum", INCREMENTAL_VACUUM)?;
+    target.pragma_update(None, "application_id", application_id)?;
+    target.pragma_update(None, "user_version", version)?;
+    let transaction = target.transaction()?;
+    // The original inbox continues to assign the next numbers.
+    copy_readable_rows(copy, &transaction, skip_numbers)?;
+    migrate_database(&transaction, cipher)?;
+    transaction.execute_batch(RESTORE_REDUNDANT_ROWS)?;
+    request_lost_tips(Scan::read_index(copy, "tips")?, &transaction, cipher)?;
+    transaction.commit()?;
+    Backup::new(&target, copy)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
     Ok(Some(damage))
 }
 
-/// `VACUUM` keeps the order of the rows, even if a damaged key violates it. This inserts them one by
-/// one, and returns the number of tips that are unreadable or no longer fit their table.
-fn rebuild_tables(copy: &Connection, unreadable_sequences: &[u64]) -> rusqlite::Result<u64> {
-    let count_tips =
-        || copy.query_row("SELECT count(*) FROM tips NOT INDEXED", [], |row| row.get::<_, u64>(0));
-    let original_count = count_tips()?;
-    // The original inbox continues to assign the next numbers.
-    skip_numbers(copy)?;
-    let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name != 'sqlite_sequence'";
-    let tables: Vec<String> =
-        copy.prepare(sql)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-    let sequences = Vec::from_iter(unreadable_sequences.iter().map(u64::to_string));
-    let tip_condition = format!("sequence NOT IN ({})", sequences.join(","));
-    for table in &tables {
-        rebuild_table(copy, table, if table == "tips" { &tip_condition } else { "true" })?;
+/// Requests and reports the tips that the rebuilt `target` lacks. `index` lists the original's.
+fn request_lost_tips(
+    index: Option<Scan>,
+    target: &Connection,
+    cipher: Option<&Cipher>,
+) -> rusqlite::Result<()> {
+    let sql = "SELECT sequence, digest FROM tip_entries WHERE sequence NOT IN (SELECT sequence FROM tips)";
+    let entries: Vec<Option<(u64, [u8; 32])>> = target
+        .prepare(sql)?
+        .query_map([], |row| Ok(row.try_into().ok()))?
+        .collect::<Result<_, _>>()?;
+    let mut lost_sequences = BTreeSet::from_iter(entries.iter().flatten().map(|entry| entry.0));
+    // An entry's own sequence may be the damaged one, and its tip must not arrive twice.
+    if let Some(ids) = index.as_ref().filter(|index| index.is_complete).map(Scan::list_ids) {
+        lost_sequences.retain(|&sequence| ids.contains(&(sequence as i64)));
     }
-    copy.execute_batch("VACUUM")?;
-    Ok(original_count.saturating_sub(count_tips()?))
+    let sequences =
+        HashMap::<_, _>::from_iter(entries.iter().flatten().map(|entry| (entry.1, entry.0)));
+    for (sequence, digest) in hash_tips_without_entries(target, cipher)? {
+        if let Some(original) = sequences.get(&digest)
+            && lost_sequences.remove(original)
+        {
+            move_entries(target, *original, sequence)?;
+        }
+    }
+    let lost_sequences = Vec::from_iter(lost_sequences);
+    request_entries(target, &lost_sequences)?;
+    let row_count: usize = target.query_row("SELECT count(*) FROM tips", [], |row| row.get(0))?;
+    let tip_count = match index.filter(|index| index.is_complete) {
+        Some(index) => index.row_count.saturating_sub(row_count),
+        None => lost_sequences.len(),
+    };
+    if tip_count > 0 {
+        Notice::LostTips { tip_count: tip_count as u64 }.insert_row(target)?;
+    }
+    Ok(())
 }
 
-/// Either of two rows whose ids are out of order may be the damaged one. Both get new ids, so that
-/// no printed number names another tip. The table keeps the rows that meet the SQL `condition`.
-fn rebuild_table(copy: &Connection, name: &str, condition: &str) -> rusqlite::Result<()> {
-    let quote = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
-    let sql = "SELECT group_concat(sql, ';' ORDER BY type != 'table'),
-                      (SELECT name FROM pragma_table_info(?1) WHERE cid = 0),
-                      (SELECT max(seq) FROM sqlite_sequence WHERE name = ?1)
-               FROM sqlite_schema WHERE tbl_name = ?1";
-    let (definitions, first_column, last_id): (String, String, Option<i64>) =
-        copy.query_row(sql, [name], |row| row.try_into())?;
-    let (table, id) = (quote(name), quote(&first_column));
-    copy.execute_batch(&format!(
-        "CREATE TABLE old_rows AS SELECT * FROM {table} NOT INDEXED WHERE {condition};
-         DROP TABLE {table}; {definitions}"
-    ))?;
-    if let Some(last_id) = last_id {
-        copy.execute("INSERT INTO sqlite_sequence VALUES (?1, ?2)", (name, last_id))?;
-        copy.execute_batch(&format!(
-            "UPDATE old_rows SET {id} = NULL WHERE rowid IN (SELECT position FROM (
-                 SELECT rowid AS position,
-                        {id} <= lag({id}) OVER stored OR {id} >= lead({id}) OVER stored AS is_misplaced
-                 FROM old_rows WINDOW stored AS (ORDER BY rowid)
-             ) WHERE is_misplaced)"
-        ))?;
-    }
-    copy.execute_batch(&format!(
-        "INSERT OR IGNORE INTO {table} SELECT * FROM old_rows WHERE true; DROP TABLE old_rows"
-    ))
+/// Returns the sequence and the stored form of the hash of each such tip. Renumbered ones are among them.
+fn hash_tips_without_entries(
+    connection: &Connection,
+    cipher: Option<&Cipher>,
+) -> rusqlite::Result<Vec<(u64, [u8; 32])>> {
+    let sql = "SELECT sequence, tip_id, body, thread_id FROM tips
+               WHERE sequence NOT IN (SELECT sequence FROM tip_entries)";
+    let hash_row = |row: &Row| {
+        let (sequence, tip_id, body, thread_id) = row.try_into().ok()?;
+        let (tip_id, body) = decode_columns(cipher, TipId(tip_id), body)?;
+        Some((sequence, blind_digest(cipher, hash_tip(tip_id, thread_id, &body))))
+    };
+    let mut select = connection.prepare(sql)?;
+    select.query_map([], |row| Ok(hash_row(row)))?.filter_map(Result::transpose).collect()
 }
 
 /// Accounts for what the original inbox has done since its backup: it has given the next numbers to

@@ -9,7 +9,7 @@ use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
 
 use super::Inbox;
 use super::long_tips::{compute_public_id, count_missing_parts, find_successor, hash_part_entry};
-use super::missing_entries::forget_entries;
+use super::missing_entries::{forget_entries, has_requested_entries};
 use super::recovery::skip_unreadable_row;
 use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
@@ -21,7 +21,7 @@ const ARRIVAL_RESOLUTION_SECONDS: u64 = 3600;
 /// The start of the year 9999. Later times cannot be formatted.
 const MAX_UNIX_SECONDS: u64 = 253_370_764_800;
 /// A long operation releases the connection after this many tips.
-const CHUNK_TIP_COUNT: usize = 1024;
+pub(super) const CHUNK_TIP_COUNT: usize = 1024;
 const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body, part_ranges, thread_id, first_sequence, starts_thread";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,13 +89,15 @@ impl Inbox {
         self.run_transaction(|connection| {
             // Damage may have removed hashes too, so a rescan does not rely on them.
             let (is_repeated, mut new_count) = (self.is_repeated_range(connection, range)?, 0);
+            let has_requests = has_requested_entries(connection)?;
             for tip in tips {
+                let is_earlier = has_requests && self.request_earlier_entry(connection, tip)?;
                 if is_repeated && !self.is_requested(connection, hash_entry(tip))? {
                     continue;
                 }
                 new_count += usize::from(match tip.part {
-                    Some(part) => self.store_part(connection, tip, part)?,
-                    None => self.store_whole_tip(connection, tip.id, None, &tip.body)?.is_some(),
+                    Some(part) => self.store_part(connection, tip, part, is_earlier)?,
+                    None => self.store_whole_tip(connection, tip)?,
                 });
             }
             self.advance_cursor(connection, range)?;
@@ -103,20 +105,14 @@ impl Inbox {
         })
     }
 
-    /// Returns the sequence of the tip, unless the inbox has held it before.
-    pub(super) fn store_whole_tip(
-        &self,
-        transaction: &Connection,
-        tip_id: TipId,
-        thread_id: Option<u64>,
-        body: &[u8],
-    ) -> rusqlite::Result<Option<u64>> {
-        let digest = hash_tip(tip_id, thread_id, body);
+    /// Returns false if the inbox has held `tip` before.
+    fn store_whole_tip(&self, transaction: &Connection, tip: &OpenedTip) -> rusqlite::Result<bool> {
+        let digest = hash_entry(tip);
         if !self.admit_entry(transaction, digest)? {
-            return Ok(None);
+            return Ok(false);
         }
-        let sequence = self.insert_row(transaction, tip_id, thread_id, body)?;
-        self.record_entry(transaction, sequence, digest).map(|()| Some(sequence))
+        let sequence = self.insert_row(transaction, tip.id, None, &tip.body)?;
+        self.record_entry(transaction, sequence, digest).map(|()| true)
     }
 
     /// Returns the sequence of the new row. It counts as damaged without the hash of [`hash_tip`].
@@ -149,7 +145,16 @@ impl Inbox {
         transaction: &Connection,
         digest: Digest,
     ) -> rusqlite::Result<bool> {
-        let sql = "SELECT 1 FROM tip_digests WHERE digest = ?1";
+        self.query_digest(transaction, "SELECT 1 FROM tip_digests WHERE digest = ?1", digest)
+    }
+
+    /// Returns whether `sql` finds a row for the stored form of `digest`.
+    pub(super) fn query_digest(
+        &self,
+        transaction: &Connection,
+        sql: &str,
+        digest: Digest,
+    ) -> rusqlite::Result<bool> {
         transaction.prepare_cached(sql)?.exists([self.blind_digest(digest)])
     }
 
@@ -403,7 +408,7 @@ pub(super) fn get_current_hour() -> u64 {
 }
 
 /// Returns the hash by which the inbox recognises a repeat of the entry with `tip`.
-fn hash_entry(tip: &OpenedTip) -> Digest {
+pub(super) fn hash_entry(tip: &OpenedTip) -> Digest {
     match tip.part {
         None => hash_tip(tip.id, None, &tip.body),
         Some(part) if part.count == 1 => hash_part_entry(tip, part).0,

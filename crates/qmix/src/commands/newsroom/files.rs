@@ -116,9 +116,13 @@ impl BackupArguments {
         let has_bound_key = inbox.is_owned_by(&keys)?;
         let problems =
             classify_error(write_backup(keys, &inbox, &self.output, build_progress_reporter()))?;
+        // A damaged inbox may count tips that the backup lacks.
+        let tips = match problems.is_empty() {
+            true => describe_tip_count(inbox.count_tips()?.total),
+            false => "the readable tips".into(),
+        };
         errln!(
-            "Wrote the secret key and {} to {}. The file is {}.",
-            describe_tip_count(inbox.count_tips()?.total),
+            "Wrote the secret key and {tips} to {}. The file is {}.",
             self.output.display(),
             if inbox.has_passphrase() { "encrypted" } else { "not encrypted" }
         );

@@ -185,7 +185,10 @@ impl PageState {
                 self.monitor.send_modify(|monitor| *monitor = Ok(download.follower.get_monitor()));
                 download.run(&self.mailbox).await
             };
-            if let Err(error) = follow.await {
+            // The next follower starts the rescan, and new tips must not wait for that.
+            if let Err(error) = follow.await
+                && !matches!(error.downcast_ref(), Some(NewsroomError::RescanPending { .. }))
+            {
                 tracing::warn!("new tips stay at the relays: {error}");
                 self.monitor.send_modify(|monitor| *monitor = Err(error.to_string()));
                 tokio::time::sleep(RESTART_DELAY).await;

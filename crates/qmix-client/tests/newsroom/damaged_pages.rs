@@ -1,0 +1,120 @@
+//! Damage to row ids and to the structure of pages, and the backup that repairs it.
+
+use std::fs;
+use std::path::Path;
+use std::sync::mpsc;
+
+use qmix_client::newsroom::{Follower, Inbox, Notice, write_backup};
+use rusqlite::Connection;
+
+use crate::damage::{PAGE_BYTES, modify_root_page, store_tips};
+use crate::exit_group::{MockExitGroup, TIMEOUT, Workspace, get_key};
+use crate::rescans::{list_texts, receive_three_tips};
+use crate::restores::{back_up_inbox, restore_copy};
+use crate::unprinted_tips::print_new_tips;
+
+const EXPECTED_TEXTS: [&str; 3] = ["long tip", "thread", "whole"];
+
+/// Returns a copy of the inbox of `original`, after `damage` has changed its file.
+fn copy_with_damage(original: &Workspace, damage: impl FnOnce(&Path)) -> Workspace {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("inbox");
+    // Closing the original's file would release the locks of its connection.
+    let source = Connection::open(original.inbox.path()).unwrap();
+    source.execute("VACUUM INTO ?1", [path.to_str()]).unwrap();
+    damage(&path);
+    Workspace { inbox: Inbox::open(&path).unwrap(), root }
+}
+
+/// Flips `mask` in the row id of the tip at `index`. A byte for the row's size precedes it.
+fn flip_row_id(path: &Path, index: usize, mask: u8) {
+    modify_root_page(path, "tips", |page| {
+        let offset = u16::from_be_bytes([page[8 + 2 * index], page[9 + 2 * index]]);
+        page[usize::from(offset) + 1] ^= mask;
+    });
+}
+
+async fn restore_and_download(group: &MockExitGroup, workspace: &Workspace) -> Inbox {
+    back_up_inbox(workspace);
+    let restored = restore_copy(workspace, "copy");
+    group.run_follower(Follower::start, &restored).await;
+    restored
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_inbox_has_each_tip_once_after_damage_to_a_row_id() {
+    let (group, original) = receive_three_tips().await;
+    for (index, mask) in [(0, 0x80), (1, 0x80), (2, 0x80), (1, 0x01), (1, 0x40), (2, 0x40)] {
+        let workspace = copy_with_damage(&original, |path| flip_row_id(path, index, mask));
+        let restored = restore_and_download(&group, &workspace).await;
+        assert_eq!(list_texts(&restored), EXPECTED_TEXTS, "row {index}, mask {mask}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_inbox_has_each_tip_once_after_damage_to_the_page_of_any_table_or_index() {
+    let (group, original) = receive_three_tips().await;
+    let sql = "SELECT name FROM sqlite_schema WHERE rootpage > 0 AND name != 'keys'";
+    let database = Connection::open(original.inbox.path()).unwrap();
+    let mut select = database.prepare(sql).unwrap();
+    let names = Vec::from_iter(select.query_map([], |row| row.get::<_, String>(0)).unwrap());
+    for name in names.into_iter().map(Result::unwrap) {
+        let zero_page = |path: &Path| modify_root_page(path, &name, |page| page.fill(0));
+        let workspace = copy_with_damage(&original, zero_page);
+        let restored = restore_and_download(&group, &workspace).await;
+        assert_eq!(list_texts(&restored), EXPECTED_TEXTS, "{name}");
+        restored.get_revision().unwrap();
+    }
+}
+
+#[test]
+fn backup_has_the_tips_before_between_and_after_damaged_pages() {
+    let original = Workspace::new();
+    // Each tip takes a page.
+    (1..=9).for_each(|number| store_tips(&original.inbox, 1, &[number; 3000]));
+    let workspace = copy_with_damage(&original, |path| {
+        let mut bytes = fs::read(path).unwrap();
+        for page in bytes.chunks_mut(PAGE_BYTES) {
+            if page.ends_with(&[3; 2000]) || page.ends_with(&[7; 2000]) {
+                page.fill(0);
+            }
+        }
+        fs::write(path, bytes).unwrap();
+    });
+    back_up_inbox(&workspace);
+    let restored = restore_copy(&workspace, "copy");
+    let tips = restored.list_tips(0, 9).unwrap();
+    assert_eq!(Vec::from_iter(tips.iter().map(|tip| tip.sequence)), [1, 2, 4, 5, 6, 8, 9]);
+    assert_eq!(restored.list_notices().unwrap(), [(1, Notice::LostTips { tip_count: 2 })]);
+}
+
+#[test]
+#[should_panic(expected = "no backup was written")]
+fn known_issue_inbox_whose_list_of_keys_is_damaged_has_no_backup() {
+    let zero_page = |path: &Path| modify_root_page(path, "keys", |page| page.fill(0));
+    let Workspace { inbox, root } = copy_with_damage(&Workspace::new(), zero_page);
+    let result = write_backup(&get_key(), &inbox, &root.path().join("backup"), drop);
+    assert!(result.is_ok(), "no backup was written");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn search_ends_although_the_row_id_of_a_long_tip_is_raised() {
+    let (_group, original) = receive_three_tips().await;
+    let workspace = copy_with_damage(&original, |path| flip_row_id(path, 2, 0x40));
+    let (inbox, (sender, receiver)) = (workspace.inbox.clone(), mpsc::channel());
+    std::thread::spawn(move || sender.send(list_texts(&inbox)));
+    assert_eq!(receiver.recv_timeout(TIMEOUT).expect("the search does not end"), EXPECTED_TEXTS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn printed_tip_with_a_raised_row_id_is_not_printed_again_without_a_mark() {
+    let (_group, original) = receive_three_tips().await;
+    let workspace = copy_with_damage(&original, |path| flip_row_id(path, 2, 0x40));
+    let mut marks = Vec::new();
+    let record_mark = |_: &_, may_repeat| {
+        marks.push(may_repeat);
+        Ok::<_, qmix_client::newsroom::NewsroomError>(())
+    };
+    workspace.inbox.print_new_tips(record_mark).unwrap_err();
+    assert_eq!((marks, print_new_tips(&workspace.inbox)), (vec![true], vec![]));
+}

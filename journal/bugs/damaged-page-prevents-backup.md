@@ -1,0 +1,22 @@
+# A damaged page prevented the backup, and a damaged row id lost its tip
+
+- **Found by:** model testers who flipped bits in inboxes.
+- **How it showed:** After damage to the header of a page, or of a row in another table than `tips`, `backup` wrote no file.
+  After bit 7 of a row id had flipped, it said "7 tips", and the restored inbox had 6 for good, although the relays had
+  all. A raised row id also made `fetch` print a tip again without `may_repeat`.
+- **Cause:** The copy was repaired in place, by statements that read or free every page of a table. Lost tips were
+  requested only if the table had fewer rows than its index, and by the ids in the table.
+- **Fix:** The readable rows of every table go into a new database. A table is read from both ends up to the damage, and
+  in between by the ids of its index. The hashes in `tip_entries` then identify the renumbered tips, and every other
+  tip that they and the index list is requested. `fetch` marks a tip whose number the index lacks.
+- **Cost:** A damaged inbox is rebuilt in memory, as before. The rows of a damaged page are not recovered from the file,
+  nor are those below a damaged interior page. With two damaged pages of `tip_digests`, the hashes of deleted tips
+  between them are lost, so a replay could bring such a tip back.
+- **Test:** `restored_inbox_has_each_tip_once_after_damage_to_a_row_id`,
+  `restored_inbox_has_each_tip_once_after_damage_to_the_page_of_any_table_or_index`,
+  `backup_has_the_tips_before_between_and_after_damaged_pages`, `inbox_with_a_damaged_page_header_has_a_backup`,
+  `printed_tip_with_a_raised_row_id_is_not_printed_again_without_a_mark`.
+- **Other instances:** A damaged page of either copy of the data key kept the inbox from opening, and one of `key_file`
+  failed the check of its owner. Both are now skipped.
+- **Open:** The schema and the table `keys` have no second copy. Without them, no command can read the rows or tell whose
+  they are (`known_issue_inbox_whose_list_of_keys_is_damaged_has_no_backup`).

@@ -1,0 +1,15 @@
+# A damaged tip that an earlier release had stored was not downloaded again
+
+- **Found by:** the model developer who added the download of damaged tips, and recorded this as its limit.
+- **How it showed:** Such a tip stayed damaged, although the relays had it.
+- **Cause:** Only `tip_entries` tells a damaged tip's entries from a deleted one's, and earlier releases did not fill it.
+- **Fix:** The first command after the conversion records a hash of each such tip's identifier, since the hashes of a long
+  tip's parts cannot be computed from its row. When that hash is requested, the first entry with the identifier turns it
+  into one request for each part. This step is not in the conversion's transaction, because SQLite refuses every write
+  in a transaction that has read a damaged row.
+- **Cost:** That command reads every tip once, and writes two rows for each. If a source gave one identifier to several
+  tips, the download can bring a deleted one of them back in place of the damaged one.
+- **Test:** `damaged_tips_of_an_earlier_release_are_downloaded_again_once_and_a_deleted_tip_is_not`,
+  `damaged_long_tip_of_0_3_is_downloaded_again`.
+- **Open:** If the identifier was unreadable before the upgrade, the inbox has the same record of that tip as of a deleted
+  one (`known_issue_tip_that_lost_its_identifier_before_the_upgrade_is_not_downloaded_again`).

@@ -1,0 +1,15 @@
+# New tips waited while an inbox downloaded earlier ones again
+
+- **Found by:** a model tester of the newsroom's fixes. The promise of 30 s had got an exception for it.
+- **How it showed:** After one damaged tip, or the conversion of an inbox of 0.1, `serve` read up to 7 days of its bucket
+  before any new batch.
+- **Cause:** One download served the rescan and the new batches, in order.
+- **Fix:** A follower that opens entries runs the rescan as a second download, which ends where the first began. It has at
+  most 5 MiB in flight, never pauses the spool's drain, and takes half of the assumed rate of draining. That pace depends
+  on no tip. `serve` starts it without the delay that follows an error.
+- **Cost:** A rescan in `serve` runs at 4 MiB/s at most. As before, no new batch is acknowledged until it ends.
+- **Test:** `new_tip_does_not_wait_for_a_rescan`. It stalls the rescan, and measures no time. The delay on a slow link was
+  not measured.
+- **Open:** A restored inbox, like one that was offline, still reads its backlog in order. A thread is ordered by arrival,
+  so reading new batches first would show a follow-up before earlier ones
+  (`known_issue_new_tip_waits_for_the_backlog_of_a_restored_inbox`).
