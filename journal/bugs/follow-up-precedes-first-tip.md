@@ -10,7 +10,11 @@
 - **Cost:** A tip that fills its entry has no room for the mark: one of exactly 2,014 bytes, or 9 full parts.
 - **Test:** `first_tip_precedes_a_follow_up_that_arrived_before_it`, `only_the_first_tip_of_a_thread_is_marked`,
   `every_part_of_a_first_tip_from_the_page_is_marked`.
-- **Open:** The order among follow-ups. A source stores nothing about its thread, so it cannot count them, and the
-  certificates of two cascades have no common order. That leaves the source's clock, which would show the newsroom when
-  the tip was written and the clock's error, both of which help to trace it. The test is
+- **Order among follow-ups:** This was first called impossible: a source stores nothing about its thread, so it cannot count
+  them, and its clock would help to trace it. That overlooked that the batches of one cascade are ordered. The page sends
+  a packet to each of up to four cascades anyway, so a thread's tips now take that of one cascade, chosen by a hash of the
+  passphrase. The traffic is the same (`tips_of_a_thread_prefer_one_cascade_in_any_order_of_the_list`).
+- **Open:** `source send`, and a page that sends one packet per slot, still choose at random. A fixed choice would show the
+  gateways which senders continue a thread. A thread also moves when its cascade refuses or is drained, and a tip that a
+  restarted page takes from its outbox has no passphrase. The test is
   `known_issue_follow_ups_of_a_thread_can_be_shown_in_the_wrong_order`.

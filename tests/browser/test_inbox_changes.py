@@ -238,3 +238,29 @@ def test_search_keeps_a_hebrew_acronym_whole_in_both_spellings(server: Server, p
         page.get_by_label("Search tips").fill(acronym)
         expect(page.locator(".preview mark")).to_have_text(acronyms[::-1])
         expect(page.locator(".tip-row")).to_have_count(2)
+
+
+def test_damaged_row_header_hides_no_other_tip(server: Server, page: Page) -> None:
+    insert_tips(server.store, ["first", "the damaged one", "last"])
+    expect(page.locator(".tip-row")).to_have_count(3)
+    server.stop_process()
+    with closing(sqlite3.connect(server.store)) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    content = bytearray(server.store.read_bytes())
+    # The header has 11 bytes and starts with its length. The identifier and the time follow it.
+    offset = content.index(b"the damaged one") - 4 - 16 - 11
+    assert content[offset] == 11
+    content[offset] ^= 0x40
+    server.store.write_bytes(content)
+    page.goto(server.start_process())
+    expect(page.locator(".tip-row")).to_have_count(3)
+    expect(get_row(page, 2)).to_contain_text("(damaged)")
+
+
+def test_failed_list_request_is_reported_until_it_succeeds(server: Server, page: Page) -> None:
+    page.route("**/api/tips?*", lambda route: route.fulfill(status=500, body="a damaged page"))
+    insert_tips(server.store, ["tip"])
+    expect(page.locator("#list-notice")).to_have_text("The list may lack tips: a damaged page")
+    page.unroute("**/api/tips?*")
+    expect(page.locator("#list-notice")).to_be_hidden()
+    expect(page.locator(".tip-row")).to_have_count(1)

@@ -18,7 +18,7 @@ use qmix_protocol::mailbox::{PAGE_ENTRY_COUNT, VerifiedPage};
 use qmix_protocol::{BatchNumber, MemberIndex, MemberSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::{JoinSet, unconstrained};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ExitGroup;
 use super::fetcher::{Fetcher, ReadOutcome, Route, TARGET_LATENCY};
@@ -34,7 +34,8 @@ const CHUNK_BYTES: usize = 8 << 20;
 const PREFETCH_FACTOR: usize = 4;
 const INITIAL_CONCURRENCY: usize = 48;
 const CONCURRENCY_RANGE: RangeInclusive<usize> = 2..=160;
-/// Without 2f+1 answers in this time, a reader downloads the batches that predate its mailbox.
+/// Without 2f+1 answers in this time, a reader downloads the batches that predate its mailbox. Without
+/// the first batch in this time, it asks for those answers.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The next part of a bucket.
@@ -205,7 +206,21 @@ impl Scheduler {
     async fn run(mut self) {
         loop {
             let first_batch = self.first_pages.get_next_batch();
-            match self.first_pages.read_pages().await {
+            // Members may be unable to answer for old batches, which a new mailbox does not need.
+            let unopened_batch = self.find_unopened_batch();
+            let find_opening = async {
+                sleep(OPENING_TIMEOUT).await;
+                Some(unopened_batch.await).filter(|&batch| batch >= first_batch)
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.first_pages.read_pages() => outcome,
+                Some(batch) = find_opening, if first_batch == BatchNumber(1) => {
+                    self.skip_unopened_batches(batch).await;
+                    continue;
+                }
+            };
+            match outcome {
                 Some(ReadOutcome::Pages(pages)) => self.schedule_batches(pages).await,
                 Some(ReadOutcome::DeletedThrough(last_batch)) => {
                     let unopened_batch = self.find_unopened_batch().await;

@@ -452,16 +452,21 @@ impl Scheduler {
     }
 
     /// Returns the next job, and cover for the other covered cascades. A new packet of that job goes to
-    /// a random one, so neither its cascade nor its position depends on its content.
+    /// a random one or that of its thread. Each cascade gets one packet in any case, in a random order.
     fn take_job_for_each_cascade(&self, state: &mut JobQueues) -> Vec<Job> {
         let mut ids =
             list_covered_cascades(&self.source.get_directory(), self.source.proxy.is_some());
         ids.shuffle(&mut rand::rng());
         let Some(job) = self.take_next_job(state) else { return Vec::new() };
         let posted_id = job.claim.submission.packet.as_ref().map(|packet| packet.cascade);
-        ids.sort_by_key(|&id| Some(id) != posted_id);
         let mut jobs = vec![job];
         jobs.extend((1..ids.len()).filter_map(|_| self.create_cover_job(state)));
+        if jobs.len() == ids.len()
+            && let Some(tip) = &jobs[0].claim.submission.tip
+        {
+            tip.sort_cascades(&mut ids);
+        }
+        ids.sort_by_key(|&id| Some(id) != posted_id);
         for (index, job) in jobs.iter_mut().enumerate() {
             job.claim.submission.preferred_cascade = ids.get(index).copied();
         }

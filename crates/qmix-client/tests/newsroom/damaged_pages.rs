@@ -26,12 +26,16 @@ fn copy_with_damage(original: &Workspace, damage: impl FnOnce(&Path)) -> Workspa
     Workspace { inbox: Inbox::open(&path).unwrap(), root }
 }
 
-/// Flips `mask` in the row id of the tip at `index`. A byte for the row's size precedes it.
-fn flip_row_id(path: &Path, index: usize, mask: u8) {
+/// The cell of a short tip starts with one byte each for its size and its row id.
+fn flip_cell_byte(path: &Path, index: usize, cell_offset: usize, mask: u8) {
     modify_root_page(path, "tips", |page| {
         let offset = u16::from_be_bytes([page[8 + 2 * index], page[9 + 2 * index]]);
-        page[usize::from(offset) + 1] ^= mask;
+        page[usize::from(offset) + cell_offset] ^= mask;
     });
+}
+
+fn flip_row_id(path: &Path, index: usize, mask: u8) {
+    flip_cell_byte(path, index, 1, mask);
 }
 
 async fn restore_and_download(group: &MockExitGroup, workspace: &Workspace) -> Inbox {
@@ -117,4 +121,55 @@ async fn printed_tip_with_a_raised_row_id_is_not_printed_again_without_a_mark() 
     };
     workspace.inbox.print_new_tips(record_mark).unwrap_err();
     assert_eq!((marks, print_new_tips(&workspace.inbox)), (vec![true], vec![]));
+}
+
+/// Flips `mask` in the byte at `header_offset` in the record header of the tip at `index`.
+fn flip_row_header(path: &Path, index: usize, header_offset: usize, mask: u8) {
+    flip_cell_byte(path, index, 2 + header_offset, mask);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_either_table_of_hashes_marks_no_tip_as_damaged() {
+    let (_group, original) = receive_three_tips().await;
+    for name in ["tip_digests", "tip_entries", "entries_by_tip"] {
+        let workspace =
+            copy_with_damage(&original, |path| modify_root_page(path, name, |page| page.fill(0)));
+        assert_eq!(list_texts(&workspace.inbox), EXPECTED_TEXTS, "{name}");
+    }
+}
+
+#[test]
+fn flipped_type_of_the_long_tip_column_neither_hides_nor_repeats_a_tip() {
+    let original = Workspace::new();
+    store_tips(&original.inbox, 2, b"tip");
+    Connection::open(original.inbox.path())
+        .unwrap()
+        .execute("UPDATE tips SET received_at = 0", [])
+        .unwrap();
+    // This turns the NULL of the sixth column into the integer 0.
+    let workspace = copy_with_damage(&original, |path| flip_row_header(path, 0, 6, 8));
+    assert_eq!(print_new_tips(&workspace.inbox), [(1, false), (2, false)]);
+    back_up_inbox(&workspace);
+    assert_eq!(print_new_tips(&restore_copy(&workspace, "copy")), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreadable_row_hides_no_other_tip_of_its_thread() {
+    let (_group, original) = receive_three_tips().await;
+    let Workspace { inbox, .. } =
+        &copy_with_damage(&original, |path| flip_row_header(path, 1, 0, 0x40));
+    for sequence in [3, 5] {
+        inbox.get_thread_position(sequence).unwrap();
+    }
+    assert_eq!(inbox.read_thread(3).unwrap(), None);
+    assert_eq!(inbox.read_thread(5).unwrap().unwrap().sequences, [3, 5]);
+}
+
+#[test]
+#[should_panic(expected = "the row is not deleted")]
+fn known_issue_tip_with_a_damaged_row_header_cannot_be_deleted() {
+    let original = Workspace::new();
+    store_tips(&original.inbox, 1, b"tip");
+    let workspace = copy_with_damage(&original, |path| flip_row_header(path, 0, 0, 0x40));
+    workspace.inbox.delete_tips(&[1]).expect("the row is not deleted");
 }

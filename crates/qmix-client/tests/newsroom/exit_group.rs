@@ -155,7 +155,12 @@ async fn serve_request(
             let latest_pages = backlog.batches.iter().nth_back(hidden_count);
             encode(&latest_pages.map(|pages| &pages[0].certificate))
         }
-        "before" => encode(&None::<()>),
+        "before" => {
+            // Every batch has directory version 1.
+            let last_pages =
+                backlog.batches.last().filter(|_| borsh::from_slice::<u64>(&body).unwrap() > 1);
+            encode(&last_pages.map(|pages| &pages[0].certificate))
+        }
         "reply-status" => {
             let files = backlog.requests.reply_files.lock().unwrap();
             let head = files.last().map(|file| file.certificate.clone());

@@ -98,3 +98,11 @@ async fn tip_arrives_within_the_delivery_bound_after_a_change_of_network() {
     group.requests.hidden_batch_count.send_replace(0);
     timeout(Duration::from_secs(30), wait_for_batch(&monitor, 2)).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_mailbox_does_not_wait_for_batches_that_predate_it() {
+    let group = MockExitGroup::start(&[(); 3].map(|()| build_entries(1, 0))).await;
+    group.modify_directory(|directory| directory.mailboxes[0].added_version = 2);
+    group.requests.stalled_batch.send_replace(3);
+    group.run_follower(Follower::start_download, &Workspace::new().inbox).await;
+}

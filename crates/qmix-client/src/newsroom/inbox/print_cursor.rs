@@ -209,7 +209,8 @@ impl Inbox {
             let insert_digest = |digest| {
                 self.run_transaction(|transaction| self.insert_digest(transaction, digest))
             };
-            if let Some(tip) = self.read_tips(&[sequence])?.pop().filter(|tip| !tip.is_damaged) {
+            let is_incomplete = |tip: &StoredTip| !tip.is_damaged && tip.missing_part_count > 0;
+            if let Some(tip) = self.read_tips(&[sequence])?.pop().filter(is_incomplete) {
                 let may_repeat = !insert_digest(start_digest)?;
                 print(&tip, may_repeat || self.may_be_printed_elsewhere(sequence)?)?;
                 sync_output()?;

@@ -5,6 +5,7 @@
 use qmix_crypto::{Digest, MailboxPublicKey, hash_value};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
+use super::recovery::skip_unreadable_row;
 use super::{Inbox, ReplyState, StoredReply};
 use crate::newsroom::NewsroomError;
 
@@ -78,19 +79,13 @@ impl Inbox {
         self.blind_digest(hash_thread(key_id, reply_key))
     }
 
-    /// Returns the thread of tip `sequence`, or `None` if it has none or does not exist.
+    /// Returns the thread of tip `sequence`, or `None` if it has none, is unreadable or does not exist.
     pub fn read_thread(&self, sequence: u64) -> Result<Option<Thread>, NewsroomError> {
         self.run(|connection| {
             let snapshot = connection.transaction()?;
             let read_row = |row: &Row| {
                 let thread_id = row.get(0)?;
-                let sql = format!(
-                    "SELECT coalesce(first_sequence, sequence), sequence FROM tips
-                     WHERE thread_id = ?1 ORDER BY {THREAD_ORDER}, sequence"
-                );
-                let tips = (snapshot.prepare_cached(&sql)?)
-                    .query_map([thread_id], |row| row.try_into())?
-                    .collect::<Result<Vec<(u64, u64)>, _>>()?;
+                let tips = list_thread_tips(&snapshot, thread_id)?;
                 let mut replies = self.read_replies(&snapshot, "thread_id = ?1", [thread_id])?;
                 for reply in &mut replies {
                     let previous_tip = tips.iter().rfind(|tip| tip.0 <= reply.after_sequence);
@@ -110,12 +105,14 @@ impl Inbox {
             let sql = "SELECT thread_id, digest, sealing_key, key_id, record
                        FROM tips JOIN threads USING (thread_id) LEFT JOIN keys USING (key_id)
                        WHERE sequence = ?1";
-            snapshot.query_row(sql, [sequence], read_row).optional()
+            skip_unreadable_row(snapshot.query_row(sql, [sequence], read_row).optional())
+                .map(Option::flatten)
         })
     }
 
+    /// Returns the default if damage makes the tip or its thread unreadable.
     pub fn get_thread_position(&self, sequence: u64) -> Result<ThreadPosition, NewsroomError> {
-        self.run(|connection| {
+        let read_position = |connection: &Connection| {
             let sql = "SELECT thread_id, coalesce(first_sequence, sequence) FROM tips
                        WHERE sequence = ?1";
             let read_row = |row: &Row| Ok(<(u64, u64)>::try_from(row).ok());
@@ -139,6 +136,9 @@ impl Inbox {
                 has_pending_reply: (replies.iter())
                     .any(|reply| reply.state.is_pending() && (is_later(reply) || !is_follow_up)),
             })
+        };
+        self.run(|connection| {
+            skip_unreadable_row(read_position(connection)).map(Option::unwrap_or_default)
         })
     }
 
@@ -150,6 +150,24 @@ impl Inbox {
             connection.prepare_cached(sql)?.query_map([], |row| row.get(0))?.collect()
         })
     }
+}
+
+/// Returns the first and the current sequence of each tip of `thread_id`, in the thread's order.
+fn list_thread_tips(connection: &Connection, thread_id: u64) -> rusqlite::Result<Vec<(u64, u64)>> {
+    // Only the index is read here, so a damaged row hides no other.
+    let mut select_ids =
+        connection.prepare_cached("SELECT sequence FROM tips WHERE thread_id = ?1")?;
+    let mut select_order = connection
+        .prepare_cached(&format!("SELECT {THREAD_ORDER} FROM tips WHERE sequence = ?1"))?;
+    let mut tips = Vec::new();
+    for sequence in select_ids.query_map([thread_id], |row| row.get(0))? {
+        let sequence: u64 = sequence?;
+        let order = select_order.query_row([sequence], |row| Ok(row.try_into().ok())).optional();
+        let order: Option<(bool, u64)> = skip_unreadable_row(order)?.flatten().flatten();
+        tips.push((order.unwrap_or((true, sequence)), sequence));
+    }
+    tips.sort();
+    Ok(tips.into_iter().map(|((_, first_sequence), sequence)| (first_sequence, sequence)).collect())
 }
 
 /// Cascades have no common order, so a follow-up can arrive before the tip `sequence`.

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use qmix_crypto::{Digest, OpenedTip, TipId, hash_value};
 use qmix_protocol::{BatchNumber, CascadeId};
-use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
+use rusqlite::{Connection, OptionalExtension, Row, ToSql, ffi, params};
 
 use super::Inbox;
 use super::long_tips::{compute_public_id, count_missing_parts, find_successor, hash_part_entry};
@@ -181,13 +181,18 @@ impl Inbox {
         queried_sequences: impl RangeBounds<u64>,
     ) -> rusqlite::Result<StoredTip> {
         let mut tip = read_tip(self, row, queried_sequences)?;
+        let digest = self.blind_digest(hash_tip(tip.tip_id, tip.thread_id, &tip.body));
+        // Two tables have the hash, and damage to one says nothing about the tip.
+        let has_row = |sql, values: &[&dyn ToSql]| {
+            let result = transaction.prepare_cached(sql)?.exists(values);
+            skip_unreadable_row(result).map(Option::unwrap_or_default)
+        };
+        let entry_sql = "SELECT 1 FROM tip_entries WHERE sequence = ?1 AND digest = ?2";
         // Format version 1 also allows a file without any hash, which cannot be verified.
-        // The copy in `tip_entries` is read first, so that a damaged hash is not taken for a damaged tip.
-        let sql = "SELECT 1 WHERE CASE WHEN ?1 IN (SELECT digest FROM tip_entries WHERE sequence = ?2) THEN 1
-                   ELSE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests) END";
-        let digest = hash_tip(tip.tip_id, tip.thread_id, &tip.body);
-        let values = params![self.blind_digest(digest), tip.sequence];
-        tip.is_damaged |= !transaction.prepare_cached(sql)?.exists(values)?;
+        let digest_sql =
+            "SELECT 1 WHERE ?1 IN tip_digests OR NOT EXISTS (SELECT 1 FROM tip_digests)";
+        tip.is_damaged |= !(has_row(entry_sql, params![tip.sequence, digest])?
+            || has_row(digest_sql, params![digest])?);
         // Format version 3 stored the source's identifier, and no `first_sequence`. See
         // `keep_printed_ids`.
         if tip.missing_part_count > 0 && row.get::<_, u64>(7).is_err() {
@@ -208,9 +213,10 @@ impl Inbox {
     }
 
     fn list_marked_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
+        // No hash covers these columns, so one of them alone must not hide a tip.
         let sql = format!(
-            "SELECT {TIP_COLUMNS} FROM tips WHERE sequence > ?1 AND long_tip_id IS NULL
-             ORDER BY sequence"
+            "SELECT {TIP_COLUMNS} FROM tips
+             WHERE sequence > ?1 AND (long_tip_id IS NULL OR part_ranges IS NULL) ORDER BY sequence"
         );
         let mut changed_sequences = Vec::new();
         let tips = self.run(|connection| {

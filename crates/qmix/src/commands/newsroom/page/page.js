@@ -201,11 +201,17 @@ function ignoreClickBelowDialog(event) {
   }
 }
 
+/** The badge reports a program that does not answer, so this shows only a failure of the inbox. */
+function showListError(error) {
+  if (error) console.warn(error);
+  setOptionalText("list-notice", error?.cause === 500 ? `The list may lack tips: ${error.message}` : "");
+}
+
 /** Awaits only the status request, which has a timeout, so no other request can delay the badge. */
 async function pollStatus() {
   const status = await refreshStatus();
   // A failed list request is repeated by the next poll, as listedRevision stays unchanged.
-  pendingRefresh ??= refreshTips(status).catch(console.warn).finally(() => (pendingRefresh = null));
+  pendingRefresh ??= refreshTips(status).then(() => showListError(null), showListError).finally(() => (pendingRefresh = null));
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
