@@ -209,7 +209,11 @@ impl BucketStore {
             backlog,
             archive,
             replies: Replies::new(path.join("replies"), signer)?,
-            state: Mutex::new(State { is_snapshot_pending, ..State::new(snapshot.floors) }),
+            state: Mutex::new(State {
+                is_snapshot_pending,
+                settled_floors: snapshot.settled_floors,
+                ..State::new(snapshot.floors)
+            }),
             acknowledgements: Mutex::new(acknowledgements),
             latest_certificate: watch::Sender::default(),
             read_threads: ThreadPool::new("bucket-read", READ_THREAD_COUNT)?,

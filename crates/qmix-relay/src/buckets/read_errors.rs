@@ -28,7 +28,8 @@ impl BucketStore {
                 self.accept_acknowledgements(&[acknowledgement]);
             }
             self.insert_saved_certificates(snapshot.certificates);
-            self.lock_state().is_snapshot_pending = false;
+            let mut state = self.lock_state();
+            (state.settled_floors, state.is_snapshot_pending) = (snapshot.settled_floors, false);
         }
         Ok(())
     }

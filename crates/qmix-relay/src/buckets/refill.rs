@@ -60,7 +60,7 @@ impl BucketStore {
                 _ = replacements.changed() => {
                     let mut state = self.lock_state();
                     (state.complete_batch, state.retained_batch) = Default::default();
-                    state.survey = Default::default();
+                    (state.survey, state.settled_floors) = Default::default();
                 }
                 () = rounds => {}
             }

@@ -2,7 +2,8 @@
 //!
 //! The other f peers may be their last holders and merely slow, or they may be down or cheating. So a
 //! refill skips such pages, and each peer is then asked for them separately until it answers. The
-//! store's recovery waits for a peer until the fault timeout, and its answer to an inbox without limit.
+//! store's recovery waits for a peer until the fault timeout, and its answer to an inbox without limit,
+//! unless the `settled_floors` cover the pages.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -82,6 +83,8 @@ impl BucketStore {
         let refilled_batch = state.find_refilled_batch(self.limits.get_fault_timeout());
         let denied_batch =
             state.skipped_ranges.find_denied_batch(query.bucket, query.batch, fault_count);
+        let denied_batch =
+            denied_batch.map(|batch| batch.max(state.settled_floors.get(query.bucket)));
         let expired_batch = state.expired_floors.get(&query.bucket).copied().unwrap_or_default();
         denied_batch.map_or(refilled_batch, |batch| batch.min(refilled_batch)).max(expired_batch)
     }
@@ -145,6 +148,7 @@ impl BucketStore {
         peer: MemberIndex,
         (range, purpose): (BucketRange, Purpose),
     ) -> Result<()> {
+        let mut is_prefix = false;
         if purpose == Purpose::Repair {
             if self.download_range(range, purpose, MemberSet::of(peer)).await? {
                 self.lock_state().abandoned_ranges.remove(&range);
@@ -153,8 +157,16 @@ impl BucketStore {
             let first_batch = self.run_blocking(Self::find_expired_batch).await?.next();
             let rest = BucketRange { first_batch: first_batch.max(range.first_batch), ..range };
             self.refill_range(rest, purpose, MemberSet::of(peer)).await?;
+            is_prefix = range.first_batch <= first_batch;
         }
-        self.lock_state().skipped_ranges.remove_range(peer, (range, purpose));
+        let (mut state, fault_count) = (self.lock_state(), self.group.committee.fault_count());
+        state.skipped_ranges.remove_range(peer, (range, purpose));
+        // The next start queues the range again, perhaps while f peers are down.
+        let BucketRange { bucket, first_batch, last_batch } = range;
+        let denied_batch = state.skipped_ranges.find_denied_batch(bucket, first_batch, fault_count);
+        if is_prefix && denied_batch.is_none_or(|batch| batch >= last_batch) {
+            state.settled_floors.raise_floor(bucket, last_batch);
+        }
         Ok(())
     }
 }

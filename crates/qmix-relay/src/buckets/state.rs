@@ -34,6 +34,12 @@ impl Floors {
         self.listed.get(bucket.index()).copied().or(reply_floor).unwrap_or(self.unlisted)
     }
 
+    /// `bucket` must not be the reply bucket.
+    pub fn raise_floor(&mut self, bucket: BucketIndex, batch: BatchNumber) {
+        self.listed.resize(self.listed.len().max(bucket.index() + 1), self.unlisted);
+        self.listed[bucket.index()] = batch.max(self.get(bucket));
+    }
+
     /// Ignores the reply bucket.
     pub fn get_lowest(&self) -> BatchNumber {
         self.listed.iter().copied().fold(self.unlisted, Ord::min)
@@ -81,6 +87,9 @@ pub struct State {
     /// The first batch of which acknowledged pages were not refilled for lack of space.
     pub unretained_batch: Option<BatchNumber>,
     pub skipped_ranges: SkippedRanges,
+    /// For each bucket, the batch up to which an inbox does not wait for peers that are down. The store
+    /// has deleted those pages under an earlier release, or enough peers have answered for them.
+    pub settled_floors: Floors,
     /// For each bucket, the floor that f+1 peers had one retention period ago.
     pub expired_floors: BTreeMap<BucketIndex, BatchNumber>,
     /// The store may lack pages up to this batch, which no output of its member will supply.

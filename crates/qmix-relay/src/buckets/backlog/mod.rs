@@ -49,7 +49,8 @@ const SCHEMA: &str = "
     CREATE TABLE floors (value BLOB NOT NULL);
     CREATE TABLE certificates (value BLOB NOT NULL);";
 /// Tables that a file of the current format may lack. `last_certificates` has the last batch that
-/// names each directory version, and `evictions` the highest batch whose retention has ended.
+/// names each directory version, and `evictions` the highest batch whose retention has ended. An earlier
+/// release took the absence of any acknowledged page for final, so its floors become `settled_floors`.
 const OPTIONAL_SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS last_certificates (
         directory_version INTEGER PRIMARY KEY, batch INTEGER NOT NULL, value BLOB NOT NULL
@@ -58,7 +59,8 @@ const OPTIONAL_SCHEMA: &str = "
         bucket INTEGER, hour INTEGER, last_batch INTEGER NOT NULL, byte_count INTEGER NOT NULL,
         unix_seconds INTEGER NOT NULL, PRIMARY KEY (bucket, hour)
     ) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS evictions (last_batch INTEGER NOT NULL);";
+    CREATE TABLE IF NOT EXISTS evictions (last_batch INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS settled_floors AS SELECT value FROM floors;";
 const RECORD_COLUMNS: &str =
     "bucket, first_batch, last_batch, page_index, page_count, byte_count, is_archived";
 
@@ -76,6 +78,7 @@ pub struct Record {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Snapshot {
     pub floors: Floors,
+    pub settled_floors: Floors,
     /// The certificates of the output files, and the latest one.
     pub certificates: Vec<BatchCertificate>,
     /// When saving, only those that have changed.
@@ -137,10 +140,9 @@ impl Backlog {
     /// Leaves out damaged floors and undecodable values, which the peers restore.
     pub fn load_snapshot(&self) -> Result<Snapshot> {
         self.0.run_operation(|connection| {
-            let mut copies: Vec<Floors> = load_values(connection, "floors")?;
-            let floors = copies.pop().filter(|last| copies.iter().all(|copy| copy == last));
             Ok(Snapshot {
-                floors: floors.unwrap_or_default(),
+                floors: load_floors(connection, "floors")?,
+                settled_floors: load_floors(connection, "settled_floors")?,
                 certificates: load_values(connection, "certificates")?,
                 acknowledgements: load_values(connection, "acknowledgements")?,
             })
@@ -149,10 +151,9 @@ impl Backlog {
 
     pub fn save_snapshot(&self, snapshot: &Snapshot) -> Result<()> {
         self.run_transaction(|connection| {
-            connection.execute_batch("DELETE FROM floors; DELETE FROM certificates")?;
-            // SQLite has no checksums, and a damaged floor would delete tips, so it is stored twice.
-            connection
-                .execute("INSERT INTO floors VALUES (?1), (?1)", [encode(&snapshot.floors)])?;
+            save_floors(connection, "floors", &snapshot.floors)?;
+            save_floors(connection, "settled_floors", &snapshot.settled_floors)?;
+            connection.execute("DELETE FROM certificates", [])?;
             let mut insert = connection.prepare_cached("INSERT INTO certificates VALUES (?1)")?;
             for certificate in &snapshot.certificates {
                 insert.execute([encode(certificate)])?;
@@ -397,6 +398,18 @@ fn delete_records(connection: &Connection, object: &Record, is_archived: bool) -
     let BucketRange { bucket, first_batch, last_batch } = object.range;
     delete.execute((bucket.0, is_archived, first_batch.0, last_batch.0, object.page_index))?;
     Ok(())
+}
+
+/// SQLite has no checksums, and a damaged floor would delete tips, so it is stored twice.
+fn save_floors(connection: &Connection, table: &str, floors: &Floors) -> Result<()> {
+    connection.execute(&format!("DELETE FROM {table}"), [])?;
+    connection.execute(&format!("INSERT INTO {table} VALUES (?1), (?1)"), [encode(floors)])?;
+    Ok(())
+}
+
+fn load_floors(connection: &Connection, table: &str) -> Result<Floors> {
+    let mut copies: Vec<Floors> = load_values(connection, table)?;
+    Ok(copies.pop().filter(|last| copies.iter().all(|copy| copy == last)).unwrap_or_default())
 }
 
 fn load_values<T: BorshDeserialize>(connection: &Connection, table: &str) -> Result<Vec<T>> {

@@ -20,3 +20,4 @@ mod replies;
 mod requests;
 mod retention;
 mod retention_refill;
+mod settled_floors;

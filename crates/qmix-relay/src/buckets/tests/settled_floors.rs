@@ -1,0 +1,51 @@
+//! A store that lacks deleted batches, and starts while two of its peers are down.
+
+use qmix_protocol::BatchNumber;
+use qmix_protocol::mailbox::ReadReply;
+use rusqlite::Connection;
+
+use super::harness::{ALL_MEMBERS, Group};
+use crate::buckets::{BucketStore, LIMITS};
+
+/// Returns a group whose members have all deleted batch 1, and would retain it from their next start on.
+async fn start_with_deleted_batch() -> Group {
+    let mut group = Group::start(1);
+    group.add_batch(&[(0, 1)]);
+    group.fetch_and_acknowledge(0).await;
+    group.wait_until_empty(ALL_MEMBERS).await;
+    group.limits.retention = LIMITS.retention;
+    group
+}
+
+/// Starts member 0 without members 1 and 2.
+async fn expect_deletion_without_two_peers(group: &mut Group) {
+    for member in 1..3 {
+        group.stop_store(member).await;
+    }
+    group.start_store(0);
+    group.wait_until_complete(0, 1).await;
+    assert_eq!(group.read_first_page(0, 1).await, ReadReply::DeletedThrough(BatchNumber(1)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgraded_member_reports_its_own_deletions_while_two_peers_are_down() {
+    let mut group = start_with_deleted_batch().await;
+    group.stop_store(0).await;
+    let database = Connection::open(group.get_path(0).join("backlog.sqlite")).unwrap();
+    let downgrade = "DROP TABLE evictions; DROP TABLE settled_floors; PRAGMA user_version = 1";
+    database.execute_batch(downgrade).unwrap();
+    expect_deletion_without_two_peers(&mut group).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refilled_member_reports_a_deletion_after_a_restart_while_two_peers_are_down() {
+    let mut group = start_with_deleted_batch().await;
+    group.wipe_store(0).await;
+    group.start_store(0);
+    let is_saved = |store: &BucketStore| {
+        store.backlog.load_snapshot().unwrap().settled_floors.listed == [BatchNumber(1)]
+    };
+    group.wait_for_stores("the peers' answers are saved", [0], is_saved).await;
+    group.stop_store(0).await;
+    expect_deletion_without_two_peers(&mut group).await;
+}

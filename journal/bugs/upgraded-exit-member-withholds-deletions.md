@@ -1,0 +1,20 @@
+# After an upgrade with two exit members down, the others never confirmed their own deletions
+
+**Found.** A model tester of the operators' tools upgraded five of seven members from 0.1. No inbox received a tip until a
+sixth returned.
+
+**Cause.** A converted store looks like one that has lost its acknowledged pages, so it asks its peers for them. While f peers
+have not answered, it tells no inbox that those batches are deleted, and an inbox reads in order. The wait that protects a
+wiped member's pages introduced this.
+
+**Fix.** The backlog has `settled_floors`, up to which an inbox does not wait for peers that are down. At the conversion they
+are the store's floors, since an earlier release already answered for those. The refill still runs. The table is optional, so
+the format stays.
+
+**Cost.** For a batch that was fetched before the upgrade, a member that lacks it waits only 30 s for two silent peers.
+
+**Tests.** `upgraded_member_reports_its_own_deletions_while_two_peers_are_down`,
+`refilled_member_reports_a_deletion_after_a_restart_while_two_peers_are_down`.
+
+**Other instances.** A wiped member forgot its peers' answers at each restart, and so waited again if two were down by then. Their
+answers now raise the same floors.
