@@ -20,4 +20,5 @@ the cascade refuse tips for that time.
 `stalled_disks_of_more_than_f_members_cause_a_refusal_until_they_resume`.
 
 **Other instances:** A post to a member that was suspended for a failing write got no answer. It is now refused
-(`full_disk_delays_effects_and_loses_nothing`).
+(`full_disk_delays_effects_and_loses_nothing`). A hung read in the periodic check of the records was suspected later, and ruled
+out: with a FIFO in their place, the member reported a stalled disk 3 s after that check began.
