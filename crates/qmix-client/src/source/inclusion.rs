@@ -23,7 +23,7 @@ enum InclusionStatus {
 
 impl Exchange<'_> {
     /// Runs until 2f+1 members have signed that the packet is included, f+1 have signed that it
-    /// never will be, or f+1 no longer retain its epoch.
+    /// never will be, or f+1 no longer retain its epoch and too few are left to prove an exclusion.
     pub async fn resolve_inclusion(&self) -> Settlement {
         let committee = self.cascade.entry_committee();
         let mut statuses: FuturesUnordered<_> = (committee.members().iter())
@@ -32,25 +32,27 @@ impl Exchange<'_> {
         let mut collector = CertificateCollector::default();
         let (mut excluded_count, mut expired_count) = (0, 0);
         while let Some((member, status)) = statuses.next().await {
-            let InclusionStatus::Included(signature) = status else {
-                let (count, settlement) = match status {
-                    InclusionStatus::Expired => (&mut expired_count, Settlement::Expired),
-                    _ => (&mut excluded_count, Settlement::Excluded),
-                };
-                *count += 1;
-                if *count > committee.fault_count() {
-                    return settlement;
+            match status {
+                InclusionStatus::Excluded => excluded_count += 1,
+                InclusionStatus::Expired => expired_count += 1,
+                InclusionStatus::Included(signature) => {
+                    let (committee, statement) = (committee.clone(), IncludedStatement(self.query));
+                    let certificate;
+                    (certificate, collector) = run_blocking(move || {
+                        (collector.insert(&committee, member, statement, signature), collector)
+                    })
+                    .await;
+                    if let Some(certificate) = certificate {
+                        return Settlement::Saved(certificate.into());
+                    }
                 }
-                continue;
-            };
-            let (committee, statement) = (committee.clone(), IncludedStatement(self.query));
-            let certificate;
-            (certificate, collector) = run_blocking(move || {
-                (collector.insert(&committee, member, statement, signature), collector)
-            })
-            .await;
-            if let Some(certificate) = certificate {
-                return Settlement::Saved(certificate.into());
+            }
+            let fault_count = committee.fault_count();
+            if excluded_count > fault_count {
+                return Settlement::Excluded;
+            }
+            if expired_count > fault_count && excluded_count + statuses.len() <= fault_count {
+                return Settlement::Expired;
             }
         }
         self.progress.set_reason("the entry members' answers conflict".into());

@@ -123,7 +123,8 @@ async fn reply_reader_learns_of_a_new_reply_cascade_without_a_batch_that_names_i
 
 #[tokio::test]
 async fn pending_tip_is_settled_by_the_remaining_members_of_its_removed_cascade() {
-    for (departed_count, is_included) in [(2, true), (2, false), (3, true)] {
+    for (departed_count, is_included) in [(2, true), (2, false), (3, true), (4, false), (5, false)]
+    {
         let network = MockNetwork::start(&[]).await;
         let (outbox, directory) = (network.open_outbox(), &network.directory);
         let (_, packet) = leave_pending_tip(&network, &outbox).await;
@@ -142,7 +143,8 @@ async fn pending_tip_is_settled_by_the_remaining_members_of_its_removed_cascade(
             .wait_until(|state| state.requests.iter().any(|(path, _)| path.contains("/1/health")));
         match (departed_count, is_included, network.open_source().await.resume(entry, stop).await) {
             (2, true, Ok(saved)) => assert_eq!(saved.packet, packet),
-            (2, false, Err(SendError::Pending { .. })) | (3, _, Err(SendError::Expired)) => {}
+            (2 | 4, false, Err(SendError::Pending { .. }))
+            | (3 | 5, _, Err(SendError::Expired)) => {}
             outcome => panic!("{outcome:?}"),
         }
     }
