@@ -11,7 +11,12 @@ Two designs avoid that decision, and each breaks another promise. Refusing every
 the copy through once the original is saved. Letting the inbox merge copies sends the tip in two batches, whose senders
 a newsroom and an observer can intersect.
 
-A key in the system's credential store would protect the hash on a seized disk, though not in an unlocked session. It
-differs on each system, is often absent, and was not built.
+**Attempt with a credential store,** as a model tester proposed (commit "Try keying the outbox's hash with a secret of the
+credential store", reverted). With GNOME Keyring unlocked, a repetition was recognised. Once it was locked, the guess
+failed, and so did the repetition: the pending tip was taken for a new one. Without a store, the guess still succeeded.
+
+No implementation avoids that. A run without the secret, as over SSH, after a dismissed unlock prompt or a reset login
+password, has exactly the inputs of whoever took the disk. It must send the copy, or refuse every new tip, and today it does
+neither. The gain would be a disk that needs the login password, which disk encryption gives to all files.
 
 **Test.** `known_issue_outbox_confirms_a_guess_of_a_waiting_tip`.

@@ -16,9 +16,21 @@ and that is sealed to the new key or to the old one.
   running programs change keys with the epoch, so the newsroom would know that this one was stopped during the
   replacement and started just now. An observer sees who that is.
 
-A model tester named two designs with a further input, and neither was built. The directory could list each newsroom's
-next key in advance, which takes a new format and a second key that every newsroom keeps offline. Or the system's
-credential store could hold a key for the text, which opens it to anyone in an unlocked session.
+**Attempt with an announced next key,** as a model tester proposed (commit "Try sealing a stored tip to announced next
+keys too", reverted). The directory lists each newsroom's next key, and the outbox seals the tip to that too. A restarted
+program does not know which of about 8 newsrooms the tip is for, so it cannot choose between two encryptions. The
+attempt stores one for each newsroom that might change, which took 41 KB for a short tip. Against mock members:
+
+| Replacement | Result |
+|---|---|
+| The recipient's key, or a neighbour's, by the announced one | Saved, for the right key |
+| By any other key, as for every newsroom that has announced none | Not sent, as today |
+| Two announced ones in one bucket | The user is asked, as today |
+
+So it narrows the issue and does not end it. It was not shipped because it makes two things worse. A second secret, kept
+for years, would open every seized outbox. And the field needs a directory format that no released source can read. The
+other proposal, a key for the text in the [credential store](outbox-confirms-guess.md), would open the text to anyone in an
+unlocked session.
 
 So the program says truthfully that the tip was not sent, and it never had a receipt:
 `known_issue_stored_tip_does_not_survive_its_newsrooms_key_replacement`.
