@@ -122,6 +122,7 @@ impl Source {
         overload_policy: OverloadPolicy,
     ) -> Result<Admission, RefusalError> {
         let (start_time, system_start_time) = (Instant::now(), SystemTime::now());
+        let _check = self.reuses_votes.then(|| self.network.congestion.add_check(cascade.id));
         let needs_stamps = overload_policy == OverloadPolicy::UseStamps;
         let fault_count = cascade.entry_committee().fault_count();
         let evidence =

@@ -424,11 +424,23 @@ impl Scheduler {
         }
     }
 
+    fn is_link_congested(&self) -> bool {
+        let Source { network, proxy, timing, .. } = &self.source;
+        let covered_ids = match self.cover_mode {
+            CoverMode::Directory => {
+                list_covered_cascades(&self.source.get_directory(), proxy.is_some())
+            }
+            _ => Vec::new(),
+        };
+        network.congestion.is_congested(timing.health_hedge_delay)
+            || network.congestion.is_check_limit_reached(&covered_ids)
+    }
+
     fn fill_slot(&self) -> Vec<Job> {
         let state = &mut *self.lock_state();
         // Each further packet would delay the earlier ones, until all of them time out.
         if let Some(pacing) = state.pacing
-            && self.source.network.congestion.is_congested(self.source.timing.health_hedge_delay)
+            && self.is_link_congested()
         {
             let duration = pacing.get_slot_interval() * OVERLOAD_INTERVAL_COUNT;
             state.congestion_end_time = Some(Instant::now() + duration);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use qmix_client::source::{CoverMode, Scheduler, Timing, TipState, TracingRisk};
 
 use crate::mock::{MAILBOX, MockNetwork, TEXT, UNHEDGED, create_tip, wait_until};
-use crate::scheduler::list_states;
+use crate::scheduler::{create_scheduler, list_states};
 use crate::threads::{build_reply_directory, create_thread};
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -35,6 +35,20 @@ async fn page_starts_no_packet_and_holds_a_follow_up_while_its_link_is_congested
         scheduler.enqueue_tip(create_tip()).await.unwrap();
         network.lock_state().is_link_blocked = false;
         wait_until(|| list_states(&scheduler) == [TipState::Saved]).await;
+    };
+    scheduler.run(steps).await;
+}
+
+/// No request is overdue, so only their number shows the congestion.
+#[tokio::test]
+async fn page_runs_at_most_32_health_checks() {
+    let network = MockNetwork::start(&[]).await;
+    network.lock_state().is_link_blocked = true;
+    let scheduler = create_scheduler(&network, CoverMode::Fixed(Duration::from_millis(5))).await;
+    let steps = async {
+        network.wait_until(|state| state.connection_count >= 32).await;
+        tokio::time::sleep(INTERVAL).await;
+        assert_eq!(network.lock_state().connection_count, 32);
     };
     scheduler.run(steps).await;
 }
