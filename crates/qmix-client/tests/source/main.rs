@@ -6,6 +6,7 @@ mod floods;
 mod gateways;
 mod mirror;
 mod mock;
+mod next_key;
 mod old_keys;
 mod outbox;
 mod outbox_recovery;
