@@ -307,7 +307,18 @@ fn hash_tip(salt: Digest, tip: &Tip, starts_thread: bool) -> Digest {
 /// Equal follow-ups in two threads are different tips.
 fn build_hash_input(salt: Digest, tip: &Tip) -> impl borsh::BorshSerialize {
     let thread = tip.thread.as_ref().filter(|thread| thread.is_follow_up);
-    (salt, &tip.mailbox, &tip.body, thread.map(|thread| thread.id))
+    (mix_stored_secret(salt), &tip.mailbox, &tip.body, thread.map(|thread| thread.id))
+}
+
+/// Keys `salt` with a secret of the Secret Service, or returns it unchanged if that has none now.
+fn mix_stored_secret(salt: Digest) -> Digest {
+    let arguments = ["lookup", "application", "qmix"];
+    match std::process::Command::new("secret-tool").args(arguments).output() {
+        Ok(output) if output.status.success() => {
+            hash_value("qmix/outbox-key", &(salt, output.stdout))
+        }
+        _ => salt,
+    }
 }
 
 fn mask_id(salt: Digest, tip: &Tip, id: TipId) -> TipId {

@@ -1,6 +1,7 @@
 //! Tests of the source library against entry members that misbehave on request.
 
 mod attacks;
+mod credential_store;
 mod epochs;
 mod floods;
 mod gateways;
