@@ -125,7 +125,8 @@ impl Source {
         let _check = self.reuses_votes.then(|| self.network.congestion.add_check(cascade.id));
         let needs_stamps = overload_policy == OverloadPolicy::UseStamps;
         let fault_count = cascade.entry_committee().fault_count();
-        let evidence = if self.requires_votes { EpochEvidence::Votes } else { evidence };
+        let evidence =
+            if self.requires_votes && !self.reuses_votes { EpochEvidence::Votes } else { evidence };
         let mut unqueried_members = members.iter().copied();
         let mut requests = FuturesUnordered::new();
         let mut votes = BTreeMap::<Epoch, Vec<(MemberIndex, u64, Connection)>>::new();

@@ -363,10 +363,7 @@ impl Scheduler {
         jobs.count().await;
     }
 
-    fn add_job(&self, mut job: Job) {
-        if let Some(sealed) = &mut job.claim.submission.sealed {
-            sealed.follow_replacement(&self.source.get_directory());
-        }
+    fn add_job(&self, job: Job) {
         let (submission, view) = (&job.claim.submission, self.source.network.get_view());
         // Only the slot's epoch shows whether sources still use a replaced key.
         let result = submission.check_sendable().and(submission.check_recipient(&view, 0));

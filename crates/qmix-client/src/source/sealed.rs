@@ -20,30 +20,12 @@ pub(super) struct SealedTip {
     saved_part_count: u8,
     /// The keys of the open mailboxes that shared the recipient's bucket.
     candidates: BTreeSet<MailboxPublicKey>,
-    /// One for each candidate with a next key, since a later run does not know the recipient.
-    #[serde(default)]
-    alternatives: Vec<Alternative>,
     /// Only the process that sealed the tip knows them.
     #[serde(skip)]
     keys: Option<SealKeys>,
     /// The name of the mailbox, if the user has repeated the tip in this process.
     #[serde(skip)]
     pub recipient: Option<String>,
-}
-
-/// The entries to post if only `old_key` has been replaced, by `next_key`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Alternative {
-    old_key: MailboxPublicKey,
-    next_key: MailboxPublicKey,
-    #[serde(with = "hex")]
-    entries: Vec<u8>,
-}
-
-/// A retired record with the inverted key stands in for a field of a new directory format.
-fn find_next_key(directory: &Directory, mailbox: &Mailbox) -> Option<MailboxPublicKey> {
-    let record = directory.get_mailbox(&format!("{} next", mailbox.name))?;
-    Some(MailboxPublicKey(record.sealing_key.0.map(|byte| !byte)))
 }
 
 /// Two keys of the recipient, which differ only around a key replacement.
@@ -68,25 +50,10 @@ impl SealedTip {
         tip: &Tip,
         saved_part_count: u8,
     ) -> Result<Self, InputError> {
-        let seal_entries = |sealing_key| {
-            let mailbox = Mailbox { sealing_key, ..mailbox.clone() };
-            let entries = (saved_part_count.into()..tip.count_parts())
-                .map(|index| seal_entry(directory, &mailbox, thread_key, tip, index));
-            entries.collect::<Result<Vec<_>, _>>().map(|entries| entries.concat())
-        };
-        let (candidates, mut alternatives) = (collect_candidates(directory, mailbox), Vec::new());
-        for candidate in &directory.mailboxes {
-            let old_key = candidate.sealing_key;
-            if candidates.contains(&old_key)
-                && let Some(next_key) = find_next_key(directory, candidate)
-            {
-                let key = if candidate == mailbox { next_key } else { mailbox.sealing_key };
-                alternatives.push(Alternative { old_key, next_key, entries: seal_entries(key)? });
-            }
-        }
+        let entries = (saved_part_count.into()..tip.count_parts())
+            .map(|index| seal_entry(directory, mailbox, thread_key, tip, index));
         Ok(Self {
-            v2_entries: seal_entries(mailbox.sealing_key)?,
-            alternatives,
+            v2_entries: entries.collect::<Result<Vec<_>, _>>()?.concat(),
             saved_part_count,
             candidates: collect_candidates(directory, mailbox),
             keys: Some(SealKeys { stored: mailbox.sealing_key, thread: thread_key }),
@@ -117,21 +84,6 @@ impl SealedTip {
             *self = Self::seal_parts(directory, mailbox, thread_key, tip, self.saved_part_count)?;
         }
         Ok(thread_key)
-    }
-
-    /// Uses the alternative for a candidate whose announced key has become its current one.
-    pub fn follow_replacement(&mut self, directory: &Directory) {
-        let is_current = |item: &Alternative| {
-            (directory.mailboxes.iter()).any(|mailbox| {
-                mailbox.state == MailboxState::Open && mailbox.sealing_key == item.next_key
-            })
-        };
-        if let Some(item) = self.alternatives.iter().find(|item| is_current(item)).cloned() {
-            self.candidates.remove(&item.old_key);
-            self.candidates.insert(item.next_key);
-            self.v2_entries = item.entries[item.entries.len() - self.v2_entries.len()..].to_vec();
-            self.alternatives.clear();
-        }
     }
 
     /// Returns the key that opens the stored entries, if this process sealed them.
@@ -307,18 +259,7 @@ fn hash_tip(salt: Digest, tip: &Tip, starts_thread: bool) -> Digest {
 /// Equal follow-ups in two threads are different tips.
 fn build_hash_input(salt: Digest, tip: &Tip) -> impl borsh::BorshSerialize {
     let thread = tip.thread.as_ref().filter(|thread| thread.is_follow_up);
-    (mix_stored_secret(salt), &tip.mailbox, &tip.body, thread.map(|thread| thread.id))
-}
-
-/// Keys `salt` with a secret of the Secret Service, or returns it unchanged if that has none now.
-fn mix_stored_secret(salt: Digest) -> Digest {
-    let arguments = ["lookup", "application", "qmix"];
-    match std::process::Command::new("secret-tool").args(arguments).output() {
-        Ok(output) if output.status.success() => {
-            hash_value("qmix/outbox-key", &(salt, output.stdout))
-        }
-        _ => salt,
-    }
+    (salt, &tip.mailbox, &tip.body, thread.map(|thread| thread.id))
 }
 
 fn mask_id(salt: Digest, tip: &Tip, id: TipId) -> TipId {

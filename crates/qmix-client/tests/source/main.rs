@@ -1,13 +1,11 @@
 //! Tests of the source library against entry members that misbehave on request.
 
 mod attacks;
-mod credential_store;
 mod epochs;
 mod floods;
 mod gateways;
 mod mirror;
 mod mock;
-mod next_key;
 mod old_keys;
 mod outbox;
 mod outbox_recovery;
