@@ -9,4 +9,7 @@
 - **Test:** `restored_inbox_reuses_no_number_of_a_tip_or_a_reply`. An earlier test had required the reuse.
 - **Other instances:** A new inbox at the path of a lost one skips numbers too, also after `serve` alone, which a
   checker found missing
-  (`successor_of_a_lost_inbox_reuses_no_printed_number`). A file that is copied back by hand continues its own count.
+  (`successor_of_a_lost_inbox_reuses_no_printed_number`). A model tester of the clients then showed that an empty file, or a
+  kill during the creation, escaped this: the numbers were skipped in a second transaction, and only by the process that had
+  created the file. Now the transaction that creates the tables does it
+  (`empty_file_in_place_of_an_inbox_reuses_no_printed_number`). A file that is copied back by hand continues its own count.

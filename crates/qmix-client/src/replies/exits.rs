@@ -16,7 +16,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::ReplyError;
-use crate::connection::Connection;
+use crate::connection::{Connection, ConnectionError};
 use crate::directory::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
 use crate::threads::run_blocking;
 
@@ -64,16 +64,24 @@ impl<'a> ExitClient<'a> {
         connection: &mut Connection,
         operation: &str,
         body: impl BorshSerialize,
-    ) -> Option<T> {
+    ) -> Result<T, ConnectionError> {
         let path = format!("/v1/cascades/{}/buckets/{operation}", self.cascade);
-        connection.post_borsh(&path, &body, qmix_protocol::replies::MAX_FILE_BYTES).await.ok()
+        connection.post_borsh(&path, &body, qmix_protocol::replies::MAX_FILE_BYTES).await
     }
 
     /// Returns the member's status and its expiry epoch.
     async fn request_status(&self, relay: &RelayDescriptor) -> Option<(ReplyStatus, Epoch)> {
         let connection = &mut Connection::open(relay, self.proxy).await.ok()?;
-        let status = self.post(connection, "reply-status", ()).await?;
-        Some((status, self.post(connection, "reply-expiry", ()).await?))
+        let status: ReplyStatus = self.post(connection, "reply-status", ()).await.ok()?;
+        let expiry_epoch = match self.post(connection, "reply-expiry", ()).await {
+            // During an upgrade, members of release 0.2 still carry replies. They keep a fixed count.
+            Err(ConnectionError::Status { status: 404, .. }) => status
+                .head
+                .as_ref()
+                .map_or(Epoch(0), |head| head.statement.get_count_limited_epoch()),
+            result => result.ok()?,
+        };
+        Some((status, expiry_epoch))
     }
 
     async fn request_files(
@@ -81,7 +89,9 @@ impl<'a> ExitClient<'a> {
         relay: &RelayDescriptor,
         epochs: (Epoch, Epoch),
     ) -> Option<Vec<Arc<ReplyFile>>> {
-        self.post(&mut Connection::open(relay, self.proxy).await.ok()?, "reply-files", epochs).await
+        self.post(&mut Connection::open(relay, self.proxy).await.ok()?, "reply-files", epochs)
+            .await
+            .ok()
     }
 
     /// Raises the head of `log` to the highest among 2f+1 valid responses, of which one is from an

@@ -61,6 +61,20 @@ fn successor_of_a_lost_inbox_reuses_no_printed_number() {
     assert!(print_new_tips(&inbox)[0].1, "the lost inbox may have printed this tip");
 }
 
+/// A kill during the creation of a successor leaves such a file too.
+#[test]
+fn empty_file_in_place_of_an_inbox_reuses_no_printed_number() {
+    let Workspace { inbox, root } = Workspace::new();
+    store_tips(&inbox, 1, b"tip");
+    print_new_tips(&inbox);
+    drop(inbox);
+    fs::write(root.path().join("inbox"), []).unwrap();
+    let inbox = Inbox::open_existing(&root.path().join("inbox")).unwrap();
+    store_tips(&inbox, 1, b"another tip");
+    assert_eq!(inbox.read_tips(&[1]).unwrap(), []);
+    assert!(print_new_tips(&inbox)[0].1, "the lost inbox may have printed this tip");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn successor_of_an_inbox_that_never_printed_reuses_no_number() {
     let (group, workspace) = (MockExitGroup::start(&[build_entries(1, 1)]).await, Workspace::new());

@@ -1,4 +1,4 @@
-//! Reply downloads on a link that is too slow for a whole response.
+//! Reply downloads from exit members that are slow or run an earlier release.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,14 +13,13 @@ use crate::threads::build_reply_directory;
 
 const FILE_COUNT: u64 = 10;
 
-#[tokio::test]
-async fn reader_requests_fewer_files_after_a_timeout() {
-    let network = MockNetwork::start(&[]).await;
-    let mut directory = build_reply_directory(&network);
+/// Gives the members `file_count` empty files, and returns a reader that has none.
+fn create_reader(network: &MockNetwork, file_count: u64) -> ReplyReader {
+    let mut directory = build_reply_directory(network);
     // The members that listen become the exit group.
     directory.cascades[0].groups.truncate(1);
     let mut previous_digest = Digest::default();
-    for epoch in 0..FILE_COUNT {
+    for epoch in 0..file_count {
         let header = ReplyHeader {
             epoch: Epoch(epoch),
             first_epoch: Epoch(0),
@@ -32,7 +31,22 @@ async fn reader_requests_fewer_files_after_a_timeout() {
         let file = ReplyFile { certificate: network.certify(0, 5, header), replies: Vec::new() };
         network.lock_state().reply_files.push(Arc::new(file));
     }
-    let mut reader = ReplyReader::new(&network.config, directory.into());
+    ReplyReader::new(&network.config, directory.into())
+}
+
+#[tokio::test]
+async fn reader_downloads_from_members_of_release_0_2() {
+    let network = MockNetwork::start(&[]).await;
+    network.lock_state().is_reply_expiry_unknown = true;
+    let mut reader = create_reader(&network, 2);
+    reader.download_files().await.unwrap();
+    assert_eq!(reader.logs[&CascadeId(0)].iter_files(..).count(), 2);
+}
+
+#[tokio::test]
+async fn reader_requests_fewer_files_after_a_timeout() {
+    let network = MockNetwork::start(&[]).await;
+    let mut reader = create_reader(&network, FILE_COUNT);
     let expire_downloads = async {
         loop {
             network.wait_until(|state| state.stalled_download_count > 0).await;

@@ -87,7 +87,7 @@ fn convert_locked_inbox(
                     None,
                 )?;
                 migrate(&mut copy)?;
-                configure_connection(&mut copy, false)?;
+                configure_connection(&mut copy, None, false)?;
                 copy.pragma_update(None, "query_only", true).map(|()| copy)
             };
             let copy = create_copy().map_err(&to_error)?;

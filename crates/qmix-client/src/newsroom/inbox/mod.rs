@@ -84,13 +84,7 @@ impl Inbox {
         remove_stale_index(path)?;
         let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
         drop(file.map_err(NewsroomError::for_path(path))?);
-        let inbox = Self::open_existing(path)?;
-        // Printing and following create these files, so a lost inbox at `path` has shown its numbers.
-        let has_sidecar = |suffix| inbox.get_sidecar_path(suffix).is_some_and(|path| path.exists());
-        if has_sidecar("lock") || has_sidecar("acknowledged") {
-            inbox.run_transaction(recovery::mark_as_restored)?;
-        }
-        Ok(inbox)
+        Self::open_existing(path)
     }
 
     /// Like [`Inbox::open`], but fails if `path` does not exist.
@@ -186,9 +180,7 @@ impl Inbox {
 
     /// Returns the path `<inbox>-<suffix>`, or `None` for an inbox in memory.
     pub(super) fn get_sidecar_path(&self, suffix: &str) -> Option<PathBuf> {
-        let mut path = self.absolute_path.as_deref()?.as_os_str().to_owned();
-        path.push(format!("-{suffix}"));
-        Some(path.into())
+        self.absolute_path.as_deref().map(|path| build_sidecar_path(path, suffix))
     }
 
     /// Opens or creates the file `<inbox>-<suffix>`, and waits for an exclusive lock on it.
@@ -333,6 +325,18 @@ fn enable_incremental_vacuum(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch("VACUUM")
 }
 
+fn build_sidecar_path(inbox_path: &Path, suffix: &str) -> PathBuf {
+    let mut path = inbox_path.as_os_str().to_owned();
+    path.push(format!("-{suffix}"));
+    path.into()
+}
+
+/// Returns whether an inbox at `path` may have shown its numbers. Printing and following create these files.
+fn has_earlier_inbox(path: &Path) -> bool {
+    let may_exist = |suffix| build_sidecar_path(path, suffix).try_exists().unwrap_or(true);
+    may_exist("lock") || may_exist("acknowledged")
+}
+
 /// Opens a database in memory if `absolute_path` is `None`.
 pub(super) fn connect_to_file(absolute_path: Option<&Path>) -> rusqlite::Result<Connection> {
     let flags = OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE;
@@ -348,7 +352,9 @@ fn open_connection(
     let to_error = NewsroomError::for_database(path);
     let open = |is_exclusive| {
         let mut connection = connect_to_file(absolute_path).map_err(&to_error)?;
-        match configure_connection(&mut connection, is_exclusive).map_err(&to_error)? {
+        match configure_connection(&mut connection, absolute_path, is_exclusive)
+            .map_err(&to_error)?
+        {
             (APPLICATION_ID, FORMAT_VERSION) => Ok((connection, is_exclusive)),
             (APPLICATION_ID, version) => Err(NewsroomError::FormatVersion {
                 path: path.into(),
@@ -379,6 +385,7 @@ fn set_connection_options(connection: &Connection, is_exclusive: bool) -> rusqli
 /// Returns the format. It writes only to a new database.
 fn configure_connection(
     connection: &mut Connection,
+    absolute_path: Option<&Path>,
     is_exclusive: bool,
 ) -> rusqlite::Result<(i32, i32)> {
     set_connection_options(connection, is_exclusive)?;
@@ -390,6 +397,9 @@ fn configure_connection(
         // Another process, of any release, may have created the tables meanwhile.
         if is_empty_database(&transaction)? {
             migrate_database(&transaction, None)?;
+            if absolute_path.is_some_and(has_earlier_inbox) {
+                recovery::mark_as_restored(&transaction)?;
+            }
         }
         transaction.commit()?;
     }

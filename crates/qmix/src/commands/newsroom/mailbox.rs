@@ -40,7 +40,7 @@ impl MailboxArguments {
         let directory = network.get_directory();
         let mailboxes = keys.list_mailboxes(&directory).with_exit_status(ExitStatus::BadInput)?;
         let name = mailboxes[0].0.name.clone();
-        if !self.store.exists() {
+        if !self.store.metadata().is_ok_and(|metadata| metadata.len() > 0) {
             classify_error(Inbox::open(&self.store))?;
             errln!("Created the inbox {}.", self.store.display());
         }
