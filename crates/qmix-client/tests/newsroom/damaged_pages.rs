@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::mpsc;
 
-use qmix_client::newsroom::{Follower, Inbox, Notice, write_backup};
+use qmix_client::newsroom::{Follower, Inbox, NewsroomError, Notice, StoredTip, write_backup};
 use rusqlite::Connection;
 
 use crate::damage::{PAGE_BYTES, modify_root_page, store_tips};
@@ -114,13 +114,52 @@ async fn search_ends_although_the_row_id_of_a_long_tip_is_raised() {
 async fn printed_tip_with_a_raised_row_id_is_not_printed_again_without_a_mark() {
     let (_group, original) = receive_three_tips().await;
     let workspace = copy_with_damage(&original, |path| flip_row_id(path, 2, 0x40));
-    let mut marks = Vec::new();
-    let record_mark = |_: &_, may_repeat| {
-        marks.push(may_repeat);
-        Ok::<_, qmix_client::newsroom::NewsroomError>(())
+    assert_eq!(print_despite_damage(&workspace.inbox), []);
+    store_tips(&workspace.inbox, 1, b"next");
+    assert_eq!(print_despite_damage(&workspace.inbox), [(b'l', true), (b'n', false)]);
+}
+
+/// Returns the first byte and `may_repeat` of each printed tip.
+fn print_despite_damage(inbox: &Inbox) -> Vec<(u8, bool)> {
+    let mut tips = Vec::new();
+    let record_tip = |tip: &StoredTip, may_repeat| {
+        tips.push((tip.body[0], may_repeat));
+        Ok::<_, NewsroomError>(())
     };
-    workspace.inbox.print_new_tips(record_mark).unwrap_err();
-    assert_eq!((marks, print_new_tips(&workspace.inbox)), (vec![true], vec![]));
+    inbox.print_new_tips(record_tip).ok();
+    tips
+}
+
+#[test]
+fn false_row_id_hides_no_other_tip_from_a_search_or_from_the_output() {
+    let original = Workspace::new();
+    // No flip below turns one of the sequences 1, 2, 4, 7, 8, 11, 13 and 14 into another.
+    (1..=14).for_each(|number| store_tips(&original.inbox, 1, &[number]));
+    original.inbox.delete_tips(&[3, 5, 6, 9, 10, 12]).unwrap();
+    let numbers = [1, 2, 4, 7, 8, 11, 13, 14];
+    for (index, mask) in (0..numbers.len()).flat_map(|index| [(index, 0x08), (index, 0x40)]) {
+        let Workspace { inbox, .. } =
+            &copy_with_damage(&original, |path| flip_row_id(path, index, mask));
+        let mut expected = Vec::from(numbers);
+        let damaged = expected.remove(index);
+        let list_others =
+            |tips: Vec<u8>| Vec::from_iter(tips.into_iter().filter(|&number| number != damaged));
+        let found = inbox.search_tips(&Default::default(), 99).unwrap();
+        assert_eq!(
+            list_others(found.iter().rev().map(|tip| tip.body[0]).collect()),
+            expected,
+            "{index}, {mask}"
+        );
+        let mut printed = print_despite_damage(inbox);
+        store_tips(inbox, 1, &[15]);
+        printed.extend(print_despite_damage(inbox));
+        expected.push(15);
+        assert_eq!(
+            list_others(printed.iter().map(|tip| tip.0).collect()),
+            expected,
+            "{index}, {mask}"
+        );
+    }
 }
 
 /// Flips `mask` in the byte at `header_offset` in the record header of the tip at `index`.

@@ -7,6 +7,7 @@ mod earlier_tips;
 pub(super) mod encryption;
 mod keys;
 mod long_tips;
+mod lookup;
 mod missing_entries;
 mod notices;
 mod print_cursor;

@@ -8,7 +8,7 @@ use qmix_crypto::{Digest, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row};
 
-use super::recovery::is_indexed;
+use super::lookup::is_indexed;
 use super::tips::{get_current_hour, read_last_sequence};
 use super::{Inbox, StoredTip};
 use crate::newsroom::NewsroomError;

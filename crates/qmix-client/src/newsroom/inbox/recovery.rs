@@ -63,12 +63,6 @@ fn has_renumbered_tip(connection: &Connection, after: u64) -> rusqlite::Result<b
     connection.query_row(sql, [after], |row| row.get(0))
 }
 
-/// Returns whether `sequence` is a number that the inbox has assigned, and not a damaged row id.
-pub(super) fn is_indexed(connection: &Connection, sequence: u64) -> rusqlite::Result<bool> {
-    let sql = "SELECT 1 FROM tips INDEXED BY tips_by_read_state WHERE is_read IN (0, 1) AND sequence = ?1";
-    Ok(skip_unreadable_row(connection.prepare_cached(sql)?.exists([sequence]))? == Some(true))
-}
-
 fn list_lost_tips(connection: &Connection) -> rusqlite::Result<Vec<u64>> {
     let sql = "SELECT +sequence FROM tips INDEXED BY tips_by_read_state WHERE +sequence > 0
                EXCEPT SELECT +sequence FROM tips NOT INDEXED";

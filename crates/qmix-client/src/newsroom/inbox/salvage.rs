@@ -106,13 +106,14 @@ fn read_table(connection: &Connection, table: &str) -> rusqlite::Result<Vec<Reco
 }
 
 /// Either of two rows whose ids are out of order may be the damaged one. Both lose their ids, so that
-/// no printed number names another tip. `last_id` is the highest that the table has assigned.
+/// no printed number names another tip. `last_id` is the highest that the table has assigned. The
+/// id of a dismissed notice is negated.
 fn clear_false_ids(records: &mut [Record], last_id: i64) {
     let ids = Vec::from_iter(records.iter().map(|record| get_id(record).unwrap_or(0)));
     for (index, record) in records.iter_mut().enumerate() {
         let neighbours = &ids[index.saturating_sub(1)..ids.len().min(index + 2)];
         if !neighbours.is_sorted_by(|left, right| left < right)
-            || !(1..=last_id).contains(&ids[index])
+            || !(1..=last_id).contains(&ids[index].saturating_abs())
         {
             record[1] = Value::Null;
         }

@@ -2,6 +2,7 @@
 //!
 //! An index on disk would slow the storage of tips, and keep the words of deleted ones.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,6 +11,7 @@ use qmix_crypto::TipId;
 use rayon::prelude::*;
 use rusqlite::{OptionalExtension, Row};
 
+use super::lookup::{find_row, list_omitted_sequences};
 use super::recovery::skip_unreadable_row;
 use super::schema::BLOCK_SEQUENCE_COUNT;
 use super::tips::read_sequence;
@@ -215,36 +217,37 @@ impl Inbox {
             return Ok(BlockSource::Cached(block));
         }
         let (first, last) = (get_block_start(version.last_sequence), version.last_sequence);
+        let block_range = first..=first + (BLOCK_SEQUENCE_COUNT - 1);
         // Damage can change a column's type.
         let read_row = |row: &Row| {
             Ok(TipRow {
-                sequence: read_sequence(row, first..=last)?,
+                sequence: read_sequence(row, block_range.clone())?,
                 is_read: row.get(1).unwrap_or_default(),
                 body: row.get_ref(2)?.as_bytes().unwrap_or_default().into(),
             })
         };
-        let sql = "SELECT sequence, is_read, iif(?3, body, NULL) FROM tips
-                   WHERE sequence BETWEEN ?1 AND ?2 ORDER BY sequence DESC";
+        let columns =
+            if needs_text { "sequence, is_read, body" } else { "sequence, is_read, NULL" };
+        let sql = format!(
+            "SELECT {columns} FROM tips WHERE sequence BETWEEN ?1 AND ?2 ORDER BY sequence DESC"
+        );
         self.run(|connection| {
-            let read_rows = |first: u64, last: u64| -> rusqlite::Result<Option<Vec<TipRow>>> {
-                let mut select = connection.prepare_cached(sql)?;
-                skip_unreadable_row(
-                    select.query_map((first, last, needs_text), read_row)?.collect(),
-                )
-            };
-            if let Some(rows) = read_rows(first, last)? {
-                return Ok(rows);
+            let (snapshot, mut rows) = (connection.transaction()?, Vec::new());
+            let outcome = (snapshot.prepare_cached(&sql)?.query_map([first, last], read_row)?)
+                .try_for_each(|row| row.map(|row| rows.push(row)));
+            let found = rows.iter().map(|row| row.sequence);
+            for sequence in list_omitted_sequences(&snapshot, block_range.clone(), found, outcome)?
+            {
+                let row = skip_unreadable_row(find_row(&snapshot, columns, sequence, read_row))?;
+                rows.extend(row.unwrap_or(Some(TipRow {
+                    sequence,
+                    is_read: false,
+                    body: Vec::new(),
+                })));
             }
-            let sql = "SELECT sequence FROM tips NOT INDEXED
-                       WHERE sequence BETWEEN ?1 AND ?2 ORDER BY sequence DESC";
-            let read_single_row = |row: &Row| {
-                let sequence = read_sequence(row, first..=last)?;
-                let row = read_rows(sequence, sequence)?.and_then(|mut rows| rows.pop());
-                Ok(row.unwrap_or(TipRow { sequence, is_read: false, body: Vec::new() }))
-            };
-            connection.prepare_cached(sql)?.query_map([first, last], read_single_row)?.collect()
+            rows.sort_by_key(|row| Reverse(row.sequence));
+            Ok(BlockSource::Rows(rows))
         })
-        .map(BlockSource::Rows)
     }
 }
 

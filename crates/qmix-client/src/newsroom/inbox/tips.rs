@@ -9,6 +9,7 @@ use rusqlite::{Connection, OptionalExtension, Row, ToSql, ffi, params};
 
 use super::Inbox;
 use super::long_tips::{compute_public_id, count_missing_parts, find_successor, hash_part_entry};
+use super::lookup::{find_row, is_indexed, list_omitted_sequences};
 use super::missing_entries::{forget_entries, has_requested_entries};
 use super::recovery::skip_unreadable_row;
 use super::threads::delete_empty_thread;
@@ -206,9 +207,8 @@ impl Inbox {
         transaction: &Connection,
         sequence: u64,
     ) -> rusqlite::Result<Option<StoredTip>> {
-        let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence = ?1");
         let read_row = |row: &Row| self.verify_tip(transaction, row, ..);
-        let result = transaction.prepare_cached(&sql)?.query_row([sequence], read_row).optional();
+        let result = find_row(transaction, TIP_COLUMNS, sequence, read_row);
         Ok(skip_unreadable_row(result)?.unwrap_or_else(|| Some(build_unreadable_tip(sequence))))
     }
 
@@ -218,39 +218,42 @@ impl Inbox {
             "SELECT {TIP_COLUMNS} FROM tips
              WHERE sequence > ?1 AND (long_tip_id IS NULL OR part_ranges IS NULL) ORDER BY sequence"
         );
-        let mut changed_sequences = Vec::new();
-        let tips = self.run(|connection| {
+        let mut tips = Vec::new();
+        self.run(|connection| {
             let snapshot = connection.transaction()?;
-            let mut previous_sequence = after;
-            let read_row = |row: &Row| {
-                let mut tip = self.verify_tip(&snapshot, row, after.saturating_add(1)..)?;
-                changed_sequences.extend(tip.is_damaged.then_some(tip.sequence));
-                // A damaged row id repeats one tip in place of another.
-                tip.is_damaged |=
-                    std::mem::replace(&mut previous_sequence, tip.sequence) == tip.sequence;
-                Ok(tip)
-            };
-            let tips =
-                snapshot.prepare_cached(&sql)?.query_map([after], read_row)?.take(limit).collect();
-            if let Some(tips) = skip_unreadable_row(tips)? {
-                return Ok(tips);
-            }
-            let sql = "SELECT sequence FROM tips NOT INDEXED WHERE sequence > ?1 ORDER BY sequence";
-            let read_row = |row: &Row| {
-                self.read_verified_tip(&snapshot, read_sequence(row, after.saturating_add(1)..)?)
-            };
-            let is_incomplete = |tip: &StoredTip| tip.missing_part_count > 0;
-            let tips: Vec<_> = (snapshot.prepare_cached(sql)?.query_map([after], read_row)?)
-                .filter_map(Result::transpose)
-                .filter(|tip| !tip.as_ref().is_ok_and(is_incomplete))
-                .take(limit)
-                .collect::<Result<_, _>>()?;
-            changed_sequences
-                .extend(tips.iter().filter(|tip| tip.is_damaged).map(|tip| tip.sequence));
-            Ok(tips)
-        });
-        self.request_tips(&changed_sequences);
-        tips
+            let (first, last_sequence) = (after.saturating_add(1), read_last_sequence(&snapshot)?);
+            let mut select = snapshot.prepare_cached(&sql)?;
+            let rows = select.query_map([after], |row| self.verify_tip(&snapshot, row, first..))?;
+            let mut row_count = 0;
+            let outcome = rows.take(limit).try_for_each(|tip| {
+                let tip = tip?;
+                row_count += 1;
+                // A cursor at a number that no tip has had yet would pass the next tips.
+                if tip.sequence <= last_sequence || is_indexed(&snapshot, tip.sequence)? {
+                    tips.push(tip);
+                }
+                Ok(())
+            });
+            let found = tips.iter().map(|tip| tip.sequence);
+            let last = found.clone().max().filter(|_| row_count == limit).unwrap_or(u64::MAX);
+            let omitted_tips: Vec<_> =
+                (list_omitted_sequences(&snapshot, first..=last, found, outcome)?.into_iter())
+                    .filter_map(|sequence| self.read_verified_tip(&snapshot, sequence).transpose())
+                    .filter(|tip| !tip.as_ref().is_ok_and(|tip| tip.missing_part_count > 0))
+                    .take(limit)
+                    .collect::<Result<_, _>>()?;
+            tips.extend(omitted_tips);
+            Ok(())
+        })?;
+        tips.sort_by_key(|tip| tip.sequence);
+        tips.truncate(limit);
+        let changed_tips = tips.iter().filter(|tip| tip.is_damaged);
+        self.request_tips(&Vec::from_iter(changed_tips.map(|tip| tip.sequence)));
+        // A damaged row id repeats one tip's number in place of another.
+        for index in 1..tips.len() {
+            tips[index].is_damaged |= tips[index].sequence == tips[index - 1].sequence;
+        }
+        Ok(tips)
     }
 
     /// Calls `visit` with every complete tip, oldest first, without holding them all in memory. A
