@@ -7,7 +7,7 @@ use qmix_crypto::Digest;
 use qmix_protocol::directory::Directory;
 use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::inbox::Cursors;
 use super::position::BucketPosition;
@@ -17,6 +17,9 @@ use super::spool::Spool;
 use super::spool_model::{DrainState, RESCAN_BYTES_PER_SECOND, SpoolModel};
 use super::{Inbox, NewsroomError, NewsroomKey, Notice};
 use crate::threads::{run_blocking, run_computation};
+
+/// Without new segments, a follower looks this often for a rescan that a reader of the inbox has started.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Recipient {
     pub key: NewsroomKey,
@@ -265,7 +268,7 @@ impl Sink {
                 // Another process may have drained the last segments.
                 self.recipients[0].arrival.notify_one();
                 drained_count.send_replace(count);
-                spooled_count.changed().await.expect("self holds the sender");
+                timeout(IDLE_CHECK_INTERVAL, spooled_count.changed()).await.ok();
             }
         }
     }

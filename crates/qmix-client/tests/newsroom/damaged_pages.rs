@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use qmix_client::newsroom::{Follower, Inbox, NewsroomError, Notice, StoredTip, write_backup};
 use rusqlite::Connection;
 
-use crate::damage::{PAGE_BYTES, modify_root_page, store_tips};
+use crate::damage::{CELL_COUNT_OFFSET, PAGE_BYTES, modify_root_page, store_tips};
 use crate::exit_group::{MockExitGroup, TIMEOUT, Workspace, get_key};
 use crate::rescans::{list_texts, receive_three_tips};
 use crate::restores::{back_up_inbox, restore_copy};
@@ -211,4 +211,38 @@ fn known_issue_tip_with_a_damaged_row_header_cannot_be_deleted() {
     store_tips(&original.inbox, 1, b"tip");
     let workspace = copy_with_damage(&original, |path| flip_row_header(path, 0, 0, 0x40));
     workspace.inbox.delete_tips(&[1]).expect("the row is not deleted");
+}
+
+/// Returns the sequences that `list` prints.
+fn list_sequences(inbox: &Inbox) -> Vec<u64> {
+    let (found, mut sequences) = (inbox.find_tips(&Default::default()).unwrap(), Vec::new());
+    let record_tip = |tip: &StoredTip| {
+        sequences.insert(0, tip.sequence);
+        Ok::<_, NewsroomError>(())
+    };
+    inbox.visit_selected_tips(&found, record_tip).ok();
+    sequences
+}
+
+#[test]
+fn raised_cell_count_hides_no_tip() {
+    let original = Workspace::new();
+    store_tips(&original.inbox, 12, b"tip");
+    for mask in [0x01, 0x02, 0x10, 0x80] {
+        let raise_count =
+            |path: &Path| modify_root_page(path, "tips", |page| page[CELL_COUNT_OFFSET] ^= mask);
+        let Workspace { inbox, .. } = &copy_with_damage(&original, raise_count);
+        assert_eq!(list_sequences(inbox), Vec::from_iter(1..=12), "mask {mask}");
+        assert_eq!(print_despite_damage(inbox).len(), 12, "mask {mask}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_record_of_a_replaced_tip_replaces_no_other() {
+    let (_group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+    Connection::open(inbox.path())
+        .unwrap()
+        .execute("UPDATE replaced_tips SET sequence = 2", [])
+        .unwrap();
+    assert_eq!(list_sequences(&inbox), [2, 3, 5]);
 }

@@ -309,3 +309,12 @@ fn known_issue_restored_inbox_prints_tips_again_with_a_mark() {
     print_new_tips(&workspace.inbox);
     assert_eq!(print_new_tips(&restore_copy(&workspace, "copy")), [], "the tip is printed twice");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follower_notices_a_damaged_tip_without_a_new_batch() {
+    let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+    let follower = group.start_follower(Follower::start, &inbox);
+    assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
+    damage_whole_tip(&inbox);
+    assert!(matches!(wait_for_error(follower).await, NewsroomError::RescanPending { .. }));
+}

@@ -1,7 +1,7 @@
 //! Finds the rows of `tips` that damage hides from a query.
 //!
-//! An unreadable row or page ends a query, and a false row id misleads SQLite's binary search for the
-//! other rows of its page. The index `tips_by_read_state` still lists them all.
+//! An unreadable row or page ends a query, and a false row id or cell count misleads SQLite's binary
+//! search for the other rows of its page. The index `tips_by_read_state` still lists them all.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use rusqlite::{Connection, OptionalExtension, Row};
 
 use super::recovery::skip_unreadable_row;
+use super::tips::read_sequence;
 
 /// Returns the sequences in `range` that the index has, or `None` if it is unreadable.
 fn list_indexed_sequences(
@@ -42,6 +43,32 @@ pub(super) fn list_omitted_sequences(
         return outcome.map(|()| BTreeSet::new());
     };
     skip_unreadable_row(outcome).map(|_| &indexed - &found.collect())
+}
+
+/// Returns the highest sequence below `before` that the table or the index has. Fails only if
+/// neither is readable.
+pub(super) fn find_previous_sequence(
+    connection: &Connection,
+    before: u64,
+) -> rusqlite::Result<Option<u64>> {
+    let select = |source: &str| {
+        let sql = format!(
+            "SELECT sequence FROM tips {source} sequence < ?1 ORDER BY sequence DESC LIMIT 1"
+        );
+        connection
+            .prepare_cached(&sql)?
+            .query_row([before], |row| read_sequence(row, ..before))
+            .optional()
+    };
+    let from_table = select("NOT INDEXED WHERE");
+    let from_index = [0, 1].into_iter().try_fold(None, |highest, is_read| {
+        select(&format!("INDEXED BY tips_by_read_state WHERE is_read = {is_read} AND"))
+            .map(|sequence| sequence.max(highest))
+    });
+    match skip_unreadable_row(from_index)? {
+        Some(sequence) => Ok(skip_unreadable_row(from_table)?.flatten().max(sequence)),
+        None => from_table,
+    }
 }
 
 /// Calls `read_row` with `columns` of the tip `sequence`, if it exists.

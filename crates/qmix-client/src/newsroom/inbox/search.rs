@@ -11,7 +11,7 @@ use qmix_crypto::TipId;
 use rayon::prelude::*;
 use rusqlite::{OptionalExtension, Row};
 
-use super::lookup::{find_row, list_omitted_sequences};
+use super::lookup::{find_previous_sequence, find_row, list_omitted_sequences};
 use super::recovery::skip_unreadable_row;
 use super::schema::BLOCK_SEQUENCE_COUNT;
 use super::tips::read_sequence;
@@ -189,20 +189,21 @@ impl Inbox {
 
     /// Returns the versions of the blocks that have tips, newest first.
     fn list_block_versions(&self) -> Result<Vec<BlockVersion>, NewsroomError> {
-        let sql = "SELECT sequence, coalesce(revision, 0)
-                   FROM tips LEFT JOIN block_revisions ON block = sequence / ?2
-                   WHERE sequence < ?1 ORDER BY sequence DESC LIMIT 1";
+        let sql = "SELECT revision FROM block_revisions WHERE block = ?1";
         self.run(|connection| {
             let snapshot = connection.transaction()?;
-            let mut query = snapshot.prepare_cached(sql)?;
+            let mut select = snapshot.prepare_cached(sql)?;
             let (mut versions, mut before) = (Vec::new(), i64::MAX as u64);
-            loop {
-                let read_row = |row: &Row| Ok((read_sequence(row, ..before)?, row.get(1)?));
-                let row = query.query_row([before, BLOCK_SEQUENCE_COUNT], read_row).optional()?;
-                let Some((last_sequence, revision)) = row else { return Ok(versions) };
-                versions.push(BlockVersion { last_sequence, revision });
+            while let Some(last_sequence) = find_previous_sequence(&snapshot, before)? {
+                let revision =
+                    select.query_row([last_sequence / BLOCK_SEQUENCE_COUNT], |row| row.get(0));
+                versions.push(BlockVersion {
+                    last_sequence,
+                    revision: revision.optional()?.unwrap_or(0),
+                });
                 before = get_block_start(last_sequence);
             }
+            Ok(versions)
         })
     }
 
@@ -233,8 +234,15 @@ impl Inbox {
         );
         self.run(|connection| {
             let (snapshot, mut rows) = (connection.transaction()?, Vec::new());
-            let outcome = (snapshot.prepare_cached(&sql)?.query_map([first, last], read_row)?)
-                .try_for_each(|row| row.map(|row| rows.push(row)));
+            // A damaged page can repeat rows without end.
+            let mut end = last + 1;
+            let read_next_row = |row: &Row| {
+                end = read_sequence(row, first..end)?;
+                read_row(row)
+            };
+            let outcome =
+                (snapshot.prepare_cached(&sql)?.query_map([first, last], read_next_row)?)
+                    .try_for_each(|row| row.map(|row| rows.push(row)));
             let found = rows.iter().map(|row| row.sequence);
             for sequence in list_omitted_sequences(&snapshot, block_range.clone(), found, outcome)?
             {

@@ -290,8 +290,11 @@ impl Inbox {
         visit: impl FnMut(&StoredTip) -> Result<(), E>,
     ) -> Result<(), E> {
         let read_tip = |snapshot: &Connection, sequence| {
-            let current_sequence = find_successor(snapshot, sequence)?.unwrap_or(sequence);
-            self.read_verified_tip(snapshot, current_sequence)
+            if let Some(tip) = self.read_verified_tip(snapshot, sequence)? {
+                return Ok(Some(tip));
+            }
+            find_successor(snapshot, sequence)?
+                .map_or(Ok(None), |successor| self.read_verified_tip(snapshot, successor))
         };
         let chunks = sequences.chunks(CHUNK_TIP_COUNT);
         self.visit_chunks(chunks.map(|chunk| self.read_snapshot(chunk, read_tip)), visit)
@@ -437,15 +440,10 @@ pub(super) fn read_sequence(
     row: &Row,
     queried_sequences: impl RangeBounds<u64>,
 ) -> rusqlite::Result<u64> {
-    let sequence = row.get(0)?;
-    if !queried_sequences.contains(&sequence) {
-        let message = format!("the file is damaged: tip {sequence} is out of order");
-        return Err(rusqlite::Error::SqliteFailure(
-            ffi::Error::new(ffi::SQLITE_CORRUPT),
-            Some(message),
-        ));
-    }
-    Ok(sequence)
+    row.get(0).ok().filter(|sequence| queried_sequences.contains(sequence)).ok_or_else(|| {
+        let message = "the file is damaged: its tips are out of order".into();
+        rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(message))
+    })
 }
 
 fn build_unreadable_tip(sequence: u64) -> StoredTip {
