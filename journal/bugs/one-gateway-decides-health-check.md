@@ -15,6 +15,12 @@ gets the post, so no member becomes the gateway by delaying its answer.
 member since. Asking f+1 members in every slot would take nearly four Tor circuits a second. Two silent members would
 also delay 5 of 7 slots instead of 2 (calculated), and pages that miss batches expose a long tip's sender.
 
+That was tried (commit "Try asking f+1 members in every slot of a page", reverted), and the known issue's test then passes.
+In one run with one group, a page at 32 kbit/s skipped about half of its slots and held later parts, where today's keeps
+up. From 48 kbit/s both kept up. It triples every page's connections, so it was not shipped for a tip that gets no
+receipt and is not lost. Any fix needs fresh answers of f+1 members for each packet. The gateway could collect signed ones,
+which would add a round trip and f signatures per packet at the relays. That was not tried.
+
 **Cost.** Three connections for a page's first slot, and for every slot of a page that asks fewer than three members of a
 cascade in 8 s, as at a long interval. A false claim of a version delays more tips, since more members are asked.
 

@@ -123,7 +123,7 @@ impl SendArguments {
                 let Some(id) = outbox.find_stored_tip(&tip, config.authorities.network)? else {
                     return Err(error);
                 };
-                self.common.print_outcome(Some(id), ContentKind::Tip, None);
+                print_outcome(self.common.json, Some(id), ContentKind::Tip, None);
                 return report_pending_tip(format!("{error:#}"), &outbox);
             }
         };
@@ -151,12 +151,14 @@ impl SendArguments {
         }
         let (id, entry_path) = (Some(claim.tip_id()), claim.path().map(Path::to_owned));
         let send = async {
-            let result = show_progress(source.send_claim(claim, stop.cancelled())).await;
+            let sender = self.common.attach_output(&source, id, ContentKind::Tip);
+            let result = show_progress(sender.send_claim(claim, stop.cancelled())).await;
             let is_pending =
                 result.as_ref().is_err_and(|error| is_tip_pending(error, entry_path.as_deref()));
-            if result.is_ok() || is_pending {
-                self.common.print_outcome(id, ContentKind::Tip, result.as_ref().ok());
-            } else if new_passphrase.is_some() && !matches!(result, Err(SendError::Expired)) {
+            if is_pending {
+                print_outcome(self.common.json, id, ContentKind::Tip, None);
+            } else if new_passphrase.is_some() && !matches!(result, Ok(_) | Err(SendError::Expired))
+            {
                 errln!("No tip was sent with that passphrase. The next attempt prints a new one.");
             }
             drop(attempt);
@@ -199,8 +201,8 @@ impl ResumeArguments {
         let tip_count = tip_count + unclaimed_tips.len();
         errln!("tips to resume from {}: {tip_count}", outbox.path().display());
         let report_outcome = |outcome: &ResumeOutcome| {
-            if matches!(outcome.result, Ok(_) | Err(SendError::Pending { .. })) {
-                common.print_outcome(outcome.id, outcome.kind, outcome.result.as_ref().ok());
+            if matches!(outcome.result, Err(SendError::Pending { .. })) {
+                print_outcome(common.json, outcome.id, outcome.kind, None);
             }
             if outcome.result.is_err() {
                 errln!("{outcome}");
@@ -208,7 +210,7 @@ impl ResumeArguments {
         };
         let (mut pending_count, mut failed_count) = (0, 0);
         for UnclaimedTip { path, kind, saved, .. } in unclaimed_tips {
-            common.print_outcome(None, kind, saved.as_ref());
+            print_outcome(common.json, None, kind, saved.as_ref());
             if saved.is_none() {
                 errln!(
                     "{} in {}: another qmix process has it",
@@ -225,7 +227,10 @@ impl ResumeArguments {
                 _ => pending_count += 1,
             }
         }
-        let resume = async |claim| source.resume(claim, stop.cancelled()).await;
+        let resume = async |claim: ClaimedEntry| {
+            let sender = common.attach_output(&source, claim.tip_id(), claim.kind());
+            sender.resume(claim, stop.cancelled()).await
+        };
         for outcome in show_progress(resume_entries(claims, resume, report_outcome)).await {
             match outcome.result {
                 Ok(_) => {}
@@ -264,20 +269,30 @@ impl CommonArguments {
         Ok(())
     }
 
-    /// Only `--json` prints `id`, since a terminal's history would link this computer to the tip.
-    /// `saved` is `None` for a pending tip.
-    fn print_outcome(&self, id: Option<TipId>, kind: ContentKind, saved: Option<&Saved>) {
-        if self.json {
-            return outln!("{}", json!({"tip_id": id, "receipt": saved.map(describe_receipt)}));
-        }
-        if let Some(saved) = saved {
-            outln!(
-                "saved: the {} has a receipt from {} members of cascade {}",
-                describe_kind(kind),
-                saved.receipt.get_signers().len(),
-                saved.packet.cascade
-            );
-        }
+    /// Returns a clone of `source` that prints the receipt of an entry, unless that is cover.
+    fn attach_output(&self, source: &Source, id: Option<TipId>, kind: ContentKind) -> Source {
+        let is_json = self.json;
+        source.clone().with_receipt_handler(move |saved| {
+            if kind != ContentKind::Cover {
+                print_outcome(is_json, id, kind, Some(saved));
+            }
+        })
+    }
+}
+
+/// Only `--json` prints `id`, since a terminal's history would link this computer to the tip.
+/// `saved` is `None` for a pending tip.
+fn print_outcome(is_json: bool, id: Option<TipId>, kind: ContentKind, saved: Option<&Saved>) {
+    if is_json {
+        return outln!("{}", json!({"tip_id": id, "receipt": saved.map(describe_receipt)}));
+    }
+    if let Some(saved) = saved {
+        outln!(
+            "saved: the {} has a receipt from {} members of cascade {}",
+            describe_kind(kind),
+            saved.receipt.get_signers().len(),
+            saved.packet.cascade
+        );
     }
 }
 

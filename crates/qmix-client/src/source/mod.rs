@@ -98,6 +98,8 @@ const MAX_RESPONSE_BYTES: usize = 16 << 10;
 /// An equal tip that is sent after this time without a receipt is a repetition.
 const FIRST_ATTEMPT_DURATION: Duration = Duration::from_secs(9);
 
+type ReceiptHandler = Arc<dyn Fn(&Saved) + Send + Sync>;
+
 /// A client for one network. Clones share the directory and the caches of verified certificates,
 /// but never a connection.
 #[derive(Clone)]
@@ -111,6 +113,7 @@ pub struct Source {
     requires_votes: bool,
     /// The offers of recent health checks count as those votes.
     reuses_votes: bool,
+    report_receipt: ReceiptHandler,
 }
 
 impl Source {
@@ -144,6 +147,7 @@ impl Source {
             has_posted: Arc::default(),
             requires_votes: false,
             reuses_votes: false,
+            report_receipt: Arc::new(|_| ()),
         })
     }
 
@@ -167,6 +171,13 @@ impl Source {
     /// to a clock that is behind. A [`Scheduler`] always requires votes.
     pub fn with_required_votes(self) -> Self {
         Self { requires_votes: true, ..self }
+    }
+
+    /// Makes [`Self::send_claim`] and [`Self::resume`] call `handler` with their result before they
+    /// remove the entry. A process that is killed in between has then either reported the tip, or
+    /// left an entry that its repetition continues.
+    pub fn with_receipt_handler(self, handler: impl Fn(&Saved) + Send + Sync + 'static) -> Self {
+        Self { report_receipt: Arc::new(handler), ..self }
     }
 
     pub fn get_directory(&self) -> Arc<Directory> {
@@ -231,7 +242,7 @@ impl Source {
             directory_version: entry.directory_version,
             ..Submission::default()
         };
-        let result = self.submit(&mut submission, None, stop).await;
+        let result = self.submit_with(&mut submission, None, true, stop).await;
         if result.is_ok()
             && let Err(error) = entry.mark_reported()
         {
@@ -310,8 +321,11 @@ impl Source {
         let is_waiting_for_page = claim.is_waiting_for_page();
         let ClaimedEntry { entry, submission } = claim;
         if let Some(saved) = submission.get_saved() {
-            if is_reported && let Err(error) = entry.remove().await {
-                tracing::warn!("the outbox was not updated: {error}");
+            if is_reported {
+                (self.report_receipt)(&saved);
+                if let Err(error) = entry.remove().await {
+                    tracing::warn!("the outbox was not updated: {error}");
+                }
             }
             return Ok(saved);
         }

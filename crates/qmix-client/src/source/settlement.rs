@@ -69,7 +69,7 @@ impl Source {
         self.submit_with(submission, entry, false, stop).await
     }
 
-    /// With `is_reported`, `entry` never keeps the receipt. See [`Submission::is_unreported`].
+    /// With `is_reported`, `report_receipt` gets the receipt instead of `entry`. See [`Submission::is_unreported`].
     pub(super) async fn submit_with(
         &self,
         submission: &mut Submission,
@@ -94,6 +94,9 @@ impl Source {
         let result = result.map_err(|error| self.prefer_input_error(submission, error));
         let has_next_part =
             result.is_ok() && submission.sealed.as_mut().is_some_and(SealedTip::advance_part);
+        if let (Ok(saved), true) = (&result, is_reported && !has_next_part) {
+            (self.report_receipt)(saved);
+        }
         let cleanup = match (entry, &result) {
             (Some(entry), _) if has_next_part => {
                 (submission.packet, submission.has_abandoned_packet) = (None, false);

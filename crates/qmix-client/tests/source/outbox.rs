@@ -265,3 +265,25 @@ async fn slow_command_blocks_a_possible_copy_even_if_it_ends_during_the_probe() 
     drop(slow_attempt);
     repetition.join().unwrap().unwrap_err();
 }
+
+#[tokio::test]
+async fn receipt_is_reported_once_and_before_its_entry_is_removed() {
+    for (is_pending, is_recorded) in [(false, false), (true, false), (true, true)] {
+        let network = MockNetwork::start(&[]).await;
+        let (outbox, (sender, receiver)) = (network.open_outbox(), std::sync::mpsc::channel());
+        let handler_network = network.clone();
+        let source = network.open_source().await.with_receipt_handler(move |_| {
+            sender.send(handler_network.read_outbox_files().len()).unwrap()
+        });
+        if is_pending {
+            leave_pending_tip(&network, &outbox).await;
+        }
+        if is_recorded {
+            let entry = outbox.claim_entries(network.directory.network).unwrap().remove(0);
+            source.resume_in_background(entry, sleep(TIMEOUT)).await.unwrap();
+        }
+        source.send_with_outbox(create_tip(), &outbox, sleep(TIMEOUT)).await.unwrap();
+        assert_eq!(Vec::from_iter(receiver.try_iter()), [1], "{is_pending}, {is_recorded}");
+        assert_eq!((network.read_outbox_files().len(), network.deliver_tips().len()), (0, 1));
+    }
+}
