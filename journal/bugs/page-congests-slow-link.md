@@ -26,10 +26,12 @@ and through Tor after an outage or with round trips of 1 s. The rule above saved
 not help through a private Tor network, where some later requests pass the earlier ones. The page kept 300 to 465 open
 files, and its tip was still queued after 40 s. So it also skips slots while 32 health checks run, the number of circuits
 that Tor builds at a time. Every covered cascade must have its share of those, so a dead one stops no other. The same run
-then had at most 168 open files, and saved the tip within 20 s.
+then had at most 168 open files, and saved the tip within 20 s. After an outage of 30 s, the page was at its full rate within 20 s.
 
 **Cost.** After its link was down without errors, a page resumes only once a waiting request is answered or times out. Whoever
-delays all of a page's connections makes it skip slots, as dropping them did before.
+delays all of a page's connections makes it skip slots, as dropping them did before. Through Tor with four cascades,
+checks that take 6.4 s on average in all of them reach the limit without any queue (calculated). Later parts then wait
+for the source's choice.
 
 **Tests.** `page_starts_no_packet_and_holds_a_follow_up_while_its_link_is_congested`,
 `congestion_needs_three_overdue_members_of_one_group_and_no_later_answer`, `page_runs_at_most_32_health_checks`,
