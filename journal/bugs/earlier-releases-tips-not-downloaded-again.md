@@ -13,3 +13,5 @@
   `damaged_long_tip_of_0_3_is_downloaded_again`.
 - **Open:** If the identifier was unreadable before the upgrade, the inbox has the same record of that tip as of a deleted
   one (`known_issue_tip_that_lost_its_identifier_before_the_upgrade_is_not_downloaded_again`).
+- **Check:** A model tester saw that these records could take the last free space before the reserve for deletions exists.
+  They now wait while less than 64 MiB are free (`test_upgrade_of_a_large_inbox_leaves_room_for_the_reserve`).

@@ -254,6 +254,18 @@ def test_inbox_opens_if_only_its_log_has_room_for_the_conversion(tmp_path: Path)
         assert (result.returncode, "A stored tip." in result.stdout) == (0, True), result.stderr
 
 
+def test_upgrade_of_a_large_inbox_leaves_room_for_the_reserve(tmp_path: Path) -> None:
+    sample = REPOSITORY / "crates/qmix-client/tests/newsroom/samples/inbox-v4/inbox"
+    (tmp_path / "inbox").write_bytes(sample.read_bytes())
+    insert_tips(tmp_path / "inbox", ["tip"] * 20_000)
+    (tmp_path / "disk").mkdir()
+    script = """mount -t tmpfs -o size=2m tmpfs disk; cp inbox disk
+                "$@"; head -c 512K /dev/zero >disk/filler"""
+    dismiss = [BINARY, "newsroom", "dismiss", "--store=disk/inbox"]
+    command = ["unshare", "--mount", "sh", "-ec", script, "sh", *dismiss]
+    subprocess.run(command, cwd=tmp_path, check=True)
+
+
 def test_withdrawal_of_a_reply_on_a_full_disk_leaves_room_for_the_next(
     files: list[Argument], tmp_path: Path
 ) -> None:

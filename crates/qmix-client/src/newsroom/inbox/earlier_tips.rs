@@ -7,10 +7,13 @@
 use qmix_crypto::{Digest, OpenedTip, TipId, hash_value};
 use rusqlite::{Connection, params};
 
-use super::Inbox;
 use super::long_tips::compute_public_id;
 use super::tips::{CHUNK_TIP_COUNT, hash_entry, hash_tip};
+use super::{Inbox, measure_free_bytes};
 use crate::newsroom::NewsroomError;
+
+/// The records leave this much space, which exceeds what the spool and the deletions' reserve need.
+const MIN_FREE_BYTES: u64 = 64 << 20;
 
 fn hash_tip_id(tip_id: TipId) -> Digest {
     hash_value("qmix/earlier-tip-id", &tip_id)
@@ -22,13 +25,14 @@ fn hash_part_index(tip_id: TipId, index: u8) -> Digest {
 
 impl Inbox {
     /// Adds the earlier releases' tips to `tip_entries`, newest first, so that a later call continues
-    /// after a failure. This is no part of the conversion, which must not fail at a damaged row.
+    /// after a failure or a lack of space. This is no part of the conversion, which must not fail at a
+    /// damaged row.
     pub(super) fn record_earlier_tips(&self) -> Result<(), NewsroomError> {
         let sql = "SELECT sequence FROM tips NOT INDEXED
                    WHERE sequence < min(?1, coalesce((SELECT min(sequence) FROM tip_entries), ?1))
                    AND EXISTS (SELECT 1 FROM tip_digests) ORDER BY sequence DESC LIMIT ?2";
         let mut before = i64::MAX as u64;
-        loop {
+        while self.absolute_path.as_deref().map(measure_free_bytes) >= Some(MIN_FREE_BYTES) {
             let sequences: Vec<u64> = self.run(|connection| {
                 let values = params![before, CHUNK_TIP_COUNT];
                 connection.prepare(sql)?.query_map(values, |row| row.get(0))?.collect()
@@ -55,6 +59,7 @@ impl Inbox {
             })?;
             self.truncate_log();
         }
+        Ok(())
     }
 
     /// Requests the entry with `tip` if it belongs to a damaged or lost tip of an earlier release, and
