@@ -58,6 +58,10 @@ Single runs of the scenario from a build with logging. Those marked * shared the
 
 Shorter batches gain nothing, because their cover takes more of the link, so the batch and page intervals are unchanged.
 
+**What remains.** Three runs of the final code took 28.3, 29.9 and 30.9 s. I overlapped them with other scenarios to fit
+nine runs into ten minutes, and the last two ran at load averages of 44 to 60. So the bound holds with under 2 s to spare,
+and not on saturated processors. The last row shows the remedy that is left: a lower rate on 200 Mbit/s.
+
 **Cost.** A packet costs a member of a group of seven 12% more bytes, and a path between two members carries up to half
 more. The peer protocol changes. The derivation's constants changed so that the rates on 200 and 400 Mbit/s did not. A
 control message can wait some milliseconds for other connections' datagrams.
@@ -65,4 +69,4 @@ control message can wait some milliseconds for other connections' datagrams.
 **Tests.** `previous_joiner_pushes_only_its_header_even_if_two_other_holders_are_silent`,
 `holder_that_pushes_only_its_header_sends_its_shards_on_request`, and
 `datagrams_of_one_message_leave_no_faster_than_the_uplink`. A flood can still cost one fragment a round trip. The test
-that showed this depended on real time, and is removed, since that no longer breaks the bound.
+that showed this depended on real time, and is removed. No deterministic test covers the remainder.

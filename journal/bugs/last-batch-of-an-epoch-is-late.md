@@ -24,8 +24,12 @@ longer raises the derived rate. The slowest tip of `worst-last-batch.toml`, simu
 That case has only one stalling leader in the last batch, and a second adds about 1.2 s, so the joins alone were not enough.
 They did take `worst-derived-rate.toml` at `--scale 100` from 31.8 to 27.2 s, and the moving case from 30.07 to 27.3 s.
 
+New searches on 700 Mbit/s at 1,000 tips/s found 27.5 s with fixed members (14 rounds, from this case), and 28.6 s with
+moving ones (20 rounds, `worst-highest-rate.toml`).
+
 **Cost.** A cascade admits at most 1,010 tips/s instead of 1,515, so 20,000 tips/s take 21 cascades instead of 15. The
 loads of the twins `capped-links-derived` and `one-cascade-derived` keep their fraction of the rate.
 
-**Tests.** `epochs_last_batch_keeps_the_deadline_with_two_faulty_members` and
+**Tests.** `epochs_last_batch_keeps_the_deadline_with_two_faulty_members`,
+`worst_attacks_keep_the_deadline_on_the_slowest_link_with_the_highest_rate` and
 `worst_attack_of_a_moving_pair_keeps_the_deadline_at_another_scale`.

@@ -9,6 +9,7 @@ const FIXED_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-fix
 const MOVING_PAIR: &str = include_str!("../../../../scenarios/simulated/worst-derived-rate.toml");
 const MOVING_FLOOD: &str = include_str!("../../../../scenarios/simulated/worst-moving-flood.toml");
 const LAST_BATCH: &str = include_str!("../../../../scenarios/simulated/worst-last-batch.toml");
+const HIGHEST_RATE: &str = include_str!("../../../../scenarios/simulated/worst-highest-rate.toml");
 
 /// The part of the load within the rate that every attack must leave saved.
 const MIN_SAVED_FRACTION: f64 = 0.9;
@@ -65,6 +66,15 @@ fn worst_attack_of_a_moving_pair_keeps_the_deadline_at_the_highest_derived_rate(
     let text = MOVING_PAIR.replace("bandwidth_mbit = 1000\n", "bandwidth_mbit = 10000\n");
     assert_ne!(text, MOVING_PAIR);
     verify_deadline(&Scenario::parse(&text).unwrap(), 125);
+}
+
+#[test]
+fn worst_attacks_keep_the_deadline_on_the_slowest_link_with_the_highest_rate() {
+    for text in [HIGHEST_RATE, LAST_BATCH, MOVING_PAIR] {
+        let text = text.replace("bandwidth_mbit = 1000\n", "bandwidth_mbit = 700\n");
+        assert!(text.contains("bandwidth_mbit = 700\n"));
+        verify_deadline(&Scenario::parse(&text).unwrap(), 125);
+    }
 }
 
 #[test]
