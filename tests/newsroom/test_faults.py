@@ -254,16 +254,28 @@ def test_inbox_opens_if_only_its_log_has_room_for_the_conversion(tmp_path: Path)
         assert (result.returncode, "A stored tip." in result.stdout) == (0, True), result.stderr
 
 
+def has_room_for_reserve_after_upgrade(directory: Path) -> bool:
+    """Opens a copy of directory/inbox on a disk of 2 MiB."""
+    (directory / "disk").mkdir()
+    script = """mount -t tmpfs -o size=2m tmpfs disk; cp inbox disk
+                "$@"; head -c 512K /dev/zero >disk/filler || echo full"""
+    dismiss = [BINARY, "newsroom", "dismiss", "--store=disk/inbox"]
+    command = ["unshare", "--mount", "sh", "-ec", script, "sh", *dismiss]
+    return not subprocess.check_output(command, cwd=directory)
+
+
 def test_upgrade_of_a_large_inbox_leaves_room_for_the_reserve(tmp_path: Path) -> None:
     sample = REPOSITORY / "crates/qmix-client/tests/newsroom/samples/inbox-v4/inbox"
     (tmp_path / "inbox").write_bytes(sample.read_bytes())
     insert_tips(tmp_path / "inbox", ["tip"] * 20_000)
-    (tmp_path / "disk").mkdir()
-    script = """mount -t tmpfs -o size=2m tmpfs disk; cp inbox disk
-                "$@"; head -c 512K /dev/zero >disk/filler"""
-    dismiss = [BINARY, "newsroom", "dismiss", "--store=disk/inbox"]
-    command = ["unshare", "--mount", "sh", "-ec", script, "sh", *dismiss]
-    subprocess.run(command, cwd=tmp_path, check=True)
+    assert has_room_for_reserve_after_upgrade(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_conversion_fills_a_disk_without_room_for_a_copy(tmp_path: Path) -> None:
+    copy_earlier_inbox(tmp_path)
+    insert_tips(tmp_path / "inbox", ["x" * 2000] * 550)
+    assert has_room_for_reserve_after_upgrade(tmp_path)
 
 
 def test_withdrawal_of_a_reply_on_a_full_disk_leaves_room_for_the_next(
