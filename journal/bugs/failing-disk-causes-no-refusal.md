@@ -7,7 +7,7 @@ tips got receipts.
 
 **Cause.** The relay syncs one byte every second to notice a hung disk, but ignored that sync's error.
 
-**Fix.** The error suspends the members, like that of any other write. A full disk is exempt: it is reported as low, and a
+**Fix.** The error suspends the members, like that of any other write. A full disk or quota is exempt, since a
 suspended member would delete nothing from it.
 
 **Cost.** One failed sync suspends the members for 2 s.

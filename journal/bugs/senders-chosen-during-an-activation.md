@@ -28,6 +28,9 @@ acknowledge blocks, and the statements of those make the others follow. A member
 `drained_member_follows_an_activation_from_the_heartbeats_of_its_group`,
 `drained_members_acknowledge_nothing_even_if_the_log_activates_the_cascade`.
 
+A model checker noted that a false statement by more than f members would be repeated for ever, and prevent every later drain.
+So a member repeats at most the version after its own (`cascade_drains_after_more_than_f_members_stated_a_false_activation`).
+
 **What remains.** If the honest members that lack the activation have different older versions, cheaters can state one in
 between, which only some of them follow. The others cannot tell that from an activation that their own version has reversed.
 Following only equal statements moves the gap to members with different newer versions. Only the signed directory closes

@@ -139,8 +139,10 @@ impl Disk {
     /// hung or failing disk only after the cascade had taken further tips.
     pub(crate) fn write_probe(&self) {
         match self.time_operation(|| self.volume.write_probe(&self.lock_file)) {
-            // A full disk is low anyway, and a suspended member would delete nothing from it.
-            Err(error) if error.kind() != ErrorKind::StorageFull => {
+            // A suspended member would delete nothing from a full disk.
+            Err(error)
+                if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
                 self.record_write_error(error.to_string());
             }
             _ => {}

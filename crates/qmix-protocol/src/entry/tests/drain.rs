@@ -252,3 +252,20 @@ fn member_that_followed_its_peers_drains_only_after_the_batch_of_its_last_tip() 
     assert_eq!(group.find_batches(submission).len(), 1);
     assert_eq!(count_block_acknowledgements(&mut group), 0);
 }
+
+#[test]
+fn cascade_drains_after_more_than_f_members_stated_a_false_activation() {
+    let mut group = Group::new(18, build_short_epoch_parameters());
+    let set_statements = |group: &mut Group, version| {
+        for node in &mut group.nodes[..2] {
+            let activity = &mut node.entry.activity;
+            (activity.activation_version, activity.active_version) = (version, Some(version));
+        }
+    };
+    set_statements(&mut group, u64::MAX);
+    group.run_step();
+    set_statements(&mut group, 1);
+    group.set_cascade_state(0..0, Standby);
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_until(is_quorum_drained);
+}
