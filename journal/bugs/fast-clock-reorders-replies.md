@@ -10,7 +10,9 @@ newsroom's times, although the directory orders them exactly unless replies have
 merge only the cascades up to that one. The order of the list alone shows a first return, but not a second one. No rule on
 the times could work, since a last reply from a fast clock looks like a return.
 
-**Cost.** Authorities of 0.3 cannot sign a directory with that value.
+**Cost.** Earlier releases cannot sign a directory with that value. They also did not write it, so a second return under them
+was read out of order, as a model tester of this fix found in the code. The authority now derives the value from its earlier
+versions (`return_of_replies_under_an_earlier_release_is_recorded_in_the_next_version`), and the order is right from its next one on.
 
 **Tests.** `replies_keep_their_order_in_a_new_cascade_after_the_clock_was_ahead`, `replies_keep_their_order_when_they_return_twice`.
 

@@ -8,10 +8,13 @@ have not answered, it tells no inbox that those batches are deleted, and an inbo
 wiped member's pages introduced this.
 
 **Fix.** The backlog has `settled_floors`, up to which an inbox does not wait for peers that are down. At the conversion they
-are the store's floors, since an earlier release already answered for those. The refill still runs. The table is optional, so
+are the store's floors, but stay below its first stored page: an earlier release already called those batches deleted. The refill still runs. The table is optional, so
 the format stays.
 
-**Cost.** For a batch that was fetched before the upgrade, a member that lacks it waits only 30 s for two silent peers.
+**Cost.** For a batch that it already lacked at the upgrade, a member waits only 30 s for two silent peers.
+
+**A regression.** The first version also covered the pages that the store still had, so their later loss counted as a deletion. A
+model tester of the fix found that in the code (`upgraded_member_that_loses_its_retained_file_waits_for_two_holders`).
 
 **Tests.** `upgraded_member_reports_its_own_deletions_while_two_peers_are_down`,
 `refilled_member_reports_a_deletion_after_a_restart_while_two_peers_are_down`.

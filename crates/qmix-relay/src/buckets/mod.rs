@@ -230,6 +230,8 @@ impl BucketStore {
             tracing::warn!("cannot read {}; fetching its batch from other members", path.display());
         }
         store.insert_saved_certificates(snapshot.certificates);
+        // After a read error, the next start repeats this.
+        store.lower_settled_floors().ok();
         Ok(Arc::new(store))
     }
 

@@ -124,7 +124,7 @@ impl BucketStore {
     }
 
     /// Returns the first batch from `first_batch` on of which some tier has a page of `bucket`.
-    fn find_stored_batch(
+    pub(super) fn find_stored_batch(
         &self,
         bucket: BucketIndex,
         first_batch: BatchNumber,

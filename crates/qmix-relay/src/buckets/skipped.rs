@@ -89,6 +89,28 @@ impl BucketStore {
         denied_batch.map_or(refilled_batch, |batch| batch.min(refilled_batch)).max(expired_batch)
     }
 
+    /// Returns `batch`, or the one before the first stored page of `bucket` if that is lower.
+    fn limit_to_absent_prefix(
+        &self,
+        bucket: BucketIndex,
+        batch: BatchNumber,
+    ) -> Result<BatchNumber> {
+        let stored_batch = self.find_stored_batch(bucket, BatchNumber(0))?;
+        Ok(stored_batch.map_or(batch, |stored| batch.min(stored.previous().unwrap_or_default())))
+    }
+
+    /// Lowers the settled floors below the stored pages, whose loss must not count as a deletion. Blocks.
+    pub(super) fn lower_settled_floors(&self) -> Result<()> {
+        let mut floors = self.lock_state().settled_floors.clone();
+        for (bucket, floor) in (0..).map(BucketIndex).zip(&mut floors.listed) {
+            *floor = self.limit_to_absent_prefix(bucket, *floor)?;
+        }
+        let unlisted_bucket = BucketIndex(floors.listed.len() as u32);
+        floors.unlisted = self.limit_to_absent_prefix(unlisted_bucket, floors.unlisted)?;
+        self.lock_state().settled_floors = floors;
+        Ok(())
+    }
+
     pub(super) fn queue_skipped_range(&self, range: BucketRange, purpose: Purpose) {
         let mut state = self.lock_state();
         state.require_batch(range.last_batch);
@@ -148,7 +170,7 @@ impl BucketStore {
         peer: MemberIndex,
         (range, purpose): (BucketRange, Purpose),
     ) -> Result<()> {
-        let mut is_prefix = false;
+        let mut settled_batch = None;
         if purpose == Purpose::Repair {
             if self.download_range(range, purpose, MemberSet::of(peer)).await? {
                 self.lock_state().abandoned_ranges.remove(&range);
@@ -157,15 +179,22 @@ impl BucketStore {
             let first_batch = self.run_blocking(Self::find_expired_batch).await?.next();
             let rest = BucketRange { first_batch: first_batch.max(range.first_batch), ..range };
             self.refill_range(rest, purpose, MemberSet::of(peer)).await?;
-            is_prefix = range.first_batch <= first_batch;
+            if range.first_batch <= first_batch {
+                let limit = move |store: &Self| {
+                    store.limit_to_absent_prefix(range.bucket, range.last_batch)
+                };
+                settled_batch = Some(self.run_blocking(limit).await?);
+            }
         }
         let (mut state, fault_count) = (self.lock_state(), self.group.committee.fault_count());
         state.skipped_ranges.remove_range(peer, (range, purpose));
         // The next start queues the range again, perhaps while f peers are down.
         let BucketRange { bucket, first_batch, last_batch } = range;
         let denied_batch = state.skipped_ranges.find_denied_batch(bucket, first_batch, fault_count);
-        if is_prefix && denied_batch.is_none_or(|batch| batch >= last_batch) {
-            state.settled_floors.raise_floor(bucket, last_batch);
+        if let Some(settled_batch) = settled_batch
+            && denied_batch.is_none_or(|batch| batch >= last_batch)
+        {
+            state.settled_floors.raise_floor(bucket, settled_batch);
         }
         Ok(())
     }

@@ -258,13 +258,29 @@ impl Workspace {
         Ok(Draft { directory, next_cascade_id: CascadeId(0) })
     }
 
+    /// Earlier releases did not record the value, so it may have to come from their versions.
+    fn find_resumed_reply_cascade(&self) -> Result<Option<CascadeId>> {
+        let (mut previous_ids, mut resumed_id) = (Vec::<CascadeId>::new(), None);
+        for &version in &self.published_versions {
+            let signed = read_signed_directory(&self.get_version_path(version))?;
+            let ids =
+                Vec::from_iter(signed.get_unverified().reply_cascades.iter().map(|item| item.id));
+            if let Some(&id) = ids.last()
+                && previous_ids.iter().rev().skip(1).any(|&previous_id| previous_id == id)
+            {
+                resumed_id = Some(id);
+            }
+            previous_ids = ids;
+        }
+        Ok(self.published.as_ref().and_then(|item| item.resumed_reply_cascade).or(resumed_id))
+    }
+
     /// Checks and stores `draft`. Signatures on different content are discarded.
     pub fn save_draft(&self, draft: Draft) -> Result<()> {
         let mut directory = draft.directory;
         directory.reply_cascades =
             self.published.iter().flat_map(|item| item.reply_cascades.clone()).collect();
-        directory.resumed_reply_cascade =
-            self.published.as_ref().and_then(|item| item.resumed_reply_cascade);
+        directory.resumed_reply_cascade = self.find_resumed_reply_cascade()?;
         directory.update_reply_cascades();
         self.check_draft(&directory)?;
         if self.read_draft()?.is_none_or(|stored| *stored.get_unverified() != directory) {

@@ -19,6 +19,7 @@ mod relay_setup;
 mod removal;
 mod replacements;
 mod replies;
+mod reply_order;
 mod reply_retention;
 mod s3_server;
 mod source;

@@ -4,6 +4,7 @@ use qmix_protocol::BatchNumber;
 use qmix_protocol::mailbox::ReadReply;
 use rusqlite::Connection;
 
+use super::disk_losses::start_with_retained_files;
 use super::harness::{ALL_MEMBERS, Group};
 use crate::buckets::{BucketStore, LIMITS};
 
@@ -15,6 +16,14 @@ async fn start_with_deleted_batch() -> Group {
     group.wait_until_empty(ALL_MEMBERS).await;
     group.limits.retention = LIMITS.retention;
     group
+}
+
+/// Stops member 0, and gives its backlog the format of release 0.3.
+async fn downgrade_store(group: &mut Group) {
+    group.stop_store(0).await;
+    let database = Connection::open(group.get_path(0).join("backlog.sqlite")).unwrap();
+    let downgrade = "DROP TABLE evictions; DROP TABLE settled_floors; PRAGMA user_version = 1";
+    database.execute_batch(downgrade).unwrap();
 }
 
 /// Starts member 0 without members 1 and 2.
@@ -30,10 +39,7 @@ async fn expect_deletion_without_two_peers(group: &mut Group) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn upgraded_member_reports_its_own_deletions_while_two_peers_are_down() {
     let mut group = start_with_deleted_batch().await;
-    group.stop_store(0).await;
-    let database = Connection::open(group.get_path(0).join("backlog.sqlite")).unwrap();
-    let downgrade = "DROP TABLE evictions; DROP TABLE settled_floors; PRAGMA user_version = 1";
-    database.execute_batch(downgrade).unwrap();
+    downgrade_store(&mut group).await;
     expect_deletion_without_two_peers(&mut group).await;
 }
 
@@ -48,4 +54,22 @@ async fn refilled_member_reports_a_deletion_after_a_restart_while_two_peers_are_
     group.wait_for_stores("the peers' answers are saved", [0], is_saved).await;
     group.stop_store(0).await;
     expect_deletion_without_two_peers(&mut group).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgraded_member_that_loses_its_retained_file_waits_for_two_holders() {
+    let mut group = start_with_retained_files(1).await;
+    (3..7).for_each(|member| *group.members[member].free_bytes.lock().unwrap() = Some(0));
+    group.wait_until_empty(3..7).await;
+    downgrade_store(&mut group).await;
+    group.start_store(0);
+    // The first round of maintenance has then saved the settled floors.
+    group.wait_until_complete(0, 1).await;
+    for member in 0..3 {
+        group.stop_store(member).await;
+    }
+    std::fs::remove_dir_all(group.get_path(0).join("retained")).unwrap();
+    group.start_store(0);
+    group.wait_until_complete(0, 1).await;
+    assert_eq!(group.read_first_page(0, 1).await, ReadReply::Pages(Vec::new()));
 }
