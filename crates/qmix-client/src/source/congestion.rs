@@ -8,9 +8,9 @@ use std::time::Duration;
 use qmix_protocol::{CascadeId, MemberIndex, MemberSet};
 use tokio::time::Instant;
 
-/// Tor builds this many circuits at a time. It does not serve the others in order, so a later answer
-/// does not show that its queue is empty.
-const MAX_CHECK_COUNT: usize = 32;
+/// Tor does not serve its queue of circuits in order, so a later answer does not show that it is empty.
+/// A quarter of this exceeds the checks that two silent members keep running in one cascade.
+const MAX_CHECK_COUNT: usize = 56;
 
 /// A health request. It is outstanding until it is dropped.
 pub(super) struct HealthRequest {
@@ -89,7 +89,7 @@ mod tests {
     #[test]
     fn check_limit_is_reached_only_once_every_covered_cascade_has_its_share() {
         let (detector, ids) = (CongestionDetector::default(), [0, 1].map(CascadeId));
-        let mut checks = Vec::from_iter((0..65).map(|index| detector.add_check(ids[index / 50])));
+        let mut checks = Vec::from_iter((0..77).map(|index| detector.add_check(ids[index / 50])));
         assert!(!detector.is_check_limit_reached(&ids) && detector.is_check_limit_reached(&[]));
         checks.push(detector.add_check(ids[1]));
         assert!(detector.is_check_limit_reached(&ids));

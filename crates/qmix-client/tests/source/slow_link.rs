@@ -41,14 +41,14 @@ async fn page_starts_no_packet_and_holds_a_follow_up_while_its_link_is_congested
 
 /// No request is overdue, so only their number shows the congestion.
 #[tokio::test]
-async fn page_runs_at_most_32_health_checks() {
+async fn page_runs_at_most_56_health_checks() {
     let network = MockNetwork::start(&[]).await;
     network.lock_state().is_link_blocked = true;
     let scheduler = create_scheduler(&network, CoverMode::Fixed(Duration::from_millis(5))).await;
     let steps = async {
-        network.wait_until(|state| state.connection_count >= 32).await;
+        network.wait_until(|state| state.connection_count >= 56).await;
         tokio::time::sleep(INTERVAL).await;
-        assert_eq!(network.lock_state().connection_count, 32);
+        assert_eq!(network.lock_state().connection_count, 56);
     };
     scheduler.run(steps).await;
 }
