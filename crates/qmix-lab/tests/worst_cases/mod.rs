@@ -92,3 +92,10 @@ fn epochs_last_batch_keeps_the_deadline_with_two_faulty_members() {
 fn known_issue_flood_that_moves_between_three_pairs_causes_no_refusal() {
     verify_no_refusal_below_the_rate(MOVING_FLOOD, 1330, 125);
 }
+
+#[test]
+#[should_panic(expected = "violation Late")]
+fn known_issue_moving_pair_keeps_the_deadline_on_overloaded_slow_links() {
+    let text = MOVING_PAIR.replace("bandwidth_mbit = 1000\n", "bandwidth_mbit = 200\n");
+    verify_deadline(&Scenario::parse(&text.replace("[[0, 3000]]", "[[0, 360]]")).unwrap(), 40);
+}

@@ -75,7 +75,7 @@ impl Activity {
         let version = context.config.directory.version;
         (self.state, self.version) = (get_cascade_state(context), version);
         let own_activation_version = if self.is_active() { version } else { 0 };
-        // With this bound, the next version ends the effect of a false statement by over f members.
+        // With this bound, two more versions end the effect of a false statement by over f members.
         let stated_version = view.activation_version.min(version.saturating_add(1));
         self.activation_version =
             self.activation_version.max(own_activation_version).max(stated_version);

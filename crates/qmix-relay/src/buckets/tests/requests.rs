@@ -37,8 +37,12 @@ async fn late_page_is_requested_from_two_more_members_at_once() {
     run_with_paused_clock(async {
         wait_for_reads(&group, 1).await;
         client.record_certified_batch(BatchNumber(1));
-        // A second hedge would need three times this delay.
-        tokio::time::advance(MIN_HEDGE_DELAY).await;
+        tokio::time::advance(MIN_HEDGE_DELAY / 2).await;
+        // An early hedge needs real time to arrive.
+        tokio::task::spawn_blocking(|| std::thread::sleep(MIN_HEDGE_DELAY / 2)).await.unwrap();
+        assert_eq!(list_read_counts(&group).iter().sum::<usize>(), 1, "a hedge was early");
+        // A second hedge would need twice `MIN_HEDGE_DELAY` more.
+        tokio::time::advance(MIN_HEDGE_DELAY / 2).await;
         wait_for_reads(&group, 3).await;
     })
     .await;
