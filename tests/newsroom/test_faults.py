@@ -271,8 +271,7 @@ def test_upgrade_of_a_large_inbox_leaves_room_for_the_reserve(tmp_path: Path) ->
     assert has_room_for_reserve_after_upgrade(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_conversion_fills_a_disk_without_room_for_a_copy(tmp_path: Path) -> None:
+def test_conversion_does_not_fill_a_disk_without_room_for_a_copy(tmp_path: Path) -> None:
     copy_earlier_inbox(tmp_path)
     insert_tips(tmp_path / "inbox", ["x" * 2000] * 550)
     assert has_room_for_reserve_after_upgrade(tmp_path)

@@ -276,6 +276,21 @@ async fn new_tip_does_not_wait_for_a_rescan() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the new tip is marked")]
+async fn known_issue_new_tip_during_a_rescan_is_marked_as_a_repeat() {
+    let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+    damage_whole_tip(&inbox);
+    group.requests.stalled_batch.send_replace(4);
+    group.requests.hidden_batch_count.send_replace(0);
+    let mut follower = group.start_follower(Follower::start, &inbox);
+    let tips = timeout(TIMEOUT, follower.next_tips()).await.unwrap().unwrap().1;
+    group.requests.stalled_batch.send_replace(0);
+    assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
+    let printed = print_new_tips(&inbox).into_iter().find(|tip| tip.0 == tips[0].sequence);
+    assert!(!printed.unwrap().1, "the new tip is marked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the new tip waits")]
 async fn known_issue_new_tip_waits_for_the_backlog_of_a_restored_inbox() {
     let (group, _) = receive_three_tips().await;

@@ -118,3 +118,15 @@ fn incomplete_tip_from_a_fast_clock_is_printed() {
     Connection::open(inbox.path()).unwrap().execute(sql, [part_ranges]).unwrap();
     assert_eq!(print_new_tips(inbox), [(1, false)]);
 }
+
+#[test]
+#[should_panic(expected = "the output stops")]
+fn known_issue_damaged_page_of_the_print_cursor_stops_the_output() {
+    let Workspace { inbox, root } = Workspace::new();
+    store_tips(&inbox, 1, b"tip");
+    drop(inbox);
+    let path = root.path().join("inbox");
+    modify_root_page(&path, "print_cursor", |page| page[0] ^= 0x40);
+    let inbox = Inbox::open(&path).unwrap();
+    inbox.print_new_tips(|_, _| Ok::<_, NewsroomError>(())).expect("the output stops");
+}

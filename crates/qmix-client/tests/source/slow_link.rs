@@ -39,16 +39,33 @@ async fn page_starts_no_packet_and_holds_a_follow_up_while_its_link_is_congested
     scheduler.run(steps).await;
 }
 
+/// Returns the connections of a page on a blocked link, some time after `min_count` have started.
 /// No request is overdue, so only their number shows the congestion.
-#[tokio::test]
-async fn page_runs_at_most_56_health_checks() {
+async fn count_blocked_connections(min_count: usize) -> usize {
     let network = MockNetwork::start(&[]).await;
     network.lock_state().is_link_blocked = true;
     let scheduler = create_scheduler(&network, CoverMode::Fixed(Duration::from_millis(5))).await;
     let steps = async {
-        network.wait_until(|state| state.connection_count >= 56).await;
+        network.wait_until(|state| state.connection_count >= min_count).await;
         tokio::time::sleep(INTERVAL).await;
-        assert_eq!(network.lock_state().connection_count, 56);
     };
     scheduler.run(steps).await;
+    network.lock_state().connection_count
+}
+
+#[tokio::test]
+async fn page_runs_at_most_56_health_checks() {
+    assert_eq!(count_blocked_connections(56).await, 56);
+}
+
+#[tokio::test]
+#[should_panic(expected = "circuits wait in Tor's queue")]
+async fn known_issue_page_requests_more_circuits_than_tor_builds_at_once() {
+    /// The default of Tor's `MaxClientCircuitsPending`.
+    const MAX_PENDING_COUNT: usize = 32;
+    let count = tokio::time::timeout(
+        Duration::from_secs(60),
+        count_blocked_connections(MAX_PENDING_COUNT + 1),
+    );
+    assert!(count.await.is_err(), "circuits wait in Tor's queue");
 }

@@ -1,5 +1,6 @@
 //! Opens the inbox of an earlier release.
 
+use std::fs::Metadata;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -9,8 +10,8 @@ use rusqlite::backup::Backup;
 use super::encryption::{try_lock_exclusively, unlock_cipher};
 use super::schema::{FORMAT_VERSION, migrate_database, read_format};
 use super::{
-    configure_connection, connect_to_file, enable_incremental_vacuum, open_connection,
-    set_connection_options,
+    configure_connection, connect_to_file, enable_incremental_vacuum, measure_free_bytes,
+    open_connection, set_connection_options,
 };
 use crate::newsroom::{NewsroomError, Passphrase};
 
@@ -72,8 +73,13 @@ fn convert_locked_inbox(
     };
     match migrate(&mut connection).map_err(&to_error) {
         Ok(()) => {
-            if version < 4 {
-                // Without room for this, a large deletion repeats it.
+            // The rewrite takes the file's size in the log, and could leave no room to empty that.
+            // If it is skipped or fails, a large deletion repeats it.
+            let has_room = |file: Metadata| measure_free_bytes(path) / 2 > file.len();
+            if version < 4
+                && connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").is_ok()
+                && path.metadata().is_ok_and(has_room)
+            {
                 enable_incremental_vacuum(&connection).ok();
             }
             Ok(None)
