@@ -117,8 +117,9 @@ impl Database {
         ))?;
         let version: i32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
         if version as u32 != FORMAT_VERSION {
-            // `OPTIONAL_SCHEMA` migrates version 1.
-            let is_current = version == 1 || (version != 0 && has_current_schema(connection)?);
+            // `OPTIONAL_SCHEMA` migrates versions 1 and 2.
+            let is_current =
+                matches!(version, 1 | 2) || (version != 0 && has_current_schema(connection)?);
             refuse_newer_format(&self.path, version as u32, FORMAT_VERSION, is_current)?;
             let transaction = connection.transaction()?;
             if !is_current {

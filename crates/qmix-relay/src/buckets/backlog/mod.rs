@@ -21,8 +21,9 @@ use super::outputs::is_read_error;
 use super::state::{BucketRange, Floors};
 use database::{Database, run_in_steps};
 
-/// The database header's `user_version`. The next must be 4; see `version`. Version 1 lacks `evictions`.
-const FORMAT_VERSION: u32 = 2;
+/// The database header's `user_version`. The next must be 8; see `version`. Version 2 lacks
+/// `settled_floors`, and version 1 also `evictions`.
+const FORMAT_VERSION: u32 = 4;
 /// Free database pages of 8 KiB that are kept for reuse. Each commit releases up to as many.
 const SPARE_PAGE_COUNT: usize = 8192;
 /// A row of `records` is either one page (`page`), or the index entry of an archived object.

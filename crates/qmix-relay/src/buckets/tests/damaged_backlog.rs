@@ -109,15 +109,28 @@ fn damaged_write_version_replaces_the_file() {
     backlog.save_snapshot(&Default::default()).unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backlog_of_format_2_keeps_its_tips() {
+    let (mut group, path) = start_with_backlog().await;
+    group.stop_store(0).await;
+    let downgrade = "DROP TABLE settled_floors; PRAGMA user_version = 2";
+    Connection::open(&path).unwrap().execute_batch(downgrade).unwrap();
+    stop_other_stores(&mut group).await;
+    group.start_store(0);
+    for mailbox in [0, 3] {
+        group.expect_tips(&mut group.start_newsroom(mailbox)).await;
+    }
+}
+
 #[test]
 fn invalid_parameter_and_newer_format_version_do_not_replace_the_file() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("backlog.sqlite");
     let backlog = Backlog::open(&path).unwrap();
     assert!(backlog.find_page(BucketIndex(0), BatchNumber(u64::MAX), 0).is_err());
-    Connection::open(&path).unwrap().pragma_update(None, "user_version", 4).unwrap();
+    Connection::open(&path).unwrap().pragma_update(None, "user_version", 8).unwrap();
     let error = Backlog::open(&path).err().unwrap();
-    assert!(error.to_string().contains("format version 4"), "{error}");
+    assert!(error.to_string().contains("format version 8"), "{error}");
     let paths = list_files(directory.path());
     assert!(paths.iter().all(|path| path.file_stem().unwrap() == "backlog"), "{paths:?}");
 }

@@ -34,11 +34,11 @@ async fn flipped_bit_in_a_version_field_loses_nothing() {
         group.stop_store(0).await;
         overwrite_bytes(&group.get_path(0).join("outputs/3.output"), 0, &(1 ^ mask).to_le_bytes());
         // Version 0 is that of an empty database. Such a file is replaced and refilled.
-        if mask != 2 {
+        if mask != 4 {
             overwrite_bytes(
                 &group.get_path(0).join("backlog.sqlite"),
                 60,
-                &(2 ^ mask).to_be_bytes(),
+                &(4 ^ mask).to_be_bytes(),
             );
         }
         group.start_store(0);
