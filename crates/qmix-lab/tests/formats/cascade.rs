@@ -1,20 +1,17 @@
 //! The members of a cascade in virtual time, of which one in each group may send mutants.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use qmix::devnet::RelayId;
 use qmix_crypto::Digest;
 use qmix_crypto::packet::{BODY_BYTES, sign_packet};
 use qmix_protocol::api::Request;
-use qmix_protocol::committee::Signer;
-use qmix_protocol::context::{MemberConfig, encode};
-use qmix_protocol::driver::{DiskState, Event, RequestId, StateMachine};
-use qmix_protocol::member::Member;
+use qmix_protocol::context::encode;
+use qmix_protocol::driver::{Event, RequestId, StateMachine};
 use qmix_protocol::{Action, BatchNumber, GroupIndex, Input, MemberIndex, Peer, Time};
 use rand::Rng;
 
+use crate::member_configs::build_member_configs;
 use crate::mutation::Mutator;
 use crate::node::Node;
 use crate::samples::build_spec;
@@ -41,24 +38,9 @@ impl Cascade {
     pub fn new(round: u64, faulty_index: Option<MemberIndex>) -> Self {
         let (mut mutator, mut spec) = (Mutator::new(round), build_spec());
         (spec.parameters.epoch_seconds, spec.parameters.reseed_epoch_count) = (2, 1);
-        let directory = Arc::new(spec.build_directory(&spec.assign_loopback_addresses(1)));
-        let committees = directory.cascades[0].build_committees(directory.network).unwrap();
-        let build_node = |relay: RelayId| {
-            let peer = Peer { group: GroupIndex(relay.group), member: MemberIndex(relay.member) };
-            let committee = committees[peer.group.index()].clone();
-            let secret = spec.derive_identity(relay).into();
-            let config = MemberConfig {
-                signer: Signer { committee, index: peer.member, secret },
-                committees: committees.clone(),
-                parameters: spec.parameters.clone(),
-                directory: directory.clone(),
-            };
-            let seed = mutator.rng.random();
-            let member = Member::new(config.clone(), DiskState::default(), seed, Time::default());
-            let member = member.unwrap();
-            (peer, Node { config, member, disk: Default::default(), inputs: Vec::new() })
-        };
-        let nodes = spec.list_relays().into_iter().map(build_node).collect();
+        let configs = build_member_configs(&spec).into_iter();
+        let nodes = configs.map(|(peer, config)| (peer, Node::new(config, mutator.rng.random())));
+        let nodes = nodes.collect();
         Self {
             round,
             mutator,

@@ -1,61 +1,39 @@
 //! Byzantine members that start downloads and never finish them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use qmix::devnet::NetworkSpec;
 use qmix_crypto::packet::{BODY_BYTES, sign_packet};
-use qmix_crypto::{Chunk, Digest, hash_packet};
+use qmix_crypto::{Chunk, hash_packet};
 use qmix_protocol::api::Request;
-use qmix_protocol::committee::Signer;
-use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::Parameters;
-use qmix_protocol::driver::{DiskState, RequestId, StateMachine};
-use qmix_protocol::member::Member;
+use qmix_protocol::driver::{RequestId, StateMachine};
 use qmix_protocol::transfer::ChunkSummary;
 use qmix_protocol::{Action, GroupIndex, Input, MemberIndex, Message, Peer, Time, transfer};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rayon::prelude::*;
 
+use crate::member_configs::build_member_configs;
+use crate::network_spec::build_spec;
 use crate::node::Node;
 
 const STEPS_PER_SECOND: u64 = 40;
 
 fn build_cascade() -> Vec<Node> {
     let spec = NetworkSpec {
-        seed: Digest([1; 32]),
-        cascade_count: 1,
         group_count: 3,
         group_size: 7,
-        mailbox_count: 1,
         parameters: Parameters {
             min_batch_size: 1,
             max_batch_wait_ms: 1500,
             ..Parameters::default()
         },
-        links: None,
-        bandwidth_mbit: None,
-        bucket_quota_bytes: None,
+        ..build_spec()
     };
-    let directory = Arc::new(spec.build_directory(&spec.assign_loopback_addresses(1)));
-    let committees = directory.cascades[0].build_committees(directory.network).unwrap();
-    let nodes = spec.list_relays().into_iter().map(|relay| {
-        let signer = Signer {
-            committee: committees[usize::from(relay.group)].clone(),
-            index: MemberIndex(relay.member),
-            secret: spec.derive_identity(relay).into(),
-        };
-        let config = MemberConfig {
-            signer,
-            committees: committees.clone(),
-            parameters: spec.parameters.clone(),
-            directory: directory.clone(),
-        };
-        let seed = [relay.member + 7 * relay.group; 32];
-        let member = Member::new(config.clone(), DiskState::default(), seed, Time::default());
-        Node { config, member: member.unwrap(), disk: Default::default(), inputs: Vec::new() }
-    });
+    let nodes = build_member_configs(&spec)
+        .into_iter()
+        .map(|(peer, config)| Node::new(config, [peer.member.0 + 7 * peer.group.0; 32]));
     nodes.collect()
 }
 

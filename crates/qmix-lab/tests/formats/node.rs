@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use qmix_lab::simulator::disk::{BulkWrite, Disk, enqueue_actions};
 use qmix_protocol::context::MemberConfig;
-use qmix_protocol::driver::StateMachine;
+use qmix_protocol::driver::{DiskState, StateMachine};
 use qmix_protocol::member::Member;
 use qmix_protocol::{Action, Input, Time};
 
@@ -17,6 +17,12 @@ pub struct Node {
 }
 
 impl Node {
+    /// Starts the member on an empty disk.
+    pub fn new(config: MemberConfig, seed: [u8; 32]) -> Self {
+        let member = Member::new(config.clone(), DiskState::default(), seed, Time::default());
+        Self { config, member: member.unwrap(), disk: Disk::default(), inputs: Vec::new() }
+    }
+
     /// Applies `inputs`, polls the member, and returns the actions that it does not execute.
     pub fn run_step(&mut self, now: Time) -> Vec<Action> {
         self.inputs.drain(..).for_each(|input| self.member.handle_input(now, input));

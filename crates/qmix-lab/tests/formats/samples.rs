@@ -9,13 +9,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use qmix::devnet::{NetworkSpec, RelayId, get_mailbox_name, wait_until_accepting};
+use qmix::devnet::{RelayId, get_mailbox_name, wait_until_accepting};
 use qmix_client::config::ClientConfig;
 use qmix_client::directory::load_directory;
 use qmix_client::newsroom::{ExitNetwork, Follower, Inbox};
 use qmix_client::source::{Source, Tip};
-use qmix_crypto::Digest;
-use qmix_protocol::directory::{Parameters, SignedDirectory};
+use qmix_protocol::directory::SignedDirectory;
 use qmix_relay::buckets::{ArchiveConfig, BucketStatus};
 use qmix_relay::identity_file::read_identity_file;
 use qmix_relay::{Environment, Relay, RelayConfig};
@@ -23,32 +22,14 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use walkdir::WalkDir;
 
+pub use crate::network_spec::build_spec;
+
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 const TIP_TEXTS: [&str; 3] = ["archived", "delivered", "saved"];
 /// Only 2f+1 members of each group run, so each sample has to work.
 const RUNNING_MEMBER_COUNT: u8 = 3;
 pub const ENTRY_RELAY: RelayId = RelayId { cascade: 0, group: 0, member: 0 };
 pub const EXIT_RELAY: RelayId = RelayId { cascade: 0, group: 1, member: 0 };
-
-pub fn build_spec() -> NetworkSpec {
-    let parameters = Parameters {
-        min_batch_size: 1,
-        max_batch_wait_ms: 500,
-        min_batch_interval_ms: 500,
-        ..Parameters::default()
-    };
-    NetworkSpec {
-        seed: Digest([1; 32]),
-        cascade_count: 1,
-        group_count: 2,
-        group_size: 4,
-        mailbox_count: 1,
-        parameters,
-        links: None,
-        bandwidth_mbit: None,
-        bucket_quota_bytes: None,
-    }
-}
 
 pub fn get_sample_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/samples-v1")

@@ -19,7 +19,7 @@ use qmix_crypto::{
 use qmix_lab::simulator::disk::{BulkWrite, Disk, enqueue_actions};
 use qmix_protocol::api::{InclusionQuery, InclusionResponse, Request, Response, SubmitResponse};
 use qmix_protocol::blob::{Blob, CHUNK_PACKET_COUNT};
-use qmix_protocol::committee::{Committee, Signer};
+use qmix_protocol::committee::Committee;
 use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::Parameters;
 use qmix_protocol::driver::{RequestId, StateMachine};
@@ -31,6 +31,8 @@ use qmix_protocol::{
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+use crate::member_configs::build_member_configs;
 
 pub const MIN_BATCH_SIZE: usize = 30;
 /// Every selector range has a bucket, so the output holds all cover.
@@ -88,25 +90,18 @@ impl Group {
             },
             ..NetworkSpec::generate_default()
         };
-        let directory = Arc::new(spec.build_directory(&spec.assign_loopback_addresses(1)));
-        assert_eq!(directory.bucket_count, bucket_count);
-        let committees = directory.cascades[0].build_committees(directory.network).unwrap();
+        let configs = build_member_configs(&spec);
+        assert_eq!(configs[0].1.directory.bucket_count, bucket_count);
+        let committee = configs[0].1.signer.committee.clone();
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let nodes = spec.list_relays().into_iter().map(|relay| {
-            let (committee, secret) = (committees[0].clone(), spec.derive_identity(relay).into());
-            let config = MemberConfig {
-                signer: Signer { committee, index: MemberIndex(relay.member), secret },
-                committees: committees.clone(),
-                parameters: spec.parameters.clone(),
-                directory: directory.clone(),
-            };
+        let nodes = configs.into_iter().map(|(_, config)| {
             let member =
                 Member::new(config.clone(), Default::default(), rng.random(), Time::default());
             Node { config, member: member.unwrap(), inputs: Vec::new(), disk: Disk::default() }
         });
         Self {
             nodes: nodes.collect(),
-            committee: committees[0].clone(),
+            committee,
             spec,
             rng,
             now: Time::default(),

@@ -6,6 +6,8 @@ mod cover;
 mod detectors;
 mod erasure;
 mod group;
+#[path = "../formats/member_configs.rs"]
+mod member_configs;
 mod mirror;
 mod network;
 mod replay;

@@ -1,27 +1,26 @@
 //! A cascade of two groups of four, whose members a test stops, wipes and starts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use qmix::devnet::{NetworkSpec, RelayId};
-use qmix_crypto::Digest;
+use qmix::devnet::NetworkSpec;
 use qmix_crypto::packet::{BODY_BYTES, sign_packet};
 use qmix_lab::simulator::disk::Disk;
 use qmix_protocol::api::{
     InclusionQuery, InclusionResponse, MemberStatus, Request, Response, SubmitResponse,
 };
 use qmix_protocol::blob::BlobId;
-use qmix_protocol::committee::Signer;
-use qmix_protocol::context::MemberConfig;
 use qmix_protocol::directory::Parameters;
-use qmix_protocol::driver::{DiskState, RequestId, StateMachine};
+use qmix_protocol::driver::{RequestId, StateMachine};
 use qmix_protocol::member::Member;
 use qmix_protocol::{Action, GroupIndex, Input, MemberIndex, Message, Peer, Time};
 use qmix_relay::monitoring::MemberDetails;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use crate::member_configs::build_member_configs;
+pub use crate::network_spec::build_parameters;
+use crate::network_spec::build_spec;
 use crate::node::Node;
 
 const STEP_DURATION: Duration = Duration::from_millis(50);
@@ -35,15 +34,6 @@ const fn list_members(group: u8) -> [Peer; 4] {
         Peer { group: GroupIndex(group), member: MemberIndex(member) }
     }
     [build_peer(group, 0), build_peer(group, 1), build_peer(group, 2), build_peer(group, 3)]
-}
-
-pub fn build_parameters() -> Parameters {
-    Parameters {
-        min_batch_size: 1,
-        max_batch_wait_ms: 500,
-        min_batch_interval_ms: 500,
-        ..Parameters::default()
-    }
 }
 
 /// Receives the sender, the receiver and the message, and returns whether to deliver it.
@@ -61,35 +51,9 @@ pub struct Cascade {
 impl Cascade {
     /// Returns once the cascade takes packets.
     pub fn start(parameters: Parameters) -> Self {
-        let spec = NetworkSpec {
-            seed: Digest([1; 32]),
-            cascade_count: 1,
-            group_count: 2,
-            group_size: 4,
-            mailbox_count: 1,
-            parameters,
-            links: None,
-            bandwidth_mbit: None,
-            bucket_quota_bytes: None,
-        };
+        let configs = build_member_configs(&NetworkSpec { parameters, ..build_spec() }).into_iter();
         let mut rng = ChaCha20Rng::seed_from_u64(1);
-        let directory = Arc::new(spec.build_directory(&spec.assign_loopback_addresses(1)));
-        let committees = directory.cascades[0].build_committees(directory.network).unwrap();
-        let build_node = |relay: RelayId| {
-            let peer = list_members(relay.group)[usize::from(relay.member)];
-            let committee = committees[peer.group.index()].clone();
-            let secret = spec.derive_identity(relay).into();
-            let config = MemberConfig {
-                signer: Signer { committee, index: peer.member, secret },
-                committees: committees.clone(),
-                parameters: spec.parameters.clone(),
-                directory: directory.clone(),
-            };
-            let (state, now) = (DiskState::default(), Time::default());
-            let member = Member::new(config.clone(), state, rng.random(), now).unwrap();
-            (peer, Node { config, member, disk: Disk::default(), inputs: Vec::new() })
-        };
-        let nodes = spec.list_relays().into_iter().map(build_node).collect();
+        let nodes = configs.map(|(peer, config)| (peer, Node::new(config, rng.random()))).collect();
         let mut cascade = Self {
             now: Time::default(),
             nodes,

@@ -3,6 +3,10 @@
 mod archives;
 mod cascade;
 mod copies;
+#[path = "../formats/member_configs.rs"]
+mod member_configs;
+#[path = "../formats/network_spec.rs"]
+mod network_spec;
 #[path = "../formats/node.rs"]
 mod node;
 mod outages;
