@@ -29,5 +29,5 @@ among 324 faults. All 2,804 saved tips arrived once.
 | A hung read of the records or secrets goes unnoticed. | Ruled out by `member_with_a_hung_read_refuses_tips`. |
 | Only cheaters assemble the certificate of a batch at a cascade's removal. | No loss, by reading: a batch after the drain holds only cover. Whether it can delay a `fetch` was not tested. |
 | A cascade nearly stopped under `withhold` at a load average of 1,500, or did not recover at 290 to 680. Two runs ended with undelivered tips after a shortened timeout. An exit group slowed down on virtual machines. | Not reached. All predate the present transfers, parity or admission window. |
-| Resuming pending tips once took 88 s in the black-box check, with seed 703972. | Not settled. In a repeat at load averages of 62 to 249, the buckets held all 1,037 saved tips. But one `fetch` exited with 1, "no exit group confirmed" the directory. The check restarts it only after "did not answer", so it failed with 263 tips unfetched, and waited for them. |
+| Resuming pending tips once took 88 s in the black-box check, with seed 703972. | Not settled. In a repeat at load averages of 62 to 249, the buckets held all 1,037 saved tips. That run failed through [a fault of the check](black-box-check-stops-fetching.md). |
 | The black-box check killed its own `fetch`, or counted tips too close to an outage's end. | In that repeat no `fetch` was killed, and all 166 tips in the outages' windows were refused. |

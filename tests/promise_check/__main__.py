@@ -20,7 +20,7 @@ from .clients import MAILBOX_WEIGHTS, Clients
 from .faults import FaultSchedule
 from .history import History
 from .links import MTU_BYTES, count_datagrams, create_links
-from .network import ADMISSION_RATES, Network, start_network, wait_until, write_specification
+from .network import Network, start_network, wait_until, write_specification
 from .replies import run_conversations
 from .summary import print_summary
 
@@ -69,7 +69,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--bandwidth-mbit",
         type=int,
-        choices=ADMISSION_RATES,
+        choices=[200, 400, 1000],
         default=1000,
         help="the stated and the actual bandwidth of each relay",
     )

@@ -25,6 +25,8 @@ LONG_TIMEOUT_SECONDS = "40"
 # The short timeouts interrupt `source send` between its post and its receipt.
 SEND_TIMEOUT_WEIGHTS = {LONG_TIMEOUT_SECONDS: 8, "0.5": 1, "1.5": 1}
 MAX_THREAD_COUNT = 400
+# The errors of `fetch` during a long and a short outage of the exit group.
+OUTAGE_ERRORS = ["did not answer", "no exit group confirmed"]
 
 
 def parse_delivery(mailbox: str, line: bytes) -> Delivery:
@@ -122,7 +124,7 @@ class Clients:
                 for line in fetch.stdout:
                     self.history.fetched.append(parse_delivery(mailbox, line))
                 message = fetch.stderr.read().decode()
-            if fetch.returncode != 0 and "did not answer" not in message:
+            if fetch.returncode != 0 and not any(text in message for text in OUTAGE_ERRORS):
                 self.history.errors.append(f"fetch exited with {fetch.returncode}: {message}")
                 return
 

@@ -17,8 +17,6 @@ from qmix_source.directory import Relay as RelayDescriptor
 
 MAILBOX_COUNT = 64
 POLL_INTERVAL_SECONDS = 0.2
-# The derived admission_rate for each bandwidth in Mbit/s, from docs/floods.md.
-ADMISSION_RATES = {200: 360, 400: 940, 1000: 3540}
 SPECIFICATION = """
 format_version = 1
 first_port = 7000
@@ -32,7 +30,7 @@ mailbox_count = {mailbox_count}
 bandwidth_mbit = {bandwidth_mbit}
 links = {{ delay_ms = [{delay_ms}], bandwidth_mbit = {bandwidth_mbit} }}
 # Replies are published when an epoch ends. The default of 600 s is longer than a run.
-parameters = {{ epoch_seconds = 40, admission_rate = {admission_rate} }}
+parameters = {{ epoch_seconds = 40 }}
 """
 
 
@@ -145,7 +143,6 @@ def write_specification(path: Path, seed: int, delay_ms: str, bandwidth_mbit: in
         mailbox_count=MAILBOX_COUNT,
         delay_ms=delay_ms.replace("-", ", "),
         bandwidth_mbit=bandwidth_mbit,
-        admission_rate=ADMISSION_RATES[bandwidth_mbit],
     )
     (path / "network.toml").write_text(text)
 

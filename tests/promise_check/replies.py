@@ -10,6 +10,7 @@ from itertools import cycle
 from pathlib import Path
 from threading import Event
 
+from .clients import OUTAGE_ERRORS
 from .history import EXIT_REFUSED, Conversation, History
 from .network import Network, wait_until
 
@@ -22,7 +23,7 @@ REPLY_INTERVAL_SECONDS = 10
 READ_INTERVAL_SECONDS = 5
 TIMEOUT_SECONDS = 180
 # The errors of `fetch` during an outage.
-EXPECTED_FETCH_ERRORS = ["did not answer", "a reply stays unconfirmed"]
+EXPECTED_FETCH_ERRORS = [*OUTAGE_ERRORS, "a reply stays unconfirmed"]
 
 
 def generate_text(rng: random.Random) -> str:
