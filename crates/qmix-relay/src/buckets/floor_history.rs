@@ -73,12 +73,26 @@ impl FloorHistory {
 
     /// Returns the last floors that are at least `age` old, or an empty list.
     pub fn find_floors(&self, age: Duration) -> Vec<BatchNumber> {
+        self.find_entry(age, 0)
+    }
+
+    /// Like [`Self::find_floors`], but the floors must also have one later entry for each hour of `age`. A
+    /// clock that changes while the relay is stopped adds no entries, and so cannot make them old.
+    pub fn find_expiry_vote(&self, age: Duration) -> Vec<BatchNumber> {
+        self.find_entry(age, (age.as_secs() / 3600) as usize)
+    }
+
+    fn find_entry(&self, age: Duration, min_later_entry_count: usize) -> Vec<BatchNumber> {
         let end_hour = compute_hour(age);
         if self.clock.lock().has_jumped() {
             return Vec::new();
         }
         let history = self.floors_by_hour.lock();
-        history.range(..end_hour).next_back().map(|(_, floors)| floors.clone()).unwrap_or_default()
+        let mut entries = history.iter().rev().skip(min_later_entry_count);
+        entries
+            .find(|&(&hour, _)| hour < end_hour)
+            .map(|(_, floors)| floors.clone())
+            .unwrap_or_default()
     }
 
     fn get_path(&self, hour: u64) -> PathBuf {

@@ -109,7 +109,8 @@ impl BucketStore {
         let (acknowledgements, acknowledgement_position) =
             self.lock_acknowledgements().list_after(saved.acknowledgement_position, usize::MAX);
         let certificates = self.lock_state().list_certificates();
-        let (floors, settled_floors) = (floors.clone(), self.lock_state().settled_floors.clone());
+        let (floors, settled_floors) =
+            (floors.clone(), Some(self.lock_state().settled_floors.clone()));
         let mut snapshot = Snapshot { floors, settled_floors, certificates, acknowledgements };
         if snapshot != saved.snapshot {
             self.volume.check_writable()?;

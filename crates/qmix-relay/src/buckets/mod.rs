@@ -209,11 +209,7 @@ impl BucketStore {
             backlog,
             archive,
             replies: Replies::new(path.join("replies"), signer)?,
-            state: Mutex::new(State {
-                is_snapshot_pending,
-                settled_floors: snapshot.settled_floors,
-                ..State::new(snapshot.floors)
-            }),
+            state: Mutex::new(State { is_snapshot_pending, ..State::new(snapshot.floors.clone()) }),
             acknowledgements: Mutex::new(acknowledgements),
             latest_certificate: watch::Sender::default(),
             read_threads: ThreadPool::new("bucket-read", READ_THREAD_COUNT)?,
@@ -230,8 +226,9 @@ impl BucketStore {
             tracing::warn!("cannot read {}; fetching its batch from other members", path.display());
         }
         store.insert_saved_certificates(snapshot.certificates);
-        // After a read error, the next start repeats this.
-        store.lower_settled_floors().ok();
+        if store.restore_settled_floors(snapshot.settled_floors, snapshot.floors).is_err() {
+            store.lock_state().is_snapshot_pending = true;
+        }
         Ok(Arc::new(store))
     }
 

@@ -28,8 +28,8 @@ impl BucketStore {
                 self.accept_acknowledgements(&[acknowledgement]);
             }
             self.insert_saved_certificates(snapshot.certificates);
-            let mut state = self.lock_state();
-            (state.settled_floors, state.is_snapshot_pending) = (snapshot.settled_floors, false);
+            self.restore_settled_floors(snapshot.settled_floors, snapshot.floors)?;
+            self.lock_state().is_snapshot_pending = false;
         }
         Ok(())
     }

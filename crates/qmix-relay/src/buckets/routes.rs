@@ -88,7 +88,7 @@ impl BucketStore {
             "sync" => Ok(encode(&self.answer_sync(&decode_request(body)?))),
             "past-floors" => {
                 let age = Duration::from_secs(decode_request(body)?);
-                Ok(encode(&self.floor_history.find_floors(age)))
+                Ok(encode(&self.floor_history.find_expiry_vote(age)))
             }
             "is-complete" => Ok(encode(&self.get_status().missing_data.is_none())),
             "last-certificates" => {

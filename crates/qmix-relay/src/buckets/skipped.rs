@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::BucketStore;
 use super::refill::{Purpose, run_concurrently};
-use super::state::BucketRange;
+use super::state::{BucketRange, Floors};
 
 #[derive(Default)]
 struct PeerQueue {
@@ -99,16 +99,26 @@ impl BucketStore {
         Ok(stored_batch.map_or(batch, |stored| batch.min(stored.previous().unwrap_or_default())))
     }
 
-    /// Lowers the settled floors below the stored pages, whose loss must not count as a deletion. Blocks.
-    pub(super) fn lower_settled_floors(&self) -> Result<()> {
-        let mut floors = self.lock_state().settled_floors.clone();
+    /// Sets the settled floors to `saved`, or derives them from the `floors` of an earlier release. Blocks.
+    pub(super) fn restore_settled_floors(
+        &self,
+        saved: Option<Floors>,
+        floors: Floors,
+    ) -> Result<()> {
+        let settled_floors = saved.map_or_else(|| self.derive_settled_floors(floors), Ok)?;
+        self.lock_state().settled_floors = settled_floors;
+        Ok(())
+    }
+
+    /// An earlier release took the absence of any page up to `floors` for final. The result stays below
+    /// the stored pages, whose loss must not count as a deletion.
+    fn derive_settled_floors(&self, mut floors: Floors) -> Result<Floors> {
         for (bucket, floor) in (0..).map(BucketIndex).zip(&mut floors.listed) {
             *floor = self.limit_to_absent_prefix(bucket, *floor)?;
         }
         let unlisted_bucket = BucketIndex(floors.listed.len() as u32);
         floors.unlisted = self.limit_to_absent_prefix(unlisted_bucket, floors.unlisted)?;
-        self.lock_state().settled_floors = floors;
-        Ok(())
+        Ok(floors)
     }
 
     pub(super) fn queue_skipped_range(&self, range: BucketRange, purpose: Purpose) {

@@ -50,8 +50,8 @@ const SCHEMA: &str = "
     CREATE TABLE floors (value BLOB NOT NULL);
     CREATE TABLE certificates (value BLOB NOT NULL);";
 /// Tables that a file of the current format may lack. `last_certificates` has the last batch that
-/// names each directory version, and `evictions` the highest batch whose retention has ended. An earlier
-/// release took the absence of any acknowledged page for final, so its floors become `settled_floors`.
+/// names each directory version, and `evictions` the highest batch whose retention has ended.
+/// `settled_floors` is empty until this release has saved a snapshot.
 const OPTIONAL_SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS last_certificates (
         directory_version INTEGER PRIMARY KEY, batch INTEGER NOT NULL, value BLOB NOT NULL
@@ -61,7 +61,7 @@ const OPTIONAL_SCHEMA: &str = "
         unix_seconds INTEGER NOT NULL, PRIMARY KEY (bucket, hour)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS evictions (last_batch INTEGER NOT NULL);
-    CREATE TABLE IF NOT EXISTS settled_floors AS SELECT value FROM floors;";
+    CREATE TABLE IF NOT EXISTS settled_floors AS SELECT value FROM floors LIMIT 0;";
 const RECORD_COLUMNS: &str =
     "bucket, first_batch, last_batch, page_index, page_count, byte_count, is_archived";
 
@@ -79,7 +79,8 @@ pub struct Record {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Snapshot {
     pub floors: Floors,
-    pub settled_floors: Floors,
+    /// `None` if `floors` are from a release that had no settled floors.
+    pub settled_floors: Option<Floors>,
     /// The certificates of the output files, and the latest one.
     pub certificates: Vec<BatchCertificate>,
     /// When saving, only those that have changed.
@@ -141,9 +142,12 @@ impl Backlog {
     /// Leaves out damaged floors and undecodable values, which the peers restore.
     pub fn load_snapshot(&self) -> Result<Snapshot> {
         self.0.run_operation(|connection| {
+            let has_settled_floors =
+                connection.prepare("SELECT 1 FROM settled_floors")?.exists([])?;
+            let settled_floors = load_floors(connection, "settled_floors")?;
             Ok(Snapshot {
                 floors: load_floors(connection, "floors")?,
-                settled_floors: load_floors(connection, "settled_floors")?,
+                settled_floors: has_settled_floors.then_some(settled_floors),
                 certificates: load_values(connection, "certificates")?,
                 acknowledgements: load_values(connection, "acknowledgements")?,
             })
@@ -153,7 +157,9 @@ impl Backlog {
     pub fn save_snapshot(&self, snapshot: &Snapshot) -> Result<()> {
         self.run_transaction(|connection| {
             save_floors(connection, "floors", &snapshot.floors)?;
-            save_floors(connection, "settled_floors", &snapshot.settled_floors)?;
+            if let Some(floors) = &snapshot.settled_floors {
+                save_floors(connection, "settled_floors", floors)?;
+            }
             connection.execute("DELETE FROM certificates", [])?;
             let mut insert = connection.prepare_cached("INSERT INTO certificates VALUES (?1)")?;
             for certificate in &snapshot.certificates {

@@ -4,10 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
+use qmix_protocol::{BatchNumber, MemberIndex};
 
-use super::harness::{Group, list_files};
+use super::harness::{Group, TIMEOUT, list_files};
 use crate::buckets::LIMITS;
 use crate::buckets::floor_history::FloorHistory;
 use crate::buckets::state::Floors;
@@ -46,4 +46,26 @@ async fn acknowledgement_while_the_clock_is_behind_expires_no_earlier_page() {
         let records = store.backlog.list_records(BucketIndex(0), BatchNumber(0), 9).unwrap();
         assert_eq!(records.len(), expected_count);
     }
+}
+
+/// One entry is all that remains of a first start with a clock that was corrected during a restart.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn floors_of_a_first_start_with_an_old_clock_are_no_vote_for_an_expiry() {
+    let mut group = Group::start(1);
+    let store = group.stop_store(1).await;
+    store.floor_history.record_floors(vec![BatchNumber(1)]).unwrap();
+    drop(store);
+    let hour_count = CLOCK_ERROR.as_secs() as i64 / 3600;
+    shift_history(&group.get_path(1).join("floor-history"), -hour_count);
+    group.start_store(1);
+    let (store, seconds) = (group.get_store(0), LIMITS.retention.as_secs());
+    let request_vote = async {
+        loop {
+            if let Some(vote) = store.query_peer(MemberIndex(1), "past-floors", &seconds).await {
+                break vote;
+            }
+        }
+    };
+    let vote: Vec<BatchNumber> = tokio::time::timeout(TIMEOUT, request_vote).await.unwrap();
+    assert_eq!(vote, []);
 }

@@ -25,12 +25,14 @@ async fn start_with_two_holders() -> Group {
     group
 }
 
-/// Makes the stopped `member` remember that bucket 0 had `floor` one retention period ago.
+/// Makes the stopped `member` remember that bucket 0 has had `floor` for one retention period.
 fn write_past_floor(group: &Group, member: usize, floor: u64) {
-    let (directory, hour) =
+    let (directory, first_hour) =
         (group.get_path(member).join("floor-history"), compute_hour(LIMITS.retention) - 1);
     fs::create_dir_all(&directory).unwrap();
-    fs::write(directory.join(hour.to_string()), encode(&vec![BatchNumber(floor)])).unwrap();
+    for hour in first_hour..compute_hour(Duration::ZERO) {
+        fs::write(directory.join(hour.to_string()), encode(&vec![BatchNumber(floor)])).unwrap();
+    }
 }
 
 async fn wait_for_page(group: &Group, batch: u64) {
