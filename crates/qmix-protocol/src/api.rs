@@ -321,8 +321,11 @@ pub struct MemberStatus {
     /// What the member must still fetch or verify.
     #[serde(default)]
     pub missing_data: Vec<MissingData>,
-    /// The first undecided batch.
+    /// The first undecided batch. It is 0 until a recovering member has its group's state.
     pub open_batch: BatchNumber,
+    /// The disk or a reply to the recovery check proves that the key ceremony has finished.
+    #[serde(default)]
+    pub has_ceremony_proof: bool,
     /// The leader of the open batch's current view, or of its first view during coin views.
     pub leader: MemberIndex,
     /// The epoch of the open batch.
@@ -370,5 +373,10 @@ impl MemberStatus {
     /// Returns whether the member counts toward its group's quorum.
     pub fn is_signing(&self) -> bool {
         !self.is_recovering && !self.is_abstaining
+    }
+
+    /// Returns whether the member knows of no end of the key ceremony.
+    pub fn is_in_ceremony(&self) -> bool {
+        self.open_batch == BatchNumber::CEREMONY && !self.has_ceremony_proof
     }
 }

@@ -182,15 +182,18 @@ fn saved_tip_arrives_after_all_links_were_down_for_many_epochs() {
     cascade.run_until(|cascade| cascade.get_status(EXIT[3]).retired_batch >= batch);
 }
 
-/// `qmix status` takes that batch for an unfinished key ceremony.
 #[test]
-#[should_panic(expected = "the member reports the batch of the ceremony")]
-fn known_issue_member_reports_the_ceremony_during_its_recovery_check() {
+fn member_reports_no_unfinished_ceremony_during_its_recovery_check() {
     let mut cascade = Cascade::start(build_parameters());
     cascade.deliver_packet();
     cascade.stop_members(&ENTRY);
-    cascade.restart_members(&ENTRY[..2]);
+    cascade.restart_members(&ENTRY[..1]);
+    assert!(!cascade.get_status(ENTRY[0]).is_in_ceremony());
+    // A member with an empty disk gets the proof from the reply of the first one.
+    cascade.replace_disk(ENTRY[1], Disk::default());
+    assert!(cascade.get_status(ENTRY[1]).is_in_ceremony());
     cascade.run_for_seconds(1);
-    let open_batch = cascade.get_status(ENTRY[0]).open_batch;
-    assert!(open_batch > BatchNumber::CEREMONY, "the member reports the batch of the ceremony");
+    for status in [ENTRY[0], ENTRY[1]].map(|peer| cascade.get_status(peer)) {
+        assert!(status.is_recovering && !status.is_in_ceremony());
+    }
 }

@@ -33,6 +33,7 @@ enum Phase {
 pub struct Member {
     context: Context,
     phase: Phase,
+    has_ceremony_proof: bool,
     is_disk_low: bool,
     is_disk_stalled: bool,
 }
@@ -47,8 +48,9 @@ impl Member {
     ) -> Result<Self, RecordError> {
         let mut context = Context::new(config, seed, now);
         let check = Box::new(RecoveryCheck::new(&mut context, &disk)?);
+        let has_ceremony_proof = check.has_ceremony_proof();
         let phase = Phase::Recovering { check, disk };
-        Ok(Self { context, phase, is_disk_low: false, is_disk_stalled: false })
+        Ok(Self { context, phase, has_ceremony_proof, is_disk_low: false, is_disk_stalled: false })
     }
 
     fn poll_recovery(&mut self) {
@@ -93,6 +95,7 @@ impl StateMachine for Member {
                 Input::Message { from, message: Message::Recovery(message) },
             ) if from.group == context.own_group() => {
                 check.handle_message(context, from.member, message);
+                self.has_ceremony_proof = check.has_ceremony_proof();
             }
             (_, Input::Request { id, request }) => {
                 context.actions.push(Action::Respond { id, response: refuse_request(&request) });
@@ -116,6 +119,7 @@ impl StateMachine for Member {
             cascade: committee.cascade,
             group: committee.group,
             member: self.context.own_index(),
+            has_ceremony_proof: self.has_ceremony_proof,
             ..MemberStatus::default()
         };
         if let Phase::Running(running) = &self.phase {

@@ -127,6 +127,11 @@ impl RecoveryCheck {
         self.highest_open_batch
     }
 
+    /// Returns whether the disk or a reply proves that the key ceremony has finished.
+    pub fn has_ceremony_proof(&self) -> bool {
+        self.highest_open_batch > BatchNumber::CEREMONY
+    }
+
     /// # Panics
     /// If [`Self::poll`] has not returned `Some`.
     pub fn into_watermarks(self) -> Watermarks {

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use qmix_client::source::get_unix_minute;
 use qmix_crypto::Digest;
 use qmix_protocol::api::MemberStatus;
-use qmix_protocol::{BatchNumber, CascadeId, Peer};
+use qmix_protocol::{CascadeId, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::buckets::BucketStatus;
@@ -132,8 +132,7 @@ async fn get_health(State(relay): State<RelayHandle>) -> (StatusCode, String) {
     for member in &members {
         let status = &member.status;
         let phase = member.find_recovery_reason().or_else(|| {
-            let is_in_ceremony = status.open_batch == BatchNumber::CEREMONY;
-            is_in_ceremony.then(|| "the key ceremony has not finished".into())
+            status.is_in_ceremony().then(|| "the key ceremony has not finished".into())
         });
         let problems = phase.iter().chain(member.iter_alarms());
         reasons.extend(problems.map(|reason| format!("cascade {}: {reason}", status.cascade)));

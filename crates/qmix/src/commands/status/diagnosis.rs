@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use qmix_crypto::LayerLayout;
 use qmix_protocol::api::{MemberStatus, RefusalReason};
 use qmix_protocol::directory::{Cascade, Directory, RelayDescriptor};
-use qmix_protocol::{BatchNumber, GroupIndex, MemberIndex, MemberSet, Peer};
+use qmix_protocol::{GroupIndex, MemberIndex, MemberSet, Peer};
 use qmix_relay::buckets;
 use qmix_relay::monitoring::{MemberDetails, RelayStatus};
 
@@ -142,7 +142,10 @@ impl Group<'_> {
             let reason = format!("{up_count} members are up, and a batch needs {quorum_size}");
             problems.push(Problem::new(NoQuorum, reason));
         }
-        if open_batch == BatchNumber::CEREMONY && self.iter_details().count() > self.fault_count() {
+        // Up to f members may have lost their disks, and up to f may claim a false proof.
+        let (in_ceremony, past_ceremony): (Vec<_>, Vec<_>) =
+            self.iter_details().partition(|details| details.status.is_in_ceremony());
+        if in_ceremony.len() > self.fault_count() && past_ceremony.len() <= self.fault_count() {
             problems.push(Problem::new(Ceremony, "the key ceremony has not finished"));
         }
         let is_down = !problems.is_empty();

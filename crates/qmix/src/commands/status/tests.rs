@@ -279,3 +279,28 @@ fn member_without_links_to_the_running_members_of_the_next_group_is_down() {
     assert_eq!(diagnose(7, 2, true).health, Health::Healthy);
     assert_eq!(list_member_kinds(&diagnose(7, 7, false), 1), []);
 }
+
+#[test]
+fn two_wiped_members_are_no_unfinished_ceremony_while_three_others_do_not_answer() {
+    let report = diagnose_group(|index, relay| {
+        if index < 2 {
+            relay.members[0].status.open_batch = BatchNumber::CEREMONY;
+        }
+        index < 4
+    });
+    assert!(!list_kinds(&report.cascades[0].groups[0].problems).contains(&Ceremony));
+}
+
+#[test]
+fn recovering_group_has_finished_its_ceremony_if_three_members_have_a_proof() {
+    for (proof_count, is_expected) in [(0, true), (2, true), (3, false), (7, false)] {
+        let report = diagnose_group(|index, relay| {
+            let has_ceremony_proof = index < proof_count;
+            relay.members[0].status =
+                MemberStatus { is_recovering: true, has_ceremony_proof, ..Default::default() };
+            true
+        });
+        let kinds = list_kinds(&report.cascades[0].groups[0].problems);
+        assert_eq!((report.health, kinds.contains(&Ceremony)), (Health::Down, is_expected));
+    }
+}
