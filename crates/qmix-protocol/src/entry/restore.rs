@@ -59,9 +59,7 @@ pub(super) fn restore_state(
         }
     }
     for lane in lanes.iter_epochs_mut().flat_map(|epoch| &mut epoch.lanes) {
-        if let Some(certificate) = &lane.certificate {
-            lane.insert_certified_header(context, certificate.header);
-        }
+        lane.restore_chain(context);
     }
     Ok(())
 }

@@ -74,7 +74,10 @@ impl EpochLanes {
 
     /// Keeps a block that no lane record names too, since a decision may cover it.
     pub fn restore_block(&mut self, block: Block) -> bool {
-        self.lanes.get_mut(block.header.lane.index()).is_some_and(|lane| lane.restore_block(block))
+        self.lanes
+            .get_mut(block.header.lane.index())
+            .map(|lane| lane.restore_block(block))
+            .is_some()
     }
 
     /// Returns whether the gateway lacks one of its uncertified blocks, which stalls its lane.

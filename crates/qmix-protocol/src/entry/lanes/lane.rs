@@ -50,6 +50,9 @@ pub struct Lane {
     pub complete_height: u64,
     /// At most one block per height. It matches `headers` wherever that has an entry.
     blocks: BTreeMap<u64, HeldBlock>,
+    /// Further stored blocks that a start found at the heights of `blocks`, by height and digest. A crash
+    /// can undo the deletion of a block that another has replaced.
+    forks: BTreeMap<(u64, Digest), HeldBlock>,
     /// Headers of certified blocks and their ancestors.
     headers: BTreeMap<u64, BlockHeader>,
     requested_receipts: BTreeSet<u64>,
@@ -80,6 +83,7 @@ impl Lane {
             retired_height: 0,
             complete_height: 0,
             blocks: BTreeMap::new(),
+            forks: BTreeMap::new(),
             headers: BTreeMap::new(),
             requested_receipts: BTreeSet::new(),
             signed_receipts: BTreeMap::new(),
@@ -97,15 +101,35 @@ impl Lane {
         self.certificate = certificate;
     }
 
-    /// Returns false if the height has a block already. That happens only if one of the two
-    /// replaced the other, and then no certificate depends on this member's copy.
-    pub fn restore_block(&mut self, block: Block) -> bool {
+    pub fn restore_block(&mut self, block: Block) {
         let (height, digest) = (block.header.height, block.header.compute_digest());
-        let is_vacant = !self.blocks.contains_key(&height);
-        if is_vacant {
-            self.blocks.insert(height, HeldBlock { block, digest, is_stored: true });
+        self.hold_block(height, HeldBlock { block, digest, is_stored: true });
+    }
+
+    /// Makes `held` the block at `height`, and keeps any previous one as a fork.
+    fn hold_block(&mut self, height: u64, held: HeldBlock) {
+        let previous = self.blocks.insert(height, held);
+        self.forks.extend(previous.map(|fork| ((height, fork.digest), fork)));
+    }
+
+    /// Makes the fork with `digest` the block at `height`, if there is one.
+    fn select_fork(&mut self, height: u64, digest: Digest) {
+        if let Some(fork) = self.forks.remove(&(height, digest)) {
+            self.hold_block(height, fork);
         }
-        is_vacant
+    }
+
+    /// Selects the restored blocks that the member has acknowledged, unless the certificate contradicts them.
+    pub fn restore_chain(&mut self, context: &mut Context) {
+        let mut digest = self.acknowledged.digest;
+        for height in (1..=self.acknowledged.height).rev() {
+            self.select_fork(height, digest);
+            let Some(block) = self.get_block(height) else { break };
+            digest = block.header.parent;
+        }
+        if let Some(certificate) = &self.certificate {
+            self.insert_certified_header(context, certificate.header);
+        }
     }
 
     fn write_record(&self, context: &mut Context) {
@@ -249,6 +273,7 @@ impl Lane {
     }
 
     fn delete_conflicting_block(&mut self, context: &mut Context, height: u64, digest: Digest) {
+        self.select_fork(height, digest);
         if let Some(held) = self.blocks.get(&height).filter(|held| held.digest != digest) {
             context.actions.push(Action::DeleteBlob(held.block.header.to_blob_id()));
             self.blocks.remove(&height);
@@ -388,6 +413,7 @@ impl Lane {
         let height = tip.height;
         let retained_blocks = self.blocks.split_off(&(height + 1));
         delete_blocks(context, mem::replace(&mut self.blocks, retained_blocks));
+        delete_blocks(context, self.forks.extract_if(.., |key, _| key.0 <= height));
         self.headers = self.headers.split_off(&(height + 1));
         self.requested_receipts = self.requested_receipts.split_off(&(height + 1));
         self.signed_receipts = self.signed_receipts.split_off(&(height + 1));
@@ -397,17 +423,20 @@ impl Lane {
     }
 
     pub fn delete_blocks_above_head(&mut self, context: &mut Context) {
-        delete_blocks(context, self.blocks.split_off(&(self.get_head().height + 1)));
+        let height = self.get_head().height;
+        delete_blocks(context, self.blocks.split_off(&(height + 1)));
+        delete_blocks(context, self.forks.extract_if(.., |key, _| key.0 > height));
     }
 
     /// Deletes all blocks and the record.
     pub fn delete(self, context: &mut Context) {
         Key::Lane(self.epoch, self.owner).delete(context);
         delete_blocks(context, self.blocks);
+        delete_blocks(context, self.forks);
     }
 }
 
-fn delete_blocks(context: &mut Context, blocks: BTreeMap<u64, HeldBlock>) {
-    let ids = blocks.values().map(|held| held.block.header.to_blob_id());
+fn delete_blocks<K>(context: &mut Context, blocks: impl IntoIterator<Item = (K, HeldBlock)>) {
+    let ids = blocks.into_iter().map(|(_, held)| held.block.header.to_blob_id());
     context.actions.extend(ids.map(Action::DeleteBlob));
 }

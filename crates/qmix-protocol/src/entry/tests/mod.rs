@@ -10,3 +10,4 @@ mod group;
 mod latency;
 mod progress;
 mod receipts;
+mod undone_deletions;
