@@ -6,7 +6,7 @@ use std::io;
 use bytes::Bytes;
 use qmix_protocol::blob::{Blob, BlobId, Manifest};
 use qmix_protocol::certificate::BatchCertificate;
-use qmix_protocol::driver::{BlobReader, DiskState, RecordKey, Secrets};
+use qmix_protocol::driver::{BlobReader, DiskState, RecordKey, Secrets, Table};
 use qmix_protocol::{Action, BatchNumber, Message, recovery};
 
 /// What survives a power loss.
@@ -18,7 +18,8 @@ pub struct Disk {
     /// The bucket store of an exit member.
     pub outputs: BTreeMap<BatchNumber, Blob>,
     pub certificates: BTreeMap<BatchNumber, BatchCertificate>,
-    /// The log index of the watermark that accompanied the last record write.
+    /// The log index of the watermark that accompanied the last record write. An abstaining member sends
+    /// none, so it is then the stored one.
     pub log_index: u64,
 }
 
@@ -55,16 +56,22 @@ impl Disk {
             Step::Action(action) => return Some(action),
             Step::Secrets(secrets) => self.secrets = secrets,
             Step::Records { changes, log_index } => {
-                self.log_index = log_index.unwrap_or(self.log_index);
                 for (key, value) in changes {
                     match value {
                         Some(value) => self.records.insert(key, value),
                         None => self.records.remove(&key),
                     };
                 }
+                self.log_index = log_index.unwrap_or_else(|| self.read_stored_log_index());
             }
         }
         None
+    }
+
+    /// Returns the first field of the recovery record.
+    fn read_stored_log_index(&self) -> u64 {
+        let record = self.records.get(&RecordKey { table: Table::Recovery, key: Vec::new() });
+        record.and_then(|bytes| bytes.first_chunk()).map_or(0, |bytes| u64::from_le_bytes(*bytes))
     }
 
     pub fn apply_bulk_write(&mut self, write: BulkWrite) {

@@ -197,3 +197,13 @@ fn member_reports_no_unfinished_ceremony_during_its_recovery_check() {
         assert!(status.is_recovering && !status.is_in_ceremony());
     }
 }
+
+/// The simulator's checker compares this index with the watermarks in the replies to a later check.
+#[test]
+fn disk_of_an_abstaining_member_is_newer_than_the_watermarks_of_its_previous_disk() {
+    let mut cascade = Cascade::start(build_parameters());
+    cascade.deliver_packet();
+    let previous_disk = cascade.replace_disk(EXIT[0], Disk::default());
+    cascade.run_until(|cascade| cascade.get_status(EXIT[0]).is_abstaining);
+    assert!(cascade.get_disk(EXIT[0]).log_index > previous_disk.log_index);
+}

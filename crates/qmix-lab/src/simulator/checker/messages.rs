@@ -9,7 +9,7 @@ use qmix_protocol::agreement::{self, Phase, ViewMessage};
 use qmix_protocol::blob::{Blob, BlobId};
 use qmix_protocol::message::{MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES};
 use qmix_protocol::transfer::ObjectId;
-use qmix_protocol::{BatchNumber, MemberIndex, Message, Peer, entry, handoff};
+use qmix_protocol::{BatchNumber, MemberIndex, Message, Peer, entry, handoff, recovery};
 
 use super::{BlockPosition, Checker};
 use crate::simulator::node::Node;
@@ -83,6 +83,9 @@ impl Checker {
                     Slot::Output(attestation.batch),
                     &attestation.summary.digest,
                 )?;
+            }
+            Message::Recovery(recovery::Message::Watermark(signed)) => {
+                self.rollbacks.observe_sent_watermark(node.peer, signed.watermark.log_index);
             }
             Message::Heartbeat(heartbeat) => ensure!(
                 !heartbeat.state.is_abstaining || self.rollbacks.is_rolled_back(node.peer),

@@ -18,8 +18,10 @@ struct Check {
 pub struct Rollbacks {
     /// The log index to which each member's disk was last rolled back.
     log_indexes: BTreeMap<Peer, u64>,
+    /// The highest log index of the watermarks that each member has sent.
+    sent_log_indexes: BTreeMap<Peer, u64>,
     checks: BTreeMap<Peer, Check>,
-    /// No honest reply to these members exceeded their disks, so they may sign twice.
+    /// These members' disks were old, but no honest reply exceeded them, so they may sign twice.
     undetected: BTreeSet<Peer>,
     detected_count: usize,
 }
@@ -31,9 +33,17 @@ impl Rollbacks {
 
     pub fn observe_start(&mut self, node: &Node) {
         self.checks.remove(&node.peer);
-        if self.log_indexes.get(&node.peer) == Some(&node.disk.log_index) {
+        let log_index = Some(&node.disk.log_index);
+        if self.log_indexes.get(&node.peer) == log_index
+            && self.sent_log_indexes.get(&node.peer) > log_index
+        {
             self.checks.insert(node.peer, Check::default());
         }
+    }
+
+    pub(super) fn observe_sent_watermark(&mut self, peer: Peer, log_index: u64) {
+        let highest = self.sent_log_indexes.entry(peer).or_default();
+        *highest = log_index.max(*highest);
     }
 
     pub fn observe_delivery(&mut self, sender: &Node, receiver: &Node, message: &Message) {
