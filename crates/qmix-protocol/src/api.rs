@@ -348,9 +348,9 @@ pub struct MemberStatus {
     #[serde(skip)]
     pub is_accepting_stamps: bool,
     /// The cascade is draining, this entry member acknowledges no further block, and every block
-    /// that it acknowledged is in a closed epoch.
+    /// that it acknowledged is in a closed epoch. Only a newer directory version can change that.
     pub is_drained: bool,
-    /// The group has decided an activation that this entry member cannot follow without its version.
+    /// This entry member follows an activation whose directory version it lacks.
     #[serde(skip)]
     pub is_activation_missing: bool,
     /// The open batch when the member first found itself drained. Later batches hold only cover.
@@ -373,6 +373,13 @@ impl MemberStatus {
     /// Returns whether the member counts toward its group's quorum.
     pub fn is_signing(&self) -> bool {
         !self.is_recovering && !self.is_abstaining
+    }
+
+    /// Clears `is_drained` unless the epoch's keys name `directory_version`. Until they do, members with an
+    /// earlier version could still decide an activation.
+    pub fn limit_drain_to_version(&mut self, directory_version: u64) {
+        self.is_drained &=
+            self.key_version_start.is_some_and(|(version, _)| version >= directory_version);
     }
 
     /// Returns whether the member knows of no end of the key ceremony.

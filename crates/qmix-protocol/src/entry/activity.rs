@@ -4,16 +4,16 @@
 //! members stop together, after a last batch of regular length. If some stopped sooner, the faulty
 //! ones could choose whose blocks still get 2f+1 acknowledgements.
 //!
-//! They also start together: a member whose directory has the cascade on standby follows a decided
-//! activation. The first epoch is active without a decision, so a standby cascade ends it at once.
-//!
-//! For a drained member a decision is not enough, since members with old directories can cause one.
-//! It starts once f+1 members state that a newer version than its own has the cascade active, and
-//! repeats that statement. Certificates need f+1 honest members, whose statements reach all others.
+//! They also start together: every member follows a decided activation, whatever its directory says.
+//! The first epoch is active without a decision, so a standby cascade ends it at once. A member also
+//! starts once f+1 members state that a newer version than its own has the cascade active, and repeats
+//! that statement, which shows its relay that it lacks a version.
 //!
 //! A member is *in service* from an activation until no member with an older directory can reverse
-//! the deactivation. It acknowledges blocks only in service, and is drained only afterwards. So once
-//! 2f+1 members are drained, no packet outside their decided batches is ever saved.
+//! the deactivation. It acknowledges blocks only in service. It reports that it is drained only
+//! afterwards, and only while the epoch's keys name its own version, so that an activation needs a newer
+//! one. So once 2f+1 members report that with the newest version, no packet outside their decided
+//! batches is ever saved.
 
 use std::time::Duration;
 
@@ -34,12 +34,14 @@ pub(super) struct Activity {
     /// The cascade's state in the member's directory.
     state: CascadeState,
     /// The version of that directory.
-    version: u64,
+    pub version: u64,
     /// See [`crate::health::OwnState::activation_version`].
     pub activation_version: u64,
-    /// In service, the member's `activation_version`, or the directory version with which it followed a
-    /// decided activation. It is durable.
+    /// In service, the member's `activation_version`, or a version that the keys must exceed before a member
+    /// that followed a decided activation leaves service. It is durable.
     pub active_version: Option<u64>,
+    /// The directory version with which the member last followed a decided activation.
+    followed_version: Option<u64>,
     earliest_drained_time: Time,
     /// The epoch of the open batch.
     pub epoch: Epoch,
@@ -61,6 +63,7 @@ impl Activity {
             version,
             activation_version,
             active_version,
+            followed_version: None,
             earliest_drained_time,
             epoch,
             stage,
@@ -79,14 +82,17 @@ impl Activity {
         let stated_version = view.activation_version.min(version.saturating_add(1));
         self.activation_version =
             self.activation_version.max(own_activation_version).max(stated_version);
-        // A drained member follows no decision, because the authority may have removed the cascade.
-        let is_following = self.state == CascadeState::Standby
+        let is_following = !self.is_active()
             && !self.is_in_service()
             && self.stage.is_active()
             && self.epoch > Epoch(0);
-        // The authority counts a drained member only if it has the newest version.
+        if is_following {
+            self.followed_version = Some(version);
+        }
         if self.is_active() || is_following || self.activation_version > version {
-            let version = version.max(self.activation_version);
+            // A draining version may be the newest, and must then complete the drain.
+            let version =
+                version.saturating_sub(self.is_draining().into()).max(self.activation_version);
             if self.active_version.replace(version) != Some(version) {
                 Key::ActiveVersion.put(context, &Record::ActiveVersion(version));
             }
@@ -127,7 +133,7 @@ impl Activity {
     /// Returns whether the member lacks a version that activates the cascade, or the group takes packets
     /// again after the member has drained.
     pub fn is_activation_missing(&self) -> bool {
-        let is_decided = !self.is_in_service() && self.stage.is_active() && self.epoch > Epoch(0);
+        let is_decided = self.followed_version == Some(self.version) && self.stage.is_active();
         (self.is_draining() && is_decided)
             || (!self.is_active() && self.activation_version > self.version)
     }

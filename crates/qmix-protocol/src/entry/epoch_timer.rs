@@ -30,7 +30,8 @@ const MAX_DIRECTORY_END_COUNT: u32 = 6;
 /// Ends epochs early until their keys name the version that added the newest mailbox key or reply
 /// cascade, since sources and newsrooms cannot use those before. Until they name the closure of a
 /// mailbox, a mirror and a gateway can conceal it from a source. No version says when a mailbox
-/// closed, so each one counts once there is such a mailbox.
+/// closed, so each one counts once there is such a mailbox. Each also counts in a draining cascade, whose
+/// members are drained only while the keys name their version.
 #[derive(Debug, Default)]
 struct DirectoryEnds {
     /// The directory version from which `required_version` was computed.
@@ -45,11 +46,12 @@ struct DirectoryEnds {
 }
 
 impl DirectoryEnds {
-    fn is_end_due(&mut self, directory: &Directory, keys: &EpochKeys) -> bool {
+    fn is_end_due(&mut self, directory: &Directory, keys: &EpochKeys, activity: &Activity) -> bool {
         if mem::replace(&mut self.known_version, directory.version) != directory.version {
+            let is_required = activity.is_draining() || has_closed_mailbox(directory);
             let versions = (directory.mailboxes.iter().map(|mailbox| mailbox.added_version))
                 .chain(directory.reply_cascades.iter().map(|cascade| cascade.added_version))
-                .chain(has_closed_mailbox(directory).then_some(directory.version));
+                .chain(is_required.then_some(directory.version));
             let version = versions.max().unwrap_or_default();
             let bucket_counts = directory.mailboxes.iter().map(|mailbox| mailbox.bucket.0 + 1);
             self.required_bucket_count = bucket_counts.max().unwrap_or_default();
@@ -180,14 +182,16 @@ impl EpochTimer {
     ) -> bool {
         // A recovering member keeps requesting batches until it gets its epoch end.
         if activity.is_draining() && !view.is_batch_requested && !activity.is_deactivating() {
-            // With older keys, a reactivated cascade would take tips for a retired mailbox.
+            // With older keys, the member does not count as drained, and a reactivated cascade would take
+            // tips for a retired mailbox.
             let directory = &context.config.directory;
-            let old_keys = view.epoch_keys.get(&activity.epoch).filter(|keys| {
-                keys.get_min_directory_version() < directory.version
-                    && has_closed_mailbox(directory)
-            });
+            let old_keys = view
+                .epoch_keys
+                .get(&activity.epoch)
+                .filter(|keys| keys.get_min_directory_version() < directory.version);
             let Some(keys) = old_keys else { return false };
-            return self.directory_ends.is_end_due(directory, keys) || self.is_expired(context);
+            return self.directory_ends.is_end_due(directory, keys, activity)
+                || self.is_expired(context);
         }
         let is_requested = self.requesters.accept_requests(context, view.abstaining_members);
         self.requested_batch_count = is_requested.then(|| self.requested_batch_count.unwrap_or(0));
@@ -196,8 +200,9 @@ impl EpochTimer {
             || view.stopped_lane_count > context.committee().fault_count();
         let (parameters, keys) = (&context.config.parameters, view.epoch_keys.get(&activity.epoch));
         (activity.is_deactivating() && self.deactivation_ends.try_reserve(context, self.opened_at))
-            || keys
-                .is_some_and(|keys| self.directory_ends.is_end_due(&context.config.directory, keys))
+            || keys.is_some_and(|keys| {
+                self.directory_ends.is_end_due(&context.config.directory, keys, activity)
+            })
             || (is_end_useful && self.recovery_ends.try_reserve(context, self.opened_at))
             || packet_count >= parameters.epoch_packet_count.into()
             || self.is_expired(context)

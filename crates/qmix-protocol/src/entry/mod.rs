@@ -423,6 +423,7 @@ impl Entry {
         status.is_activation_missing = self.activity.is_activation_missing();
         (status.drained_batch, status.key_version_start) =
             (self.drained_batch, self.key_version_start);
+        status.limit_drain_to_version(self.activity.version);
         status.alarms.extend(self.admission.describe_alarm());
     }
 }

@@ -87,13 +87,18 @@ impl MemberDetails {
 
 impl RelayHandle {
     pub fn get_status(&self) -> RelayStatus {
-        let members = self.list_members().into_iter().map(|member| MemberDetails {
-            status: MemberStatus::clone(&member.get_status()),
-            link_failures: member.transport.list_failures(),
-            backlogged_peers: member.transport.list_backlogged_peers(),
-            buckets: member.buckets.as_ref().map(|buckets| buckets.get_status()),
-        });
         let (directory_version, file) = (self.get_directory().version, self.gossip.get_file());
+        let members = self.list_members().into_iter().map(|member| {
+            let mut status = MemberStatus::clone(&member.get_status());
+            // The member's snapshot may predate that version.
+            status.limit_drain_to_version(directory_version);
+            MemberDetails {
+                status,
+                link_failures: member.transport.list_failures(),
+                backlogged_peers: member.transport.list_backlogged_peers(),
+                buckets: member.buckets.as_ref().map(|buckets| buckets.get_status()),
+            }
+        });
         RelayStatus {
             software_version: env!("CARGO_PKG_VERSION").into(),
             peer_protocol: String::from_utf8_lossy(PEER_PROTOCOL).into(),

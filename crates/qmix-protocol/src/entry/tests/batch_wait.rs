@@ -184,15 +184,22 @@ fn member_that_follows_a_false_statement_makes_the_other_drained_members_follow(
     assert!(group.nodes.iter().all(|node| node.entry.activity.is_in_service()));
 }
 
-/// Member 0 states a version between those of members 2 and 3, so only member 2 follows.
+/// Member 0 states a version between those of members 2 and 3, which only member 2 follows.
 #[test]
-#[should_panic(expected = "has 0 other senders")]
-fn known_issue_byzantine_member_chooses_the_senders_if_drained_members_have_different_versions() {
+fn byzantine_member_cannot_choose_the_senders_if_drained_members_have_different_versions() {
     let mut group = build_drained_group();
     group.set_cascade_state(0..0, Standby);
     group.set_cascade_state(3..4, Draining);
     group.false_activation_version = Some(group.nodes[3].context.config.directory.version);
     group.set_cascade_state(0..2, Active);
+    assert_enough_senders_once_active(group);
+}
+
+#[test]
+fn byzantine_member_cannot_choose_the_senders_while_one_member_has_the_next_drain() {
+    let mut group = build_drained_group();
+    group.set_cascade_state(0..3, Active);
+    group.set_cascade_state(3..4, Draining);
     assert_enough_senders_once_active(group);
 }
 

@@ -44,7 +44,7 @@ fn gateway_with_an_old_directory_saves_nothing_once_a_quorum_has_drained() {
 }
 
 #[test]
-fn drained_members_acknowledge_nothing_even_if_the_log_activates_the_cascade() {
+fn members_report_no_drain_while_an_older_version_can_activate_the_cascade() {
     let mut group = Group::new(16, build_parameters());
     group.set_cascade_state(0..MEMBER_COUNT, Draining);
     group.run_for_ms(75_000);
@@ -53,8 +53,46 @@ fn drained_members_acknowledge_nothing_even_if_the_log_activates_the_cascade() {
     group.set_cascade_state(0..2, Active);
     group.set_cascade_state(2..MEMBER_COUNT, Draining);
     group.false_activation_version = Some(u64::MAX);
-    group.run_until(|group| group.get_status(1).refusal.is_none());
-    assert_eq!(count_block_acknowledgements(&mut group), 1);
+    let has_drained_member =
+        |group: &Group| (2..MEMBER_COUNT).any(|index| group.get_status(index).is_drained);
+    group.run_step();
+    group.run_until(|group| {
+        assert!(!has_drained_member(group));
+        group.get_status(1).refusal.is_none()
+    });
+    let submission = group.submit_new_packet(1);
+    group.run_until(|group| group.is_saved(submission));
+    group.forced_reporters = Some(MemberSet(0b1110));
+    group.run_until(|group| !group.nodes[2].entry.activity.is_in_service());
+    group.run_for_ms(30_000);
+    group.run_until(has_drained_member);
+    assert_eq!(group.find_batches(submission).len(), 1);
+
+    // Member 0 now votes for an activation in every batch, and member 1 still has its version.
+    group.set_cascade_state(0..1, Active);
+    (group.forced_reporters, group.is_batch_requested) = (Some(MemberSet(0b0111)), true);
+    let decision_count = group.decisions.len();
+    group.run_until(|group| group.decisions.len() > decision_count + 3);
+    group.is_batch_requested = false;
+    assert!(group.decisions[decision_count..].iter().all(|item| !item.ledger.stage.is_active()));
+    assert_eq!(count_block_acknowledgements(&mut group), 0);
+}
+
+#[test]
+fn drained_cascade_is_drained_again_within_two_epochs_of_a_new_version() {
+    let mut group = Group::new(19, build_parameters());
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_for_ms(75_000);
+    let (epoch, drained_batch) =
+        (group.get_open_position().epoch, group.get_status(1).drained_batch);
+    group.set_cascade_state(0..0, Standby);
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_step();
+    assert!(!is_quorum_drained(&group));
+    group.run_for_ms(15_000);
+    assert!(is_quorum_drained(&group));
+    assert_eq!(group.get_open_position().epoch, epoch.next().next());
+    assert_eq!(group.get_status(1).drained_batch, drained_batch);
 }
 
 #[test]
@@ -182,7 +220,7 @@ fn group_that_restarts_with_a_draining_directory_closes_an_epoch_with_packets() 
         group.verify_promises();
         assert!(group.get_open_position().epoch > Epoch(0));
         group.run_for_ms(63_000);
-        assert_eq!(group.get_open_position().epoch, Epoch(1 + u64::from(has_record)));
+        assert_eq!(group.get_open_position().epoch, Epoch(2));
         assert!(is_quorum_drained(&group));
     }
 }
