@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use qmix_crypto::PublicIdentity;
 use qmix_protocol::api::{
     EpochTimestamps, InclusionResponse, MemberStatus, Refusal, RefusalReason, Request, Response,
     SubmitResponse,
@@ -27,6 +28,7 @@ pub struct RelayHandle {
     pub(crate) directory: watch::Receiver<Arc<Directory>>,
     pub(crate) gossip: Arc<Gossip>,
     pub(crate) services: Arc<Services>,
+    pub(crate) identity: Arc<PublicIdentity>,
 }
 
 impl RelayHandle {

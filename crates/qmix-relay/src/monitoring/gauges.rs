@@ -30,7 +30,7 @@ const MEMBER_GAUGES: &[MemberGauge] = &[
         |m| Some(m.status.lying_members.len() as u64)),
 ];
 
-/// Like [`MEMBER_GAUGES`]. The store of a removed cascade has these too.
+/// Like [`MEMBER_GAUGES`]. The store of a removed cascade and a member that has not started have these too.
 #[rustfmt::skip]
 const STORAGE_GAUGES: &[MemberGauge] = &[
     ("catching_up", "1 while the member does not sign or store everything",
@@ -63,12 +63,16 @@ pub fn encode_metrics(metrics: &Metrics, status: &RelayStatus, directory: &Direc
             }
             registry.register(name, help, family);
         };
-    let stores =
+    let mut stores =
         Vec::from_iter(status.removed_cascades.iter().map(|(&cascade, buckets)| MemberDetails {
             status: MemberStatus { cascade, ..MemberStatus::default() },
             buckets: Some(buckets.clone()),
             ..MemberDetails::default()
         }));
+    stores.extend(status.unstarted_cascades.iter().map(|&cascade| MemberDetails {
+        status: MemberStatus { cascade, is_recovering: true, ..MemberStatus::default() },
+        ..MemberDetails::default()
+    }));
     for (gauges, stores) in [(MEMBER_GAUGES, &[][..]), (STORAGE_GAUGES, &stores)] {
         for (name, help, get_value) in gauges {
             let members = status.members.iter().chain(stores);

@@ -49,6 +49,9 @@ pub struct RelayStatus {
     pub machine: Option<MachineStatus>,
     /// One for each cascade that the relay serves.
     pub members: Vec<MemberDetails>,
+    /// The cascades that list the relay, but whose member has not started.
+    #[serde(default)]
+    pub unstarted_cascades: Vec<CascadeId>,
     /// The bucket stores of the removed cascades that the relay serves.
     #[serde(default)]
     pub removed_cascades: BTreeMap<CascadeId, BucketStatus>,
@@ -87,7 +90,12 @@ impl MemberDetails {
 
 impl RelayHandle {
     pub fn get_status(&self) -> RelayStatus {
-        let (directory_version, file) = (self.get_directory().version, self.gossip.get_file());
+        let (directory, file) = (self.get_directory(), self.gossip.get_file());
+        let directory_version = directory.version;
+        let unstarted_cascades = directory.cascades.iter().filter(|cascade| {
+            self.get_member(cascade.id).is_none()
+                && cascade.iter_members().any(|relay| relay.identity == *self.identity)
+        });
         let members = self.list_members().into_iter().map(|member| {
             let mut status = MemberStatus::clone(&member.get_status());
             // The member's snapshot may predate that version.
@@ -108,6 +116,7 @@ impl RelayHandle {
             disk: self.services.disk.get_status(),
             machine: MachineStatus::measure(self.get_egress_byte_count()),
             members: members.collect(),
+            unstarted_cascades: unstarted_cascades.map(|cascade| cascade.id).collect(),
             removed_cascades: self.services.custody.get_statuses(),
         }
     }
@@ -126,7 +135,10 @@ pub(crate) fn build_router() -> Router<RelayHandle> {
 async fn get_health(State(relay): State<RelayHandle>) -> (StatusCode, String) {
     let status = relay.get_status();
     let mut reasons = Vec::from_iter(status.find_custody_reason());
-    let RelayStatus { disk, members, .. } = status;
+    let RelayStatus { disk, members, unstarted_cascades, .. } = status;
+    for id in unstarted_cascades {
+        reasons.push(format!("cascade {id}: the member has not started; see the relay's log"));
+    }
     if members.is_empty() {
         reasons.push("the relay runs no member of any cascade".into());
     }

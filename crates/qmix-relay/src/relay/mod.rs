@@ -113,6 +113,7 @@ impl Relay {
             gossip: gossip.clone(),
             members: member_receiver,
             directory: directory_receiver,
+            identity: identity.get_public().into(),
             services: services.clone(),
         };
         let supervisor = Supervisor {

@@ -1,6 +1,7 @@
 //! The routes for operators.
 
 use qmix_client::connection::Connection;
+use qmix_protocol::directory::Cascade;
 use qmix_protocol::driver::Event;
 use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch};
 
@@ -35,6 +36,26 @@ async fn routes_report_links_events_and_the_reason_for_bad_health() {
     }
     // The response above changed a counter, which must not be visible yet.
     assert_eq!(connection.get("/metrics", 1 << 16).await.unwrap(), metrics);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn health_and_metrics_report_a_member_that_cannot_start() {
+    let mut network = Network::new();
+    let (relay, _probe) = network.start_relay(0).await;
+    let handle = relay.get_handle();
+    let task = tokio::spawn(relay.run_until(std::future::pending()));
+    std::fs::write(handle.services.disk.get_cascade_directory(CascadeId(1)), "").unwrap();
+    let cascades = &mut network.directory.cascades;
+    cascades.push(Cascade { id: CascadeId(1), ..cascades[0].clone() });
+    network.publish_directory();
+    wait_until("the new version", || handle.get_directory().version == 2).await;
+
+    let mut connection = Connection::open(network.get_descriptor(0), None).await.unwrap();
+    let error = connection.get("/health", 1 << 16).await.unwrap_err().to_string();
+    assert!(error.contains("cascade 1: the member has not started"), "{error}");
+    let metrics = connection.get("/metrics", 1 << 16).await.unwrap();
+    assert!(String::from_utf8_lossy(&metrics).contains(r#"qmix_catching_up{cascade="1"} 1"#));
+    task.abort();
 }
 
 #[test]
