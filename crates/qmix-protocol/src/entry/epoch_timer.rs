@@ -142,7 +142,10 @@ impl Requesters {
 
 #[derive(Debug, Default)]
 pub(super) struct EpochTimer {
+    /// The opening of the epoch, or the member's start if that was later.
     opened_at: Time,
+    /// The number of batches decided in this epoch.
+    batch_count: u64,
     recovery_ends: EarlyEnds,
     requesters: Requesters,
     deactivation_ends: EarlyEnds,
@@ -156,7 +159,9 @@ impl EpochTimer {
         Self { opened_at: now, ..Self::default() }
     }
 
-    pub fn handle_batch_opened(&mut self, context: &Context, is_new_epoch: bool) {
+    /// `batch_count` batches of its epoch precede the batch.
+    pub fn handle_batch_opened(&mut self, context: &Context, is_new_epoch: bool, batch_count: u64) {
+        self.batch_count = batch_count;
         self.requested_batch_count =
             self.requested_batch_count.filter(|_| !is_new_epoch).map(|count| count + 1);
         if is_new_epoch {
@@ -210,6 +215,10 @@ impl EpochTimer {
 
     fn is_expired(&self, context: &mut Context) -> bool {
         let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
-        context.is_due(self.opened_at + epoch_duration)
+        // The batches give a lower bound on the epoch's age that survives a restart.
+        let interval_count = self.batch_count.saturating_sub(1).try_into().unwrap_or(u32::MAX);
+        let min_age =
+            context.config.parameters.get_min_batch_interval().saturating_mul(interval_count);
+        min_age >= epoch_duration || context.is_due(self.opened_at + epoch_duration)
     }
 }

@@ -552,7 +552,8 @@ impl Entry {
     fn open_batch(&mut self, context: &mut Context, batch: BatchNumber, ledger: &EntryLedger) {
         let is_new_epoch = ledger.epoch != self.open.epoch;
         self.batch_timer.handle_batch_opened(context.now, batch, is_new_epoch);
-        self.epoch_timer.handle_batch_opened(context, is_new_epoch);
+        let batch_count = batch.0.saturating_sub(ledger.first_batch.0);
+        self.epoch_timer.handle_batch_opened(context, is_new_epoch, batch_count);
         self.open = ledger.get_position(batch);
         (self.reporters, self.reported_since) = (MemberSet::EMPTY, None);
         self.update_activity(context, |activity, _| activity.handle_batch_opened(ledger));

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use super::group::{Group, MEMBER_COUNT, build_parameters, build_short_epoch_parameters};
 use crate::api::{RefusalReason, SubmitResponse};
+use crate::directory::Parameters;
 use crate::entry::Message;
 use crate::ids::{Epoch, MemberIndex, MemberSet};
 
@@ -112,7 +113,7 @@ fn count_early_ends(get_requester: fn(u64) -> MemberIndex) -> u32 {
             early_end_count += u32::from(duration < epoch_seconds && seconds >= 10 * epoch_seconds);
         }
         for node in &mut group.nodes {
-            node.entry.epoch_timer.handle_batch_opened(&node.context, is_end);
+            node.entry.epoch_timer.handle_batch_opened(&node.context, is_end, 0);
         }
     }
     early_end_count
@@ -127,4 +128,31 @@ fn requests_to_one_member_after_another_do_not_multiply_early_ends() {
 #[test]
 fn member_that_claims_to_recover_for_ever_stops_shortening_epochs() {
     assert_eq!(count_early_ends(|_| MemberIndex(3)), 0);
+}
+
+/// Restarts one member every 4 s for 60 s, in epochs of 30 s.
+fn expect_epoch_end_despite_restarts(has_packets: bool) {
+    let mut group = Group::new(21, Parameters { epoch_seconds: 30, ..Parameters::default() });
+    for index in 0..15 {
+        group.crash_member(index % MEMBER_COUNT);
+        group.restart_member(index % MEMBER_COUNT);
+        for _ in 0..4 {
+            if has_packets {
+                group.submit_new_packet(index % MEMBER_COUNT);
+            }
+            group.run_for_ms(1000);
+        }
+    }
+    assert!(group.get_open_position().epoch > Epoch(0), "the epoch has not ended");
+}
+
+#[test]
+fn epoch_ends_while_members_restart_in_turn() {
+    expect_epoch_end_despite_restarts(true);
+}
+
+#[test]
+#[should_panic(expected = "the epoch has not ended")]
+fn known_issue_idle_epoch_does_not_end_while_members_restart_in_turn() {
+    expect_epoch_end_despite_restarts(false);
 }
