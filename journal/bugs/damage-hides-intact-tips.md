@@ -12,5 +12,8 @@
 `flipped_type_of_the_long_tip_column_neither_hides_nor_repeats_a_tip`, and in both browsers
 `test_damaged_row_header_hides_no_other_tip` and `test_failed_list_request_is_reported_until_it_succeeds`.
 
-**Open.** SQLite reads a row to delete its index entries, so a row with a damaged header cannot be deleted. A backup and a
-restore remove it (`known_issue_tip_with_a_damaged_row_header_cannot_be_deleted`).
+**Deletion.** SQLite reads a row to find its index entries, so a row with a damaged header could not be deleted. After that
+error, the deletion now overwrites the row with the values that the indexes have, through an alias of the table that has no
+index, and then deletes it in the same transaction. That scans four indexes. The tests are
+`tip_with_a_damaged_row_header_is_deleted_and_leaves_an_intact_file` and
+`deletion_of_a_row_with_a_damaged_header_changes_no_other_tip`.

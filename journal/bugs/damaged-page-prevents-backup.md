@@ -18,5 +18,14 @@
   `printed_tip_with_a_raised_row_id_is_not_printed_again_without_a_mark`.
 - **Other instances:** A damaged page of either copy of the data key kept the inbox from opening, and one of `key_file`
   failed the check of its owner. Both are now skipped.
-- **Open:** The schema and the table `keys` have no second copy. Without them, no command can read the rows or tell whose
-  they are (`known_issue_inbox_whose_list_of_keys_is_damaged_has_no_backup`).
+- **The list of keys:** If it is unreadable, `backup` accepts any key file that is not known as another mailbox's. The next
+  follower adds the keys again, perhaps under other ids. So the salvage drops their cursors, which can report a false gap,
+  and their threads show as those of a replaced key
+  (`inbox_whose_list_of_keys_is_damaged_has_a_backup_and_gives_no_key_the_records_of_another`).
+- **The schema:** Each command compares its texts with those of a new inbox, and restores a changed one
+  (`changed_text_in_the_schema_is_repaired`).
+- **Dismissed notices:** The first salvage gave them new ids, so they returned
+  (`salvage_does_not_bring_a_dismissed_notice_back`).
+- **Open:** That repair needs the rows of the schema, which alone say where each table starts. After damage to their page
+  headers, row headers or page numbers, the inbox may not open
+  (`known_issue_inbox_whose_first_page_is_lost_has_no_backup`).

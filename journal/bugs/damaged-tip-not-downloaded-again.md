@@ -17,7 +17,8 @@
     is now also verified by its hash in the new table, and a rescan takes only flagged entries, whatever the other
     hashes say (`lost_hashes_repeat_no_tip_and_bring_no_deleted_one_back`).
   - The rescan resumed the download for a retired key, and reported the batches since its retirement as a gap. Such a
-    key is no longer rescanned, so its damaged tips stay damaged (`rescan_of_a_complete_key_reports_no_gap`,
-    `known_issue_damaged_tip_of_a_retired_key_is_not_downloaded_again`).
+    key was then not rescanned at all. It now gets a follower that ends at the key's cursor, acknowledges nothing and
+    records no notice (`rescan_of_a_complete_key_reports_no_gap`,
+    `damaged_tip_of_a_retired_key_is_downloaded_again_and_a_later_tip_is_not`).
 - **Open:** `fetch` prints the new copy although it may have printed the old one. Its cursor passes a damaged or lost tip
   like a printed one, so omitting the copy could omit the tip (`known_issue_damaged_tip_is_printed_again_with_a_mark`).

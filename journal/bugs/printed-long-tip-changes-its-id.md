@@ -8,3 +8,9 @@
 - **Cost:** The reader of an export can add a part to such a tip, if it has no reply key, as with 0.3. An identifier
   that only `list` or `export` of 0.3 has shown still changes, since they record nothing.
 - **Test:** `incomplete_tip_that_0_3_has_printed_keeps_its_identifier`.
+- **Open, and no fix is possible:** A model tester of the operator's tools saw the identifier change after the restore of a
+  backup that predates the tip. Within 0.4 it does not (`long_tip_has_the_same_identifier_in_every_inbox`). But take two lost
+  inboxes with that backup, one upgraded before the tip arrived and one after. They printed different identifiers, and the
+  backup and the relays are the same for both, so a restored inbox is wrong for one. Printing both identifiers would let the
+  reader of an export [forge parts](long-tip-parts-can-be-forged.md) again. The repeat has `may_repeat`
+  (`known_issue_long_tip_that_0_3_has_printed_gets_another_identifier_after_a_restore`).

@@ -1,5 +1,6 @@
 """The newsroom's commands with a full disk, a slow reader, a signal or each other."""
 
+import fcntl
 import json
 import os
 import resource
@@ -317,6 +318,50 @@ def test_successor_of_an_inbox_that_a_process_still_has_open_is_intact(
         output = run_successfully("fetch", "--json", "--config", devnet.config, *files)
     assert len(parse_numbers(output)) == 20 * is_restored
     assert len(run_successfully("list", "--json", *files[2:]).splitlines()) == 20 * is_restored
+
+
+def test_terminated_serve_leaves_no_log_although_a_thread_still_uses_the_inbox(
+    devnet: Devnet, files: list[Argument], tmp_path: Path
+) -> None:
+    run_successfully("backup", *files, "--output", tmp_path / "backup")
+    command = [BINARY, "newsroom", "serve", "--config", devnet.config, *files]
+    with (tmp_path / "inbox-acknowledged").open("a") as lock:
+        # The thread that records an acknowledgement waits for this lock, and holds the inbox.
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                _, url = next(iter(process.stdout or [])).split()
+                for _ in range(20):
+                    urllib.request.urlopen(f"{url}api/status").close()
+            finally:
+                process.terminate()
+    assert (process.returncode, (tmp_path / "inbox-wal").exists()) == (0, False)
+    (tmp_path / "inbox").unlink()
+    run_successfully("restore", "--input", tmp_path / "backup", *files)
+
+
+def test_inbox_with_an_unreadable_page_has_a_backup(files: list[Argument], tmp_path: Path) -> None:
+    # Each tip takes a page.
+    insert_tips(tmp_path / "inbox", [f"tip {index}." * 500 for index in range(3)])
+    library, source = tmp_path / "fault.so", Path(__file__).with_name("unreadable_text.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    command = [BINARY, "newsroom", "backup", *files, "--output", tmp_path / "backup"]
+    environment = os.environ | {"LD_PRELOAD": str(library), "UNREADABLE_TEXT": "tip 1."}
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    assert (result.returncode, "inbox is damaged" in result.stderr) == (1, True), result.stderr
+    (tmp_path / "inbox").unlink()
+    run_successfully("restore", "--input", tmp_path / "backup", *files)
+    assert sorted(parse_numbers(run_successfully("list", "--json", *files[2:]))) == [1, 3]
+
+
+def test_export_of_a_search_reports_a_tip_whose_searched_word_is_damaged(
+    files: list[Argument], tmp_path: Path
+) -> None:
+    insert_tips(tmp_path / "inbox", ["audit", "audit"])
+    with closing(sqlite3.connect(tmp_path / "inbox", isolation_level=None)) as database:
+        database.execute("UPDATE tips SET (body, received_at) = ('audio', -1) WHERE sequence = 1")
+    result = run_command("export", *files[2:], "--search=audit", "--output", tmp_path / "tips.csv")
+    assert (result.returncode, "tip 1 has changed" in result.stderr) == (1, True)
 
 
 def test_fetch_marks_tips_as_repeats_until_a_restored_inbox_has_caught_up(

@@ -1,15 +1,15 @@
 //! A backup is a copy of an inbox's database with another application id and a table for the keys.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rusqlite::backup::{Backup, StepResult};
-use rusqlite::{Connection, ErrorCode, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
 use zeroize::Zeroizing;
 
 use super::inbox::encryption::unlock_cipher;
-use super::inbox::recovery::{mark_as_restored, repair_copy};
+use super::inbox::recovery::{mark_as_restored, rebuild_in_memory, repair_copy};
 use super::inbox::schema::{APPLICATION_ID, FORMAT_VERSION, read_format};
-use super::inbox::{connect_to_file, remove_stale_index};
+use super::inbox::{build_sidecar_path, connect_to_file, remove_stale_files};
 use super::passphrase::Cipher;
 use super::{Inbox, KeyRing, NewsroomError, NewsroomKey, Passphrase, drain_spool};
 use crate::files::{FileError, TemporaryFile, create_secret_file, persist_new_file};
@@ -34,11 +34,21 @@ pub fn write_backup(
     inbox.verify_owner(&keys)?;
     // The relays may have deleted the spooled entries.
     let drain_error = drain_spool(keys.clone(), inbox).err();
-    // SQLite's own check does not see a changed text. This one also requests such a tip again, so it
-    // precedes the copy.
-    let tip_error = inbox.visit_tips(|_| Ok::<_, NewsroomError>(())).err();
+    // SQLite's own check does not see a changed text. These also request it again, so they
+    // precede the copy.
+    let tip_error = inbox.verify_tips().and(inbox.verify_reply_keys()).err();
     let (file, to_error) = (create_secret_file(path)?, NewsroomError::for_database(path));
     let copy = inbox.run(|source| Ok(copy_database(source, &file, report_progress)))?;
+    let (copy, read_damage) = match copy {
+        Err(error) if is_read_error(&error) => {
+            let cipher = inbox.cipher.as_deref();
+            let mut rows =
+                inbox.run(|source| rebuild_in_memory(&*source.transaction()?, cipher))?;
+            file.as_file().set_len(0).map_err(NewsroomError::for_path(path))?;
+            (copy_database(&mut rows, &file, drop), Some(error.to_string()))
+        }
+        copy => (copy, None),
+    };
     let mut copy = copy.map_err(&to_error)?;
     // This completes the erasure of the tips that were deleted during the copy.
     inbox.truncate_log();
@@ -61,7 +71,7 @@ pub fn write_backup(
     write_keys().map_err(&to_error)?;
     drop(copy);
     persist_new_file(file, path)?;
-    let damage = damage.map(|damage| {
+    let damage = read_damage.or(damage).map(|damage| {
         let path = inbox.path().display();
         format!("{path} is damaged ({damage}), and the backup has its readable rows; restore it")
     });
@@ -104,16 +114,19 @@ pub fn restore_inbox(
     passphrase: Option<&Passphrase>,
     report_progress: impl FnMut(f64),
 ) -> Result<Inbox, NewsroomError> {
-    // SQLite would apply the log of an earlier inbox to the restored one.
-    let log_path = PathBuf::from(format!("{}-wal", inbox_path.display()));
-    if log_path.exists() && !inbox_path.exists() {
-        return Err(FileError::Exists { path: log_path }.into());
+    // The log may have the last commits of an inbox that was moved without it.
+    let log_path = build_sidecar_path(inbox_path, "wal");
+    if log_path.metadata().is_ok_and(|log| log.len() > 0) && !inbox_path.exists() {
+        let reason = "this log has the last changes of the inbox that had this path; if you have \
+                      moved that inbox, rename the log to its new path with the ending -wal, or \
+                      else delete the log";
+        return Err(FileError::invalid(&log_path, reason).into());
     }
     let to_error = NewsroomError::for_database(path);
     let absolute_path = path.canonicalize().map_err(NewsroomError::for_path(path))?;
     let mut backup = Connection::open_with_flags(absolute_path, OpenFlags::SQLITE_OPEN_READ_ONLY)
         .map_err(&to_error)?;
-    let (keys, cipher) = read_keys(&backup, path, passphrase)?;
+    let (keys, cipher) = read_keys(&backup, path, passphrase, existing_keys)?;
     if existing_keys.is_some_and(|existing| !keys.keys.iter().all(|key| existing.contains_key(key)))
     {
         return Err(FileError::Exists { path: key_path.into() }.into());
@@ -137,7 +150,7 @@ pub fn restore_inbox(
         Some(ErrorCode::DiskFull) => NewsroomError::for_database(inbox_path)(cause),
         _ => to_error(cause),
     })?;
-    remove_stale_index(inbox_path)?;
+    remove_stale_files(inbox_path)?;
     persist_new_file(file, inbox_path)?;
     let inbox = Inbox::unlock(inbox_path, passphrase)?;
     if let Err(error) = inbox.delete_withdrawn_replies() {
@@ -153,6 +166,7 @@ fn read_keys(
     backup: &Connection,
     path: &Path,
     passphrase: Option<&Passphrase>,
+    existing_keys: Option<&KeyRing>,
 ) -> Result<(KeyRing, Option<Cipher>), NewsroomError> {
     let to_error = NewsroomError::for_database(path);
     let cipher = match read_format(backup).map_err(&to_error)? {
@@ -165,22 +179,38 @@ fn read_keys(
         _ => return Err(FileError::invalid(path, "the file is not a newsroom backup").into()),
     };
     let read_rows = || -> rusqlite::Result<Vec<Zeroizing<Vec<u8>>>> {
-        let mut query = backup.prepare("SELECT seed FROM secret_key ORDER BY rowid")?;
+        let mut query =
+            backup.prepare("SELECT CAST(seed AS BLOB) FROM secret_key ORDER BY rowid")?;
         query.query_map([], |row| row.get(0).map(Zeroizing::new))?.collect()
     };
-    let decode_key = |copies: &[Zeroizing<Vec<u8>>]| {
-        let bytes = copies.last().filter(|&last| *last == copies[0])?;
+    let decode_copy = |bytes: &Zeroizing<Vec<u8>>| {
         let seed = match &cipher {
             Some(cipher) => cipher.decrypt(bytes)?.into(),
             None => bytes.clone(),
         };
         seed[..].try_into().ok().map(NewsroomKey::from_seed)
     };
+    let is_confirmed = |key: &NewsroomKey| {
+        let (sql, public_key) = ("SELECT 1 FROM keys WHERE sealing_key = ?1", key.get_public());
+        cipher.is_some()
+            || existing_keys.is_some_and(|existing| existing.contains_key(key))
+            || backup.query_row(sql, [public_key.sealing_key.0], |_| Ok(())).is_ok()
+    };
+    let decode_key = |copies: &[Zeroizing<Vec<u8>>]| {
+        let are_equal = copies.last() == copies.first();
+        copies.iter().filter_map(decode_copy).find(|key| are_equal || is_confirmed(key))
+    };
     let keys: Option<Vec<_>> = read_rows().map_err(to_error)?.chunks(2).map(decode_key).collect();
     let keys = (keys.filter(|keys| !keys.is_empty()))
         .ok_or_else(|| FileError::invalid(path, "a key in the backup is damaged"))?;
     let passphrase = cipher.as_ref().and(passphrase.cloned());
     Ok((KeyRing { keys, passphrase, path: None }, cipher))
+}
+
+/// Disks, and file systems with checksums, report a damaged page in this way.
+fn is_read_error(error: &rusqlite::Error) -> bool {
+    let code = error.sqlite_error().map(|error| error.extended_code.get());
+    matches!(code, Some(ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_CORRUPTFS | ffi::SQLITE_CORRUPT))
 }
 
 /// Copies one snapshot of `source` into `file`, and returns a connection to the copy.

@@ -43,6 +43,14 @@ pub(super) enum Opening {
     Never,
 }
 
+/// What a follower downloads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scope {
+    AllBatches,
+    /// For a key that gets no more tips. The follower acknowledges nothing and records no notice.
+    OnlyRescan,
+}
+
 impl Follower {
     /// Starts to fill `inbox` with the tips for `key`. Must be called in a Tokio runtime.
     pub fn start(
@@ -82,13 +90,14 @@ impl Follower {
         let add_entry =
             |(key, inbox)| find_mailbox(&directory, &key).map(|item| (item, key, inbox));
         let mailboxes = mailboxes.into_iter().map(add_entry).collect::<Result<_, _>>()?;
-        Self::start_tasks(network, mailboxes, opening)
+        Self::start_tasks(network, mailboxes, opening, Scope::AllBatches)
     }
 
     pub(super) fn start_tasks(
         network: &ExitNetwork,
         mailboxes: Vec<(&Mailbox, NewsroomKey, Inbox)>,
         opening: Opening,
+        scope: Scope,
     ) -> Result<Self, NewsroomError> {
         let directory = network.get_directory();
         let (mut buckets, mut recipients, mut returned_sequences) = (vec![], vec![], vec![]);
@@ -98,7 +107,11 @@ impl Follower {
             added_version = added_version.min(mailbox.added_version);
             let inbox = inbox.bind_key(&directory, mailbox)?.inbox;
             inbox.reserve_deletion_space();
+            inbox.replace_damaged_tables();
             returned_sequences.push(inbox.get_last_sequence()?);
+            if let Err(error) = inbox.cancel_false_requests() {
+                tracing::warn!("a tip that was unreadable for a time may be stored twice: {error}");
+            }
             recipients.push(Recipient { key, inbox, arrival: Notify::new() });
         }
         buckets.dedup();
@@ -108,7 +121,8 @@ impl Follower {
             _ => Spool::open(directory.network, &recipients[0].key, &recipients[0].inbox)?,
         };
         let has_drain_task = opening == Opening::InBackground;
-        let sink = Arc::new(Sink::new(directory.network, recipients, spool, has_drain_task)?);
+        let sink =
+            Arc::new(Sink::new(directory.network, recipients, spool, has_drain_task, scope)?);
         let (sender, subscriptions) = watch::channel(Subscriptions::new());
         let mut supervisor = Supervisor {
             network: network.clone(),
@@ -235,7 +249,8 @@ impl FollowerMonitor {
             CascadeProgress {
                 cascade,
                 stored_batch,
-                latest_batch: subscription.group.get_latest_batch().max(stored_batch),
+                latest_batch: (subscription.limit_batch(subscription.group.get_latest_batch()))
+                    .max(stored_batch),
                 is_reachable: subscription.group.is_reachable(),
             }
         };
@@ -255,7 +270,8 @@ impl FollowerMonitor {
                 // since one member can send them for ever.
                 let wait_for_backlog = async {
                     sleep(stall_timeout).await;
-                    let known_batch = group.get_latest_batch().max(BatchNumber(1));
+                    let known_batch =
+                        subscription.limit_batch(group.get_latest_batch().max(BatchNumber(1)));
                     if *stored_batch.borrow() < known_batch {
                         stored_batch.wait_for(|&batch| batch >= known_batch).await.ok();
                         sleep(stall_timeout).await;
@@ -270,7 +286,7 @@ impl FollowerMonitor {
                 };
                 let latest_batch =
                     group.run_while_receiving(members, stall_timeout, refresh).await??;
-                while *stored_batch.borrow_and_update() < latest_batch {
+                while *stored_batch.borrow_and_update() < subscription.limit_batch(latest_batch) {
                     group
                         .run_while_receiving(members, stall_timeout, stored_batch.changed())
                         .await?

@@ -132,6 +132,11 @@ pub enum NewsroomError {
     #[error("cannot use the database {path}: {cause}")]
     Database { path: PathBuf, cause: rusqlite::Error },
     #[error(
+        "the inbox {path} is damaged: {cause}; make a backup and restore it, which recovers the tips \
+         that the file or the relays still have"
+    )]
+    DamagedDatabase { path: PathBuf, cause: rusqlite::Error },
+    #[error(
         "{path} is read-only; check the permissions and the mount of the file, its directory, and \
          any {path}-shm and {path}-wal"
     )]
@@ -163,6 +168,11 @@ pub enum NewsroomError {
          it, which recovers those that the file or the relays still have, or restore an earlier one"
     )]
     LostTips { path: PathBuf, tip_count: u64 },
+    #[error(
+        "the inbox {path} is damaged: it has lost reply keys (count: {key_count}); they are downloaded \
+         again if the relays still have them, or arrive with their sources' next tips"
+    )]
+    DamagedReplyKeys { path: PathBuf, key_count: usize },
     #[error(
         "the download {path} is damaged; its tips arrive in the next run if the relays still have \
          them, and are lost otherwise"

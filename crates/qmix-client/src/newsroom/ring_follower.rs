@@ -7,13 +7,13 @@ use futures_util::future::{join_all, select_all};
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::MailboxState;
 
-use super::follower::Opening;
+use super::follower::{Opening, Scope};
 use super::{
     CascadeProgress, ExitNetwork, Follower, FollowerMonitor, Inbox, KeyRing, NewsroomError,
 };
 
 /// One [`Follower`] for each key that the directory lists at the start, except replaced keys whose
-/// tips have all arrived.
+/// tips have all arrived and that have no rescan.
 ///
 /// It also follows an entry with another acknowledgement key, whose tips could be deleted at any
 /// time. The caller must report [`KeyRing::list_problems`].
@@ -53,15 +53,19 @@ impl RingFollower {
         inbox.bind_keys(&directory, keys)?;
         for (mailbox, key) in pairs {
             let bound_key = inbox.bind_key(&directory, mailbox)?;
-            if bound_key.is_complete && !followers.is_empty() {
+            let is_complete = bound_key.is_complete && !followers.is_empty();
+            if is_complete && !has_rescan(network, &bound_key.inbox)? {
                 continue;
             }
+            let scope = if is_complete { Scope::OnlyRescan } else { Scope::AllBatches };
             let mailboxes = vec![(mailbox, key.clone(), inbox.clone())];
-            let follower = Follower::start_tasks(network, mailboxes, opening)?;
+            let follower = Follower::start_tasks(network, mailboxes, opening, scope)?;
             monitors.push(KeyMonitor {
                 monitor: follower.get_monitor(),
                 inbox: bound_key.inbox,
-                is_retired: mailbox.state == MailboxState::Retired && !followers.is_empty(),
+                is_retired: mailbox.state == MailboxState::Retired
+                    && !followers.is_empty()
+                    && !is_complete,
             });
             followers.push(follower);
         }
@@ -85,11 +89,17 @@ impl RingFollower {
     }
 }
 
+/// Returns whether the key of `inbox` has a rescan in a cascade that the relays still serve.
+fn has_rescan(network: &ExitNetwork, inbox: &Inbox) -> Result<bool, NewsroomError> {
+    let cursors = inbox.list_rescan_cursors()?;
+    Ok(cursors.keys().any(|cascade| network.groups.borrow().contains_key(cascade)))
+}
+
 #[derive(Clone)]
 struct KeyMonitor {
     monitor: FollowerMonitor,
     inbox: Inbox,
-    /// The key was retired before the follower started, and the ring has a newer one.
+    /// The key was retired before the follower started, is not complete, and the ring has a newer one.
     is_retired: bool,
 }
 

@@ -9,6 +9,7 @@ use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::follower::Scope;
 use super::inbox::Cursors;
 use super::position::BucketPosition;
 use super::segment::Segment;
@@ -44,6 +45,7 @@ pub(super) struct Sink {
     spool_model: Mutex<SpoolModel>,
     /// Whether [`Sink::drain_continuously`] runs.
     has_drain_task: bool,
+    pub scope: Scope,
     /// The cursors of each recipient when the follower started.
     start_cursors: Vec<Cursors>,
     /// Like `start_cursors`, but lower for a cascade that is being rescanned.
@@ -63,6 +65,7 @@ impl Sink {
         recipients: Vec<Recipient>,
         spool: Option<Spool>,
         has_drain_task: bool,
+        scope: Scope,
     ) -> Result<Self, NewsroomError> {
         let read_cursors = |recipient: &Recipient| match &spool {
             Some(spool) => spool.read_all_cursors(),
@@ -91,6 +94,7 @@ impl Sink {
             spool: spool.map(Arc::new),
             spool_model: Mutex::new(SpoolModel::new(capacity_bytes, Instant::now())),
             has_drain_task,
+            scope,
             spooled_count: watch::Sender::new(1),
             drain_pauses: watch::Sender::default(),
         })
@@ -133,7 +137,8 @@ impl Sink {
     /// Returns the acknowledgement key whose use by another inbox is reported. Without a spool, as
     /// in load tests, there is none.
     pub fn get_monitored_key(&self) -> Option<[u8; 32]> {
-        self.spool.as_ref().map(|_| self.recipients[0].key.get_public().acknowledgement_key)
+        (self.spool.is_some() && self.scope == Scope::AllBatches)
+            .then(|| self.recipients[0].key.get_public().acknowledgement_key)
     }
 
     /// See [`raise_signed_batch`]. Each acknowledgement follows a call, so this fails if the tips
@@ -168,6 +173,9 @@ impl Sink {
     ) -> Result<(), NewsroomError> {
         /// The cursor of a cascade that has been reported.
         const FINAL_BATCH: BatchNumber = BatchNumber(i64::MAX as u64);
+        if self.scope == Scope::OnlyRescan {
+            return Ok(());
+        }
         for Recipient { inbox, arrival, .. } in &self.recipients {
             for removed in &directory.removed_cascades {
                 if removed.undrained_version.is_some_and(|version| added_version < version.into()) {
@@ -317,8 +325,10 @@ mod tests {
             let mut spool = Spool::open(Digest::default(), &key, &inbox).unwrap().unwrap();
             spool.capacity_bytes = capacity_bytes;
             let recipients = vec![Recipient { key, inbox, arrival: Notify::new() }];
-            let sink =
-                Arc::new(Sink::new(Digest::default(), recipients, Some(spool), false).unwrap());
+            let sink = Arc::new(
+                Sink::new(Digest::default(), recipients, Some(spool), false, Scope::AllBatches)
+                    .unwrap(),
+            );
             for previous_batch in (0..3).map(BatchNumber) {
                 let [start, end] =
                     [previous_batch, previous_batch.next()].map(BucketPosition::after_batch);

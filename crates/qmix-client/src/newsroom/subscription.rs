@@ -11,6 +11,7 @@ use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout};
 
+use super::follower::Scope;
 use super::position::{BucketPosition, PageRange};
 use super::segment::Segment;
 use super::sink::Sink;
@@ -56,6 +57,15 @@ impl Subscription {
         }
     }
 
+    /// Returns the last batch up to `batch` that the subscription downloads.
+    pub fn limit_batch(&self, batch: BatchNumber) -> BatchNumber {
+        let start_cursor = self.sink.get_start_cursor(self.group.committee.cascade);
+        match self.sink.scope {
+            Scope::AllBatches => batch,
+            Scope::OnlyRescan => batch.min(start_cursor.completed_batch),
+        }
+    }
+
     /// Runs until the sink fails. `added_version` is the mailbox's first directory version.
     pub async fn run(
         self: Arc<Self>,
@@ -70,13 +80,20 @@ impl Subscription {
             BucketReader::start_for_mailbox(group, bucket, added_version, first_batch, buffer_bytes)
         };
         let start = self.sink.get_download_cursor(self.group.committee.cascade);
-        let rescan_end = *self.write_lock.lock().await;
+        let rescan_end = match self.sink.scope {
+            Scope::AllBatches => *self.write_lock.lock().await,
+            Scope::OnlyRescan => Some(self.sink.get_start_cursor(self.group.committee.cascade))
+                .filter(|&end| start < end),
+        };
         let rescan = async {
             if let Some(end) = rescan_end {
                 self.rescan_bucket(start_reader(start, RESCAN_BUFFER_BYTES), start, end).await?;
             }
             std::future::pending().await
         };
+        if self.sink.scope == Scope::OnlyRescan {
+            return rescan.await;
+        }
         let position = rescan_end.unwrap_or(start);
         let reader = start_reader(position, BUFFER_BYTES);
         let members = reader.get_polled_members();
@@ -215,6 +232,9 @@ impl Subscription {
 
     /// Sends the current cursor to every member.
     pub async fn acknowledge_now(&self) -> Result<(), NewsroomError> {
+        if self.sink.scope == Scope::OnlyRescan {
+            return Ok(());
+        }
         let (cascade, batch) = (self.group.committee.cascade, *self.stored_batch.borrow());
         self.check_earlier_acknowledgements().await;
         self.sink.clone().raise_signed_batch(cascade, batch).await?;

@@ -8,7 +8,7 @@ use qmix_client::newsroom::{Follower, Inbox, NewsroomError, Notice, StoredTip, w
 use rusqlite::Connection;
 
 use crate::damage::{CELL_COUNT_OFFSET, PAGE_BYTES, modify_root_page, store_tips};
-use crate::exit_group::{MockExitGroup, TIMEOUT, Workspace, get_key};
+use crate::exit_group::{CASCADE, MockExitGroup, TIMEOUT, Workspace, get_key};
 use crate::rescans::{list_texts, receive_three_tips};
 use crate::restores::{back_up_inbox, restore_copy};
 use crate::unprinted_tips::print_new_tips;
@@ -16,7 +16,7 @@ use crate::unprinted_tips::print_new_tips;
 const EXPECTED_TEXTS: [&str; 3] = ["long tip", "thread", "whole"];
 
 /// Returns a copy of the inbox of `original`, after `damage` has changed its file.
-fn copy_with_damage(original: &Workspace, damage: impl FnOnce(&Path)) -> Workspace {
+pub fn copy_with_damage(original: &Workspace, damage: impl FnOnce(&Path)) -> Workspace {
     let root = tempfile::tempdir().unwrap();
     let path = root.path().join("inbox");
     // Closing the original's file would release the locks of its connection.
@@ -26,16 +26,16 @@ fn copy_with_damage(original: &Workspace, damage: impl FnOnce(&Path)) -> Workspa
     Workspace { inbox: Inbox::open(&path).unwrap(), root }
 }
 
-/// The cell of a short tip starts with one byte each for its size and its row id.
-fn flip_cell_byte(path: &Path, index: usize, cell_offset: usize, mask: u8) {
-    modify_root_page(path, "tips", |page| {
+/// The cell of a short row starts with one byte each for its size and its row id.
+pub fn flip_cell_byte(path: &Path, table: &str, index: usize, cell_offset: usize, mask: u8) {
+    modify_root_page(path, table, |page| {
         let offset = u16::from_be_bytes([page[8 + 2 * index], page[9 + 2 * index]]);
         page[usize::from(offset) + cell_offset] ^= mask;
     });
 }
 
 fn flip_row_id(path: &Path, index: usize, mask: u8) {
-    flip_cell_byte(path, index, 1, mask);
+    flip_cell_byte(path, "tips", index, 1, mask);
 }
 
 async fn restore_and_download(group: &MockExitGroup, workspace: &Workspace) -> Inbox {
@@ -58,7 +58,7 @@ async fn restored_inbox_has_each_tip_once_after_damage_to_a_row_id() {
 #[tokio::test(flavor = "multi_thread")]
 async fn restored_inbox_has_each_tip_once_after_damage_to_the_page_of_any_table_or_index() {
     let (group, original) = receive_three_tips().await;
-    let sql = "SELECT name FROM sqlite_schema WHERE rootpage > 0 AND name != 'keys'";
+    let sql = "SELECT name FROM sqlite_schema WHERE rootpage > 0";
     let database = Connection::open(original.inbox.path()).unwrap();
     let mut select = database.prepare(sql).unwrap();
     let names = Vec::from_iter(select.query_map([], |row| row.get::<_, String>(0)).unwrap());
@@ -92,13 +92,115 @@ fn backup_has_the_tips_before_between_and_after_damaged_pages() {
     assert_eq!(restored.list_notices().unwrap(), [(1, Notice::LostTips { tip_count: 2 })]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn inbox_whose_list_of_keys_is_damaged_has_a_backup_and_gives_no_key_the_records_of_another()
+{
+    let (group, original) = receive_three_tips().await;
+    let zero_page = |path: &Path| modify_root_page(path, "keys", |page| page.fill(0));
+    let workspace = copy_with_damage(&original, zero_page);
+    let path = workspace.root.path().join("backup");
+    assert!(
+        write_backup(&get_key(), &workspace.inbox, &path, drop).unwrap()[0].contains("damaged")
+    );
+    let restored = restore_copy(&workspace, "copy");
+    assert_eq!(restored.get_cursor(CASCADE).unwrap().0, 0);
+    group.run_follower(Follower::start, &restored).await;
+    assert_eq!(list_texts(&restored), EXPECTED_TEXTS);
+    assert_eq!(restored.read_thread(3).unwrap().unwrap().sealing_key.0, [0; 32]);
+    restored.queue_reply(3, "reply").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changed_text_in_the_schema_is_repaired() {
+    let (_group, original) = receive_three_tips().await;
+    for text in
+        ["CREATE TABLE keys", "    body", "tabletipstips", "tabletips", "AFTER UPDATE ON tips"]
+    {
+        let workspace = copy_with_damage(&original, |path| {
+            let mut bytes = fs::read(path).unwrap();
+            for offset in 0..bytes.len() {
+                if bytes[offset..].starts_with(text.as_bytes()) {
+                    bytes[offset + text.len() - 1] ^= 0x02;
+                }
+            }
+            fs::write(path, bytes).unwrap();
+        });
+        assert_eq!(list_texts(&workspace.inbox), EXPECTED_TEXTS, "{text}");
+        let path = workspace.root.path().join("backup");
+        assert_eq!(write_backup(&get_key(), &workspace.inbox, &path, drop).unwrap(), [""; 0]);
+    }
+}
+
 #[test]
 #[should_panic(expected = "no backup was written")]
-fn known_issue_inbox_whose_list_of_keys_is_damaged_has_no_backup() {
-    let zero_page = |path: &Path| modify_root_page(path, "keys", |page| page.fill(0));
-    let Workspace { inbox, root } = copy_with_damage(&Workspace::new(), zero_page);
-    let result = write_backup(&get_key(), &inbox, &root.path().join("backup"), drop);
-    assert!(result.is_ok(), "no backup was written");
+fn known_issue_inbox_whose_first_page_is_lost_has_no_backup() {
+    let Workspace { inbox, root } = Workspace::new();
+    store_tips(&inbox, 1, b"tip");
+    drop(inbox);
+    let [path, backup_path] = ["inbox", "backup"].map(|name| root.path().join(name));
+    let mut bytes = fs::read(&path).unwrap();
+    // The file's header takes 100 bytes.
+    bytes[100..PAGE_BYTES].fill(0);
+    fs::write(&path, bytes).unwrap();
+    let result =
+        Inbox::open(&path).and_then(|inbox| write_backup(&get_key(), &inbox, &backup_path, drop));
+    result.expect("no backup was written");
+}
+
+#[test]
+fn salvage_does_not_bring_a_dismissed_notice_back() {
+    let original = Workspace::new();
+    let notice = Notice::UndrainedCascade { cascade: 0 };
+    original.inbox.record_notice(notice).unwrap();
+    original.inbox.dismiss_notices(1).unwrap();
+    let zero_page = |path: &Path| modify_root_page(path, "key_file", |page| page.fill(0));
+    let workspace = copy_with_damage(&original, zero_page);
+    back_up_inbox(&workspace);
+    let restored = restore_copy(&workspace, "copy");
+    restored.record_notice(notice).unwrap();
+    assert_eq!(restored.list_notices().unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_page_of_a_table_without_tips_stops_no_command() {
+    let (_group, original) = receive_three_tips().await;
+    for name in ["print_cursor", "repeat_end", "block_revisions", "reply_revision"] {
+        let workspace =
+            copy_with_damage(&original, |path| modify_root_page(path, name, |page| page.fill(0)));
+        let inbox = &workspace.inbox;
+        assert_eq!(list_texts(inbox), EXPECTED_TEXTS, "{name}");
+        assert!(print_new_tips(inbox).iter().all(|&(_, may_repeat)| may_repeat), "{name}");
+        inbox.end_repeat_marks().unwrap();
+        let revision = inbox.get_revision().unwrap();
+        inbox.queue_reply(3, "reply").unwrap();
+        inbox.delete_tips(&[2]).unwrap();
+        assert_eq!(inbox.get_revision().unwrap(), revision + 2, "{name}");
+        store_tips(inbox, 1, b"next");
+        assert_eq!(print_new_tips(&Inbox::open(inbox.path()).unwrap()), [(6, false)], "{name}");
+        back_up_inbox(&workspace);
+        assert_eq!(list_texts(&restore_copy(&workspace, "copy")), ["long tip", "next", "thread"]);
+    }
+}
+
+#[test]
+fn damaged_revision_stops_no_search() {
+    let Workspace { inbox, .. } = &Workspace::new();
+    store_tips(inbox, 1, b"tip");
+    for value in ["-1", "'text'"] {
+        let sql = format!("REPLACE INTO block_revisions VALUES (0, {value})");
+        Connection::open(inbox.path()).unwrap().execute(&sql, []).unwrap();
+        assert_eq!(list_texts(&Inbox::open(inbox.path()).unwrap()), ["tip"]);
+        // This handle has the earlier table in its prepared statements.
+        assert_eq!(list_texts(inbox), ["tip"]);
+    }
+}
+
+#[test]
+fn error_at_a_damaged_page_advises_a_backup() {
+    let zero_page = |path: &Path| modify_root_page(path, "cursors", |page| page.fill(0));
+    let error =
+        copy_with_damage(&Workspace::new(), zero_page).inbox.get_cursor(CASCADE).unwrap_err();
+    assert!(error.to_string().contains("make a backup and restore it"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -164,7 +266,7 @@ fn false_row_id_hides_no_other_tip_from_a_search_or_from_the_output() {
 
 /// Flips `mask` in the byte at `header_offset` in the record header of the tip at `index`.
 fn flip_row_header(path: &Path, index: usize, header_offset: usize, mask: u8) {
-    flip_cell_byte(path, index, 2 + header_offset, mask);
+    flip_cell_byte(path, "tips", index, 2 + header_offset, mask);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -204,13 +306,34 @@ async fn unreadable_row_hides_no_other_tip_of_its_thread() {
     assert_eq!(inbox.read_thread(5).unwrap().unwrap().sequences, [3, 5]);
 }
 
-#[test]
-#[should_panic(expected = "the row is not deleted")]
-fn known_issue_tip_with_a_damaged_row_header_cannot_be_deleted() {
-    let original = Workspace::new();
-    store_tips(&original.inbox, 1, b"tip");
-    let workspace = copy_with_damage(&original, |path| flip_row_header(path, 0, 0, 0x40));
-    workspace.inbox.delete_tips(&[1]).expect("the row is not deleted");
+#[tokio::test(flavor = "multi_thread")]
+async fn tip_with_a_damaged_row_header_is_deleted_and_leaves_an_intact_file() {
+    let (_group, original) = receive_three_tips().await;
+    // These are the header's length, and the types of `is_read`, `long_tip_id` and `thread_id`.
+    for (header_offset, mask) in [(0, 0x40), (4, 0x01), (6, 0x08), (8, 0x01)] {
+        let workspace = copy_with_damage(&original, |path| {
+            (0..3).for_each(|index| flip_row_header(path, index, header_offset, mask));
+        });
+        for sequence in [5, 2, 3] {
+            assert_eq!(workspace.inbox.delete_and_count_tips(&[sequence]).unwrap(), 1);
+        }
+        let path = workspace.root.path().join("backup");
+        assert_eq!(write_backup(&get_key(), &workspace.inbox, &path, drop).unwrap(), [""; 0]);
+        let database = Connection::open(workspace.inbox.path()).unwrap();
+        assert!(!database.prepare("SELECT 1 FROM threads").unwrap().exists([]).unwrap());
+        let bytes = fs::read(workspace.inbox.path()).unwrap();
+        assert!(!bytes.windows(8).any(|text| text == b"long tip"), "offset {header_offset}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletion_of_a_row_with_a_damaged_header_changes_no_other_tip() {
+    let (_group, original) = receive_three_tips().await;
+    let Workspace { inbox, .. } =
+        &copy_with_damage(&original, |path| flip_row_header(path, 1, 0, 0x40));
+    assert_eq!(inbox.delete_and_count_tips(&[1, 2, 3]).unwrap(), 2);
+    assert_eq!(inbox.read_tips(&[2, 3, 5]).unwrap(), original.inbox.read_tips(&[5]).unwrap());
+    assert_eq!(inbox.read_thread(5).unwrap().unwrap().sequences, [5]);
 }
 
 /// Returns the sequences that `list` prints.

@@ -21,7 +21,7 @@ fn convert_again(inbox: Inbox, passphrase: Option<&Passphrase>, earlier_sql: &st
     Inbox::unlock(&path, passphrase).unwrap()
 }
 
-fn run_sql(inbox: &Inbox, sql: &str) {
+pub fn run_sql(inbox: &Inbox, sql: &str) {
     Connection::open(inbox.path()).unwrap().execute_batch(sql).unwrap();
 }
 

@@ -223,3 +223,29 @@ async fn samples_of_format_version_3_open_and_complete_their_long_tip() {
         assert_eq!(printed_tips, [(b"unprinted".to_vec(), is_backup), (b"ab".to_vec(), is_backup)]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_tip_has_the_same_identifier_in_every_inbox() {
+    let mut identifiers = Vec::new();
+    for indexes in [[0, 1], [1, 0]] {
+        let mut delivery = Delivery::new();
+        for index in indexes {
+            let tips = delivery.deliver_entry(seal_part_of(&get_key(), &["a", "b"], index)).await;
+            identifiers.push(tips[0].tip_id);
+        }
+    }
+    assert_eq!(identifiers, [identifiers[0]; 4]);
+}
+
+/// Release 0.3 has printed the source's identifier, and the backup does not have the tip.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the identifier has changed")]
+async fn known_issue_long_tip_that_0_3_has_printed_gets_another_identifier_after_a_restore() {
+    let seal = |index| seal_unlisted_part(&get_key(), TIP_ID, build_header(index, 2), "text");
+    let mut delivery = Delivery { batches: vec![seal(0)], ..Delivery::new() };
+    assert_eq!(
+        delivery.deliver_entry(seal(1)).await[0].tip_id,
+        TIP_ID,
+        "the identifier has changed"
+    );
+}

@@ -3,6 +3,7 @@
 mod conversion;
 mod damage;
 mod damaged_pages;
+mod damaged_rows;
 mod earlier_tips;
 mod exit_group;
 mod forged_parts;

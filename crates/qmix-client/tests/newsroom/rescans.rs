@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use qmix_client::newsroom::{
     ExitNetwork, Follower, Inbox, KeyRing, NewsroomError, NewsroomKey, Notice, Passphrase,
-    RingFollower,
+    RingFollower, drain_spool,
 };
 use qmix_crypto::{TipId, TipPart, seal_part, seal_tip, seal_tip_v2};
 use qmix_protocol::BatchNumber;
@@ -17,6 +17,7 @@ use tempfile::TempDir;
 use tokio::time::timeout;
 
 use crate::damage::{CELL_COUNT_OFFSET, modify_root_page};
+use crate::earlier_tips::run_sql;
 use crate::exit_group::{
     CASCADE, CONTEXT, MockExitGroup, TIMEOUT, Workspace, get_key, wait_for_error,
 };
@@ -194,8 +195,8 @@ async fn lost_hashes_repeat_no_tip_and_bring_no_deleted_one_back() {
     }
 }
 
-/// Returns the inbox of a retired key, after a follower for which its only tip was damaged.
-async fn damage_tip_of_a_complete_key(deleted_batch: u64) -> Workspace {
+/// Returns the inbox of a retired key after its only tip was damaged, its keys, and its exit group.
+async fn damage_tip_of_a_complete_key() -> (Workspace, KeyRing, MockExitGroup) {
     let new_key = NewsroomKey::from_seed([2; 32]);
     let mut keys = KeyRing::from(&get_key());
     keys.add_key(new_key.clone());
@@ -215,24 +216,33 @@ async fn damage_tip_of_a_complete_key(deleted_batch: u64) -> Workspace {
     workspace.inbox.read_tips(&[1]).unwrap();
     let group = MockExitGroup::start(&batches).await;
     group.replace_key(&new_key);
-    group.requests.deleted_batch.store(deleted_batch, Ordering::SeqCst);
-    group.run_ring_follower(&keys, &workspace.inbox).await;
-    workspace
+    (workspace, keys, group)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rescan_of_a_complete_key_reports_no_gap() {
-    assert_eq!(damage_tip_of_a_complete_key(2).await.inbox.list_notices().unwrap(), []);
+    let (workspace, keys, group) = damage_tip_of_a_complete_key().await;
+    group.requests.deleted_batch.store(2, Ordering::SeqCst);
+    group.run_ring_follower(&keys, &workspace.inbox).await;
+    assert_eq!(workspace.inbox.list_notices().unwrap(), []);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the tip stays damaged")]
-async fn known_issue_damaged_tip_of_a_retired_key_is_not_downloaded_again() {
-    assert_eq!(
-        list_texts(&damage_tip_of_a_complete_key(0).await.inbox),
-        ["tip"],
-        "the tip stays damaged"
-    );
+async fn damaged_tip_of_a_retired_key_is_downloaded_again_and_a_later_tip_is_not() {
+    for start in [RingFollower::start, RingFollower::start_download] {
+        let (Workspace { inbox, .. }, keys, group) = &damage_tip_of_a_complete_key().await;
+        let follower =
+            start(&ExitNetwork::new(group.directory.subscribe(), None), keys, inbox).unwrap();
+        let monitor = follower.get_monitor();
+        assert_eq!(monitor.wait_until_caught_up(TIMEOUT).await, [].into());
+        assert!(!monitor.has_retired_keys(), "`serve` would restart its follower");
+        follower.finish().await;
+        drain_spool(keys.clone(), inbox).unwrap();
+        assert_eq!(list_texts(inbox), ["tip"]);
+        monitor.get_progress().verify_cursors().unwrap();
+        assert_eq!(monitor.get_progress().count_unopened_batches().unwrap(), 0);
+        assert_eq!(inbox.get_cursor(CASCADE).unwrap().0, 1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -276,8 +286,7 @@ async fn new_tip_does_not_wait_for_a_rescan() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the new tip is marked")]
-async fn known_issue_new_tip_during_a_rescan_is_marked_as_a_repeat() {
+async fn new_tip_during_a_rescan_is_not_marked_as_a_repeat() {
     let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
     damage_whole_tip(&inbox);
     group.requests.stalled_batch.send_replace(4);
@@ -286,8 +295,7 @@ async fn known_issue_new_tip_during_a_rescan_is_marked_as_a_repeat() {
     let tips = timeout(TIMEOUT, follower.next_tips()).await.unwrap().unwrap().1;
     group.requests.stalled_batch.send_replace(0);
     assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
-    let printed = print_new_tips(&inbox).into_iter().find(|tip| tip.0 == tips[0].sequence);
-    assert!(!printed.unwrap().1, "the new tip is marked");
+    assert_eq!(print_new_tips(&inbox), [(tips[0].sequence, false), (tips[0].sequence + 1, true)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -332,4 +340,24 @@ async fn follower_notices_a_damaged_tip_without_a_new_batch() {
     assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
     damage_whole_tip(&inbox);
     assert!(matches!(wait_for_error(follower).await, NewsroomError::RescanPending { .. }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tip_that_was_unreadable_for_a_time_is_printed_and_not_stored_twice() {
+    let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+    group.requests.hidden_batch_count.send_replace(0);
+    group.run_follower(Follower::start, &inbox).await;
+    crate::damage::store_tips(&inbox, 1, b"next");
+    // The print cursor passes the tip "later", and the three earlier ones are requested too.
+    run_sql(&inbox, "UPDATE tips SET received_at = -received_at WHERE sequence < 7");
+    inbox.print_new_tips(|_, _| Ok::<_, NewsroomError>(())).unwrap_err();
+    assert_eq!(list_texts(&inbox), ["next"]);
+    run_sql(&inbox, "UPDATE tips SET received_at = abs(received_at)");
+    inbox.delete_tips(&[2]).unwrap();
+    group.run_follower(Follower::start, &inbox).await;
+    assert_eq!(list_texts(&inbox), ["later", "long tip", "next", "thread"]);
+    assert_eq!(print_new_tips(&inbox), [(8, true), (9, true), (10, true)]);
+    assert_eq!(inbox.read_thread(8).unwrap().unwrap().sequences, [8, 9]);
+    crate::damage::store_tips(&inbox, 1, b"last");
+    assert_eq!(print_new_tips(&inbox), [(11, false)]);
 }

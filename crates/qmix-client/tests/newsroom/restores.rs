@@ -286,3 +286,37 @@ async fn known_issue_deleted_spool_loses_acknowledged_tips_that_the_relays_have_
         "an acknowledged batch is only in the spool"
     );
 }
+
+#[test]
+fn closed_inbox_leaves_no_log_although_another_handle_exists() {
+    let Workspace { inbox, root } = &Workspace::new();
+    store_tips(inbox, 1, b"tip");
+    let other_handle = inbox.clone();
+    inbox.set_read_state(1, true).unwrap();
+    inbox.close().unwrap();
+    other_handle.set_read_state(1, false).unwrap_err();
+    assert!(!root.path().join("inbox-wal").exists());
+    assert!(Inbox::open(inbox.path()).unwrap().read_tips(&[1]).unwrap()[0].is_read);
+}
+
+/// The open connection leaves the same files as a killed process.
+#[test]
+fn restore_removes_the_log_of_a_lost_inbox_only_if_that_is_empty() {
+    let workspace = Workspace::new();
+    store_tips(&workspace.inbox, 1, b"tip");
+    back_up_inbox(&workspace);
+    let [backup, key, path, moved_path] =
+        ["backup", "key", "inbox", "moved"].map(|name| workspace.root.path().join(name));
+    workspace.inbox.set_read_state(1, true).unwrap();
+    fs::rename(&path, &moved_path).unwrap();
+    let error = restore_backup(&backup, &key, &path, drop).unwrap_err();
+    assert!(error.to_string().contains("inbox-wal: this log has the last changes"), "{error}");
+
+    fs::rename(&moved_path, &path).unwrap();
+    store_tips(&workspace.inbox, 1, b"this empties the log");
+    fs::remove_file(&path).unwrap();
+    let restored = restore_backup(&backup, &key, &path, drop).unwrap();
+    restored.set_read_state(1, true).unwrap();
+    workspace.inbox.close().unwrap();
+    assert!(Inbox::open(&path).unwrap().read_tips(&[1]).unwrap()[0].is_read);
+}

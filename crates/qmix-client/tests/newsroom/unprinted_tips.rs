@@ -120,13 +120,23 @@ fn incomplete_tip_from_a_fast_clock_is_printed() {
 }
 
 #[test]
-#[should_panic(expected = "the output stops")]
-fn known_issue_damaged_page_of_the_print_cursor_stops_the_output() {
+fn damaged_page_of_the_print_cursor_does_not_stop_the_output() {
     let Workspace { inbox, root } = Workspace::new();
     store_tips(&inbox, 1, b"tip");
     drop(inbox);
     let path = root.path().join("inbox");
     modify_root_page(&path, "print_cursor", |page| page[0] ^= 0x40);
     let inbox = Inbox::open(&path).unwrap();
-    inbox.print_new_tips(|_, _| Ok::<_, NewsroomError>(())).expect("the output stops");
+    assert_eq!(print_new_tips(&inbox), [(1, true)]);
+    assert_eq!(print_new_tips(&inbox), []);
+}
+
+#[test]
+fn lowered_row_id_of_the_print_cursor_repeats_no_tip() {
+    let Workspace { inbox, .. } = &Workspace::new();
+    let database = Connection::open(inbox.path()).unwrap();
+    database.execute("UPDATE print_cursor SET rowid = 0", []).unwrap();
+    store_tips(inbox, 1, b"tip");
+    assert_eq!(print_new_tips(inbox), [(1, false)]);
+    assert_eq!(print_new_tips(inbox), []);
 }

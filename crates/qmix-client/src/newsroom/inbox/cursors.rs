@@ -22,7 +22,7 @@ const MAIN_TABLE: &str = "cursors";
 const RESCAN_TABLE: &str = "rescan_cursors";
 
 /// Makes the next followers download every batch that the relays still have. Unlike after
-/// [`Inbox::reset_cursors`], a batch that they have deleted is no gap. A complete key has no follower.
+/// [`Inbox::reset_cursors`], a batch that they have deleted is no gap.
 pub(super) fn start_rescan(transaction: &Connection) -> rusqlite::Result<()> {
     let rows: Vec<Option<(i64, u32)>> = (transaction
         .prepare("SELECT key_id, cascade FROM cursors")?)

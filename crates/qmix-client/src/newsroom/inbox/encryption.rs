@@ -18,6 +18,7 @@ use crate::newsroom::passphrase::Cipher;
 use crate::newsroom::{NewsroomError, Passphrase};
 
 const RECORD_DOMAIN: &str = "qmix/inbox-record";
+const DATA_KEY_BYTES: usize = 32;
 /// Each holds the encrypted data key, whose loss would make every tip unreadable.
 const DATA_KEY_TABLES: [&str; 2] = ["data_key", "data_key_copy"];
 
@@ -31,7 +32,8 @@ pub(in crate::newsroom) fn unlock_cipher(
         let tables =
             DATA_KEY_TABLES.iter().take(if read_format(connection)?.1 < 4 { 1 } else { 2 });
         let read_copy = |table| {
-            let read_row = |row: &Row| Ok(row.get::<_, Vec<u8>>(0).unwrap_or_default());
+            let read_row =
+                |row: &Row| Ok(Vec::from(row.get_ref(0)?.as_bytes().unwrap_or_default()));
             connection.query_row(&format!("SELECT * FROM {table}"), [], read_row).optional()
         };
         let (copies, errors): (Vec<_>, Vec<_>) = tables.map(read_copy).partition(Result::is_ok);
@@ -39,7 +41,10 @@ pub(in crate::newsroom) fn unlock_cipher(
         for error in errors {
             if copies.is_empty() { error.map(drop) } else { skip_unreadable_row(error).map(drop) }?;
         }
-        copies.into_iter().filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()
+        let copies = copies.into_iter().collect::<Result<Vec<_>, _>>()?;
+        // A damaged cell count gives an empty table a false row.
+        let min_length = if copies.contains(&None) { DATA_KEY_BYTES } else { 0 };
+        Ok(Vec::from_iter(copies.into_iter().flatten().filter(|copy| copy.len() >= min_length)))
     };
     let mut copies = read_copies().map_err(NewsroomError::for_database(path))?;
     if copies.is_empty() {
@@ -89,11 +94,13 @@ impl Inbox {
     }
 
     fn encrypt_tips(&self, transaction: &Connection) -> rusqlite::Result<()> {
-        let mut digests = (transaction.prepare("DELETE FROM tip_digests RETURNING digest")?)
-            .query_map([], |row| row.get(0).map(|digest| self.blind_digest(Digest(digest))))?
-            .collect::<Result<Vec<_>, _>>()?;
+        let mut digests = (transaction
+            .prepare("DELETE FROM tip_digests RETURNING CAST(digest AS BLOB)")?)
+        .query_map([], |row| Ok(row.get(0).ok().map(|digest| self.blind_digest(Digest(digest)))))?
+        .filter_map(Result::transpose)
+        .collect::<Result<Vec<_>, _>>()?;
         digests.sort();
-        let mut insert = transaction.prepare("INSERT INTO tip_digests VALUES (?1)")?;
+        let mut insert = transaction.prepare("INSERT OR IGNORE INTO tip_digests VALUES (?1)")?;
         digests.into_iter().try_for_each(|digest| insert.execute([digest]).map(drop))?;
 
         let blind_digest = |digest| self.blind_digest(Digest(digest));
@@ -102,14 +109,17 @@ impl Inbox {
         let sequences = (transaction.prepare("SELECT sequence FROM tips ORDER BY sequence")?)
             .query_map([], |row| row.get(0))?
             .collect::<Result<Vec<u64>, _>>()?;
-        let mut select = transaction
-            .prepare("SELECT tip_id, body, long_tip_id FROM tips WHERE sequence = ?1")?;
+        let mut select = transaction.prepare(
+            "SELECT CAST(tip_id AS BLOB), body, long_tip_id FROM tips WHERE sequence = ?1",
+        )?;
         let mut update = transaction.prepare(
             "UPDATE tips SET (tip_id, body, long_tip_id) = (?2, ?3, ?4) WHERE sequence = ?1",
         )?;
         let encrypt_row = |row: &Row| {
-            let long_tip_id = row.get::<_, Option<_>>(2)?.map(|id| self.blind_digest(Digest(id)));
-            Ok((self.encode_columns(TipId(row.get(0)?), row.get_ref(1)?.as_bytes()?), long_tip_id))
+            // Damage can change a column's type.
+            let long_tip_id = row.get(2).ok().map(|id| self.blind_digest(Digest(id)));
+            let (tip_id, body) = (row.get(0).unwrap_or_default(), row.get_ref(1)?.as_bytes());
+            Ok((self.encode_columns(TipId(tip_id), body.unwrap_or_default()), long_tip_id))
         };
         sequences.into_iter().try_for_each(|sequence| {
             let ((tip_id, body), long_tip_id) = select.query_row([sequence], encrypt_row)?;
@@ -136,7 +146,7 @@ impl Inbox {
 
     /// Inverts [`Inbox::encode_record`]. Returns `None` for a damaged record.
     pub(super) fn decode_record<T: BorshDeserialize>(&self, column: ValueRef) -> Option<T> {
-        let stored = column.as_blob().ok()?;
+        let stored = column.as_bytes().ok()?;
         let record =
             self.cipher.as_ref().map_or(Some(stored.into()), |item| item.decrypt(stored))?;
         let (bytes, hash) = record.split_last_chunk()?;
@@ -178,14 +188,17 @@ pub(super) fn decode_columns(
     plaintext.split_first_chunk().map(|(&tip_id, body)| (TipId(tip_id), body.into()))
 }
 
+/// Skips each value that damage has given another length.
 fn convert_column<T: FromSql + ToSql>(
     transaction: &Connection,
     [table, column]: [&'static str; 2],
     convert: impl Fn(T) -> T,
 ) -> rusqlite::Result<()> {
-    let rows = (transaction.prepare(&format!("SELECT rowid, {column} FROM {table}"))?)
-        .query_map([], |row| row.try_into())?
-        .collect::<Result<Vec<(i64, T)>, _>>()?;
+    let rows = (transaction
+        .prepare(&format!("SELECT rowid, CAST({column} AS BLOB) FROM {table}"))?)
+    .query_map([], |row| Ok(row.try_into().ok()))?
+    .filter_map(Result::transpose)
+    .collect::<Result<Vec<(i64, T)>, _>>()?;
     let mut update =
         transaction.prepare(&format!("UPDATE {table} SET {column} = ?2 WHERE rowid = ?1"))?;
     rows.into_iter().try_for_each(|(id, value)| update.execute((id, convert(value))).map(drop))

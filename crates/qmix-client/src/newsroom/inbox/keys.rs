@@ -14,6 +14,8 @@ use crate::newsroom::{KeyRing, NewsroomError, NewsroomKey};
 
 /// The value of `is_complete` for a complete key. No flipped bit turns 0 into it.
 pub(super) const COMPLETE_MARK: i64 = 0x5a5a_5a5a;
+/// Two random values of 32 bytes differ in so few with a probability below 2^-160.
+const MAX_CHANGED_BYTES: usize = 8;
 
 pub(in crate::newsroom) struct BoundKey {
     pub network: Digest,
@@ -71,13 +73,19 @@ impl Inbox {
 
     /// Fails for another mailbox's inbox. The successor of a lost key is not bound before the
     /// directory lists it, so a key file at the path of the last bound one counts as the owner's,
-    /// unless the directory had one of its keys under another name when that one was bound.
+    /// unless the directory had one of its keys under another name when that one was bound. So does
+    /// any such key file if the list of keys is unreadable, so that the inbox still gets a backup.
     pub fn verify_owner(&self, keys: &KeyRing) -> Result<(), NewsroomError> {
+        self.repair_keys(keys, None);
         let digests = self.list_key_file_digests()?;
         let is_foreign =
             |key: &NewsroomKey| digests.contains(&hash_foreign_key(key.get_public().sealing_key));
         let has_key_path = hash_key_path(keys).is_some_and(|digest| digests.contains(&digest));
-        if self.is_owned_by(keys)? || (has_key_path && !keys.keys.iter().any(is_foreign)) {
+        let (is_owned, may_be_owned) = match self.is_owned_by(keys) {
+            Err(NewsroomError::DamagedDatabase { .. }) => (false, true),
+            result => (result?, has_key_path),
+        };
+        if is_owned || (may_be_owned && !keys.keys.iter().any(is_foreign)) {
             return Ok(());
         }
         Err(NewsroomError::WrongOwner { path: self.path.to_path_buf() })
@@ -86,6 +94,7 @@ impl Inbox {
     /// Adds each of `keys` that `directory` lists, oldest first. Fails for another mailbox's inbox.
     pub fn bind_keys(&self, directory: &Directory, keys: &KeyRing) -> Result<(), NewsroomError> {
         let mailboxes = keys.list_mailboxes(directory)?;
+        self.repair_keys(keys, Some(directory.network));
         for (mailbox, _) in mailboxes.iter().rev() {
             self.bind_key(directory, mailbox)?;
         }
@@ -104,6 +113,37 @@ impl Inbox {
         });
         // Another newsroom's new mailbox must not stop this one on a full disk.
         if stored.contains(&path_digest) { Ok(()) } else { result }
+    }
+
+    /// Corrects each stored value that differs from one of `keys`, or from `network`, in a few bytes.
+    /// Those values are random, so only damage makes them that similar.
+    fn repair_keys(&self, keys: &KeyRing, network: Option<Digest>) {
+        let repair_column = |column, key_id, stored: [u8; 32], expected: [u8; 32]| {
+            let changed_count =
+                stored.iter().zip(expected).filter(|pair| *pair.0 != pair.1).count();
+            let sql = format!("UPDATE keys SET {column} = ?2 WHERE key_id = ?1");
+            if (1..=MAX_CHANGED_BYTES).contains(&changed_count)
+                && let Err(error) = self
+                    .run_transaction(|transaction| transaction.execute(&sql, (key_id, expected)))
+            {
+                tracing::warn!("the inbox's damaged {column} is not repaired: {error}");
+            }
+        };
+        // The caller reports an unreadable list.
+        for bound in self.list_keys().unwrap_or_default() {
+            let key_id = bound.inbox.key_id;
+            for key in &keys.keys {
+                repair_column(
+                    "sealing_key",
+                    key_id,
+                    bound.sealing_key.0,
+                    key.get_public().sealing_key.0,
+                );
+            }
+            if let Some(network) = network {
+                repair_column("network", key_id, bound.network.0, network.0);
+            }
+        }
     }
 
     /// Returns the digests of the key file's path and of the other mailboxes' keys.
@@ -131,7 +171,7 @@ impl Inbox {
                 inbox: Self { key_id: row.get(3)?, ..self.clone() },
             })
         };
-        let sql = "SELECT network, sealing_key, is_complete, key_id FROM keys";
+        let sql = "SELECT CAST(network AS BLOB), CAST(sealing_key AS BLOB), is_complete, key_id FROM keys";
         connection.prepare(sql)?.query_map([], read_key)?.collect()
     }
 }

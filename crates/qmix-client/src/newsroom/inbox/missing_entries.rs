@@ -3,13 +3,16 @@
 //! The inbox discards an entry whose hash it has, so that a deleted tip stays deleted. The table
 //! `tip_entries` lists those hashes for each tip, and so tells a lost tip from a deleted one.
 
+use std::collections::BTreeSet;
+
 use qmix_crypto::Digest;
 use rusqlite::{Connection, params};
 
 use super::Inbox;
 use super::cursors::start_rescan;
-use super::print_cursor::mark_repeats_through;
+use super::print_cursor::hash_repeat_mark;
 use super::tips::read_last_sequence;
+use crate::newsroom::NewsroomError;
 
 /// Makes the next follower download the relays' batches again, and store the tips with `sequences`.
 pub(super) fn request_entries(transaction: &Connection, sequences: &[u64]) -> rusqlite::Result<()> {
@@ -19,6 +22,12 @@ pub(super) fn request_entries(transaction: &Connection, sequences: &[u64]) -> ru
         row_count += transaction.prepare_cached(sql)?.execute([sequence])?;
     }
     if row_count > 0 { start_rescan(transaction) } else { Ok(()) }
+}
+
+/// Returns whether the tip `sequence` was requested.
+pub(super) fn cancel_request(transaction: &Connection, sequence: u64) -> rusqlite::Result<bool> {
+    let sql = "UPDATE tip_entries SET is_missing = 0 WHERE sequence = ?1 AND is_missing";
+    Ok(transaction.prepare_cached(sql)?.execute([sequence])? > 0)
 }
 
 pub(super) fn has_requested_entries(transaction: &Connection) -> rusqlite::Result<bool> {
@@ -54,7 +63,8 @@ impl Inbox {
         let sql = "DELETE FROM tip_entries WHERE is_missing AND digest = ?1";
         let is_missing = transaction.prepare_cached(sql)?.execute([self.blind_digest(digest)])? > 0;
         if is_missing {
-            mark_repeats_through(transaction, read_last_sequence(transaction)? + 1)?;
+            let mark = hash_repeat_mark(read_last_sequence(transaction)? + 1);
+            self.insert_digest(transaction, mark)?;
         }
         Ok(is_new || is_missing)
     }
@@ -77,6 +87,54 @@ impl Inbox {
         let sql = "INSERT INTO tip_entries (sequence, digest) VALUES (?1, ?2)";
         let values = params![sequence, self.blind_digest(digest)];
         transaction.prepare_cached(sql)?.execute(values).map(drop)
+    }
+
+    /// Returns the requested tips that are intact, as after a temporary read error.
+    pub(super) fn list_false_requests(&self) -> Result<BTreeSet<u64>, NewsroomError> {
+        let sql =
+            "SELECT DISTINCT sequence FROM tip_entries INDEXED BY missing_entries WHERE is_missing";
+        self.run(|connection| {
+            let (snapshot, mut sequences) = (connection.transaction()?, BTreeSet::new());
+            for sequence in
+                snapshot.prepare_cached(sql)?.query_map([], |row| Ok(row.get(0).ok()))?
+            {
+                if let Some(sequence) = sequence?
+                    && self.is_tip_intact(&snapshot, sequence)?
+                {
+                    sequences.insert(sequence);
+                }
+            }
+            Ok(sequences)
+        })
+    }
+
+    /// Keeps a rescan from storing an intact tip a second time. `fetch` may have passed that tip without
+    /// printing it, so a complete one gets the next sequence, as its copy would.
+    pub(in crate::newsroom) fn cancel_false_requests(&self) -> Result<(), NewsroomError> {
+        let cancel = |transaction: &Connection, sequence| {
+            let next_sequence = read_last_sequence(transaction)? + 1;
+            let sql = "UPDATE tips SET sequence = ?2, first_sequence = coalesce(first_sequence, ?1)
+                       WHERE sequence = ?1 AND (long_tip_id IS NULL OR part_ranges IS NULL)";
+            if cancel_request(transaction, sequence)?
+                && transaction.execute(sql, [sequence, next_sequence])? > 0
+            {
+                let sql = "UPDATE sqlite_sequence SET seq = ?1 WHERE name = 'tips'";
+                transaction.execute(sql, [next_sequence])?;
+                let sql = "REPLACE INTO replaced_tips SELECT ?1, first_sequence FROM tips WHERE sequence = ?2";
+                transaction.execute(sql, [sequence, next_sequence])?;
+                move_entries(transaction, sequence, next_sequence)?;
+                self.insert_digest(transaction, hash_repeat_mark(next_sequence))?;
+            }
+            Ok(())
+        };
+        let sequences = self.list_false_requests()?;
+        if !sequences.is_empty() {
+            self.run_transaction(|transaction| {
+                sequences.iter().try_for_each(|&sequence| cancel(transaction, sequence))
+            })?;
+            self.truncate_log();
+        }
+        Ok(())
     }
 
     /// Calls [`request_entries`] unless it would change nothing. The caller reports the damage, and

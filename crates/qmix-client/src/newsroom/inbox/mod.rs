@@ -12,7 +12,9 @@ mod missing_entries;
 mod notices;
 mod print_cursor;
 pub(super) mod recovery;
+mod repair;
 mod replies;
+mod reply_keys;
 mod salvage;
 pub(super) mod schema;
 mod search;
@@ -70,6 +72,8 @@ pub struct Inbox {
     conversion_error: Option<Arc<str>>,
     /// The key whose cursors this handle uses.
     key_id: i64,
+    /// A row of `threads` may be unreadable, so this handle relies on the index alone.
+    skips_thread_rows: bool,
     pub(super) cipher: Option<Arc<Cipher>>,
     search_cache: Arc<SearchCache>,
     pub(super) max_available_bytes: u64,
@@ -82,7 +86,7 @@ impl Inbox {
         if path.try_exists().map_err(NewsroomError::for_path(path))? {
             return Self::open_existing(path);
         }
-        remove_stale_index(path)?;
+        remove_stale_files(path)?;
         let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
         drop(file.map_err(NewsroomError::for_path(path))?);
         Self::open_existing(path)
@@ -101,6 +105,7 @@ impl Inbox {
         let cipher = inbox
             .run(|connection| Ok(encryption::unlock_cipher(connection, path, passphrase)))??;
         let inbox = Self { cipher: cipher.map(Arc::new), ..inbox };
+        inbox.replace_damaged_tables();
         if let Err(error) = inbox.record_earlier_tips() {
             tracing::debug!("the next command records the tips of earlier releases: {error}");
         }
@@ -131,6 +136,7 @@ impl Inbox {
                 _ => None,
             },
             key_id: FIRST_KEY_ID,
+            skips_thread_rows: false,
             cipher: None,
             search_cache: Arc::default(),
             max_available_bytes: u64::MAX,
@@ -170,6 +176,15 @@ impl Inbox {
         Ok(())
     }
 
+    /// Closes the file after the current transaction, although other threads may still have handles.
+    /// Those fail from then on. Unless another process has the inbox open, no log remains.
+    pub fn close(&self) -> Result<(), NewsroomError> {
+        self.run(|connection| {
+            self.is_exclusive.store(false, Ordering::Relaxed);
+            Connection::open_in_memory().map(|placeholder| *connection = placeholder)
+        })
+    }
+
     /// Makes followers size the spool as if the disk had at most `max_available_bytes` free.
     pub fn with_max_available_bytes(self, max_available_bytes: u64) -> Self {
         Self { max_available_bytes, ..self }
@@ -201,7 +216,10 @@ impl Inbox {
         operation: impl FnOnce(&mut Connection) -> rusqlite::Result<T>,
     ) -> Result<T, NewsroomError> {
         let mut connection = self.connection.lock().expect("no holder panics");
-        operation(&mut connection).map_err(NewsroomError::for_database(&self.path))
+        operation(&mut connection).map_err(|cause| match recovery::is_damage_error(&cause) {
+            true => NewsroomError::DamagedDatabase { path: self.path.to_path_buf(), cause },
+            false => NewsroomError::for_database(&self.path)(cause),
+        })
     }
 
     /// Runs `operation` in a transaction, and fsyncs it.
@@ -286,28 +304,26 @@ impl Inbox {
     }
 }
 
-/// Removes the shared index of the inbox that had `path`, unless `path` exists. While a process has
-/// that inbox open, SQLite would trust the index for a new file.
-pub(super) fn remove_stale_index(path: &Path) -> Result<(), NewsroomError> {
-    let mut index_path = path.as_os_str().to_owned();
-    index_path.push("-shm");
-    let index_path = Path::new(&index_path);
-    let remove_index = || {
+/// Removes the log and the shared index of the inbox that had `path`, unless `path` exists. While a
+/// process has that inbox open, it would share them with a new file.
+pub(super) fn remove_stale_files(path: &Path) -> Result<(), NewsroomError> {
+    let remove_file = |stale_path: &Path| {
         if path.try_exists()? {
             return Ok(());
         }
-        // Another process may be creating the inbox too, and its new index must stay.
-        let file = File::open(index_path)?;
+        // Another process may be creating the inbox too, and its new files must stay.
+        let file = File::open(stale_path)?;
         file.lock()?;
-        if !path.try_exists()? && is_file_at_path(&file, index_path)? {
-            std::fs::remove_file(index_path)?;
+        if !path.try_exists()? && is_file_at_path(&file, stale_path)? {
+            std::fs::remove_file(stale_path)?;
         }
         std::io::Result::Ok(())
     };
-    match remove_index() {
+    let stale_paths = ["wal", "shm"].map(|suffix| build_sidecar_path(path, suffix));
+    stale_paths.iter().try_for_each(|stale_path| match remove_file(stale_path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-        result => result.map_err(NewsroomError::for_path(index_path)),
-    }
+        result => result.map_err(NewsroomError::for_path(stale_path)),
+    })
 }
 
 fn read_file_id(path: &Path) -> std::io::Result<(u64, u64)> {
@@ -326,7 +342,7 @@ fn enable_incremental_vacuum(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch("VACUUM")
 }
 
-fn build_sidecar_path(inbox_path: &Path, suffix: &str) -> PathBuf {
+pub(super) fn build_sidecar_path(inbox_path: &Path, suffix: &str) -> PathBuf {
     let mut path = inbox_path.as_os_str().to_owned();
     path.push(format!("-{suffix}"));
     path.into()
@@ -389,6 +405,11 @@ fn configure_connection(
     absolute_path: Option<&Path>,
     is_exclusive: bool,
 ) -> rusqlite::Result<(i32, i32)> {
+    // The last of these options fail at a damaged schema.
+    recovery::skip_unreadable_row(set_connection_options(connection, is_exclusive))?;
+    if let Err(error) = repair::repair_schema(connection) {
+        tracing::debug!("the inbox's schema is not checked: {error}");
+    }
     set_connection_options(connection, is_exclusive)?;
     if is_empty_database(connection)? {
         if connection.pragma_query_value(None, "page_count", |row| row.get::<_, u64>(0))? == 0 {

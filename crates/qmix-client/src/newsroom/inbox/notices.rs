@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use rusqlite::types::FromSqlError;
 use rusqlite::{Connection, Row};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +23,8 @@ pub enum Notice {
     UndrainedCascade { cascade: u32 },
     /// Damage to the database has removed this many tips.
     LostTips { tip_count: u64 },
+    /// Stands for the notices that damage has made unreadable.
+    Unreadable,
 }
 
 impl Notice {
@@ -69,6 +70,10 @@ impl fmt::Display for Notice {
                 "tips are missing: damage to the inbox's file has removed {tip_count}; those that \
                  the relays no longer have may be in an earlier backup"
             ),
+            Self::Unreadable => formatter.write_str(
+                "tips may be missing: damage to the inbox's file has removed its notices, which may \
+                 have reported a gap or another inbox; an earlier backup may have them",
+            ),
             Self::OtherInbox => formatter.write_str(
                 "another inbox has acknowledged tips with this mailbox's key; unless you run a \
                  second inbox, restored a backup or changed the inbox's path, the key has leaked \
@@ -87,8 +92,8 @@ impl Inbox {
     /// Returns the notices with their ascending identifiers.
     pub fn list_notices(&self) -> Result<Vec<(u64, Notice)>, NewsroomError> {
         let read_notice = |row: &Row| {
-            let notice = serde_json::from_str(row.get_ref(1)?.as_str()?);
-            Ok((row.get(0)?, notice.map_err(FromSqlError::other)?))
+            let notice = serde_json::from_slice(row.get_ref(1)?.as_bytes().unwrap_or_default());
+            Ok((row.get(0)?, notice.unwrap_or(Notice::Unreadable)))
         };
         let sql = "SELECT notice_id, content FROM notices WHERE notice_id > 0 ORDER BY notice_id";
         self.run(|connection| connection.prepare_cached(sql)?.query_map([], read_notice)?.collect())

@@ -9,6 +9,7 @@ use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row};
 
 use super::lookup::is_indexed;
+use super::recovery::skip_unreadable_row;
 use super::tips::{get_current_hour, read_last_sequence};
 use super::{Inbox, StoredTip};
 use crate::newsroom::NewsroomError;
@@ -43,7 +44,8 @@ impl PrintCursor {
                 borsh::from_slice(row.get_ref(0).ok()?.as_blob().ok()?).ok()?;
             (hash_value(CHECKSUM_DOMAIN, &cursor) == checksum).then_some(cursor)
         };
-        let sql = "SELECT record FROM print_cursor";
+        // A row whose id is damaged is never replaced, so it is current only until the next write.
+        let sql = "SELECT record FROM print_cursor ORDER BY rowid != 1";
         let stored = connection.query_row(sql, [], |row| Ok(decode_row(row))).optional()?;
         let mut cursor = match stored.flatten() {
             Some(cursor) => cursor,
@@ -94,8 +96,13 @@ pub(super) fn hash_print_event(sequence: u64, is_end: bool) -> Digest {
     hash_value("qmix/printed-tip", &(sequence, is_end))
 }
 
-/// Records that any tip up to `sequence` may have been printed by another inbox, or under another
-/// sequence. The record is not in the [`PrintCursor`], which a running `fetch` overwrites.
+/// Returns the hash that records that the tip `sequence` may have been printed under another sequence.
+pub(super) fn hash_repeat_mark(sequence: u64) -> Digest {
+    hash_value("qmix/repeated-tip", &sequence)
+}
+
+/// Records that any tip up to `sequence` may have been printed by another inbox. The record is not
+/// in the [`PrintCursor`], which a running `fetch` overwrites.
 pub(super) fn mark_repeats_through(
     transaction: &Connection,
     sequence: u64,
@@ -107,7 +114,8 @@ pub(super) fn mark_repeats_through(
 
 fn read_repeat_end(connection: &Connection) -> rusqlite::Result<u64> {
     let read_row = |row: &Row| Ok(row.get(0).unwrap_or(UNKNOWN_REPEAT_END));
-    let mut select = connection.prepare_cached("SELECT sequence FROM repeat_end")?;
+    let mut select =
+        connection.prepare_cached("SELECT sequence FROM repeat_end ORDER BY rowid != 1")?;
     Ok(select.query_row([], read_row).optional()?.unwrap_or(0))
 }
 
@@ -128,7 +136,10 @@ impl Inbox {
 
     fn may_be_printed_elsewhere(&self, sequence: u64) -> Result<bool, NewsroomError> {
         self.run(|connection| {
-            Ok(sequence <= read_repeat_end(connection)? || !is_indexed(connection, sequence)?)
+            let has_mark = self.has_digest(connection, hash_repeat_mark(sequence));
+            Ok(skip_unreadable_row(has_mark)?.unwrap_or(true)
+                || sequence <= read_repeat_end(connection)?
+                || !is_indexed(connection, sequence)?)
         })
     }
 

@@ -12,8 +12,10 @@ use super::encryption::{blind_digest, decode_columns};
 use super::missing_entries::{move_entries, request_entries};
 use super::print_cursor::{UNKNOWN_REPEAT_END, mark_repeats_through};
 use super::replies::mark_pending_replies_as_posting;
+use super::reply_keys::restore_threads;
 use super::salvage::{Scan, copy_readable_rows};
 use super::schema::{migrate_database, read_format};
+use super::threads::UNKNOWN_KEY_ID;
 use super::tips::hash_tip;
 use super::{INCREMENTAL_VACUUM, Inbox, Notice, set_connection_options};
 use crate::newsroom::NewsroomError;
@@ -23,14 +25,32 @@ use crate::newsroom::passphrase::Cipher;
 /// backup use different numbers too.
 const SKIPPED_STEP_COUNTS: Range<u64> = 1_000..100_000;
 const NUMBER_STEP: u64 = 1_000_000;
-/// Inserts the lost rows that other tables have too, and the one that must exist.
+/// Inserts the lost rows that other tables have too, and the one that must exist. A false row is no
+/// data key.
 const RESTORE_REDUNDANT_ROWS: &str = "
     INSERT OR IGNORE INTO tip_digests SELECT digest FROM tip_entries;
+    DELETE FROM data_key WHERE length(CAST(ciphertext AS BLOB)) < 32;
+    DELETE FROM data_key_copy WHERE length(CAST(ciphertext AS BLOB)) < 32;
     INSERT INTO data_key SELECT * FROM data_key_copy WHERE NOT EXISTS (SELECT 1 FROM data_key);
     INSERT INTO data_key_copy SELECT * FROM data_key WHERE NOT EXISTS (SELECT 1 FROM data_key_copy);
     INSERT INTO reply_revision SELECT 0 WHERE NOT EXISTS (SELECT 1 FROM reply_revision);";
 
+/// The next follower adds a lost key again, perhaps under the `key_id` of another. So it must find no
+/// cursor, and the threads count as those of a key that the inbox has never had.
+fn forget_lost_keys(target: &Connection) -> rusqlite::Result<()> {
+    let is_lost = "key_id NOT IN (SELECT key_id FROM keys)";
+    target.execute_batch(&format!(
+        "DELETE FROM cursors WHERE {is_lost}; DELETE FROM rescan_cursors WHERE {is_lost};
+         UPDATE threads SET key_id = {UNKNOWN_KEY_ID} WHERE {is_lost}"
+    ))
+}
+
 impl Inbox {
+    /// Fails if a complete tip is damaged or a tip is lost, and requests those again. It reads every tip.
+    pub fn verify_tips(&self) -> Result<(), NewsroomError> {
+        self.visit_tips(|_| Ok(()))
+    }
+
     /// Fails if damage has removed or renumbered a tip whose sequence is above `after`.
     pub fn verify_tip_count(&self, after: u64) -> Result<(), NewsroomError> {
         match self.run(|connection| count_lost_tips(connection, after))? {
@@ -73,16 +93,13 @@ fn list_lost_tips(connection: &Connection) -> rusqlite::Result<Vec<u64>> {
 /// or page.
 pub(super) fn skip_unreadable_row<T>(result: rusqlite::Result<T>) -> rusqlite::Result<Option<T>> {
     match result {
-        Err(error)
-            if matches!(
-                error.sqlite_error_code(),
-                Some(ErrorCode::DatabaseCorrupt | ErrorCode::TooBig)
-            ) =>
-        {
-            Ok(None)
-        }
+        Err(error) if is_damage_error(&error) => Ok(None),
         result => result.map(Some),
     }
+}
+
+pub(super) fn is_damage_error(error: &rusqlite::Error) -> bool {
+    matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::TooBig))
 }
 
 /// Returns the first finding of SQLite's integrity check.
@@ -101,21 +118,33 @@ pub(in crate::newsroom) fn repair_copy(
     let Some(damage) = find_damage(copy)? else {
         return migrate_database(copy, cipher).map(|()| None);
     };
+    let target = rebuild_in_memory(copy, cipher)?;
+    Backup::new(&target, copy)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
+    Ok(Some(damage))
+}
+
+/// Returns a database of the current format with the readable rows of `source`.
+pub(in crate::newsroom) fn rebuild_in_memory(
+    source: &Connection,
+    cipher: Option<&Cipher>,
+) -> rusqlite::Result<Connection> {
     let mut target = Connection::open_in_memory()?;
-    let (application_id, version) = read_format(copy)?;
+    let (application_id, version) = read_format(source)?;
     set_connection_options(&target, false)?;
     target.pragma_update(None, "auto_vacuum", INCREMENTAL_VACUUM)?;
     target.pragma_update(None, "application_id", application_id)?;
     target.pragma_update(None, "user_version", version)?;
     let transaction = target.transaction()?;
     // The original inbox continues to assign the next numbers.
-    copy_readable_rows(copy, &transaction, skip_numbers)?;
+    copy_readable_rows(source, &transaction, skip_numbers)?;
     migrate_database(&transaction, cipher)?;
     transaction.execute_batch(RESTORE_REDUNDANT_ROWS)?;
-    request_lost_tips(Scan::read_index(copy, "tips")?, &transaction, cipher)?;
-    transaction.commit()?;
-    Backup::new(&target, copy)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
-    Ok(Some(damage))
+    if version >= 3 {
+        restore_threads(source, &transaction)?;
+    }
+    forget_lost_keys(&transaction)?;
+    request_lost_tips(Scan::read_index(source, "tips")?, &transaction, cipher)?;
+    transaction.commit().map(|()| target)
 }
 
 /// Requests and reports the tips that the rebuilt `target` lacks. `index` lists the original's.

@@ -87,7 +87,10 @@ pub enum ReplyRefusal {
     UnknownTip(u64),
     #[error("tip {0} was sent without a passphrase, so its source cannot read a reply")]
     NoReplyKey(u64),
-    #[error("tip {0} is damaged or has an invalid reply key, so it cannot be answered")]
+    #[error(
+        "tip {0} is damaged or has an invalid reply key, so it cannot be answered; `backup` reports any \
+         damage"
+    )]
     InvalidReplyKey(u64),
 }
 
@@ -112,9 +115,14 @@ impl Inbox {
             length => return Err(ReplyRefusal::TooLong(length).into()),
         }
         let reply =
-            self.run_transaction(|transaction| self.insert_reply(transaction, sequence, text))??;
+            self.run_transaction(|transaction| self.insert_reply(transaction, sequence, text))?;
+        if matches!(reply, Err(ReplyRefusal::InvalidReplyKey(_)))
+            && let Err(error) = self.verify_reply_keys()
+        {
+            tracing::warn!("{error}");
+        }
         self.truncate_log();
-        Ok(reply)
+        Ok(reply?)
     }
 
     fn insert_reply(
@@ -158,14 +166,12 @@ impl Inbox {
         thread_id: u64,
         text: &str,
     ) -> rusqlite::Result<Option<SealedReply>> {
-        let seal = |row: &Row| {
-            let network = Digest(row.get(0)?);
-            Ok(self.decode_record(row.get_ref(1)?).and_then(|reply_key| {
-                SealedReply::seal(&mut rand::rng(), network, &reply_key, text.as_bytes()).ok()
-            }))
-        };
-        let sql = "SELECT network, record FROM threads, keys WHERE thread_id = ?1";
-        Ok(transaction.query_row(sql, [thread_id], seal).optional()?.flatten())
+        let Some(reply_key) = self.read_reply_key(transaction, thread_id)? else { return Ok(None) };
+        let sql = "SELECT CAST(network AS BLOB) FROM keys";
+        let network = transaction.query_row(sql, [], |row| row.get(0).map(Digest)).optional()?;
+        Ok(network.and_then(|network| {
+            SealedReply::seal(&mut rand::rng(), network, &reply_key, text.as_bytes()).ok()
+        }))
     }
 
     /// Returns the replies of all threads, oldest first.

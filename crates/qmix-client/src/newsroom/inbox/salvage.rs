@@ -21,7 +21,11 @@ pub(super) struct Scan {
 
 impl Scan {
     /// Runs `SELECT columns FROM source`, and skips each row with a damaged header.
-    fn read_rows(connection: &Connection, columns: &str, source: &str) -> rusqlite::Result<Self> {
+    pub fn read_rows(
+        connection: &Connection,
+        columns: &str,
+        source: &str,
+    ) -> rusqlite::Result<Self> {
         // Neither this query nor an `OFFSET` reads a row's header.
         let (mut select, mut row_count) =
             (connection.prepare(&format!("SELECT 1 FROM {source}"))?, 0);
@@ -58,7 +62,7 @@ impl Scan {
     }
 }
 
-fn copy_value(value: ValueRef) -> Value {
+pub(super) fn copy_value(value: ValueRef) -> Value {
     match value {
         ValueRef::Null => Value::Null,
         ValueRef::Integer(number) => Value::Integer(number),

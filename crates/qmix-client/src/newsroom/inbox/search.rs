@@ -44,13 +44,19 @@ struct BlockVersion {
 struct TipRow {
     sequence: u64,
     is_read: bool,
-    body: Vec<u8>,
+    body: Option<Vec<u8>>,
+}
+
+fn count_body_bytes(rows: &[TipRow]) -> usize {
+    rows.iter().filter_map(|row| row.body.as_ref()).map(Vec::len).sum()
 }
 
 #[derive(Clone, Copy)]
 struct Entry {
     sequence: u64,
     is_read: bool,
+    /// Damage has made the text unreadable, so the tip may match any query.
+    is_unreadable: bool,
     /// The tip's range in [`Block::text`].
     text_range: (usize, usize),
 }
@@ -63,13 +69,15 @@ struct Block {
 
 impl Block {
     fn build(inbox: &Inbox, rows: Vec<TipRow>, has_text: bool) -> Self {
-        let mut text = Vec::with_capacity(rows.iter().map(|row| row.body.len()).sum());
+        let mut text = Vec::with_capacity(count_body_bytes(&rows));
         let build_entry = |TipRow { sequence, is_read, body }| {
             let start = text.len();
-            if let Some((_, body)) = inbox.decode_columns(TipId([0; 16]), body) {
-                text.extend_from_slice(fold_text(&transcode_body(&body)).as_bytes());
+            let columns = body.and_then(|body| inbox.decode_columns(TipId([0; 16]), body));
+            if let Some((_, body)) = &columns {
+                text.extend_from_slice(fold_text(&transcode_body(body)).as_bytes());
             }
-            Entry { sequence, is_read, text_range: (start, text.len()) }
+            let is_unreadable = has_text && columns.is_none();
+            Entry { sequence, is_read, is_unreadable, text_range: (start, text.len()) }
         };
         let entries = rows.into_iter().map(build_entry).collect();
         Self { entries, text: has_text.then(|| text.into()) }
@@ -77,9 +85,11 @@ impl Block {
 
     fn find_matches(&self, query: &SearchQuery, is_unread_only: bool) -> Vec<u64> {
         let text = self.text.as_deref().unwrap_or_default();
-        let is_match = |&&Entry { is_read, text_range: (start, end), .. }: &&Entry| {
-            !(is_unread_only && is_read) && (query.is_empty() || query.is_match(&text[start..end]))
-        };
+        let is_match =
+            |&&Entry { is_read, is_unreadable, text_range: (start, end), .. }: &&Entry| {
+                !(is_unread_only && is_read)
+                    && (query.is_empty() || is_unreadable || query.is_match(&text[start..end]))
+            };
         self.entries.iter().filter(is_match).map(|entry| entry.sequence).collect()
     }
 }
@@ -116,7 +126,7 @@ impl Inbox {
     }
 
     /// Returns the sequences of all tips that match `filter`, newest first. The first search for a
-    /// text reads every tip, and later ones only those that have changed.
+    /// text reads every tip, and later ones only those that have changed. An unreadable tip matches.
     pub fn find_tips(&self, filter: &TipFilter) -> Result<Vec<u64>, NewsroomError> {
         // A scan misses a long tip whose next part arrives during it. The tips that precede the
         // first scan have finitely many parts, so the loop ends.
@@ -156,7 +166,7 @@ impl Inbox {
             for &version in remaining_versions.iter().take(PARALLEL_BLOCK_COUNT) {
                 let source = self.load_block(version, needs_text)?;
                 if let BlockSource::Rows(rows) = &source {
-                    body_bytes += rows.iter().map(|row| row.body.len()).sum::<usize>();
+                    body_bytes += count_body_bytes(rows);
                 }
                 sources.push(source);
                 if body_bytes >= PARALLEL_BODY_BYTES {
@@ -168,6 +178,9 @@ impl Inbox {
             let results: Vec<_> = sources.into_par_iter().map(search_block).collect();
             for (&version, (matches, mut block)) in versions.iter().zip(results) {
                 block_matches.push(matches);
+                // The user may delete all matches without reading them.
+                let unreadable = block.entries.iter().filter(|entry| entry.is_unreadable);
+                self.request_tips(&Vec::from_iter(unreadable.map(|entry| entry.sequence)));
                 text_bytes += block.text.as_ref().map_or(0, |text| text.len());
                 if text_bytes > MAX_CACHED_TEXT_BYTES {
                     block = Arc::new(Block { entries: block.entries.clone(), text: None });
@@ -224,7 +237,7 @@ impl Inbox {
             Ok(TipRow {
                 sequence: read_sequence(row, block_range.clone())?,
                 is_read: row.get(1).unwrap_or_default(),
-                body: row.get_ref(2)?.as_bytes().unwrap_or_default().into(),
+                body: row.get_ref(2)?.as_bytes().ok().map(Vec::from),
             })
         };
         let columns =
@@ -247,11 +260,7 @@ impl Inbox {
             for sequence in list_omitted_sequences(&snapshot, block_range.clone(), found, outcome)?
             {
                 let row = skip_unreadable_row(find_row(&snapshot, columns, sequence, read_row))?;
-                rows.extend(row.unwrap_or(Some(TipRow {
-                    sequence,
-                    is_read: false,
-                    body: Vec::new(),
-                })));
+                rows.extend(row.unwrap_or(Some(TipRow { sequence, is_read: false, body: None })));
             }
             rows.sort_by_key(|row| Reverse(row.sequence));
             Ok(BlockSource::Rows(rows))

@@ -41,7 +41,7 @@ pub struct ThreadPosition {
     pub has_pending_reply: bool,
 }
 
-fn hash_thread(key_id: i64, reply_key: [u8; 32]) -> Digest {
+pub(super) fn hash_thread(key_id: i64, reply_key: [u8; 32]) -> Digest {
     hash_value("qmix/thread", &(key_id, reply_key))
 }
 
@@ -65,12 +65,16 @@ impl Inbox {
         if reply_key == NO_REPLY_KEY {
             return Ok(None);
         }
-        let digest = self.compute_thread_digest(key_id, reply_key);
-        if let Some(thread_id) = find_thread(transaction, digest)? {
-            return Ok(Some(thread_id));
+        let mut digest = hash_thread(key_id, reply_key);
+        while let Some(thread_id) = find_thread(transaction, self.blind_digest(digest))? {
+            if self.confirm_thread(transaction, thread_id, digest, (key_id, reply_key))? {
+                return Ok(Some(thread_id));
+            }
+            // A row id is damaged and may name another source's thread, so the tip starts a new one.
+            digest = hash_value("qmix/next-thread", &digest);
         }
         let sql = "INSERT INTO threads (digest, key_id, record) VALUES (?1, ?2, ?3)";
-        let values = params![digest, key_id, self.encode_record(&reply_key)];
+        let values = params![self.blind_digest(digest), key_id, self.encode_record(&reply_key)];
         Ok(Some(transaction.prepare_cached(sql)?.insert(values)? as u64))
     }
 

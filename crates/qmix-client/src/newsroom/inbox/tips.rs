@@ -10,8 +10,9 @@ use rusqlite::{Connection, OptionalExtension, Row, ToSql, ffi, params};
 use super::Inbox;
 use super::long_tips::{compute_public_id, count_missing_parts, find_successor, hash_part_entry};
 use super::lookup::{find_row, is_indexed, list_omitted_sequences};
-use super::missing_entries::{forget_entries, has_requested_entries};
+use super::missing_entries::{cancel_request, forget_entries, has_requested_entries};
 use super::recovery::skip_unreadable_row;
+use super::repair::overwrite_tips;
 use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
 use crate::newsroom::position::{BucketPosition, PageRange};
@@ -85,6 +86,16 @@ impl Inbox {
         range: PageRange,
         tips: &[OpenedTip],
     ) -> Result<usize, NewsroomError> {
+        match self.commit_range(range, tips) {
+            // SQLite refuses every write in a transaction that has read a damaged row.
+            Err(NewsroomError::DamagedDatabase { .. }) => {
+                Self { skips_thread_rows: true, ..self.clone() }.commit_range(range, tips)
+            }
+            result => result,
+        }
+    }
+
+    fn commit_range(&self, range: PageRange, tips: &[OpenedTip]) -> Result<usize, NewsroomError> {
         // Without an fsync for a cursor alone, the first request after a power loss would show the
         // relays the last batch that had a tip.
         self.run_transaction(|connection| {
@@ -94,6 +105,8 @@ impl Inbox {
             for tip in tips {
                 let is_earlier = has_requests && self.request_earlier_entry(connection, tip)?;
                 if is_repeated && !self.is_requested(connection, hash_entry(tip))? {
+                    tip.part
+                        .map_or(Ok(()), |part| self.repair_reply_key(connection, part.reply_key))?;
                     continue;
                 }
                 new_count += usize::from(match tip.part {
@@ -210,6 +223,18 @@ impl Inbox {
         let read_row = |row: &Row| self.verify_tip(transaction, row, ..);
         let result = find_row(transaction, TIP_COLUMNS, sequence, read_row);
         Ok(skip_unreadable_row(result)?.unwrap_or_else(|| Some(build_unreadable_tip(sequence))))
+    }
+
+    /// Unlike [`Inbox::read_verified_tip`], this does not search the table for a hidden row.
+    pub(super) fn is_tip_intact(
+        &self,
+        snapshot: &Connection,
+        sequence: u64,
+    ) -> rusqlite::Result<bool> {
+        let sql = format!("SELECT {TIP_COLUMNS} FROM tips WHERE sequence = ?1");
+        let read_row = |row: &Row| self.verify_tip(snapshot, row, sequence..=sequence);
+        let tip = snapshot.prepare_cached(&sql)?.query_row([sequence], read_row).optional();
+        Ok(skip_unreadable_row(tip)?.flatten().is_some_and(|tip| !tip.is_damaged))
     }
 
     fn list_marked_tips(&self, after: u64, limit: usize) -> Result<Vec<StoredTip>, NewsroomError> {
@@ -377,6 +402,13 @@ impl Inbox {
     fn delete_in_chunks(&self, sequences: &[u64]) -> Result<usize, NewsroomError> {
         let (mut deleted_count, mut chunk_size) = (0, CHUNK_TIP_COUNT);
         let mut remainder = sequences;
+        let false_requests = self.list_false_requests().unwrap_or_default();
+        let delete_rows = |transaction: &Connection, chunk: &[u64]| {
+            for &sequence in chunk.iter().filter(|sequence| false_requests.contains(sequence)) {
+                cancel_request(transaction, sequence)?;
+            }
+            delete_rows(transaction, chunk)
+        };
         while !remainder.is_empty() {
             // On a nearly full disk, the log has no room for all chunks.
             if remainder.len() < sequences.len() {
@@ -384,7 +416,16 @@ impl Inbox {
             }
             chunk_size = chunk_size.min(remainder.len());
             deleted_count += self.retry_on_full_disk(&mut chunk_size, |tip_count| {
-                self.run_deletion(|transaction| delete_rows(transaction, &remainder[..tip_count]))
+                let chunk = &remainder[..tip_count];
+                match self.run_deletion(|transaction| delete_rows(transaction, chunk)) {
+                    Err(NewsroomError::DamagedDatabase { .. }) => {
+                        self.run_deletion(|transaction| {
+                            overwrite_tips(transaction, chunk)?;
+                            delete_rows(transaction, chunk)
+                        })
+                    }
+                    result => result,
+                }
             })?;
             remainder = &remainder[chunk_size..];
         }

@@ -109,6 +109,13 @@ impl Arguments {
     pub async fn run(self, unlocker: &mut Unlocker) -> Result<()> {
         let start_time = Instant::now();
         let mailbox = self.mailbox.open_mailbox(unlocker).await?;
+        let inbox = mailbox.inbox.clone();
+        let result = self.fetch_tips(mailbox, start_time).await;
+        // The process ends without waiting for the threads that still have a handle.
+        result.and(inbox.close().map_err(Into::into))
+    }
+
+    async fn fetch_tips(&self, mailbox: OpenMailbox, start_time: Instant) -> Result<()> {
         let format = if self.json { TipFormat::Json } else { TipFormat::Text };
         let (output, inbox) = (RecordOutput::open_stdout()?, mailbox.inbox.clone());
         let interruption = Interruption::install_handler();

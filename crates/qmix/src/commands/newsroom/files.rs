@@ -93,7 +93,12 @@ impl ExportArguments {
             .with_context(|| format!("cannot export to {}", self.output.display()))?;
         persist_new_file(file, &self.output)?;
         errln!("Wrote {} to {}.", describe_tip_count(tip_count), self.output.display());
-        damage.map_or_else(|| inbox.verify_tip_count(0), Err).context("the export is incomplete")
+        // Damage may have changed the searched word in a tip.
+        let verify_others = || match filter.text.is_empty() {
+            true => inbox.verify_tip_count(0),
+            false => inbox.verify_tips(),
+        };
+        damage.map_or_else(verify_others, Err).context("the export is incomplete")
     }
 }
 
@@ -113,7 +118,8 @@ impl BackupArguments {
         let keys = self.key.load_keys(unlocker)?;
         let inbox =
             unlocker.open_inbox_of(&keys, &self.store.store, |inbox| inbox.verify_owner(&keys))?;
-        let has_bound_key = inbox.is_owned_by(&keys)?;
+        // `write_backup` reports an unreadable list of keys.
+        let has_bound_key = inbox.is_owned_by(&keys).unwrap_or(true);
         let problems =
             classify_error(write_backup(keys, &inbox, &self.output, build_progress_reporter()))?;
         // A damaged inbox may count tips that the backup lacks.

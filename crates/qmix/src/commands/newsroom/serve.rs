@@ -89,6 +89,10 @@ impl Arguments {
             (state.mailbox.inbox.clone(), TipFilter { text: "a".into(), is_unread_only: false });
         std::thread::spawn(move || {
             inbox.find_tips(&filter).ok();
+            // A search misses a tip in which damage has changed the searched word.
+            if let Err(error @ NewsroomError::DamagedTip { .. }) = inbox.verify_tips() {
+                errln!("warning: {error}");
+            }
             match inbox.verify_tip_count(0) {
                 Err(NewsroomError::LostTips { tip_count, .. }) => {
                     inbox.record_notice(Notice::LostTips { tip_count })
@@ -111,7 +115,10 @@ impl Arguments {
             never = state.keep_following(download) => match never {},
             never = state.mailbox.network.watch_outages(&state.outages) => match never {},
         };
-        result.and(report_pending_replies(&state.mailbox.inbox))
+        let report_result = report_pending_replies(&state.mailbox.inbox);
+        // The process ends without waiting for the threads that still have a handle.
+        let close_result = state.mailbox.inbox.close();
+        result.and(report_result).and(close_result.map_err(Into::into))
     }
 }
 

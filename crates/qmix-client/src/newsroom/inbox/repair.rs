@@ -1,0 +1,186 @@
+//! Repairs in the inbox's own file, of damage at which SQLite refuses to read or delete.
+
+use std::collections::HashMap;
+
+use rusqlite::types::Value;
+use rusqlite::{Connection, Params, Row, ToSql, params, params_from_iter};
+
+use super::Inbox;
+use super::print_cursor::UNKNOWN_REPEAT_END;
+use super::recovery::skip_unreadable_row;
+use super::salvage::copy_value;
+use super::schema::{
+    APPLICATION_ID, BLOCK_SEQUENCE_COUNT, FORMAT_VERSION, migrate_database, read_format,
+};
+use crate::newsroom::NewsroomError;
+
+/// Runs `sql`, which changes rows of `sqlite_schema`, and returns their number.
+fn edit_schema(
+    transaction: &Connection,
+    sql: &str,
+    values: impl Params,
+) -> rusqlite::Result<usize> {
+    transaction.execute_batch("PRAGMA writable_schema = ON")?;
+    let result = transaction.execute(sql, values);
+    transaction.execute_batch("PRAGMA writable_schema = RESET").and(result)
+}
+
+/// The type, the name, the table's name and the definition of a table, an index or a trigger.
+type SchemaTexts = [Vec<u8>; 4];
+
+fn read_schema(connection: &Connection) -> rusqlite::Result<Vec<(i64, SchemaTexts)>> {
+    let read_row = |row: &Row| {
+        let read_text = |index| row.get_ref_unwrap(index).as_bytes().unwrap_or_default().to_vec();
+        Ok((row.get(4)?, std::array::from_fn(read_text)))
+    };
+    let sql = "SELECT type, name, tbl_name, sql, rowid FROM sqlite_schema";
+    connection.prepare(sql)?.query_map([], read_row)?.collect()
+}
+
+/// Restores each changed text in the schema of an inbox of the current format. A new inbox has the same
+/// texts, and damage keeps their lengths. The page numbers have no second copy.
+pub(super) fn repair_schema(connection: &Connection) -> rusqlite::Result<()> {
+    if read_format(connection)? != (APPLICATION_ID, FORMAT_VERSION) {
+        return Ok(());
+    }
+    let new_inbox = Connection::open_in_memory()?;
+    migrate_database(&new_inbox, None)?;
+    let expected_rows = read_schema(&new_inbox)?;
+    let find_original = |stored: &SchemaTexts| {
+        expected_rows.iter().map(|row| &row.1).find(|expected| {
+            (expected[1] == stored[1] || (expected[3] == stored[3] && !stored[3].is_empty()))
+                && expected.iter().zip(stored).all(|(left, right)| left.len() == right.len())
+        })
+    };
+    // With this setting, SQLite skips the definitions that it cannot parse.
+    connection.execute_batch("PRAGMA writable_schema = ON")?;
+    let repair_rows = || {
+        for (row_id, stored) in read_schema(connection)? {
+            let Some(texts) = find_original(&stored).filter(|&texts| *texts != stored) else {
+                continue;
+            };
+            let [kind, name, table, definition] =
+                texts.each_ref().map(|text| String::from_utf8_lossy(text));
+            let sql = "UPDATE sqlite_schema SET (type, name, tbl_name, sql) = (?2, ?3, ?4, nullif(?5, ''))
+                       WHERE rowid = ?1";
+            connection.execute(sql, params![row_id, kind, name, table, definition])?;
+            tracing::warn!("the definition of {name} in the inbox was damaged and is repaired");
+        }
+        Ok(())
+    };
+    let result = repair_rows();
+    connection.execute_batch("PRAGMA writable_schema = RESET").and(result)
+}
+
+/// Returns whether the structure of `table` is damaged, or a row meets the condition `is_invalid`.
+fn is_damaged(connection: &Connection, table: &str, is_invalid: &str) -> rusqlite::Result<bool> {
+    let sql = format!(
+        "SELECT 1 FROM pragma_integrity_check('{table}') WHERE integrity_check != 'ok'
+         UNION ALL SELECT 1 FROM {table} WHERE {is_invalid}"
+    );
+    Ok(skip_unreadable_row(connection.prepare(&sql)?.exists([]))?.unwrap_or(true))
+}
+
+impl Inbox {
+    /// Creates each damaged table again whose loss costs no tip. After a failure, the next call tries
+    /// again. The damaged pages stay in the file, so a backup still reports them.
+    pub(in crate::newsroom) fn replace_damaged_tables(&self) {
+        let is_invalid_revision = "typeof(revision) != 'integer' OR revision >> 40 != 0";
+        // The time exceeds every revision that a running search has cached.
+        let fill_blocks = format!(
+            "INSERT INTO block_revisions
+             SELECT DISTINCT sequence / {BLOCK_SEQUENCE_COUNT}, unixepoch() FROM tips"
+        );
+        let fill_repeat_end = format!("INSERT INTO repeat_end VALUES ({UNKNOWN_REPEAT_END})");
+        for (table, is_invalid, fill) in [
+            // Without a row, every tip is printed as a possible repeat.
+            ("print_cursor", "false", ""),
+            ("repeat_end", "false", &fill_repeat_end),
+            ("notices", "false", r#"INSERT INTO notices (content) VALUES ('"unreadable"')"#),
+            ("block_revisions", is_invalid_revision, &fill_blocks),
+            (
+                "reply_revision",
+                is_invalid_revision,
+                "INSERT INTO reply_revision VALUES (unixepoch())",
+            ),
+        ] {
+            if let Err(error) = self.replace_damaged_table(table, is_invalid, fill) {
+                tracing::warn!("the table {table} is not repaired: {error}");
+            }
+        }
+    }
+
+    fn replace_damaged_table(
+        &self,
+        table: &str,
+        is_invalid: &str,
+        fill: &str,
+    ) -> Result<(), NewsroomError> {
+        // SQLite refuses every write in a transaction that has read a damaged row.
+        let definition: Option<(u32, String)> = self.run(|connection| {
+            let snapshot = connection.transaction()?;
+            let sql = "SELECT rootpage, sql FROM sqlite_schema WHERE name = ?1";
+            let definition = snapshot.query_row(sql, [table], |row| row.try_into())?;
+            Ok(is_damaged(&snapshot, table, is_invalid)?.then_some(definition))
+        })?;
+        let Some((root_page, create)) = definition else { return Ok(()) };
+        self.run_transaction(|transaction| {
+            // `DROP TABLE` would read the pages. Another process may have replaced the table.
+            let sql = "DELETE FROM sqlite_schema WHERE tbl_name = ?1
+                       AND ?2 = (SELECT rootpage FROM sqlite_schema WHERE name = ?1)";
+            if edit_schema(transaction, sql, params![table, root_page])? > 0 {
+                transaction.execute_batch(&format!("{create}; {fill}"))?;
+            }
+            Ok(())
+        })?;
+        self.truncate_log();
+        tracing::warn!("the table {table} in {} was damaged and is reset", self.path.display());
+        Ok(())
+    }
+}
+
+/// Returns the value of `column` that `index` has for each of `sequences`.
+fn read_indexed_values(
+    connection: &Connection,
+    [index, column]: [&str; 2],
+    sequences: &[u64],
+) -> rusqlite::Result<HashMap<u64, Value>> {
+    let mut values = HashMap::from_iter(sequences.iter().map(|&sequence| (sequence, Value::Null)));
+    let sql = format!(
+        "SELECT sequence, {column} FROM tips INDEXED BY {index} WHERE {column} IS NOT NULL"
+    );
+    let read_row = |row: &Row| Ok((row.get(0)?, copy_value(row.get_ref(1)?)));
+    for row in connection.prepare(&sql)?.query_map([], read_row)? {
+        let (sequence, value) = row?;
+        values.entry(sequence).and_modify(|stored| *stored = value);
+    }
+    Ok(values)
+}
+
+/// Overwrites the tips with `sequences` by empty ones that agree with the indexes, without reading
+/// them. SQLite finds the index entries of a row by its columns, so only then can it delete them all.
+pub(super) fn overwrite_tips(transaction: &Connection, sequences: &[u64]) -> rusqlite::Result<()> {
+    let indexes = [
+        ["tips_by_read_state", "is_read"],
+        ["incomplete_tips", "long_tip_id"],
+        ["tips_by_thread", "thread_id"],
+        ["long_tips", "first_sequence"],
+    ];
+    let columns = indexes.map(|index| read_indexed_values(transaction, index, sequences));
+    let columns = columns.into_iter().collect::<Result<Vec<_>, _>>()?;
+    // This alias has the table's pages, but neither indexes nor triggers.
+    let sql = "INSERT INTO sqlite_schema
+               SELECT type, 'tip_rows', 'tip_rows', rootpage, 'CREATE TABLE tip_rows (
+                   sequence INTEGER PRIMARY KEY, tip_id, received_at, is_read, body, long_tip_id,
+                   part_ranges, thread_id, first_sequence, starts_thread)'
+               FROM sqlite_schema WHERE name = 'tips'";
+    edit_schema(transaction, sql, [])?;
+    let sql = "UPDATE tip_rows SET (tip_id, received_at, body, part_ranges, starts_thread,
+                   is_read, long_tip_id, thread_id, first_sequence)
+               = (x'', 0, x'', NULL, NULL, ?2, ?3, ?4, ?5) WHERE sequence = ?1";
+    for sequence in sequences {
+        let values = columns.iter().map(|column| &column[sequence] as &dyn ToSql);
+        transaction.execute(sql, params_from_iter([sequence as _].into_iter().chain(values)))?;
+    }
+    edit_schema(transaction, "DELETE FROM sqlite_schema WHERE name = 'tip_rows'", []).map(drop)
+}
