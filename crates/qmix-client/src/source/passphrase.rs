@@ -62,19 +62,26 @@ impl Passphrase {
 
     /// Like `parse`, for a text that may also hold notes, or the whole output of `qmix source send`.
     pub fn extract(text: &str) -> Result<Self, PassphraseError> {
-        let error = match text.parse() {
-            Ok(passphrase) => return Ok(passphrase),
-            Err(error) => error,
-        };
-        // Whole lines come first, since a word of a note passes the checksum once in 256 times.
-        let mut matches: Vec<Self> = text.split(['\r', '\n']).flat_map(str::parse).collect();
-        if matches.is_empty() {
-            matches = Self::find_all(text);
+        let result = text.parse();
+        let separators: &[char] = if result.is_ok() { &[] } else { &['\r', '\n'] };
+        let mut notes = Zeroizing::new(String::with_capacity(text.len() + 1));
+        let mut matches = Vec::new();
+        // A whole line is not searched with its neighbors, since a word of a note passes the checksum
+        // once in 256 times.
+        for line in text.split(separators) {
+            if let Ok(passphrase) = line.parse() {
+                notes.push_str(split_label(line).0);
+                matches.extend(Self::find_all(&notes).into_iter().chain([passphrase]));
+                notes.clear();
+            } else {
+                notes.extend([line, "\n"]);
+            }
         }
+        matches.extend(Self::find_all(&notes));
         matches.sort_by(|left, right| left.0.cmp(&right.0));
         matches.dedup();
         match matches.len() {
-            0 | 1 => matches.pop().ok_or(error),
+            0 | 1 => matches.pop().map_or(result, Ok),
             passphrase_count => Err(PassphraseError::Ambiguous { passphrase_count }),
         }
     }
@@ -134,11 +141,7 @@ impl FromStr for Passphrase {
         if text.len() > MAX_INPUT_BYTES {
             return Err(PassphraseError::InputLength { length: text.len() });
         }
-        let text = match text.split_once(':') {
-            Some((_label, words)) if !words.contains(':') => words,
-            _ => text,
-        };
-        let text = normalize_text(text);
+        let text = normalize_text(split_label(text).1);
         let mut remainder = &split_tokens(&text)[..];
         let mut words = Vec::new();
         while let [token, ..] = *remainder {
@@ -161,6 +164,11 @@ impl fmt::Debug for Passphrase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Passphrase(<redacted>)")
     }
+}
+
+/// Returns the text before and after the only colon. Without exactly one, the label is empty.
+fn split_label(text: &str) -> (&str, &str) {
+    text.split_once(':').filter(|(_, words)| !words.contains(':')).unwrap_or(("", text))
 }
 
 /// Removes case and accents.
@@ -277,6 +285,21 @@ mod tests {
         for text in [SAMPLE.replace("violet", "violin"), format!("{SAMPLE}s"), "№ слово".into()]
         {
             assert_eq!(Passphrase::find_all(&text), []);
+        }
+    }
+
+    #[test]
+    fn second_passphrase_is_ambiguous_in_any_layout() {
+        let other = Passphrase::generate();
+        let (line, list) = (other.expose_text(), other.expose_text().replace(' ', "\n"));
+        for text in [
+            format!("Earlier tip: {SAMPLE}\n\nCurrent tip\n{list}\n"),
+            format!("{list}\n{SAMPLE}"),
+            format!("{SAMPLE}\nI used {line} for the other."),
+            format!("{line}\nSecond: {SAMPLE}"),
+        ] {
+            let result = Passphrase::extract(&text);
+            assert!(matches!(result, Err(PassphraseError::Ambiguous { .. })), "{text}");
         }
     }
 
