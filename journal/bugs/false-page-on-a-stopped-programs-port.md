@@ -15,7 +15,7 @@ resolver has no rule for such names: `getent hosts a.localhost` finds nothing on
 browsers that rely on the system's resolver, would ask the DNS server. It would learn of the start outside Tor, and could
 answer with its own address and get the token. An address needs no lookup.
 
-**Cost.** An open tab at such an address continues across 8 restarts, like one without `--port`, instead of any number.
+**Cost.** An open tab at such an address [lasted only 8 restarts](open-tab-ends-after-eight-restarts.md).
 
 **What stays.** macOS has only 127.0.0.1, and a tunnel's near end has a fixed address, so `--port` is unchanged there.
 No fix is possible for a reload while qmix is stopped, since no code of qmix runs. A service worker of qmix would be

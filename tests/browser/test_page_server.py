@@ -55,6 +55,15 @@ def request_script(page: Page) -> object:
 
 
 @contextmanager
+def reserve_port() -> Iterator[int]:
+    """A socket that is bound and does not listen reserves the port for the server."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
+
+
+@contextmanager
 def hold_port(url: str, script: bytes = b"") -> Iterator[Queue[str]]:
     """A mock of another user's server on the port of url. Yields the requests that it receives."""
     requests: Queue[str] = Queue()
@@ -165,12 +174,8 @@ def test_fixed_port_has_a_new_origin_in_each_run_and_keeps_tunnels_and_open_tabs
     role: str, context: BrowserContext, devnet: Devnet, tmp_path: Path
 ) -> None:
     tabs, hosts = [context.new_page(), context.new_page()], set()
-    # A socket that is bound and does not listen reserves the port for the server.
-    with socket.socket() as reservation:
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
+    with reserve_port() as port:
         arguments = build_arguments(role, devnet, tmp_path)
-        port = reservation.getsockname()[1]
         for run_index in range(3):
             with run_until_ready(*arguments, "--port", str(port)) as url:
                 hosts.add(urlsplit(url).hostname)
@@ -179,6 +184,20 @@ def test_fixed_port_has_a_new_origin_in_each_run_and_keeps_tunnels_and_open_tabs
                     load_page(tabs[1], f"http://127.0.0.1:{port}{urlsplit(url).path}")
                 assert [request_script(tab) for tab in tabs] == [200, 200]
     assert len(hosts - {"127.0.0.1"}) == 3
+
+
+def test_open_tab_outlasts_more_restarts_than_there_are_earlier_addresses(
+    context: BrowserContext, devnet: Devnet, tmp_path: Path
+) -> None:
+    page = context.new_page()
+    with reserve_port() as port:
+        arguments = [*build_arguments("source", devnet, tmp_path), f"--port={port}"]
+        for run_index in range(11):
+            with run_until_ready(*arguments) as url:
+                if run_index == 0:
+                    load_page(page, url)
+                assert request_script(page) == 200, run_index
+                assert (tmp_path / "page.toml").stat().st_mtime < 1e9
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

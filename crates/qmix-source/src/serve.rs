@@ -109,7 +109,8 @@ impl ServeArguments {
         let path = outbox.path().join(name);
         let server = PageServer::bind(&self.page, &path).await;
         outbox.hide_file_times(&path);
-        server
+        let outbox = outbox.clone();
+        Ok(server?.with_write_handler(move |path| outbox.hide_file_times(path)))
     }
 
     async fn open_page_state(

@@ -8,6 +8,7 @@
 
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::sync::Mutex;
 
 use anyhow::Context;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, RandomizedNonceKey};
@@ -15,7 +16,7 @@ use qmix_client::files::{read_toml, replace_secret_file};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
-/// Number of restarts across which an open tab keeps working.
+/// The addresses that were printed or used most recently stay open.
 const MAX_EARLIER_ADDRESSES: usize = 8;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,7 +37,7 @@ pub struct PageAddress {
 struct AddressFile {
     #[serde(flatten)]
     current: PageAddress,
-    /// Newest first.
+    /// The most recently printed or used one comes first.
     earlier: Vec<PageAddress>,
 }
 
@@ -68,12 +69,30 @@ pub(super) async fn bind_listeners(port: u16, path: &Path) -> anyhow::Result<Vec
         listeners.insert(0, listener);
     }
     let earlier = listeners[1..].iter().map(|listener| listener.address).collect();
-    let content = toml::to_string(&AddressFile { current: listeners[0].address, earlier })?;
+    write_address_file(path, &AddressFile { current: listeners[0].address, earlier });
+    Ok(listeners)
+}
+
+/// Moves `address` to the front of the earlier ones in the file at `path`, so that it stays open
+/// for as long as a tab uses it.
+pub(super) fn record_address_use(path: &Path, address: &PageAddress) {
+    static WRITE_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = WRITE_LOCK.lock();
+    // Another process may have replaced the file.
+    if let Ok(mut file) = read_toml::<AddressFile>(path)
+        && let Some(index @ 1..) = file.earlier.iter().position(|item| item.key == address.key)
+    {
+        file.earlier[..=index].rotate_right(1);
+        write_address_file(path, &file);
+    }
+}
+
+fn write_address_file(path: &Path, file: &AddressFile) {
+    let content = toml::to_string(file).expect("the addresses are valid TOML");
     // A full disk must not keep the user from opening the page to delete tips.
     if let Err(error) = replace_secret_file(path, content.as_bytes()) {
-        tracing::warn!("open tabs will not continue after the next start: {error}");
+        tracing::warn!("open tabs may not continue after the next start: {error}");
     }
-    Ok(listeners)
 }
 
 /// Omits the broadcast address, and 127.0.0.0/16, which has the addresses of system services.

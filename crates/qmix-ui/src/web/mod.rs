@@ -5,17 +5,21 @@ mod connections;
 mod guard;
 
 use std::net::Ipv4Addr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_request};
 use axum::routing::get;
+use tokio::sync::OnceCell;
+use tokio::task::spawn_blocking;
 
 use crate::exit::{ExitStatus, WithExitStatus};
 pub use address::PageAddress;
-use address::{PageListener, bind_listeners};
+use address::{PageListener, bind_listeners, record_address_use};
 
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 
@@ -41,13 +45,21 @@ pub struct Page {
 
 pub struct PageServer {
     listeners: Vec<PageListener>,
+    address_path: PathBuf,
+    handle_write: Arc<dyn Fn(&Path) + Send + Sync>,
 }
 
 impl PageServer {
     /// Listens on loopback addresses. The file at `address_path` lets open tabs continue in the next run.
     pub async fn bind(arguments: &PageArguments, address_path: &Path) -> anyhow::Result<Self> {
         let result = bind_listeners(arguments.port, address_path).await;
-        Ok(Self { listeners: result.with_exit_status(ExitStatus::BadInput)? })
+        let listeners = result.with_exit_status(ExitStatus::BadInput)?;
+        Ok(Self { listeners, address_path: address_path.into(), handle_write: Arc::new(|_| ()) })
+    }
+
+    /// Makes [`Self::serve`] call `handler` with the path of the address file after each access to it.
+    pub fn with_write_handler(self, handler: impl Fn(&Path) + Send + Sync + 'static) -> Self {
+        Self { handle_write: Arc::new(handler), ..self }
     }
 
     pub fn get_url(&self) -> String {
@@ -74,11 +86,32 @@ impl PageServer {
         if ip != Ipv4Addr::LOCALHOST {
             crate::errln!("Through a tunnel, replace {ip} in this address by 127.0.0.1.");
         }
-        let attach_router =
-            |PageListener { address, socket }| (socket, guard_router(address, router.clone()));
+        let attach_router = |PageListener { address, socket }| {
+            let (path, handle_write) = (self.address_path.clone(), self.handle_write.clone());
+            let record_use = move || {
+                record_address_use(&path, &address);
+                handle_write(&path);
+            };
+            (socket, guard_router(address, add_first_request_handler(router.clone(), record_use)))
+        };
         connections::serve_connections(self.listeners.into_iter().map(attach_router)).await;
         Ok(())
     }
+}
+
+/// Returns `router`, whose first request calls the blocking `handler` before it is served.
+fn add_first_request_handler(
+    router: Router,
+    handler: impl FnOnce() + Clone + Send + Sync + 'static,
+) -> Router {
+    let completion = Arc::new(OnceCell::new());
+    router.layer(map_request(move |request: Request| {
+        let (completion, handler) = (completion.clone(), handler.clone());
+        async move {
+            completion.get_or_init(|| spawn_blocking(handler)).await;
+            request
+        }
+    }))
 }
 
 /// Returns `router` and `request.js` below the token of `address`.
