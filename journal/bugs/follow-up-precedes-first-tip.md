@@ -10,11 +10,11 @@
 - **Cost:** A tip that fills its entry has no room for the mark: one of exactly 2,014 bytes, or 9 full parts.
 - **Test:** `first_tip_precedes_a_follow_up_that_arrived_before_it`, `only_the_first_tip_of_a_thread_is_marked`,
   `every_part_of_a_first_tip_from_the_page_is_marked`.
-- **Order among follow-ups:** This was first called impossible: a source stores nothing about its thread, so it cannot count
-  them, and its clock would help to trace it. That overlooked that the batches of one cascade are ordered. The page sends
-  a packet to each of up to four cascades anyway, so a thread's tips now take that of one cascade, chosen by a hash of the
-  passphrase. The traffic is the same (`tips_of_a_thread_prefer_one_cascade_in_any_order_of_the_list`).
-- **Open:** `source send`, and a page that sends one packet per slot, still choose at random. A fixed choice would show the
-  gateways which senders continue a thread. A thread also moves when its cascade refuses or is drained, and a tip that a
-  restarted page takes from its outbox has no passphrase. The test is
+- **Open: the order among follow-ups.** The batches of one cascade are ordered, so an attempt sent all tips of a thread
+  through one cascade, chosen by a hash of the passphrase. It [exposed the author](thread-cascade-exposes-author.md), and was
+  reverted. Nothing in a tip can safely give the order either. A source stores nothing about its thread, so it cannot count.
+  A count for each run would show which tips come from one run. A tip is sealed when it is written, so a time in it, even with a
+  secret offset, would show that it waited for a stopped program, and an observer sees who has just started one. What remains is a
+  time for each batch that the exit group signs, by which the inbox could merge cascades. That changes the exit's storage, the
+  mailbox protocol and the inbox, and was not tried. The test is
   `known_issue_follow_ups_of_a_thread_can_be_shown_in_the_wrong_order`.

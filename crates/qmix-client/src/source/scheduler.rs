@@ -464,7 +464,8 @@ impl Scheduler {
     }
 
     /// Returns the next job, and cover for the other covered cascades. A new packet of that job goes to
-    /// a random one or that of its thread. Each cascade gets one packet in any case, in a random order.
+    /// a random one, since a newsroom would notice a thread that leaves a fixed one. Each cascade gets
+    /// one packet in any case, in a random order.
     fn take_job_for_each_cascade(&self, state: &mut JobQueues) -> Vec<Job> {
         let mut ids =
             list_covered_cascades(&self.source.get_directory(), self.source.proxy.is_some());
@@ -473,11 +474,6 @@ impl Scheduler {
         let posted_id = job.claim.submission.packet.as_ref().map(|packet| packet.cascade);
         let mut jobs = vec![job];
         jobs.extend((1..ids.len()).filter_map(|_| self.create_cover_job(state)));
-        if jobs.len() == ids.len()
-            && let Some(tip) = &jobs[0].claim.submission.tip
-        {
-            tip.sort_cascades(&mut ids);
-        }
         ids.sort_by_key(|&id| Some(id) != posted_id);
         for (index, job) in jobs.iter_mut().enumerate() {
             job.claim.submission.preferred_cascade = ids.get(index).copied();

@@ -2,8 +2,7 @@
 
 use std::fmt;
 
-use qmix_crypto::{MAX_LISTED_PART_BYTES, MAX_PART_BYTES, MAX_TIP_BYTES, TipId, hash_value};
-use qmix_protocol::CascadeId;
+use qmix_crypto::{MAX_LISTED_PART_BYTES, MAX_PART_BYTES, MAX_TIP_BYTES, TipId};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
@@ -75,14 +74,6 @@ impl Tip {
         parts
     }
 
-    /// Puts the same one of `ids` first for all tips of a thread, since only the batches of one cascade
-    /// have an order. Other cascades can come and go without changing it.
-    pub(super) fn sort_cascades(&self, ids: &mut [CascadeId]) {
-        if let Some(thread) = &self.thread {
-            ids.sort_by_key(|id| hash_value("qmix/thread-cascade", &(thread.id, id)));
-        }
-    }
-
     /// Replaces the identifier, which only the newsroom sees.
     pub fn with_id(mut self, id: TipId) -> Self {
         self.id = id;
@@ -118,24 +109,5 @@ impl Drop for Tip {
 impl fmt::Debug for Tip {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Tip(<redacted>)")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use qmix_crypto::Digest;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn tips_of_a_thread_prefer_one_cascade_in_any_order_of_the_list() {
-        let (passphrase, mut first_ids) = (Passphrase::generate(), Vec::new());
-        for (is_follow_up, ids) in [(false, [0, 1, 2, 3]), (true, [3, 2, 1, 0])] {
-            let thread = Thread::derive(passphrase.clone(), Digest::default(), is_follow_up).await;
-            let mut ids = ids.map(CascadeId);
-            Tip::new("desk", "tip").unwrap().with_thread(thread).unwrap().sort_cascades(&mut ids);
-            first_ids.push(ids[0]);
-        }
-        assert_eq!(first_ids[0], first_ids[1]);
     }
 }

@@ -187,3 +187,33 @@ async fn each_slot_has_a_packet_for_each_of_four_active_cascades() {
     };
     scheduler.run(steps).await;
 }
+
+/// A thread that left a fixed cascade would show its newsroom that the author's page has restarted, or
+/// is the one that cannot reach that cascade.
+#[tokio::test]
+async fn follow_ups_of_a_thread_take_random_cascades() {
+    let network = MockNetwork::start(&[]).await;
+    let other_network = MockNetwork::start_cascade(CascadeId(1), &[]).await;
+    let mut directory = build_reply_directory(&network);
+    directory.cascades.extend(other_network.directory.cascades.clone());
+    for Cascade { parameters, .. } in &mut directory.cascades {
+        (parameters.max_batch_wait_ms, parameters.min_batch_interval_ms) = (100, 100);
+        (parameters.page_interval_ms, parameters.min_batch_size) = (500, 20);
+    }
+    network.publish_directory(directory);
+    let scheduler = create_scheduler(&network, CoverMode::Directory).await;
+    let thread = create_thread(&network, true).await.0;
+    let steps = async {
+        // With a random choice, all of them take one cascade with a probability of 2^-29.
+        for tip_count in 1..=30 {
+            let text = format!("{TEXT} {tip_count}");
+            scheduler.enqueue_text(MAILBOX.into(), text, Some(thread.clone())).await.unwrap();
+            wait_until(|| list_states(&scheduler) == vec![TipState::Saved; tip_count]).await;
+            if (1..tip_count).contains(&network.deliver_parts().len()) {
+                return;
+            }
+        }
+        panic!("all follow-ups took one cascade");
+    };
+    scheduler.run(steps).await;
+}
