@@ -29,10 +29,8 @@ Every covered cascade must have its share of those, so a dead one stops no other
 had at most 168 open files, and saved the tip within 20 s. After an outage of 30 s, the page was at its full rate within 20 s.
 
 A model tester who checked that found it too low. With two silent members in each of four cascades, a page through a
-proxy skipped a fifth of its slots and held a long tip for good. The limit is now 56, and that run skips none. The price is
-the case with round trips of 1 s: the page keeps up to 286 open files, saves under one packet a second, and its tip was
-still queued after 40 s. That stays open:
-`known_issue_page_requests_more_circuits_than_tor_builds_at_once` shows its cause, without Tor. The run with an outage was not repeated.
+proxy skipped a fifth of its slots and held a long tip for good. The limit is now 56, and that run skips none. That brought back
+the case with round trips of 1 s, which had [another cause](circuit-delay-expires-votes.md).
 
 **Cost.** After its link was down without errors, a page resumes only once a waiting request is answered or times out. Whoever
 delays all of a page's connections makes it skip slots, as dropping them did before. Through Tor with four cascades,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -82,6 +82,8 @@ pub struct Connection {
     sender: SendRequest<Full<Bytes>>,
     task: JoinHandle<hyper::Result<()>>,
     health_list: HealthList,
+    /// The start of the TLS handshake, which every answer follows. It excludes the wait for a Tor circuit.
+    pub(crate) handshake_time: SystemTime,
 }
 
 impl Connection {
@@ -115,14 +117,16 @@ impl Connection {
         proxy: Option<&str>,
         options: ConnectOptions,
     ) -> Result<Self, ConnectionError> {
-        let mut stream = connect_tls(relay, proxy, options).await?;
+        let socket = connect_socket(&relay.public_address, proxy, options).await?;
+        let handshake_time = SystemTime::now();
+        let mut stream = start_tls(socket, relay, options).await?;
         let classify_error = |cause| classify_handshake_error(&relay.public_address, cause);
         let health_list = match stream.get_ref().1.alpn_protocol() {
             Some(_) => decode_body(&read_health_list(&mut stream).await.map_err(classify_error)?)?,
             None => HealthList::new(),
         };
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        Ok(Self { sender, task: tokio::spawn(connection), health_list })
+        Ok(Self { sender, task: tokio::spawn(connection), health_list, handshake_time })
     }
 
     /// Removes and returns the health answer for `cascade` that came with the handshake.
@@ -220,8 +224,15 @@ pub(crate) async fn connect_tls(
     proxy: Option<&str>,
     options: ConnectOptions,
 ) -> Result<TlsStream<CoalescingStream>, ConnectionError> {
-    let address = &relay.public_address;
-    let stream = CoalescingStream::new(connect_socket(address, proxy, options).await?);
+    start_tls(connect_socket(&relay.public_address, proxy, options).await?, relay, options).await
+}
+
+async fn start_tls(
+    socket: TcpStream,
+    relay: &RelayDescriptor,
+    options: ConnectOptions,
+) -> Result<TlsStream<CoalescingStream>, ConnectionError> {
+    let (address, stream) = (&relay.public_address, CoalescingStream::new(socket));
     let mut config = tls::build_client_config(relay.identity.signing_key);
     if options.is_health_check {
         config.alpn_protocols = tls::HEALTH_CHECK_PROTOCOLS.map(Vec::from).into();

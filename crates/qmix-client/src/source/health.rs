@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use futures_util::StreamExt;
 use futures_util::future::{join_all, select_ok};
@@ -121,7 +120,7 @@ impl Source {
         evidence: EpochEvidence,
         overload_policy: OverloadPolicy,
     ) -> Result<Admission, RefusalError> {
-        let (start_time, system_start_time) = (Instant::now(), SystemTime::now());
+        let start_time = Instant::now();
         let _check = self.reuses_votes.then(|| self.network.congestion.add_check(cascade.id));
         let needs_stamps = overload_policy == OverloadPolicy::UseStamps;
         let fault_count = cascade.entry_committee().fault_count();
@@ -174,7 +173,7 @@ impl Source {
                     suspects.remove(member);
                     proven_minutes.extend(proven_minute);
                     if directory_version <= self.network.get_version() {
-                        cascade.history.record_vote(member, epoch.epoch, system_start_time);
+                        cascade.history.record_vote(member, epoch.epoch, connection.handshake_time);
                     }
                     let voters = votes.entry(epoch.epoch).or_default();
                     voters.push((member, directory_version, connection));

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use fast_socks5::server::{Socks5ServerProtocol, run_tcp_proxy};
 use fast_socks5::util::target_addr::TargetAddr;
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::source::{CoverMode, RefusalError, Scheduler, SendError, Source};
-use qmix_protocol::directory::Directory;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::mock::{Behavior, MockNetwork, TIMEOUT, UNHEDGED, create_tip};
@@ -21,11 +21,20 @@ type ProxyLog = Arc<Mutex<Vec<String>>>;
 
 /// Returns the address of a proxy that forwards [`HIDDEN_HOST`] to loopback and nothing else.
 async fn start_proxy(log: ProxyLog) -> String {
+    start_delayed_proxy(log, Duration::ZERO).await
+}
+
+/// Like [`start_proxy`], but each connection first waits for `circuit_delay`.
+async fn start_delayed_proxy(log: ProxyLog, circuit_delay: Duration) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         loop {
-            tokio::spawn(forward_connection(listener.accept().await.unwrap().0, log.clone()));
+            let forwarding = forward_connection(listener.accept().await.unwrap().0, log.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep(circuit_delay).await;
+                forwarding.await
+            });
         }
     });
     address
@@ -45,14 +54,31 @@ async fn forward_connection(stream: TcpStream, log: ProxyLog) -> Option<TcpStrea
     run_tcp_proxy(protocol, &target, TIMEOUT, true).await.ok()
 }
 
+fn publish_hidden_addresses(network: &MockNetwork) {
+    network.publish_change(|directory| {
+        for relay in &mut directory.cascades[0].groups[0] {
+            relay.public_address = relay.public_address.replace("127.0.0.1", HIDDEN_HOST);
+        }
+    });
+}
+
+/// Each circuit takes as long as a vote lasts. Without votes, a check takes three circuits.
+#[tokio::test]
+async fn wait_for_a_circuit_does_not_age_a_vote() {
+    let network = MockNetwork::start(&[]).await;
+    publish_hidden_addresses(&network);
+    let proxy = Some(start_delayed_proxy(ProxyLog::default(), Duration::from_secs(8)).await);
+    let source = Source::open(&ClientConfig { proxy, ..network.config.clone() }).await.unwrap();
+    let mode = CoverMode::Fixed(Duration::from_millis(200));
+    let scheduler = Scheduler::open(source.with_timing(UNHEDGED), network.open_outbox(), mode);
+    let steps = network.wait_until(|state| state.connection_count < 2 * state.posts.len());
+    scheduler.await.unwrap().run(steps).await;
+}
+
 #[tokio::test]
 async fn proxy_resolves_every_name_and_isolates_every_connection() {
     let network = MockNetwork::start(&[Behavior::RefusePacket]).await;
-    let mut directory = Directory { version: 2, ..network.directory.clone() };
-    for relay in &mut directory.cascades[0].groups[0] {
-        relay.public_address = relay.public_address.replace("127.0.0.1", HIDDEN_HOST);
-    }
-    network.publish_directory(directory);
+    publish_hidden_addresses(&network);
     let directory_bytes = std::fs::read(network.root.path().join("directory.bin")).unwrap();
     let mirror = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{HIDDEN_HOST}:{}/", mirror.local_addr().unwrap().port());
