@@ -10,6 +10,20 @@ fn is_signer(heartbeat: &Heartbeat) -> bool {
     !heartbeat.lacks_senders && !heartbeat.state.is_abstaining && !heartbeat.state.is_disk_stalled
 }
 
+/// Returns the most frequent of `reasons`, if more than `fault_count` describe an outage. Gateways repeat it
+/// to sources and operators, and an honest member states no other kind.
+fn select_outage_reason<'a>(
+    reasons: impl Iterator<Item = &'a RefusalReason>,
+    fault_count: usize,
+) -> Option<RefusalReason> {
+    let reasons = Vec::from_iter(reasons.filter(|reason| {
+        matches!(reason, RefusalReason::NoQuorum { .. } | RefusalReason::DiskLow { .. })
+    }));
+    let count_equal = |reason| reasons.iter().filter(|&&other| other == reason).count();
+    let reason = reasons.iter().copied().max_by_key(|&reason| count_equal(reason))?;
+    (reasons.len() > fault_count).then(|| reason.clone())
+}
+
 impl Health {
     fn evaluate_group(&self, context: &Context, committee: &Committee) -> Option<RefusalReason> {
         let group = committee.group;
@@ -79,10 +93,10 @@ impl Health {
         if let Some(downstream) = context.downstream() {
             let views =
                 self.iter_heartbeats(context, downstream.group).map(|heartbeat| &heartbeat.cascade);
-            let mut reasons = views.clone().filter_map(|view| view.unavailable.clone());
+            let reasons = views.clone().filter_map(|view| view.unavailable.as_ref());
             health.unavailable = (health.unavailable)
                 .or_else(|| self.evaluate_group(context, downstream))
-                .or_else(|| reasons.nth(downstream.fault_count()));
+                .or_else(|| select_outage_reason(reasons, downstream.fault_count()));
             let delivered = select_honest_lower_bound(
                 downstream.fault_count(),
                 views.clone().map(|v| v.delivered_batch),
@@ -101,5 +115,25 @@ impl Health {
             );
         }
         health
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::GroupIndex;
+
+    #[test]
+    fn two_cheaters_do_not_choose_the_reason_of_an_outage() {
+        let [honest, other_group] =
+            [2, 0].map(|group| RefusalReason::NoQuorum { group: GroupIndex(group) });
+        for false_reason in [RefusalReason::Inactive, RefusalReason::Overloaded, other_group] {
+            let mut reasons = [vec![honest.clone(); 5], vec![false_reason; 2]].concat();
+            assert_eq!(select_outage_reason(reasons[5..].iter(), 2), None);
+            for _ in 0..reasons.len() {
+                reasons.rotate_left(1);
+                assert_eq!(select_outage_reason(reasons.iter(), 2), Some(honest.clone()));
+            }
+        }
     }
 }
