@@ -144,9 +144,19 @@ impl CascadeArguments {
     /// Returns advice on the rates of the new cascades.
     fn add_cascades(self, draft: &mut Draft, state: CascadeState) -> Result<Vec<String>> {
         let path = self.parameters.as_deref();
-        let parameters: Parameters = path.map(read_toml).transpose()?.unwrap_or_default();
+        let mut parameters: Parameters = path.map(read_toml).transpose()?.unwrap_or_default();
         let keys: toml::Table = path.map(read_toml).transpose()?.unwrap_or_default();
         let rate = keys.contains_key("admission_rate").then_some(parameters.admission_rate);
+        // `set-page-interval` applies to later cascades too.
+        let cascades = draft.directory.cascades.iter();
+        if let Some(model) = cascades.max_by_key(|cascade| cascade.state == CascadeState::Active) {
+            if !keys.contains_key("page_interval_ms") {
+                parameters.page_interval_ms = model.parameters.page_interval_ms;
+            }
+            if !keys.contains_key("proxy_page_interval_ms") {
+                parameters.proxy_page_interval_ms = model.parameters.proxy_page_interval_ms;
+            }
+        }
         let results: Vec<_> = self.descriptors.par_iter().map(|path| read_member(path)).collect();
         // A parallel collection into `Result` would report an arbitrary error instead of the first.
         let relays: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
