@@ -2,6 +2,7 @@
 //! a backup. A draft that ignored them would fork the directory, and relays would drop saved tips.
 
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -13,13 +14,13 @@ use qmix_client::directory::RELAY_FILE_PATH;
 use qmix_client::directory::download::download_file;
 use qmix_client::files::read_bytes;
 use qmix_crypto::Digest;
-use qmix_protocol::directory::{Cascade, Directory, MAX_DIRECTORY_BYTES, RelayDescriptor};
+use qmix_protocol::directory::{Cascade, Directory, MAX_DIRECTORY_BYTES};
 use qmix_relay::monitoring::RelayStatus;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::drain::{check_relays_read_format_4, get_status};
 use super::{Workspace, read_signed_directory};
-use crate::commands::status::{Answers, query_relays};
+use crate::commands::status::{Answers, get_timeout, query_relays};
 
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
@@ -46,9 +47,9 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
     import_from_mirrors(workspace).await?;
     let draft = workspace.read_draft()?.map(|draft| draft.get_unverified().clone());
     let Some(directory) = workspace.published.clone().or(draft) else { return Ok(()) };
-    let relays = || directory.cascades.iter().flat_map(Cascade::iter_members);
-    let answers = query_relays(relays(), workspace.config.proxy.clone()).await;
-    import_from_relays(workspace, relays(), &answers).await?;
+    let relays = directory.cascades.iter().flat_map(Cascade::iter_members);
+    let answers = query_relays(relays, workspace.config.proxy.clone()).await;
+    import_from_relays(workspace, &directory, &answers).await?;
 
     let version = workspace.get_published_version();
     workspace.check_no_fork()?;
@@ -78,7 +79,7 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
 
 async fn import_from_relays(
     workspace: &mut Workspace,
-    relays: impl Iterator<Item = &RelayDescriptor>,
+    directory: &Directory,
     answers: &Answers,
 ) -> Result<()> {
     let (version, proxy) = (workspace.get_published_version(), workspace.config.proxy.clone());
@@ -86,18 +87,37 @@ async fn import_from_relays(
         let mut connection = Connection::open(relay, proxy.as_deref()).await.ok()?;
         connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await.ok()
     };
-    let holders = relays.filter(|relay| {
+    let holders = directory.cascades.iter().flat_map(Cascade::iter_members).filter(|relay| {
         get_status(answers, relay).is_some_and(|status| status.directory_version > version)
     });
-    let mut files = stream::iter(holders)
-        .map(|relay| timeout(DOWNLOAD_TIMEOUT, download(relay)))
-        .buffer_unordered(CONCURRENT_DOWNLOAD_COUNT);
+    // An honest relay passes a version to the others within seconds, so a claim that its own group
+    // contradicts gets no more time than a status.
+    let time_limit = match are_newer_versions_denied(directory, version, answers) {
+        true => get_timeout(proxy.as_deref()),
+        false => Duration::MAX,
+    };
+    let mut files = pin!(
+        stream::iter(holders)
+            .map(|relay| timeout(DOWNLOAD_TIMEOUT, download(relay)))
+            .buffer_unordered(CONCURRENT_DOWNLOAD_COUNT)
+            .take_until(sleep(time_limit))
+    );
     while let Some(file) = files.next().await {
         if let Ok(Some(bytes)) = file {
             workspace.import_version(&bytes)?;
         }
     }
     Ok(())
+}
+
+/// Returns whether 2f+1 members deny a successor of `version` in every group in which one claims it.
+fn are_newer_versions_denied(directory: &Directory, version: u64, answers: &Answers) -> bool {
+    directory.cascades.iter().flat_map(|cascade| &cascade.groups).all(|group| {
+        let statuses = group.iter().filter_map(|relay| get_status(answers, relay));
+        let (claims, denials): (Vec<_>, Vec<_>) =
+            statuses.partition(|status| status.directory_version > version);
+        claims.is_empty() || denials.len() > group.len() / 3 * 2
+    })
 }
 
 /// Returns whether f+1 members of a group of `directory` have `version` with another `digest`.
@@ -123,4 +143,59 @@ pub(super) fn is_confirmed(
         let statuses = group.iter().filter_map(|relay| get_status(answers, relay));
         statuses.filter(|status| predicate(status)).count() > group.len() / 3
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use qmix_client::config::ClientConfig;
+    use qmix_crypto::IdentitySecret;
+    use qmix_protocol::CascadeId;
+    use qmix_protocol::directory::{Authorities, CascadeState, RelayDescriptor};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// Returns the duration of the import if the members of one group state `versions`, and none
+    /// completes a download. The working directory has no version.
+    async fn measure_import(versions: &[u64]) -> Duration {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let get_secret = |seed| IdentitySecret::from_seed([seed; 32]);
+        let build_relay = |seed: u8| RelayDescriptor {
+            name: seed.to_string(),
+            identity: get_secret(seed).get_public(),
+            peer_address: String::new(),
+            public_address: listener.local_addr().unwrap().to_string(),
+            bandwidth_mbit: None,
+        };
+        let group = Vec::from_iter((0..7).map(build_relay));
+        let build_answer = |(relay, &directory_version): (&RelayDescriptor, _)| {
+            (
+                relay.identity.signing_key,
+                Ok(RelayStatus { directory_version, ..Default::default() }),
+            )
+        };
+        let answers = group.iter().zip(versions).map(build_answer).collect();
+        let cascade = Cascade {
+            id: CascadeId(0),
+            state: CascadeState::Active,
+            parameters: Default::default(),
+            groups: vec![group],
+        };
+        let directory = Directory { cascades: vec![cascade], ..Default::default() };
+        let keys = vec![(&get_secret(9)).into()];
+        let authorities = Authorities { network: Digest::default(), keys, threshold: 1 };
+        let root = tempfile::tempdir().unwrap();
+        let config = ClientConfig::new("directory.bin".parse().unwrap(), authorities);
+        Workspace::create(root.path(), &config).unwrap();
+        let (mut workspace, start) = (Workspace::open(root.path()).unwrap(), Instant::now());
+        import_from_relays(&mut workspace, &directory, &answers).await.unwrap();
+        start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_download_is_awaited_only_if_fewer_than_five_members_deny_the_version() {
+        let short_limit = get_timeout(None) + Duration::from_secs(1);
+        assert!(measure_import(&[1, 1, 0, 0, 0, 0, 0]).await < short_limit);
+        assert!(measure_import(&[1, 0, 0, 0, 0]).await > short_limit);
+    }
 }

@@ -98,7 +98,7 @@ fn iter_relays(directory: &Directory) -> impl Iterator<Item = &RelayDescriptor> 
     directory.cascades.iter().flat_map(Cascade::iter_members)
 }
 
-fn get_timeout(proxy: Option<&str>) -> Duration {
+pub fn get_timeout(proxy: Option<&str>) -> Duration {
     if proxy.is_some() { PROXY_TIMEOUT } else { DIRECT_TIMEOUT }
 }
 
