@@ -9,7 +9,10 @@ but the newest 2,016 files, and with two cheaters it made its peers do so. With 
 
 **Cost.** None.
 
-**Test.** `no_changed_byte_raises_the_stored_expiry_epoch`.
+The file has no version field, and its number of lines tells the formats apart.
+
+**Tests.** `no_changed_byte_raises_the_stored_expiry_epoch` and `expiry_epoch_of_every_release_keeps_its_meaning`.
+`replies_outlast_any_number_of_epochs_and_expire_after_14_days` covers a store of 0.2, which has no such file.
 
 **Other instances.** The floors, the evicted batch and the archive's member index are stored twice already. A damaged file of
 the floor history is one false vote among the f+1 that an expiry needs.

@@ -12,4 +12,4 @@ suspended member would delete nothing from it.
 
 **Cost.** One failed sync suspends the members for 2 s.
 
-**Test.** `idle_member_is_suspended_while_syncs_fail`.
+**Tests.** `idle_member_is_suspended_while_syncs_fail`, `probe_records_no_write_error_for_a_full_disk_or_quota`.

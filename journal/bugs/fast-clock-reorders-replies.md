@@ -19,3 +19,7 @@ versions (`return_of_replies_under_an_earlier_release_is_recorded_in_the_next_ve
 **What remains.** If replies return to a cascade and the newsroom's clock is wrong by more than the time between two of them,
 they can be out of order (`known_issue_replies_that_return_to_a_cascade_keep_their_order_despite_a_wrong_clock`). An exact
 order needs the directory version in each reply file, which is a new format for every source.
+
+Until an authority of 0.4 publishes, two returns under 0.3 are misordered even with correct clocks
+(`known_issue_replies_that_returned_twice_under_an_authority_of_0_3_keep_their_order`). No source can repair that: the directory and
+the files equal those of one move with a fast clock, for which the first test above requires the other order.

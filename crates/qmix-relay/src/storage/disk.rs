@@ -189,3 +189,38 @@ impl Disk {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+
+    struct FailingVolume(ErrorKind);
+
+    impl Volume for FailingVolume {
+        fn measure_free_bytes(&self) -> io::Result<u64> {
+            Ok(u64::MAX)
+        }
+
+        fn check_writable(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn write_probe(&self, _: &std::fs::File) -> io::Result<()> {
+            Err(self.0.into())
+        }
+    }
+
+    #[test]
+    fn probe_records_no_write_error_for_a_full_disk_or_quota() {
+        let records_error = |kind| {
+            let directory = tempfile::tempdir().unwrap();
+            let disk = Disk::open(directory.path(), Arc::new(FailingVolume(kind))).unwrap();
+            disk.write_probe();
+            disk.state.lock().last_error.is_some()
+        };
+        let kinds = [ErrorKind::StorageFull, ErrorKind::QuotaExceeded, ErrorKind::Other];
+        assert_eq!(kinds.map(records_error), [false, false, true]);
+    }
+}

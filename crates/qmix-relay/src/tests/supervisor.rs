@@ -9,7 +9,7 @@ use qmix_protocol::directory::{Cascade, CascadeState};
 use qmix_protocol::filter::ReplayFilter;
 use qmix_protocol::{Action, BatchNumber, CascadeId, Epoch, Input};
 
-use super::fixture::{Network, stop_relay, wait_until};
+use super::fixture::{GROUP_SIZE, Network, stop_relay, wait_until};
 use crate::{Environment, Relay, RelayConfig};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -58,40 +58,68 @@ fn configuration_with_a_byte_order_mark_and_crlf_loads() {
     assert!(error.contains("line 1") && error.contains("thread_cuont"), "{error}");
 }
 
+/// Runs relay `index` until it has archived epoch 0 and drained, and then returns it to service if
+/// `is_reactivated`.
+async fn drain_entry_member(network: &Network, index: usize, is_reactivated: bool) {
+    let (relay, probe) = network.start_relay(index).await;
+    let path = network.build_config(index).data_directory.join("cascade-0/removed-entry.toml");
+    let (id, blob) =
+        (BlobId::EpochHashes { epoch: Epoch(0) }, ReplayFilter::default().build_archive());
+    probe.queue_poll([Action::StoreBlob { id, blob }]);
+    let is_stored = |input: &Input| matches!(input, Input::BlobStored(_));
+    wait_until("the archive", || probe.count_inputs(is_stored) == 1).await;
+    let drained_batch = Some(BatchNumber(1));
+    *probe.status.lock() = Some(MemberStatus { drained_batch, ..Default::default() });
+    wait_until("the record of the drain", || path.exists()).await;
+    if is_reactivated {
+        *probe.status.lock() = Some(MemberStatus::default());
+        wait_until("the deletion of that record", || !path.exists()).await;
+    }
+    stop_relay(relay).await;
+}
+
+/// Removes cascade 0, starts the first `relay_count` relays, and asks relay 0 about a packet of it.
+async fn query_after_removal(
+    network: &mut Network,
+    relay_count: usize,
+) -> Result<InclusionResponse, ConnectionError> {
+    network.directory.cascades[0].id = CascadeId(1);
+    network.publish_directory();
+    let mut tasks = tokio::task::JoinSet::new();
+    for index in (0..relay_count).rev() {
+        let (relay, _) = network.start_relay(index).await;
+        let handle = relay.get_handle();
+        tasks.spawn(relay.run_until(std::future::pending()));
+        wait_until("the removal", || handle.get_member(CascadeId(1)).is_some()).await;
+    }
+    let query = encode(&InclusionQuery { epoch: Epoch(0), packet_hash: Digest::default() });
+    let mut connection = Connection::open(network.get_descriptor(0), None).await.unwrap();
+    let bytes = connection.post("/v1/cascades/0/inclusion", query.into(), 1000).await?;
+    Ok(borsh::from_slice(&bytes).unwrap())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn drained_entry_member_that_is_down_at_the_removal_answers_from_its_archives() {
     for is_reactivated in [false, true] {
         let mut network = Network::new();
-        let (relay, probe) = network.start_relay(0).await;
-        let path = network.build_config(0).data_directory.join("cascade-0/removed-entry.toml");
-        let (id, blob) =
-            (BlobId::EpochHashes { epoch: Epoch(0) }, ReplayFilter::default().build_archive());
-        probe.queue_poll([Action::StoreBlob { id, blob }]);
-        let is_stored = |input: &Input| matches!(input, Input::BlobStored(_));
-        wait_until("the archive", || probe.count_inputs(is_stored) == 1).await;
-        let drained_batch = Some(BatchNumber(1));
-        *probe.status.lock() = Some(MemberStatus { drained_batch, ..Default::default() });
-        wait_until("the record of the drain", || path.exists()).await;
-        if is_reactivated {
-            *probe.status.lock() = Some(MemberStatus::default());
-            wait_until("the deletion of that record", || !path.exists()).await;
-        }
-        stop_relay(relay).await;
-
-        network.directory.cascades[0].id = CascadeId(1);
-        network.publish_directory();
-        let (relay, _) = network.start_relay(0).await;
-        let handle = relay.get_handle();
-        let task = tokio::spawn(relay.run_until(std::future::pending()));
-        wait_until("the removal", || handle.get_member(CascadeId(1)).is_some()).await;
-        let query = encode(&InclusionQuery { epoch: Epoch(0), packet_hash: Digest::default() });
-        let mut connection = Connection::open(network.get_descriptor(0), None).await.unwrap();
-        let result = connection.post("/v1/cascades/0/inclusion", query.into(), 1000).await;
-        match result.map(|bytes| borsh::from_slice(&bytes).unwrap()) {
+        drain_entry_member(&network, 0, is_reactivated).await;
+        match query_after_removal(&mut network, 1).await {
             Ok(InclusionResponse::Excluded(_)) if !is_reactivated => {}
             Err(ConnectionError::Status { status: 404, .. }) if is_reactivated => {}
             result => panic!("is_reactivated is {is_reactivated}, and the result is {result:?}"),
         }
-        task.abort();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the relay has not restored the removed cascade")]
+async fn known_issue_entry_relay_restores_a_removed_cascade_after_a_disk_loss() {
+    let mut network = Network::new();
+    for index in 0..GROUP_SIZE {
+        drain_entry_member(&network, index, false).await;
+    }
+    std::fs::remove_dir_all(network.build_config(0).data_directory).unwrap();
+    let result = query_after_removal(&mut network, GROUP_SIZE).await;
+    let is_absent = matches!(result, Err(ConnectionError::Status { status: 404, .. }));
+    assert!(!is_absent, "the relay has not restored the removed cascade");
 }

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use qmix_client::newsroom::{Inbox, KeyRing, Notice, RingFollower};
 use qmix_protocol::BatchNumber;
+use qmix_protocol::directory::{Mailbox, MailboxState};
 
-use super::harness::{ALL_MEMBERS, Behavior, Group, build_mailbox, get_key, list_files};
+use super::harness::{
+    ALL_MEMBERS, Behavior, CASCADE, Group, build_mailbox, get_key, list_files, wait_until,
+};
 use crate::buckets::{ArchiveConfig, BucketStore, LIMITS, Limits};
 
 fn start_with_retention(mut group: Group) -> Group {
@@ -131,4 +135,43 @@ async fn two_cheaters_neither_fake_nor_hide_a_gap() {
     });
     let chunk = group.read_to_end(&mut group.start_reader(group.connect_client(), 2)).await;
     assert_eq!(chunk.gaps, [BatchNumber(3)..=BatchNumber(3)]);
+}
+
+/// The directory does not record whether the retirement was forced, in which case the gap can be real.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the inbox reports a gap")]
+async fn known_issue_reopened_mailbox_has_no_gap_for_its_retired_key() {
+    let mut group = Group::start(1);
+    let (inbox, mut keys) = (Inbox::open_in_memory().unwrap(), KeyRing::from(&get_key(0)));
+    let fetch_tips = async |group: &Group, keys: &KeyRing, batch| {
+        let follower = RingFollower::start(&group.network, keys, &inbox).unwrap();
+        let has_batch = || {
+            let progress = follower.get_monitor().get_progress();
+            inbox.get_cursor(CASCADE).unwrap() == BatchNumber(batch)
+                && progress.count_unopened_batches().unwrap() == 0
+        };
+        wait_until("the inbox has the batch", has_batch).await;
+        follower.finish().await;
+    };
+    group.change_client_directory(|directory| directory.mailboxes[0].state = MailboxState::Closed);
+    group.update_store_directory();
+    group.add_batch(&[]);
+    fetch_tips(&group, &keys, 1).await;
+    assert_eq!(inbox.list_notices().unwrap(), []);
+    group.change_client_directory(|directory| directory.mailboxes[0].state = MailboxState::Retired);
+    group.update_store_directory();
+    group.add_batch(&[]);
+    group.wait_until_empty(ALL_MEMBERS).await;
+
+    keys.add_key(get_key(1));
+    group.change_client_directory(|directory| {
+        let name = directory.mailboxes[0].name.clone();
+        directory.mailboxes.push(Mailbox { name, ..build_mailbox(1, directory.version) });
+    });
+    group.update_store_directory();
+    group.add_batch(&[]);
+    fetch_tips(&group, &keys, 3).await;
+    let notices = inbox.list_notices().unwrap();
+    let has_gap = notices.iter().any(|(_, notice)| matches!(notice, Notice::Gap { .. }));
+    assert!(!has_gap, "the inbox reports a gap");
 }

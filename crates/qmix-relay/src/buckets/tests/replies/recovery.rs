@@ -138,3 +138,22 @@ async fn no_changed_byte_raises_the_stored_expiry_epoch() {
         assert!(load_epoch(&damaged) <= Epoch(123), "{damaged:?} raises the epoch");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expiry_epoch_of_every_release_keeps_its_meaning() {
+    let mut group = Group::start_with_replies();
+    group.add_epoch(0, &[]);
+    group.wait_for_file(ALL_MEMBERS, 0).await;
+    let (store, path) = (group.stop_store(0).await, group.get_path(0).join("replies/expiry-epoch"));
+    // Release 0.3 wrote one copy and 0.4 writes two. Earlier releases had no such file.
+    for (text, expected_epoch) in [("0", 0), ("4032", 4032), ("0\n0\n", 0), ("4032\n4032\n", 4032)]
+    {
+        fs::write(&path, text).unwrap();
+        for _ in 0..2 {
+            let mut log = ReplyLog::new(store.group.committee.clone());
+            store.replies.load_expiry_epoch(&mut log).unwrap();
+            assert_eq!(log.get_expiry_epoch(), Epoch(expected_epoch), "{text:?}");
+            assert_eq!(fs::read_to_string(&path).unwrap(), format!("{expected_epoch}\n").repeat(2));
+        }
+    }
+}
