@@ -19,6 +19,4 @@ jump are removed, which covers a relay that starts with a wrong clock and no his
 now waits for them (`acknowledgement_while_the_clock_is_behind_expires_no_earlier_page`). Retained files and reply files
 already expire in their order.
 
-**What remains.** A relay cannot tell a clock that moved a week ahead while it was stopped from a week of downtime. It then
-deletes its own retained data, does not refill it after the correction, and shows as healthy
-(`known_issue_batch_that_a_wrong_clock_expired_is_refilled`). The peers' floor histories could tell it so. That was not tried.
+A clock that jumps ahead has [its own entry](clock-jump-deletes-retained-tips.md).

@@ -167,6 +167,7 @@ impl BucketStore {
             let queries =
                 self.peers.iter().map(|peer| self.query_peer(peer, "past-floors", &seconds));
             let claims: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
+            self.update_expiry_limit(&claims).await;
             self.run_blocking(move |store| store.expire_claimed_batches(&claims)).await.ok();
             sleep(self.limits.refill_interval).await;
         }

@@ -15,6 +15,7 @@ mod acknowledgements;
 mod archive;
 mod backlog;
 pub(crate) mod custody;
+mod expiry_limit;
 mod floor_history;
 mod maintenance;
 mod network;

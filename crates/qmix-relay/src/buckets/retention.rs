@@ -17,6 +17,7 @@ use qmix_protocol::ids::BucketIndex;
 use tokio::time::sleep;
 
 use super::BucketStore;
+use super::expiry_limit::UNLIMITED_BATCH;
 use super::outputs::{OutputFile, get_file_path, list_files};
 use super::refill::Purpose;
 use super::state::{BucketRange, Floors};
@@ -111,12 +112,12 @@ impl RetainedFiles {
         }
     }
 
-    /// Deletes the files that were retained up to `horizon`, and more until the rest are smaller than
-    /// the free space beyond `reserved_bytes`. Returns the time up to which data has then expired, or
-    /// `None` if space is still short. It passes each batch that expires by its age to `prepare_expiry`.
+    /// Deletes the files that were retained up to `horizon` and `last_batch`, and more until the rest are
+    /// smaller than the free space beyond `reserved_bytes`. Returns the time up to which data has then expired,
+    /// or `None` if space is still short. It passes each batch that expires by its age to `prepare_expiry`.
     fn evict_files(
         &self,
-        horizon: SystemTime,
+        (horizon, last_batch): (SystemTime, BatchNumber),
         volume: &dyn Volume,
         reserved_bytes: u64,
         prepare_expiry: impl Fn(BatchNumber),
@@ -125,7 +126,7 @@ impl RetainedFiles {
         loop {
             let has_space = volume.measure_free_bytes()? >= reserved_bytes + self.count_bytes();
             match self.get_oldest_file() {
-                Some((batch, time)) if time <= horizon || !has_space => {
+                Some((batch, time)) if (time <= horizon && batch <= last_batch) || !has_space => {
                     if has_space {
                         prepare_expiry(batch);
                     }
@@ -162,6 +163,9 @@ impl BucketStore {
         self.volume.check_writable()?;
         let path = get_file_path(&self.retained_files.directory, output.batch);
         output.move_with_certificate(certificate, &path)?;
+        if let Some(time) = self.find_later_group_time() {
+            fs::File::open(&path).and_then(|file| file.set_modified(time)).ok();
+        }
         Ok(self.retained_files.index.lock().insert_file(output.batch, &path)?)
     }
 
@@ -174,23 +178,25 @@ impl BucketStore {
         }
     }
 
-    fn delete_expired_data(&self) -> Result<()> {
-        let now = SystemTime::now();
-        let horizon = now.checked_sub(self.limits.retention).unwrap_or(SystemTime::UNIX_EPOCH);
+    pub(super) fn delete_expired_data(&self) -> Result<()> {
+        let (now, floors) = (SystemTime::now(), self.lock_state().floors.clone());
+        let (horizon, last_batch) = self.compute_expiry(&floors, now);
         let keep_late_pages = |batch| drop(self.keep_late_pages(batch));
         let horizon = self.retained_files.evict_files(
-            horizon,
+            (horizon, last_batch),
             &*self.volume,
             self.limits.reserved_bytes,
             keep_late_pages,
         )?;
-        let floors = self.lock_state().floors.clone();
         if horizon.is_none() {
             self.backlog.delete_acknowledged_pages(&floors)?;
         }
+        let now = self.find_later_group_time().unwrap_or(now);
         self.backlog.release_records(&floors, now)?;
-        self.backlog.expire_records(&floors, horizon.unwrap_or(now))?;
         let evicted_batch = self.retained_files.index.lock().evicted_batch;
+        let (horizon, last_batch) =
+            horizon.map_or((now, UNLIMITED_BATCH), |time| (time, last_batch.max(evicted_batch)));
+        self.backlog.expire_records(&floors, horizon, last_batch)?;
         let is_refilled = || {
             let state = self.lock_state();
             state.survey.is_complete(self.peers)

@@ -16,6 +16,7 @@ use qmix_protocol::context::encode;
 use qmix_protocol::mailbox::{Acknowledgement, CertificateQuery, MAX_WAIT_MS};
 
 use super::BucketStore;
+use super::floor_history::compute_hour;
 use super::read::ReadSlot;
 use super::replies::UNKNOWN_HEAD_STATUS;
 
@@ -90,6 +91,7 @@ impl BucketStore {
                 let age = Duration::from_secs(decode_request(body)?);
                 Ok(encode(&self.floor_history.find_expiry_vote(age)))
             }
+            "hour" => Ok(encode(&compute_hour(Duration::ZERO))),
             "is-complete" => Ok(encode(&self.get_status().missing_data.is_none())),
             "last-certificates" => {
                 let first_version = decode_request(body)?;

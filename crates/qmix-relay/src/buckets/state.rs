@@ -11,6 +11,7 @@ use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::replies::REPLY_BUCKET;
 
 use super::BucketStatus;
+use super::expiry_limit::ExpiryLimit;
 use super::outputs::OutputFile;
 use super::skipped::SkippedRanges;
 use super::survey::PeerSurvey;
@@ -92,6 +93,8 @@ pub struct State {
     pub settled_floors: Floors,
     /// For each bucket, the floor that f+1 peers had one retention period ago.
     pub expired_floors: BTreeMap<BucketIndex, BatchNumber>,
+    /// `None` until enough peers have answered.
+    pub expiry_limit: Option<ExpiryLimit>,
     /// The store may lack pages up to this batch, which no output of its member will supply.
     pub required_batch: BatchNumber,
     /// The highest batch whose output was stored since the start.

@@ -110,17 +110,23 @@ impl Backlog {
         })
     }
 
-    /// Expires what was released up to `horizon`, and deletes its local pages. SQLite has no
-    /// checksums, so `floors` bound the deletion.
-    pub fn expire_records(&self, floors: &Floors, horizon: SystemTime) -> Result<()> {
+    /// Expires what was released up to `horizon` and `last_batch`, and deletes its local pages. SQLite
+    /// has no checksums, so `floors` bound the deletion.
+    pub fn expire_records(
+        &self,
+        floors: &Floors,
+        horizon: SystemTime,
+        last_batch: BatchNumber,
+    ) -> Result<()> {
         self.run_transaction(|connection| {
             // A release that follows a younger one is from a clock that was behind.
             let mut expire = connection.prepare_cached(
-                "UPDATE releases SET unix_seconds = 0 WHERE unix_seconds BETWEEN 1 AND ?1
+                "UPDATE releases SET unix_seconds = 0 WHERE unix_seconds BETWEEN 1 AND ?1 AND last_batch <= ?3
                  AND NOT EXISTS (SELECT 1 FROM releases AS earlier WHERE bucket = releases.bucket
                      AND last_batch < releases.last_batch AND unix_seconds BETWEEN ?1 + 1 AND ?2)",
             )?;
-            expire.execute([horizon, SystemTime::now()].map(get_unix_seconds))?;
+            let [horizon, now] = [horizon, SystemTime::now()].map(get_unix_seconds);
+            expire.execute([horizon, now, last_batch.0])?;
             // A refilled batch has no file, so its release marks its end.
             let mut raise_evicted = connection.prepare_cached(
                 "UPDATE evictions SET last_batch = expired.batch

@@ -42,7 +42,7 @@ async fn acknowledgement_while_the_clock_is_behind_expires_no_earlier_page() {
     store.backlog.release_records(&get_floors(1), now).unwrap();
     store.backlog.release_records(&get_floors(2), now - CLOCK_ERROR).unwrap();
     for (horizon, expected_count) in [(now - LIMITS.retention, 2), (now, 0)] {
-        store.backlog.expire_records(&get_floors(2), horizon).unwrap();
+        store.backlog.expire_records(&get_floors(2), horizon, BatchNumber(2)).unwrap();
         let records = store.backlog.list_records(BucketIndex(0), BatchNumber(0), 9).unwrap();
         assert_eq!(records.len(), expected_count);
     }

@@ -146,7 +146,7 @@ async fn full_disk_does_not_prevent_deletion() {
     let floors = Floors { listed, unlisted: last_batch, replies: None };
     backlog.release_records(&floors, SystemTime::now()).unwrap();
     IS_DISK_FULL.set(true);
-    backlog.expire_records(&floors, SystemTime::now()).unwrap();
+    backlog.expire_records(&floors, SystemTime::now(), floors.listed[0]).unwrap();
     assert_eq!(count_local_bytes(&backlog), 0);
     backlog.release_free_space(true).unwrap();
     assert!(fs::metadata(group.root.path().join("backlog.sqlite")).unwrap().len() < 1 << 20);

@@ -1,6 +1,7 @@
 //! Seven real stores behind real HTTPS servers, read by real newsroom clients.
 
 mod archive;
+mod clock_jumps;
 mod clocks;
 mod completeness;
 mod damaged_backlog;

@@ -26,7 +26,7 @@ async fn start_with_two_holders() -> Group {
 }
 
 /// Makes the stopped `member` remember that bucket 0 has had `floor` for one retention period.
-fn write_past_floor(group: &Group, member: usize, floor: u64) {
+pub fn write_past_floor(group: &Group, member: usize, floor: u64) {
     let (directory, first_hour) =
         (group.get_path(member).join("floor-history"), compute_hour(LIMITS.retention) - 1);
     fs::create_dir_all(&directory).unwrap();
@@ -235,28 +235,4 @@ async fn known_issue_refilled_pages_and_retained_files_take_at_most_half_of_the_
     group.wait_for_stores("all data counts as retained", [0], is_measured).await;
     let retained_bytes = group.get_store(0).get_status().retained_bytes;
     assert!(retained_bytes <= FREE_BYTES, "retained data takes more than half of the space");
-}
-
-/// An old file stands for a clock that was a week ahead. The peers know that the batch is younger.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the member does not refill the batch")]
-async fn known_issue_batch_that_a_wrong_clock_expired_is_refilled() {
-    let mut group = start_with_retained_files(1).await;
-    let is_refilled = |store: &BucketStore| store.backlog.get_evicted_batch().unwrap().is_some();
-    group.wait_for_stores("the first refill is recorded", [0], is_refilled).await;
-    for member in 0..4 {
-        group.stop_store(member).await;
-        write_past_floor(&group, member, 0);
-    }
-    fs::remove_dir_all(group.get_path(0).join("floor-history")).unwrap();
-    set_modified_time(&group, 1, SystemTime::now() - LIMITS.retention * 2);
-    (0..4).for_each(|member| group.start_store(member));
-    let has_expired =
-        |store: &BucketStore| store.backlog.get_evicted_batch().unwrap() == Some(BatchNumber(1));
-    group.wait_for_stores("the file expires", [0], has_expired).await;
-    group.stop_store(0).await;
-    group.start_store(0);
-    group.wait_until_complete(0, 1).await;
-    let page = group.get_store(0).backlog.find_page(Default::default(), BatchNumber(1), 0);
-    assert!(page.unwrap().is_some(), "the member does not refill the batch");
 }
