@@ -54,6 +54,23 @@ pub fn remove_cascade(
     Ok(())
 }
 
+/// Refuses a `draft` that lacks a cascade of `published` without its removal, since relays would drop
+/// its tips. Only a draft that follows from another directory can.
+pub(super) fn check_removals(published: &Directory, draft: &Directory) -> Result<()> {
+    for id in published.iter_cascade_ids() {
+        let is_removable =
+            published.get_cascade(id).is_none_or(|cascade| cascade.state == CascadeState::Draining);
+        ensure!(
+            draft.get_cascade(id).is_some()
+                || (is_removable && draft.iter_cascade_ids().any(|other| other == id)),
+            "the draft lacks cascade {id} of the published version {}; run `qmix authority discard`, \
+             and repeat its changes",
+            published.version
+        );
+    }
+    Ok(())
+}
+
 /// Returns the only cascade that lists relay `name` and is not draining.
 pub fn find_member_cascade(directory: &Directory, name: &str) -> Result<CascadeId> {
     let lists_member = |cascade: &&Cascade| {

@@ -41,15 +41,17 @@ pub async fn import_from_mirrors(workspace: &mut Workspace) -> Result<()> {
 /// Archives a newer version that `output`, a mirror or a relay has. Fails if the network has a version
 /// that the working directory still lacks, or if it cannot tell.
 pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) -> Result<()> {
+    // The relays come first, since `output` and the mirrors may have a fork with the same number.
+    let known_version = workspace.get_published_version();
+    let mut survey = survey_relays(workspace).await?;
     if let Ok(bytes) = read_bytes(output, MAX_DIRECTORY_BYTES) {
         workspace.import_version(&bytes)?;
     }
     import_from_mirrors(workspace).await?;
-    let draft = workspace.read_draft()?.map(|draft| draft.get_unverified().clone());
-    let Some(directory) = workspace.published.clone().or(draft) else { return Ok(()) };
-    let relays = directory.cascades.iter().flat_map(Cascade::iter_members);
-    let answers = query_relays(relays, workspace.config.proxy.clone()).await;
-    import_from_relays(workspace, &directory, &answers).await?;
+    if workspace.get_published_version() > known_version {
+        survey = survey_relays(workspace).await?;
+    }
+    let Some((directory, answers)) = survey else { return Ok(()) };
 
     let version = workspace.get_published_version();
     workspace.check_no_fork()?;
@@ -75,6 +77,16 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
          answer; publish from a machine that reaches them, or with --force if none has started yet"
     );
     Ok(())
+}
+
+/// Archives a newer version that a relay has. Returns the directory whose relays it asked, and their answers.
+async fn survey_relays(workspace: &mut Workspace) -> Result<Option<(Directory, Answers)>> {
+    let draft = workspace.read_draft()?.map(|draft| draft.get_unverified().clone());
+    let Some(directory) = workspace.published.clone().or(draft) else { return Ok(None) };
+    let relays = directory.cascades.iter().flat_map(Cascade::iter_members);
+    let answers = query_relays(relays, workspace.config.proxy.clone()).await;
+    import_from_relays(workspace, &directory, &answers).await?;
+    Ok(Some((directory, answers)))
 }
 
 async fn import_from_relays(

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `client.toml` | The pinned authorities and the directory's URL |
 //! | `draft.bin` | The next version, with the signatures collected so far |
+//! | `outdated-draft.bin` | A draft that may follow from a fork, kept only for `show` |
 //! | `versions/<version>.bin` | Every published version |
 //! | `versions/0.bin` | [`FORMAT_MARKER`] |
 
@@ -13,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use qmix_client::config::{ClientConfig, DirectoryLocation, RELAY_SCHEME};
-use qmix_client::files::{FileError, read_bytes, write_public_file};
+use qmix_client::files::{FileError, read_bytes, sync_directory, write_public_file};
 use qmix_crypto::IdentitySecret;
 use qmix_protocol::CascadeId;
 use qmix_protocol::directory::{
@@ -21,12 +22,14 @@ use qmix_protocol::directory::{
     MAX_DIRECTORY_BYTES, Mailbox, MailboxState, Parameters, RelayDescriptor, SignedDirectory,
 };
 
+use super::cascades::check_removals;
 use super::mailboxes::check_new_names;
 use super::succession::{check_succession, pin_authority_set};
 use crate::errln;
 
 const CONFIG_FILE: &str = "client.toml";
 const DRAFT_FILE: &str = "draft.bin";
+const OUTDATED_DRAFT_FILE: &str = "outdated-draft.bin";
 const VERSIONS_DIRECTORY: &str = "versions";
 /// The header of a directory that releases before 0.4 refuse. They read every version before they
 /// draft one, from which they would drop the values that they do not know.
@@ -140,9 +143,23 @@ impl Workspace {
             self.fork = Some((version, error));
             return Ok(());
         }
+        // A draft does not name its parent, which may have been another directory with this number.
+        let is_draft_outdated =
+            self.read_draft()?.is_some_and(|draft| draft.get_unverified().version > version);
+        let outdated_path = self.path.join(OUTDATED_DRAFT_FILE);
+        if is_draft_outdated {
+            fs::rename(self.path.join(DRAFT_FILE), &outdated_path)
+                .and_then(|()| sync_directory(&self.path))
+                .with_context(|| format!("cannot write {}", outdated_path.display()))?;
+        }
         self.archive_version(directory, bytes)?;
         errln!(
             "Version {version} is public, but was missing from {VERSIONS_DIRECTORY}/. Added it."
+        );
+        ensure!(
+            !is_draft_outdated,
+            "the draft may lack the changes of version {version}, so it is now {}; repeat its changes",
+            outdated_path.display()
         );
         Ok(())
     }
@@ -354,6 +371,7 @@ impl Workspace {
         directory.validate()?;
         check_succession(self.published.as_ref(), directory, &self.config.authorities)?;
         check_new_names(self.published.as_ref(), directory)?;
+        self.published.iter().try_for_each(|published| check_removals(published, directory))?;
         Ok(self
             .published
             .as_ref()

@@ -165,3 +165,54 @@ fn version_that_only_the_relays_have_is_not_published_again() {
     operators.run_authority(&format!("{PUBLISH} --force"));
     assert_eq!(operators.read_published().version, 3);
 }
+
+/// Publishes a version 2 with a new cascade, and returns its file. The working directory and the
+/// output file then have another version 2, and a signed draft that follows from that one.
+fn draft_successor_of_fork(operators: &Operators, serve_version: impl FnOnce()) -> Vec<u8> {
+    operators.sign_and_publish();
+    let descriptors = [0, 1, 2, 3].map(|index| format!("relay-{index}/descriptor.toml")).join(" ");
+    operators.run_authority(&format!("cascade add --groups 1 --group-size 4 {descriptors}"));
+    operators.sign_and_publish();
+    serve_version();
+    let public_file = fs::read(operators.get_path("www/directory.bin")).unwrap();
+    restore_first_version(operators);
+    fs::remove_file(operators.get_path("www/directory.bin")).unwrap();
+    add_mailbox(operators, 8);
+    sign_draft(operators);
+    operators.run_authority(&format!("{PUBLISH} --force"));
+    add_mailbox(operators, 9);
+    sign_draft(operators);
+    public_file
+}
+
+#[test]
+fn draft_of_a_fork_is_not_published_after_the_repair() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 1, "");
+    let public_file = draft_successor_of_fork(&operators, || {});
+    restore_first_version(&operators);
+    fs::write(operators.get_path("www/directory.bin"), public_file).unwrap();
+    operators.assert_authority_fails(PUBLISH, "the draft may lack the changes of version 2");
+    let paths =
+        ["outdated-draft.bin", "draft.bin"].map(|name| operators.get_path("authority").join(name));
+    fs::rename(&paths[0], &paths[1]).unwrap();
+    operators.assert_authority_fails(&format!("{PUBLISH} --force"), "the draft lacks cascade 1");
+    assert_eq!(operators.read_published().version, 2);
+}
+
+#[test]
+fn repair_of_a_fork_prefers_the_relays_version_to_the_output_file() {
+    let network = Network::create(1);
+    let operators = &network.operators;
+    let public_file = draft_successor_of_fork(operators, || {
+        (0..4).for_each(|index| network.start_relay(index));
+        network.wait_until_up(0);
+    });
+    operators.run_authority("discard");
+    // Relays that answer late leave only the fork to import.
+    wait_until(|| {
+        restore_first_version(operators);
+        operators.get_output(&format!("authority --dir authority {PUBLISH}"));
+        fs::read(operators.get_path("www/directory.bin")).unwrap() == public_file
+    });
+}
