@@ -42,6 +42,16 @@ impl Network {
         entries.any(|entry| entry.file_name().to_string_lossy().starts_with("1-"))
     }
 
+    fn has_archived_bytes(&self, member: usize) -> bool {
+        let cascade = &self.operators.read_published().cascades[0];
+        let query =
+            qmix::commands::status::query_relays([&cascade.groups[0][member]].into_iter(), None);
+        let answers = tokio::runtime::Runtime::new().unwrap().block_on(query);
+        let mut stores =
+            answers.values().flatten().filter_map(|status| status.get_buckets(cascade.id));
+        stores.any(|store| store.archived_bytes > 0)
+    }
+
     /// Returns whether `member` serves the first page of bucket 0.
     fn serves_first_batch(&self, member: usize) -> bool {
         let relay = &self.operators.read_published().cascades[0].groups[0][member];
@@ -203,6 +213,26 @@ fn object_that_a_working_s3_server_cannot_read_is_replaced() {
     wait_until(|| read_log().contains("will be fetched from other members"));
     server.outage.are_pages_unreadable.store(false, SeqCst);
     wait_until(|| network.serves_first_batch(0));
+}
+
+#[test]
+fn s3_server_that_answers_404_to_everything_has_lost_no_object() {
+    let network = Network::create(1);
+    network.operators.sign_and_publish();
+    let server = S3Server::start(network.operators.get_path("s3"));
+    let (path, hidden_path) = (server.directory.join("tips"), network.operators.get_path("hidden"));
+    fs::create_dir(&path).unwrap();
+    network.configure_archive(0, "s3://tips/qmix");
+    network.spawn_relay(0, server.configure_command(network.create_relay_command(0)));
+    (1..4).for_each(|index| network.start_relay(index));
+    wait_until(|| network.send_tip(0, "for an absent newsroom".into()) == 0);
+    wait_until(|| network.has_first_batch(&path.join("qmix"), 0));
+    // Until then, the relay serves its own copy.
+    wait_until(|| network.has_archived_bytes(0));
+    fs::rename(&path, &hidden_path).unwrap();
+    wait_until(|| !network.serves_first_batch(0));
+    let log = fs::read_to_string(network.operators.get_path("relay-0/relay.log")).unwrap();
+    assert!(!log.contains("will be fetched from other members"), "{log}");
 }
 
 /// Starts relay 0 with the location `s3://tips/relay-0`. The same credentials reach an object of member 1

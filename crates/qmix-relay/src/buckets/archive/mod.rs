@@ -163,7 +163,11 @@ impl Archive {
         match self.requests.run_request(REQUEST_TIMEOUT, download).await {
             Ok(bytes) => Ok(decode_object(object, &bytes).map_err(DamagedObject)?),
             Err(error) if matches!(error.downcast_ref(), Some(NotFound { .. })) => {
-                self.requests.check_presence().await?;
+                // A proxy without its server, or a server without its volume, answers 404 to everything.
+                match self.requests.is_directory() {
+                    true => self.requests.check_presence().await?,
+                    false => self.probe_location().await?,
+                }
                 bail!(DamagedObject(error))
             }
             Err(error) => Err(error),
