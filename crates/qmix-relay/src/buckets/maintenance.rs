@@ -187,7 +187,13 @@ impl BucketStore {
     /// Retains or deletes the file of `batch`, unless the batch has changed since `observed` was read.
     fn remove_batch(&self, batch: BatchNumber, observed: &RecentBatch) -> Result<()> {
         if let Some((output, certificate)) = observed.get_certified_output() {
-            self.record_outcome("retaining batches", self.retain_file(&output, &certificate));
+            let outcome = self.retain_file(&output, &certificate);
+            let is_kept =
+                outcome.as_ref().is_err_and(|error| self.should_retry_retention(batch, error));
+            self.record_outcome("retaining batches", outcome);
+            if is_kept {
+                return Ok(());
+            }
         }
         self.outputs.remove_file(batch, || {
             let mut state = self.lock_state();

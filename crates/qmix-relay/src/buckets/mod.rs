@@ -92,6 +92,8 @@ struct Limits {
     /// An output file expires at this age, or earlier if the files exceed `max_output_bytes`.
     max_output_age: Duration,
     max_output_bytes: u64,
+    /// An operation of the backlog that lasts this long raises an alarm.
+    backlog_timeout: Duration,
     /// Acknowledged data is kept for at most this long.
     retention: Duration,
     /// Retained files take at most half of the space beyond this. It is twice the free space below
@@ -115,6 +117,7 @@ const LIMITS: Limits = Limits {
     verification_duration: Duration::from_secs(2),
     max_output_age: Duration::from_secs(30),
     max_output_bytes: 3 << 29,
+    backlog_timeout: Duration::from_secs(30),
     retention: Duration::from_secs(7 * 24 * 3600),
     reserved_bytes: 4 << 30,
 };

@@ -162,11 +162,23 @@ impl BucketStore {
     ) -> Result<()> {
         self.volume.check_writable()?;
         let path = get_file_path(&self.retained_files.directory, output.batch);
-        output.move_with_certificate(certificate, &path)?;
+        // The sync after the move may fail too.
+        let outcome = output.move_with_certificate(certificate, &path);
         if let Some(time) = self.find_later_group_time() {
             fs::File::open(&path).and_then(|file| file.set_modified(time)).ok();
         }
-        Ok(self.retained_files.index.lock().insert_file(output.batch, &path)?)
+        Ok(outcome.and(self.retained_files.index.lock().insert_file(output.batch, &path))?)
+    }
+
+    /// Returns whether the output file of `batch` waits for another attempt after `error` of
+    /// [`Self::retain_file`]. Only a lack of space justifies its deletion.
+    pub(super) fn should_retry_retention(&self, batch: BatchNumber, error: &anyhow::Error) -> bool {
+        use io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
+        !matches!(
+            error.downcast_ref().map(io::Error::kind),
+            Some(NotFound | QuotaExceeded | StorageFull)
+        ) && self.retained_files.find_batch(batch) != Some(batch)
+            && self.can_retain_pages().unwrap_or(true)
     }
 
     /// Runs apart from the other maintenance, which may take long while the backlog grows.

@@ -65,6 +65,12 @@ impl BucketStore {
         let state = self.lock_state();
         let mut status = state.status.clone();
         status.alarms.extend(state.alarms.values().cloned());
+        let timeout = self.limits.backlog_timeout;
+        if self.backlog.is_hung(timeout) {
+            status.alarms.push(format!(
+                "an operation on backlog.sqlite has not returned within {timeout:?}"
+            ));
+        }
         (status.complete_batch, status.missing_data) =
             self.assess_completeness(&state, has_replies);
         status
@@ -99,7 +105,9 @@ impl BucketStore {
     fn find_unchecked_data(&self, state: &State, has_replies: bool) -> Option<&'static str> {
         let has_alarm = |tasks: &[&str]| tasks.iter().any(|task| state.alarms.contains_key(task));
         let has_objects = state.status.archived_bytes > 0;
-        let has_read_error = state.is_snapshot_pending || self.find_recent_read_error().is_some();
+        let has_read_error = state.is_snapshot_pending
+            || self.find_recent_read_error().is_some()
+            || self.backlog.is_hung(self.limits.backlog_timeout);
         let reasons = [
             (has_read_error, "unable to read its backlog"),
             (has_alarm(&[MEASUREMENT_TASK, VERIFICATION_TASK]), "unable to check its stored pages"),

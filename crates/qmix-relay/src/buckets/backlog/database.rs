@@ -5,7 +5,7 @@ use std::ffi::c_int;
 use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 use std::{fs, io};
 
@@ -30,6 +30,8 @@ pub struct Database {
     connection: Mutex<Option<Connection>>,
     /// The time of the last failed read of the current file.
     pub last_read_error: parking_lot::Mutex<Option<Instant>>,
+    /// The start time of the operation that holds `connection`, which has the strong reference.
+    pub operation_start: parking_lot::Mutex<Weak<Instant>>,
     /// Signals each replacement of the file at `path`. The new file may lack pages.
     pub replacements: watch::Sender<()>,
 }
@@ -37,8 +39,8 @@ pub struct Database {
 impl Database {
     pub fn new(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        let (connection, last_read_error, replacements) = Default::default();
-        Ok(Self { path, connection, last_read_error, replacements })
+        let (connection, last_read_error, operation_start, replacements) = Default::default();
+        Ok(Self { path, connection, last_read_error, operation_start, replacements })
     }
 
     /// If `operation` fails because the file is damaged, the next one gets an empty database.
@@ -47,6 +49,8 @@ impl Database {
         operation: impl FnOnce(&mut Connection) -> Result<T>,
     ) -> Result<T> {
         let mut slot = self.connection.lock().expect("no code panics under the lock");
+        let start = Arc::new(Instant::now());
+        *self.operation_start.lock() = Arc::downgrade(&start);
         let is_new = slot.is_none();
         let connection = match slot.take().map_or_else(|| Connection::open(&self.path), Ok) {
             Ok(connection) => slot.insert(connection),

@@ -5,7 +5,7 @@ mod releases;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use borsh::BorshDeserialize;
@@ -126,11 +126,19 @@ impl Backlog {
         *self.0.last_read_error.lock()
     }
 
+    /// Returns whether one operation has been running for `duration`. Does not block.
+    pub fn is_hung(&self, duration: Duration) -> bool {
+        self.0.operation_start.lock().upgrade().is_some_and(|start| start.elapsed() >= duration)
+    }
+
     pub fn replace_unreadable_file(&self) -> Result<()> {
         self.0.replace_unreadable_file()
     }
 
-    fn run_transaction<T>(&self, operation: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+    pub(super) fn run_transaction<T>(
+        &self,
+        operation: impl FnOnce(&Connection) -> Result<T>,
+    ) -> Result<T> {
         self.0.run_operation(|connection| {
             let transaction = connection.transaction()?;
             let output = operation(&transaction)?;

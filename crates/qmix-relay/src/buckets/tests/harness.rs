@@ -56,6 +56,7 @@ pub const TEST_LIMITS: Limits = Limits {
     verification_duration: Duration::from_secs(2),
     max_output_age: Duration::from_millis(500),
     max_output_bytes: 1 << 30,
+    backlog_timeout: TIMEOUT,
     retention: Duration::ZERO,
     reserved_bytes: 0,
 };

@@ -189,3 +189,39 @@ async fn shared_archive_raises_an_alarm_but_is_no_outage() {
     group.wait_for_stores("the other member is reported", [0], has_alarm).await;
     group.wait_until_complete(0, 2).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn output_file_that_cannot_be_retained_is_kept_until_it_can() {
+    let mut group = Group::prepare(1);
+    (group.limits.retention, group.limits.max_output_age) =
+        (LIMITS.retention, UNREACHED_OUTPUT_AGE);
+    group.start_shared_store();
+    let path = group.get_path(0).join("retained");
+    fs::remove_dir(&path).unwrap();
+    fs::write(&path, []).unwrap();
+    group.add_batch(&[(0, 3)]);
+    group.fetch_and_acknowledge(0).await;
+    let has_failed = |store: &BucketStore| {
+        let status = store.get_status();
+        status.acknowledged_batch.0 == 1 && status.alarms.concat().contains("retaining batches")
+    };
+    group.wait_for_stores("the failure is reported", [0], has_failed).await;
+    let directory = group.root.path().join("replacement");
+    fs::create_dir(&directory).unwrap();
+    // A link replaces the file atomically.
+    std::os::unix::fs::symlink(&directory, path.with_extension("link")).unwrap();
+    fs::rename(path.with_extension("link"), &path).unwrap();
+    group.wait_until_settled([0]).await;
+    assert_eq!(list_files(&directory), [directory.join("1.output")]);
+    group.expect_page(0, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hung_operation_of_the_backlog_raises_an_alarm_until_it_returns() {
+    let mut group = Group::prepare(1);
+    group.limits.backlog_timeout = Duration::ZERO;
+    let store = group.open_store(0).unwrap();
+    let has_alarm = || store.get_status().alarms.concat().contains("has not returned");
+    assert!(store.backlog.run_transaction(|_| Ok(has_alarm())).unwrap());
+    assert!(!has_alarm());
+}
