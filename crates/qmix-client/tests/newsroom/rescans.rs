@@ -361,3 +361,21 @@ async fn tip_that_was_unreadable_for_a_time_is_printed_and_not_stored_twice() {
     crate::damage::store_tips(&inbox, 1, b"last");
     assert_eq!(print_new_tips(&inbox), [(11, false)]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tip_that_is_downloaded_again_keeps_its_position_in_its_thread() {
+    let long_tip = seal_parts(&["a", "b"]);
+    let (first_part, second_part) = long_tip.split_at(long_tip.len() / 2);
+    let [first_part, second_part] = [first_part, second_part].map(Bytes::copy_from_slice);
+    let batches = [first_part, seal_parts(&["c"]), second_part, seal_parts(&["d"])];
+    let group = MockExitGroup::start(&batches).await;
+    for (sequence, expected_sequences) in [(2, [3, 5, 4]), (3, [6, 2, 4])] {
+        let Workspace { inbox, .. } = &Workspace::new();
+        group.run_follower(Follower::start, inbox).await;
+        run_sql(inbox, &format!("UPDATE tips SET body = x'00' WHERE sequence = {sequence}"));
+        inbox.read_tips(&[sequence]).unwrap();
+        group.run_follower(Follower::start, inbox).await;
+        inbox.delete_tips(&[sequence]).unwrap();
+        assert_eq!(inbox.read_thread(4).unwrap().unwrap().sequences, expected_sequences);
+    }
+}

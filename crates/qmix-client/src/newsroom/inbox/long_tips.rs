@@ -111,6 +111,8 @@ impl Inbox {
         is_earlier: bool,
     ) -> rusqlite::Result<bool> {
         let (part_digest, listed_digest) = hash_part_entry(tip, part);
+        let entry_digest = if part.count == 1 { part_digest } else { listed_digest };
+        let position = self.find_requested_position(transaction, entry_digest)?;
         if part.count == 1 {
             if !self.admit_entry(transaction, part_digest)? {
                 return Ok(false);
@@ -122,6 +124,10 @@ impl Inbox {
             }
             let sequence = self.insert_row(transaction, *id, thread_id, body)?;
             self.record_entry(transaction, sequence, digest)?;
+            if let Some(position) = position {
+                let sql = "UPDATE tips SET first_sequence = ?2 WHERE sequence = ?1";
+                transaction.execute(sql, [sequence, position])?;
+            }
             if *starts_thread {
                 mark_thread_start(transaction, sequence)?;
             }
@@ -185,7 +191,8 @@ impl Inbox {
         let (long_tip_id, ranges) = (ranges.contains(&None))
             .then(|| (self.blind_digest(long_tip_digest), encode(&ranges)))
             .unzip();
-        let first_sequence = earlier_tip.map_or(sequence, |tip| tip.first_sequence);
+        let first_sequence =
+            earlier_tip.map(|tip| tip.first_sequence).or(position).unwrap_or(sequence);
         let sql = "UPDATE tips SET (long_tip_id, part_ranges, first_sequence) = (?2, ?3, ?4)
                    WHERE sequence = ?1";
         let values = params![sequence, long_tip_id, ranges, first_sequence];

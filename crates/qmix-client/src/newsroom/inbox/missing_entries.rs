@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use qmix_crypto::Digest;
-use rusqlite::{Connection, params};
+use rusqlite::{Connection, OptionalExtension, params};
 
 use super::Inbox;
 use super::cursors::start_rescan;
@@ -76,6 +76,23 @@ impl Inbox {
     ) -> rusqlite::Result<bool> {
         let sql = "SELECT 1 FROM tip_entries WHERE is_missing AND digest = ?1";
         self.query_digest(transaction, sql, digest)
+    }
+
+    /// Returns the `first_sequence` of the tip for which the entry with `digest` is requested. Its copy
+    /// takes that, and with it the position in its thread. Only indexes are read, not the damaged row.
+    pub(super) fn find_requested_position(
+        &self,
+        transaction: &Connection,
+        digest: Digest,
+    ) -> rusqlite::Result<Option<u64>> {
+        let sql = "SELECT coalesce(
+                       (SELECT first_sequence FROM tips INDEXED BY long_tips
+                        WHERE first_sequence IS NOT NULL AND +tips.sequence = tip_entries.sequence),
+                       sequence)
+                   FROM tip_entries WHERE is_missing AND digest = ?1";
+        let mut select = transaction.prepare_cached(sql)?;
+        let position = select.query_row([self.blind_digest(digest)], |row| Ok(row.get(0).ok()));
+        position.optional().map(Option::flatten)
     }
 
     pub(super) fn record_entry(

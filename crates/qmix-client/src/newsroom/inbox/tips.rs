@@ -30,7 +30,8 @@ const TIP_COLUMNS: &str = "sequence, tip_id, received_at, is_read, body, part_ra
 pub struct StoredTip {
     /// Position in the order of arrival. It starts at 1 and is never reused.
     pub sequence: u64,
-    /// The sequence that a long tip got with its first part. For any other tip, it is `sequence`.
+    /// The sequence that a long tip got with its first part, or that a thread's tip had before it was
+    /// damaged. Otherwise it is `sequence`.
     pub first_sequence: u64,
     /// The source chose it, so it may not be unique. For a long tip, it is a hash of that choice.
     pub tip_id: TipId,
