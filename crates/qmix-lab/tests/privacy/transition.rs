@@ -21,16 +21,22 @@ const DURATION_SECONDS: u32 = 40;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
 const VICTIM_BODY: &[u8] = b"victim";
 
-/// Returns the number of other sources' tips and of the victim's in `cascade`, by epoch and batch.
-async fn count_senders(network: &Network, cascade: u32) -> Vec<Vec<(usize, usize)>> {
+/// Returns the number of other sources' tips and of the victim's in `cascade`, by epoch and batch. A pause
+/// of `BATCH_TIMEOUT` ends the count only once the batches so far satisfy `is_complete`.
+async fn count_senders(
+    network: &Network,
+    cascade: u32,
+    is_complete: impl Fn(&[(usize, usize)]) -> bool,
+) -> Vec<Vec<(usize, usize)>> {
     let (directory, key) = (&network.directory, network.spec.derive_newsroom_key(0));
     let description = &directory.cascades[cascade as usize];
     let committee = description.build_committees(directory.network).unwrap().remove(0);
     let group = Arc::new(ExitGroup::new(committee.clone(), &description.groups[0], None));
     let (bucket, batches) = (directory.mailboxes[0].bucket, BatchNumber(1)..=BatchNumber(u64::MAX));
     let mut reader = BucketReader::start(group, committee.members(), bucket, batches, 128 << 20);
-    let mut counts = Vec::new();
-    while let Ok(Some(chunk)) = timeout(BATCH_TIMEOUT, reader.read_chunk()).await {
+    let mut counts = Vec::<Vec<_>>::new();
+    let get_timeout = |counts: &[_]| if is_complete(counts) { BATCH_TIMEOUT } else { TIMEOUT };
+    while let Ok(Some(chunk)) = timeout(get_timeout(&counts.concat()), reader.read_chunk()).await {
         for page in chunk.pages {
             assert_eq!(page.page_count(), 1);
             let epoch = page.page().certificate.statement.position.epoch.0;
@@ -42,6 +48,22 @@ async fn count_senders(network: &Network, cascade: u32) -> Vec<Vec<(usize, usize
         }
     }
     counts
+}
+
+/// Returns the number of other sources' tips and of the victim's in all of `counts`.
+fn sum_counts(counts: &[(usize, usize)]) -> (usize, usize) {
+    counts.iter().fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
+}
+
+/// Saves the victim's packet for `epoch` of cascade 0, and then 40 tips. Returns how many of those the
+/// cascade delivers in that epoch. How many share the victim's batch depends on the machine's speed.
+async fn count_senders_after_victim(network: &Arc<Network>, epoch: &VerifiedEpoch) -> usize {
+    assert!(post_victim_packet(network, epoch).await);
+    let tips = generate_load(network, 2).await;
+    let expected_counts = (tips.iter().filter(|&&(cascade, _)| cascade == 0).count(), 1);
+    let counts = count_senders(network, 0, |counts| sum_counts(counts) == expected_counts).await;
+    assert_eq!((sum_counts(&counts[0]), counts[0][0].1), (expected_counts, 1));
+    expected_counts.0
 }
 
 /// Posts what a source builds if its gateway repeats an old health answer for `epoch`. Returns
@@ -75,7 +97,8 @@ async fn late_packet_is_excluded_from_a_deactivated_cascade() {
             tokio::join!(post_victim_packet(&network, &epoch), network.send_tip(OTHER_SOURCES));
         assert_eq!(results, (!has_gossip, 1));
         let expected_counts: &[_] = if has_gossip { &[(0, 0); 4] } else { &[(0, 1)] };
-        assert_eq!(count_senders(&network, 0).await.concat(), expected_counts);
+        let counts = count_senders(&network, 0, |counts| counts == expected_counts).await;
+        assert_eq!(counts.concat(), expected_counts);
     }
 }
 
@@ -88,12 +111,9 @@ async fn sources_that_get_a_version_before_the_relays_stay_in_a_draining_cascade
         let network = Arc::new(network);
         let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
         network.publish_version(2, &[state, Active], &[OTHER_SOURCES]);
-        assert!(post_victim_packet(&network, &epoch).await);
-        generate_load(&network, 2).await;
-        let (sender_count, victim_count) = count_senders(&network, 0).await[0][0];
+        let sender_count = count_senders_after_victim(&network, &epoch).await;
         let expected_counts = if state == Draining { 5..=35 } else { 0..=0 };
         assert!(expected_counts.contains(&sender_count), "{state:?}: {sender_count} of 40 senders");
-        assert_eq!(victim_count, 1);
     }
 }
 
@@ -114,26 +134,22 @@ async fn refusing_cascades_do_not_reduce_the_share_of_a_draining_cascade() {
         let network = Arc::new(network);
         let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
         network.publish_version(2, &states, &[OTHER_SOURCES]);
-        assert!(post_victim_packet(&network, &epoch).await);
-        generate_load(&network, 2).await;
-        let counts = count_senders(&network, 0).await.concat();
-        sender_counts.push(counts.iter().map(|count| count.0).sum::<usize>());
+        sender_counts.push(count_senders_after_victim(&network, &epoch).await);
     }
     println!("{sender_counts:?} of 40 senders");
     assert!(sender_counts.iter().all(|&count| count >= 8), "expected about 20 of 40 senders");
 }
 
-/// Sends tips from new sources at random times, and returns the longest time to a receipt.
-async fn generate_load(network: &Arc<Network>, duration_seconds: u32) -> Duration {
+/// Sends tips from new sources at random times, and returns each one's cascade and time to its receipt.
+async fn generate_load(network: &Arc<Network>, duration_seconds: u32) -> Vec<(u32, Duration)> {
     let send_tip = |network: Arc<Network>| async move {
         sleep(Duration::from_secs(duration_seconds.into()).mul_f64(rand::random())).await;
         let start_time = Instant::now();
-        network.send_tip(OTHER_SOURCES).await;
-        start_time.elapsed()
+        (network.send_tip(OTHER_SOURCES).await, start_time.elapsed())
     };
     let sources: JoinSet<_> =
         (0..TIPS_PER_SECOND * duration_seconds).map(|_| send_tip(network.clone())).collect();
-    sources.join_all().await.into_iter().max().unwrap()
+    sources.join_all().await
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -161,9 +177,10 @@ async fn run_transition(transition: Transition) {
         let late_count = if after[0] == Active { 0 } else { 20 };
         join_all((0..late_count).map(post_late)).await.into_iter().flatten().max()
     };
-    let (max_latency, last_saved_delay) =
+    let (tips, last_saved_delay) =
         tokio::join!(generate_load(network, DURATION_SECONDS), change_version);
-    let counts = join_all([0, 1].map(|cascade| count_senders(network, cascade))).await;
+    let max_latency = tips.iter().map(|&(_, latency)| latency).max().unwrap();
+    let counts = join_all([0, 1].map(|cascade| count_senders(network, cascade, |_| true))).await;
     println!(
         "{transition:?}: (other, victim) tips by cascade, epoch and batch {counts:?}; \
          latest saved victim packet after {last_saved_delay:?} s; slowest receipt {max_latency:?}"
