@@ -364,6 +364,18 @@ def test_export_of_a_search_reports_a_tip_whose_searched_word_is_damaged(
     assert (result.returncode, "tip 1 has changed" in result.stderr) == (1, True)
 
 
+def test_fetch_reports_a_damaged_reply(
+    devnet: Devnet, files: list[Argument], tmp_path: Path
+) -> None:
+    insert_thread_tip(tmp_path / "inbox", 1, "tip")
+    (tmp_path / "reply").write_text("When?")
+    run_successfully("reply", *files[2:], "--tip=1", tmp_path / "reply")
+    with closing(sqlite3.connect(tmp_path / "inbox", isolation_level=None)) as database:
+        database.execute("UPDATE replies SET record = x'00'")
+    result = run_command("fetch", "--config", devnet.config, *files)
+    assert "reply 1 in thread 1 is damaged" in result.stderr
+
+
 def test_fetch_marks_tips_as_repeats_until_a_restored_inbox_has_caught_up(
     devnet: Devnet, files: list[Argument], tmp_path: Path
 ) -> None:

@@ -122,8 +122,16 @@ impl ThreadArguments {
 
 /// Prints the number of replies that their sources cannot read yet, for a command that ends.
 pub fn report_pending_replies(inbox: &Inbox) -> Result<()> {
-    let pending_count =
-        inbox.list_replies()?.iter().filter(|reply| reply.state.is_pending()).count();
+    let replies = inbox.list_replies()?;
+    for reply in replies.iter().filter(|reply| reply.state == ReplyState::Damaged) {
+        errln!(
+            "warning: reply {} in thread {} is damaged and may never have been posted; write it again, \
+             and end this report with `qmix newsroom delete-reply`",
+            reply.reply_id,
+            reply.thread_id
+        );
+    }
+    let pending_count = replies.iter().filter(|reply| reply.state.is_pending()).count();
     if pending_count > 0 {
         errln!(
             "note: replies that are not published yet: {pending_count}; they wait until `serve` or \
