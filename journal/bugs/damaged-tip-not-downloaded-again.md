@@ -20,5 +20,8 @@
     key was then not rescanned at all. It now gets a follower that ends at the key's cursor, acknowledges nothing and
     records no notice (`rescan_of_a_complete_key_reports_no_gap`,
     `damaged_tip_of_a_retired_key_is_downloaded_again_and_a_later_tip_is_not`).
-- **Open:** `fetch` prints the new copy although it may have printed the old one. Its cursor passes a damaged or lost tip
-  like a printed one, so omitting the copy could omit the tip (`known_issue_damaged_tip_is_printed_again_with_a_mark`).
+- **Open:** `fetch` prints the new copy although it may have printed the old one
+  (`known_issue_damaged_tip_is_printed_again_with_a_mark`).
+- **Attempt:** `fetch` recorded a hash for each printed tip, and omitted the copy of such a tip. The test then passed. But the
+  copy has a new number, and only its output tells a script that: `reply` refused the printed one as damaged. The change was
+  dropped. Storing the copy under the old number was not tried. Tips that earlier releases have printed have no such hash.

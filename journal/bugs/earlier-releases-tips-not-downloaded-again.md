@@ -11,7 +11,12 @@
   tips, the download can bring a deleted one of them back in place of the damaged one.
 - **Test:** `damaged_tips_of_an_earlier_release_are_downloaded_again_once_and_a_deleted_tip_is_not`,
   `damaged_long_tip_of_0_3_is_downloaded_again`.
-- **Open:** If the identifier was unreadable before the upgrade, the inbox has the same record of that tip as of a deleted
-  one (`known_issue_tip_that_lost_its_identifier_before_the_upgrade_is_not_downloaded_again`).
+- **Open:** A tip whose identifier was unreadable before the upgrade is not downloaded again
+  (`known_issue_tip_that_lost_its_identifier_before_the_upgrade_is_not_downloaded_again`). In an attempt, the rescan took every
+  entry that no intact tip accounts for. That recovered the test's three tips, and also the one that its user had deleted, so it
+  was dropped.
+- **Why no fix covers all cases:** Take two tips of one length and hour, of which one is deleted and the other overwritten. Earlier
+  releases kept only a set of hashes besides the rows, so the inbox is the same whichever was deleted. It can return both or
+  neither. If a part of the text survives, comparing it with the downloads could identify the tip. That was not tried.
 - **Check:** A model tester saw that these records could take the last free space before the reserve for deletions exists.
   They now wait while less than 64 MiB are free (`test_upgrade_of_a_large_inbox_leaves_room_for_the_reserve`).

@@ -17,8 +17,10 @@ versions (`return_of_replies_under_an_earlier_release_is_recorded_in_the_next_ve
 **Tests.** `replies_keep_their_order_in_a_new_cascade_after_the_clock_was_ahead`, `replies_keep_their_order_when_they_return_twice`.
 
 **What remains.** If replies return to a cascade and the newsroom's clock is wrong by more than the time between two of them,
-they can be out of order (`known_issue_replies_that_return_to_a_cascade_keep_their_order_despite_a_wrong_clock`). An exact
-order needs the directory version in each reply file, which is a new format for every source.
+they can be out of order (`known_issue_replies_that_return_to_a_cascade_keep_their_order_despite_a_wrong_clock`). No rule can
+fix that with today's files: one reply in each of two cascades, written in either order under suitably wrong clocks, gives a source the
+same files and the same directory. An exact order needs the directory version in each reply file. That is a new format for every
+source, and was not tried.
 
 Until an authority of 0.4 publishes, two returns under 0.3 are misordered even with correct clocks
 (`known_issue_replies_that_returned_twice_under_an_authority_of_0_3_keep_their_order`). No source can repair that: the directory and

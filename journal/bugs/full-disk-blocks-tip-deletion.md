@@ -14,8 +14,9 @@
   stays (`test_withdrawal_of_a_reply_on_a_full_disk_leaves_room_for_the_next`). An inbox whose disk has had no 512 KiB
   free since the upgrade has no reserve, so its user must free some space by other means
   (`test_known_issue_nothing_is_deleted_on_a_disk_that_had_no_room_for_the_reserve`).
-- **Why that stays open:** A second model developer went through the sources of room, on paper. A deletion changes several
-  pages, so it needs a log to survive a kill. A log on another file system is lost with a tmpfs, and no later process
-  would find it. Holes punched into the tip's own pages destroy it before the commit, and a short tip has no such page.
-  The inbox need not have free pages, and the spool holds acknowledged tips. Each option risks tips to save the user from
-  freeing 512 KiB.
+- **Attempt without a reserve:** With its log in memory, a deletion needs no space. One such deletion took 8 writes, and was
+  killed before each in turn. Seven of the kills left a corrupt file, and after four of them the table lacked another tip.
+- **Why no fix is possible:** A deletion changes several pages, so it survives a kill only if their old or new contents are stored
+  elsewhere first. That takes room. An inbox need not have a free page, a short tip has no page of its own, and the spool holds
+  acknowledged tips. A log on another file system is lost with a tmpfs, and no later process would find it. On a
+  copy-on-write file system, even an overwrite takes room.
