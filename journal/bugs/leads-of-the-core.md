@@ -27,6 +27,7 @@ among 324 faults. All 2,804 saved tips arrived once.
 |---|---|
 | A gateway loses one of its uncertified blocks. | No loss: the block had no receipt. Its lane resumes with the next epoch. |
 | An entry relay writes 2 TB a day at 20 tips/s. | Ruled out. 21 relays shared one ext4 loop device for 61 s. `write_bytes` gave 2,500 GB a day for each entry relay, and 18,700 for all, but the device wrote 1,690. Without the other relays' 1,200, that is 70 GB for each entry relay. |
+| Two entry members are down during a drain, and the replaced third one shuts down after the removal. | By reading, a pending tip that was included arrives, but gets no receipt. That needs 2f+1 answers, and three members are missing. |
 | A hung read of the records or secrets goes unnoticed. | Ruled out by `member_with_a_hung_read_refuses_tips`. |
 | Only cheaters assemble the certificate of a batch at a cascade's removal. | No loss, by reading: a batch after the drain holds only cover. Whether it can delay a `fetch` was not tested. |
 | A cascade nearly stopped under `withhold` at a load average of 1,500, or did not recover at 290 to 680. Two runs ended with undelivered tips after a shortened timeout. An exit group slowed down on virtual machines. | Not reached. All predate the present transfers, parity or admission window. |

@@ -1,7 +1,7 @@
 # After a crash, a block whose deletion was undone displaced the acknowledged one
 
-**Found by** a model that ran the faults of simulator seed 2929 under 240 other schedules. In one, an honest gateway with an
-intact disk sent two different blocks for one height.
+**Found by** a model that ran the faults of simulator seed 2929 under 1,440 other schedules. In four, an honest gateway with
+an intact disk sent two different blocks for one height. All four pass with the fix.
 
 **Cause.** A start deletes the blocks that the member had stored but not acknowledged, and their gateway then cuts new ones at
 those heights. A deletion is not durable before the new block is acknowledged, so a second crash can leave both on the disk.
