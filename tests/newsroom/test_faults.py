@@ -376,6 +376,13 @@ def test_fetch_reports_a_damaged_reply(
     assert "reply 1 in thread 1 is damaged" in result.stderr
 
 
+def test_error_names_a_read_only_mount(files: list[Argument], tmp_path: Path) -> None:
+    script = 'mount --bind "$0" "$0"; mount -o remount,bind,ro "$0"; exec "$@"'
+    command = ["unshare", "--mount", "sh", "-ec", script, tmp_path, BINARY, "newsroom", "list"]
+    result = subprocess.run([*command, *files[2:]], capture_output=True, text=True, check=False)
+    assert "inbox is read-only; check the permissions and the mount" in result.stderr
+
+
 def test_fetch_marks_tips_as_repeats_until_a_restored_inbox_has_caught_up(
     devnet: Devnet, files: list[Argument], tmp_path: Path
 ) -> None:

@@ -266,6 +266,10 @@ impl NewsroomError {
         move |cause| match cause.sqlite_error_code() {
             Some(rusqlite::ErrorCode::ReadOnly) => Self::ReadOnly { path: path.into() },
             Some(rusqlite::ErrorCode::DiskFull) => Self::DiskFull { path: path.into() },
+            // Even a reader must create the log and its shared index.
+            Some(rusqlite::ErrorCode::CannotOpen) if is_on_read_only_mount(path) => {
+                Self::ReadOnly { path: path.into() }
+            }
             // SQLite reports a full disk in this way when it creates the log or its shared index.
             Some(rusqlite::ErrorCode::SystemIoFailure | rusqlite::ErrorCode::CannotOpen)
                 if inbox::measure_free_bytes(get_parent_directory(path)) < FULL_DISK_BYTES =>
@@ -275,4 +279,9 @@ impl NewsroomError {
             _ => Self::Database { path: path.into(), cause },
         }
     }
+}
+
+fn is_on_read_only_mount(path: &Path) -> bool {
+    use rustix::fs::{StatVfsMountFlags, statvfs};
+    statvfs(path).is_ok_and(|disk| disk.f_flag.contains(StatVfsMountFlags::RDONLY))
 }
