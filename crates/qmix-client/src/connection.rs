@@ -118,6 +118,15 @@ impl Connection {
         options: ConnectOptions,
     ) -> Result<Self, ConnectionError> {
         let socket = connect_socket(&relay.public_address, proxy, options).await?;
+        Self::from_socket(socket, relay, options).await
+    }
+
+    /// Like [`Self::open_with`], for a result of [`connect_socket`].
+    pub(crate) async fn from_socket(
+        socket: TcpStream,
+        relay: &RelayDescriptor,
+        options: ConnectOptions,
+    ) -> Result<Self, ConnectionError> {
         let handshake_time = SystemTime::now();
         let mut stream = start_tls(socket, relay, options).await?;
         let classify_error = |cause| classify_handshake_error(&relay.public_address, cause);

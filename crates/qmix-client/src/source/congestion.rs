@@ -11,6 +11,10 @@ use tokio::time::Instant;
 /// Tor does not serve its queue of circuits in order, so a later answer does not show that it is empty.
 /// A quarter of this exceeds the checks that two silent members keep running in one cascade.
 const MAX_CHECK_COUNT: usize = 56;
+/// A request is not overdue before this many round trips. Its answer takes two without any queue.
+const OVERDUE_ROUND_TRIP_COUNT: u32 = 3;
+/// If no answer is this fast, the bandwidth is low, and the round trips may include a queue.
+const MAX_ANSWER_ROUND_TRIP_COUNT: f64 = 2.25;
 
 /// A health request. It is outstanding until it is dropped.
 pub(super) struct HealthRequest {
@@ -21,21 +25,38 @@ pub(super) struct HealthRequest {
 }
 
 #[derive(Default)]
+struct MinDuration(Mutex<Option<Duration>>);
+
+impl MinDuration {
+    fn add_sample(&self, duration: Duration) {
+        let minimum = &mut *lock_value(&self.0);
+        *minimum = Some(duration.min(minimum.unwrap_or(duration)));
+    }
+
+    fn get_value(&self) -> Option<Duration> {
+        *lock_value(&self.0)
+    }
+}
+
+#[derive(Default)]
 pub(super) struct CongestionDetector {
     /// Those that started after the newest one that has an answer. An earlier one waits for its
     /// member, and not in a queue of the link.
     requests: Mutex<Vec<Weak<HealthRequest>>>,
     /// The cascade of each running health check.
     checks: Mutex<Vec<Weak<CascadeId>>>,
+    /// The minimum of the whole run, since that of recent connections would grow with a queue.
+    min_round_trip: MinDuration,
+    min_answer_duration: MinDuration,
 }
 
-fn lock_list<T>(list: &Mutex<Vec<Weak<T>>>) -> MutexGuard<'_, Vec<Weak<T>>> {
-    list.lock().expect("no code panics under the lock")
+fn lock_value<T>(value: &Mutex<T>) -> MutexGuard<'_, T> {
+    value.lock().expect("no code panics under the lock")
 }
 
 /// Lists `item` until the result is dropped.
 fn add_item<T>(list: &Mutex<Vec<Weak<T>>>, item: T) -> Arc<T> {
-    let (item, mut list) = (Arc::new(item), lock_list(list));
+    let (item, mut list) = (Arc::new(item), lock_value(list));
     list.retain(|item| item.strong_count() > 0);
     list.push(Arc::downgrade(&item));
     item
@@ -53,22 +74,38 @@ impl CongestionDetector {
     /// Returns whether each of `covered_ids` has its share of `MAX_CHECK_COUNT`, so that a dead
     /// cascade stops no other. If it is empty, all checks count together.
     pub fn is_check_limit_reached(&self, covered_ids: &[CascadeId]) -> bool {
-        let checks = Vec::from_iter(lock_list(&self.checks).iter().filter_map(Weak::upgrade));
+        let checks = Vec::from_iter(lock_value(&self.checks).iter().filter_map(Weak::upgrade));
         let count_checks = |id| checks.iter().filter(|check| check.as_ref() == id).count();
         let min_count = covered_ids.iter().map(count_checks).min();
         min_count.map_or(checks.len(), |count| count * covered_ids.len()) >= MAX_CHECK_COUNT
     }
 
     pub fn record_answer(&self, request: &HealthRequest) {
-        lock_list(&self.requests)
+        self.min_answer_duration.add_sample(request.start_time.elapsed());
+        lock_value(&self.requests)
             .retain(|item| item.upgrade().is_some_and(|item| item.start_time > request.start_time));
     }
 
+    /// Records the time that a TCP handshake took.
+    pub fn record_round_trip(&self, duration: Duration) {
+        self.min_round_trip.add_sample(duration);
+    }
+
+    /// Returns the link's round trip if that alone explains the fastest answer.
+    fn estimate_latency(&self) -> Option<Duration> {
+        let answer_duration = self.min_answer_duration.get_value()?;
+        (self.min_round_trip.get_value())
+            .filter(|round_trip| answer_duration <= round_trip.mul_f64(MAX_ANSWER_ROUND_TRIP_COUNT))
+    }
+
     /// Returns whether f+1 members of one group, and so an honest one, have had one of `requests`
-    /// for `max_delay`.
+    /// for `max_delay`, and for longer than the link's latency explains.
     pub fn is_congested(&self, max_delay: Duration) -> bool {
+        let round_trip = self.estimate_latency().unwrap_or_default();
+        // Without the upper bound, a request could time out before it is overdue.
+        let max_delay = max_delay.max(round_trip.min(max_delay) * OVERDUE_ROUND_TRIP_COUNT);
         let mut overdue_members = BTreeMap::<CascadeId, MemberSet>::new();
-        (lock_list(&self.requests).iter().filter_map(Weak::upgrade))
+        (lock_value(&self.requests).iter().filter_map(Weak::upgrade))
             .filter(|request| request.start_time.elapsed() >= max_delay)
             .any(|request| {
                 let members = overdue_members.entry(request.cascade).or_default();
@@ -85,6 +122,58 @@ mod tests {
     use super::*;
 
     const MAX_DELAY: Duration = Duration::from_secs(1);
+
+    /// Returns whether three requests that wait for two round trips count as congestion, and then
+    /// answers them.
+    async fn detect_congestion(detector: &CongestionDetector, round_trip: Duration) -> bool {
+        let (cascade, start_time) = (CascadeId(0), Instant::now());
+        let requests = [0, 1, 2].map(MemberIndex).map(|member| {
+            detector.add_request(HealthRequest { cascade, fault_count: 2, member, start_time })
+        });
+        advance(2 * round_trip).await;
+        let is_congested = detector.is_congested(MAX_DELAY);
+        detector.record_round_trip(round_trip);
+        detector.record_answer(&requests[0]);
+        is_congested
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn latency_is_no_congestion_but_a_growing_queue_is() {
+        let detector = CongestionDetector::default();
+        for (percent, expected) in
+            [(100, true), (100, false), (125, false), (150, true), (175, true)]
+        {
+            assert_eq!(detect_congestion(&detector, MAX_DELAY * percent / 100).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_round_trip_disables_the_detection() {
+        let detector = CongestionDetector::default();
+        for _ in 0..2 {
+            assert!(detect_congestion(&detector, 2 * MAX_DELAY).await);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn round_trip_does_not_count_while_answers_take_much_longer() {
+        let detector = CongestionDetector::default();
+        detector.record_round_trip(MAX_DELAY * 3 / 4);
+        for _ in 0..2 {
+            assert!(detect_congestion(&detector, MAX_DELAY).await);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the new latency counts as congestion")]
+    async fn known_issue_latency_that_rises_during_a_run_counts_as_congestion() {
+        let detector = CongestionDetector::default();
+        let mut is_congested = detect_congestion(&detector, MAX_DELAY / 10).await;
+        for _ in 0..1000 {
+            is_congested = detect_congestion(&detector, MAX_DELAY).await;
+        }
+        assert!(!is_congested, "the new latency counts as congestion");
+    }
 
     #[test]
     fn check_limit_is_reached_only_once_every_covered_cascade_has_its_share() {

@@ -66,7 +66,7 @@ use std::time::Duration;
 
 use qmix_protocol::directory::Directory;
 use qmix_protocol::{CascadeId, MemberIndex};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub use attempt::SendAttempt;
 pub use clock::get_unix_minute;
@@ -84,7 +84,7 @@ pub use tip::{MAX_TEXT_BYTES, Tip};
 pub use tracing_risk::TracingRisk;
 
 use crate::config::ClientConfig;
-use crate::connection::{ConnectOptions, Connection, ConnectionError};
+use crate::connection::{ConnectOptions, Connection, ConnectionError, connect_socket};
 use crate::directory::LoadError;
 use crate::stamp::DEFAULT_HASH_COUNT;
 use mirror::Mirror;
@@ -428,6 +428,11 @@ impl Source {
     ) -> Result<Connection, ConnectionError> {
         let relay = &cascade.entry_members[member.index()];
         let options = ConnectOptions { local_address: self.local_address, ..options };
-        Connection::open_with(relay, self.proxy.as_deref(), options).await
+        let start_time = Instant::now();
+        let socket = connect_socket(&relay.public_address, self.proxy.as_deref(), options).await?;
+        if self.proxy.is_none() {
+            self.network.congestion.record_round_trip(start_time.elapsed());
+        }
+        Connection::from_socket(socket, relay, options).await
     }
 }
