@@ -19,9 +19,12 @@ tips and cover alike.
 
 **Where holding is the only way.** For 150 of 200 in any of n cascades, most pages must post to all n in every 3.5 s. That
 takes n times the traffic, and no cascade carries more pages than a single one would. A network that needs its cascades
-for the pages' cover cannot have it, and says so with a longer interval. Above four cascades the page does not try: through
-Tor it would need over five new circuits per second, and a page that fell behind would miss batches unnoticed. The limit
-of four is a judgement, and was not measured on Tor.
+for the pages' cover cannot have it, and says so with a longer interval. No design avoids this for every n: a page that
+posts to k of them in each batch stays a candidate of a given packet with a probability of k/n, and k is bounded by its link.
+Four cascades take about 190 kbit/s, and through Tor five new circuits per second. Tor builds 32 at once, which gives about 10
+per second at round trips of 1 s (calculated). With [three circuits for each packet](circuit-delay-expires-votes.md), or 15
+per second, a page collapsed. So the limit cannot be much above eight, and each step excludes slower pages from the crowd. Four
+is a judgement, and no higher one was run. Sending all tips through four of the cascades would leave the others idle.
 
 **Cost.** A page's traffic, and the network's cover, grow with the number of active cascades. For the seconds in which a
 new cascade's version spreads, its first batches lack the pages that do not have it yet.

@@ -30,7 +30,8 @@ had at most 168 open files, and saved the tip within 20 s. After an outage of 30
 
 A model tester who checked that found it too low. With two silent members in each of four cascades, a page through a
 proxy skipped a fifth of its slots and held a long tip for good. The limit is now 56, and that run skips none. That brought back
-the case with round trips of 1 s, which had [another cause](circuit-delay-expires-votes.md).
+the case with round trips of 1 s, which had [another cause](circuit-delay-expires-votes.md). The rule also
+[took latency for a queue](latency-counts-as-congestion.md).
 
 **Cost.** After its link was down without errors, a page resumes only once a waiting request is answered or times out. Whoever
 delays all of a page's connections makes it skip slots, as dropping them did before. Through Tor with four cascades,

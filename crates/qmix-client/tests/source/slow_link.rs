@@ -57,15 +57,3 @@ async fn count_blocked_connections(min_count: usize) -> usize {
 async fn page_runs_at_most_56_health_checks() {
     assert_eq!(count_blocked_connections(56).await, 56);
 }
-
-#[tokio::test]
-#[should_panic(expected = "circuits wait in Tor's queue")]
-async fn known_issue_page_requests_more_circuits_than_tor_builds_at_once() {
-    /// The default of Tor's `MaxClientCircuitsPending`.
-    const MAX_PENDING_COUNT: usize = 32;
-    let count = tokio::time::timeout(
-        Duration::from_secs(60),
-        count_blocked_connections(MAX_PENDING_COUNT + 1),
-    );
-    assert!(count.await.is_err(), "circuits wait in Tor's queue");
-}
