@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use qmix_protocol::BatchNumber;
 use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::ReadReply;
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -224,4 +225,20 @@ async fn hung_operation_of_the_backlog_raises_an_alarm_until_it_returns() {
     let has_alarm = || store.get_status().alarms.concat().contains("has not returned");
     assert!(store.backlog.run_transaction(|_| Ok(has_alarm())).unwrap());
     assert!(!has_alarm());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the hung read raises no alarm")]
+async fn known_issue_hung_read_of_a_retained_file_raises_an_alarm() {
+    let mut group = super::disk_losses::start_with_retained_files(1).await;
+    group.stop_store(0).await;
+    group.limits.backlog_timeout = Duration::ZERO;
+    let (store, path) = (group.open_store(0).unwrap(), group.get_path(0).join("retained/1.output"));
+    fs::remove_file(&path).unwrap();
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    let reader = store.clone();
+    std::thread::spawn(move || reader.retained_files.read_file(BatchNumber(1), |_, _| Ok(())));
+    // This returns once the reader has opened the pipe, whose read then blocks.
+    let _writer = fs::File::options().write(true).open(&path).unwrap();
+    assert!(!store.get_status().alarms.is_empty(), "the hung read raises no alarm");
 }
