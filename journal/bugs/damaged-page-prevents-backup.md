@@ -21,7 +21,8 @@
 - **The list of keys:** If it is unreadable, `backup` accepts any key file that is not known as another mailbox's. The next
   follower adds the keys again, perhaps under other ids. So the salvage drops their cursors, which can report a false gap,
   and their threads show as those of a replaced key
-  (`inbox_whose_list_of_keys_is_damaged_has_a_backup_and_gives_no_key_the_records_of_another`).
+  (`inbox_whose_list_of_keys_is_damaged_has_a_backup_and_gives_no_key_the_records_of_another`,
+  `changed_length_of_the_network_or_the_public_key_prevents_no_backup`).
 - **The schema:** Each command compares its texts with those of a new inbox, and restores a changed one
   (`changed_text_in_the_schema_is_repaired`).
 - **Dismissed notices:** The first salvage gave them new ids, so they returned

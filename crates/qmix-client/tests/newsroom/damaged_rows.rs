@@ -170,6 +170,19 @@ async fn changed_network_or_public_key_is_repaired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn changed_length_of_the_network_or_the_public_key_prevents_no_backup() {
+    let (group, original) = receive_three_tips().await;
+    for (cell_offset, mask) in [(4, 2), (4, 8), (5, 2), (5, 8)] {
+        let workspace =
+            copy_with_damage(&original, |path| flip_cell_byte(path, "keys", 0, cell_offset, mask));
+        assert!(count_backup_problems(&workspace) > 0);
+        let restored = restore_copy(&workspace, "copy");
+        group.run_follower(Follower::start, &restored).await;
+        assert_eq!(list_texts(&restored), ["long tip", "thread", "whole"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn changed_type_of_a_column_does_not_prevent_a_passphrase() {
     let (_group, Workspace { inbox, root: _root }) = receive_three_tips().await;
     run_sql(

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use qmix_crypto::{Digest, MailboxPublicKey, hash_bytes};
 use qmix_protocol::directory::{Directory, Mailbox};
-use rusqlite::{Connection, Row, params};
+use rusqlite::{Connection, Row, ffi, params};
 
 use super::Inbox;
 use super::recovery::skip_unreadable_row;
@@ -164,9 +164,12 @@ impl Inbox {
 
     fn read_keys(&self, connection: &Connection) -> rusqlite::Result<Vec<BoundKey>> {
         let read_key = |row: &Row| {
+            // Damage to the row's header can change a value's length.
+            let to_error =
+                |_| rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), None);
             Ok(BoundKey {
-                network: Digest(row.get(0)?),
-                sealing_key: MailboxPublicKey(row.get(1)?),
+                network: Digest(row.get(0).map_err(to_error)?),
+                sealing_key: MailboxPublicKey(row.get(1).map_err(to_error)?),
                 is_complete: row.get(2).ok() == Some(COMPLETE_MARK),
                 inbox: Self { key_id: row.get(3)?, ..self.clone() },
             })

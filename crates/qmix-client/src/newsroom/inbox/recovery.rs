@@ -40,7 +40,9 @@ const RESTORE_REDUNDANT_ROWS: &str = "
 fn forget_lost_keys(target: &Connection) -> rusqlite::Result<()> {
     let is_lost = "key_id NOT IN (SELECT key_id FROM keys)";
     target.execute_batch(&format!(
-        "DELETE FROM cursors WHERE {is_lost}; DELETE FROM rescan_cursors WHERE {is_lost};
+        "DELETE FROM keys
+         WHERE length(CAST(network AS BLOB)) != 32 OR length(CAST(sealing_key AS BLOB)) != 32;
+         DELETE FROM cursors WHERE {is_lost}; DELETE FROM rescan_cursors WHERE {is_lost};
          UPDATE threads SET key_id = {UNKNOWN_KEY_ID} WHERE {is_lost}"
     ))
 }
