@@ -55,15 +55,18 @@ fn sum_counts(counts: &[(usize, usize)]) -> (usize, usize) {
     counts.iter().fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
 }
 
-/// Saves the victim's packet for `epoch` of cascade 0, and then 40 tips. Returns how many of those the
-/// cascade delivers in that epoch. How many share the victim's batch depends on the machine's speed.
-async fn count_senders_after_victim(network: &Arc<Network>, epoch: &VerifiedEpoch) -> usize {
+/// Saves the victim's packet for `epoch` of cascade 0, and then 40 tips. Returns how many of those share
+/// the victim's batch, and how many its epoch.
+async fn count_senders_after_victim(
+    network: &Arc<Network>,
+    epoch: &VerifiedEpoch,
+) -> (usize, usize) {
     assert!(post_victim_packet(network, epoch).await);
     let tips = generate_load(network, 2).await;
     let expected_counts = (tips.iter().filter(|&&(cascade, _)| cascade == 0).count(), 1);
     let counts = count_senders(network, 0, |counts| sum_counts(counts) == expected_counts).await;
     assert_eq!((sum_counts(&counts[0]), counts[0][0].1), (expected_counts, 1));
-    expected_counts.0
+    (counts[0][0].0, expected_counts.0)
 }
 
 /// Posts what a source builds if its gateway repeats an old health answer for `epoch`. Returns
@@ -111,7 +114,7 @@ async fn sources_that_get_a_version_before_the_relays_stay_in_a_draining_cascade
         let network = Arc::new(network);
         let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
         network.publish_version(2, &[state, Active], &[OTHER_SOURCES]);
-        let sender_count = count_senders_after_victim(&network, &epoch).await;
+        let (sender_count, _) = count_senders_after_victim(&network, &epoch).await;
         let expected_counts = if state == Draining { 5..=35 } else { 0..=0 };
         assert!(expected_counts.contains(&sender_count), "{state:?}: {sender_count} of 40 senders");
     }
@@ -134,7 +137,7 @@ async fn refusing_cascades_do_not_reduce_the_share_of_a_draining_cascade() {
         let network = Arc::new(network);
         let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
         network.publish_version(2, &states, &[OTHER_SOURCES]);
-        sender_counts.push(count_senders_after_victim(&network, &epoch).await);
+        sender_counts.push(count_senders_after_victim(&network, &epoch).await.1);
     }
     println!("{sender_counts:?} of 40 senders");
     assert!(sender_counts.iter().all(|&count| count >= 8), "expected about 20 of 40 senders");
