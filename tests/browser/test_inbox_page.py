@@ -129,15 +129,17 @@ def test_damaged_tip_is_marked_and_hides_no_other_tip(
         connection.execute("UPDATE tips SET body = ? WHERE body = ?", [b"altered", b"original"])
     page.goto(start_server("newsroom", "serve", *arguments))
     rows, notice = page.locator(".tip-row"), page.locator("#damage-notice")
-    expect(rows).to_have_count(2)
-    rows.filter(has_not_text="(damaged)").click()
-    expect(page.locator("#reader-text")).to_have_text("intact")
-    expect(notice).to_be_hidden()
+    # `serve` finds the damage at its start, and downloads an intact copy.
+    expect(rows).to_have_count(3)
+    for text in "intact", "original":
+        rows.filter(has_not_text="(damaged)").filter(has_text=text).click()
+        expect(page.locator("#reader-text")).to_have_text(text)
+        expect(notice).to_be_hidden()
 
     with page.expect_download() as download:
         page.get_by_role("link", name="Export CSV").click()
     with download.value.path().open(encoding="utf-8-sig", newline="") as file:
-        assert [row["text"] for row in csv.DictReader(file)] == ["intact"]
+        assert sorted(row["text"] for row in csv.DictReader(file)) == ["intact", "original"]
     expect(page.locator("#export-notice")).to_contain_text("The last export is incomplete")
 
     rows.filter(has_text="(damaged)").click()
@@ -145,7 +147,7 @@ def test_damaged_tip_is_marked_and_hides_no_other_tip(
     page.screenshot(path=SCREENSHOTS / "inbox-damaged.png")
     page.locator("#delete").click()
     page.locator("#confirm-delete").click()
-    expect(rows).to_have_count(1)
+    expect(rows).to_have_count(2)
 
 
 def test_other_sites_cannot_read_or_delete(
