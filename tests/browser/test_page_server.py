@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import pytest
 from playwright.sync_api import BrowserContext, Page, expect
 
-from ..conftest import TIMEOUT_SECONDS, Devnet, run_until_ready
+from ..conftest import TIMEOUT_SECONDS, Devnet, run_devnet, run_until_ready
 
 ORIGIN_CASES: list[tuple[str, dict[str, str], int]] = [
     ("GET", {}, 200),
@@ -210,3 +210,15 @@ def test_known_issue_reload_shows_a_false_page_while_the_program_is_stopped(
     with hold_port(url):
         page.reload()
         assert page.locator("#network-notice").count() == 1, "the tab shows another server's page"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_open_tab_continues_with_another_network_of_its_outbox(
+    context: BrowserContext, devnet: Devnet, tmp_path: Path
+) -> None:
+    page, outbox = context.new_page(), tmp_path / "outbox"
+    with run_devnet(tmp_path / "network") as other_devnet:
+        with run_until_ready(*build_arguments("source", other_devnet, outbox)) as url:
+            load_page(page, url)
+        with run_until_ready(*build_arguments("source", devnet, outbox)):
+            assert request_script(page) != 200, "the tab continues with another network"
