@@ -44,6 +44,17 @@ async fn download_damaged_tips(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn inbox_of_format_5_keeps_its_tips_and_gets_format_6() {
+    let (_group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+    let path = inbox.path().to_owned();
+    run_sql(&inbox, "PRAGMA user_version = 5");
+    drop(inbox);
+    assert_eq!(list_texts(&Inbox::unlock(&path, None).unwrap()), ["long tip", "thread", "whole"]);
+    let connection = Connection::open(&path).unwrap();
+    assert_eq!(connection.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(6));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn damaged_tips_of_an_earlier_release_are_downloaded_again_once_and_a_deleted_tip_is_not() {
     let passphrase = Passphrase::new("passphrase");
     for (passphrase, is_damaged_before) in [(None, false), (None, true), (Some(&passphrase), false)]

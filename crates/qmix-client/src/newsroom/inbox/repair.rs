@@ -37,10 +37,10 @@ fn read_schema(connection: &Connection) -> rusqlite::Result<Vec<(i64, SchemaText
     connection.prepare(sql)?.query_map([], read_row)?.collect()
 }
 
-/// Restores each changed text in the schema of an inbox of the current format. A new inbox has the same
+/// Restores each changed text in the schema of an inbox of format 5 or later. A new inbox has the same
 /// texts, and damage keeps their lengths. The page numbers have no second copy.
 pub(super) fn repair_schema(connection: &Connection) -> rusqlite::Result<()> {
-    if read_format(connection)? != (APPLICATION_ID, FORMAT_VERSION) {
+    if !matches!(read_format(connection)?, (APPLICATION_ID, 5..=FORMAT_VERSION)) {
         return Ok(());
     }
     let new_inbox = Connection::open_in_memory()?;

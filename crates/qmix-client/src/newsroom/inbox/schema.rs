@@ -9,7 +9,7 @@ use crate::newsroom::passphrase::Cipher;
 /// The database header's `application_id`: "qmxi".
 pub const APPLICATION_ID: i32 = 0x716d_7869;
 /// The database header's `user_version`.
-pub const FORMAT_VERSION: i32 = 5;
+pub const FORMAT_VERSION: i32 = 6;
 
 /// `tip_digests` never loses a row, because an entry can be replayed in any later epoch.
 const VERSION_1_SCHEMA: &str = "
@@ -168,6 +168,10 @@ pub(in crate::newsroom) fn migrate_database(
             transaction.execute("UPDATE rescan_cursors SET has_skipped_tips = 1", [])?;
         }
         transaction.pragma_update(None, "user_version", 5)?;
+    }
+    if read_format(transaction)? == (APPLICATION_ID, 5) {
+        // Version 6 has the same tables. Its `tip_digests` can also hold the repeat marks of single tips.
+        transaction.pragma_update(None, "user_version", 6)?;
     }
     Ok(())
 }
