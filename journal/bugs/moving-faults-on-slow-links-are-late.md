@@ -1,9 +1,12 @@
-# Faults that move between members make tips late on overloaded slow links (open)
+# Faults that moved between members made tips late on overloaded slow links
 
 - **Found by:** a model tester of the change to the joins, in the simulator only.
-- **How it showed:** `worst-derived-rate.toml` with 200 Mbit/s and 360 tips/s, twice the rate, was late in 3 of 6 variants of seed
-  and scale: 30.1, 30.2 and 33.8 s. Before that change, 3 of 6 were late too, at 30.5 to 30.7 s. Every saved tip arrived. Loads of
-  146 to 230 tips/s, links of 300 Mbit/s or more, and a fixed pair stayed in time.
-- **Cause:** Not traced. The late tips are in flight while the flood moves, and four members are faulty during their batch.
-- **Fix:** None was tried. A lower rate on the slowest links is the next candidate.
-- **Test:** `known_issue_moving_pair_keeps_the_deadline_on_overloaded_slow_links`.
+- **How it showed:** `worst-derived-rate.toml` with 200 Mbit/s and 360 tips/s, twice the rate, took up to 33.8 s. Every saved tip
+  arrived. At scale 40 and a rate of 160, 6 of 8 seeds were late.
+- **Cause:** A peer's queue was ordered by batch, and its first message sets its priority on the uplink. So a shard that the peer
+  had requested again, as a flooder does, put all its newer shards into the class that gets 5% of a full link.
+- **Tried:** A rate of 120 left 4 of those 8 seeds late, at up to 34.0 s.
+- **Fix:** Repeats follow all first sends to that peer. A prototype took 24.7 to 28.5 s with those 8 seeds.
+- **Cost:** A repeat also waits for the first sends to its own peer. It already waited for those to all others.
+- **Tests:** `moving_pair_keeps_the_deadline_on_overloaded_slow_links`, which was an expected failure, and
+  `repeat_of_an_old_batch_does_not_lower_the_priority_of_a_first_send`. `repeats_are_queued_once_and_take_no_capacity` expects the new order.

@@ -94,8 +94,7 @@ fn known_issue_flood_that_moves_between_three_pairs_causes_no_refusal() {
 }
 
 #[test]
-#[should_panic(expected = "violation Late")]
-fn known_issue_moving_pair_keeps_the_deadline_on_overloaded_slow_links() {
+fn moving_pair_keeps_the_deadline_on_overloaded_slow_links() {
     let text = MOVING_PAIR.replace("bandwidth_mbit = 1000\n", "bandwidth_mbit = 200\n");
     verify_deadline(&Scenario::parse(&text.replace("[[0, 3000]]", "[[0, 360]]")).unwrap(), 40);
 }

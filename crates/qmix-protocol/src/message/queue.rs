@@ -5,26 +5,22 @@ use std::collections::BTreeMap;
 use super::Message;
 use super::transfer::{self, ObjectId};
 
-/// Orders the items of one object.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Position {
-    FirstSend { sequence_number: u64 },
-    Repeat { index: u32 },
-}
-
-const FIRST_POSITION: Position = Position::FirstSend { sequence_number: 0 };
-const LAST_POSITION: Position = Position::Repeat { index: u32::MAX };
+type Items = BTreeMap<(Option<ObjectId>, u64), QueuedMessage>;
 
 pub struct QueuedMessage {
     pub message: Message,
     pub encoded_length: usize,
 }
 
-/// Messages leave in ascending order of [`Message::get_shard_object`].
+/// Messages leave in ascending order of [`Message::get_shard_object`], and repeats after all others. The
+/// first message sets the queue's priority on the uplink, so a repeat would otherwise delay first sends.
 #[derive(Default)]
 pub struct MessageQueue {
-    items: BTreeMap<(Option<ObjectId>, Position), QueuedMessage>,
-    /// It follows all `items`. An honest peer awaits one at a time, so a later one replaces it.
+    /// By object and sequence number.
+    first_sends: Items,
+    /// By object and shard index.
+    repeats: Items,
+    /// It follows all `repeats`. An honest peer awaits one at a time, so a later one replaces it.
     copy_response: Option<QueuedMessage>,
     pushed_count: u64,
 }
@@ -39,29 +35,36 @@ impl MessageQueue {
         }
         let object = queued.message.get_shard_object();
         self.pushed_count += 1;
-        let position = match queued.message {
-            Message::Transfer(transfer::Message::Shard { index, is_repeat: true, .. }) => {
-                let first_sends = (object, FIRST_POSITION)..(object, Position::Repeat { index: 0 });
-                if self.items.range(first_sends).next().is_some() {
-                    return;
-                }
-                Position::Repeat { index }
-            }
-            _ => Position::FirstSend { sequence_number: self.pushed_count },
+        let Message::Transfer(transfer::Message::Shard { index, is_repeat: true, .. }) =
+            queued.message
+        else {
+            self.first_sends.insert((object, self.pushed_count), queued);
+            return;
         };
-        self.items.entry((object, position)).or_insert(queued);
+        if self.first_sends.range((object, 0)..=(object, u64::MAX)).next().is_none() {
+            self.repeats.entry((object, index.into())).or_insert(queued);
+        }
     }
 
     pub fn get_first(&mut self) -> Option<&mut QueuedMessage> {
-        self.items.values_mut().next().or(self.copy_response.as_mut())
+        self.first_sends
+            .values_mut()
+            .chain(self.repeats.values_mut())
+            .chain(&mut self.copy_response)
+            .next()
     }
 
     pub fn pop_first(&mut self) -> Option<QueuedMessage> {
-        self.items.pop_first().map(|(_, queued)| queued).or_else(|| self.copy_response.take())
+        let item = self.first_sends.pop_first().or_else(|| self.repeats.pop_first());
+        item.map(|(_, queued)| queued).or_else(|| self.copy_response.take())
     }
 
     pub fn remove_shards(&mut self, object: ObjectId) -> Vec<QueuedMessage> {
-        let keys = (Some(object), FIRST_POSITION)..=(Some(object), LAST_POSITION);
-        self.items.extract_if(keys, |_, _| true).map(|(_, queued)| queued).collect()
+        let keys = (Some(object), 0)..=(Some(object), u64::MAX);
+        let first_sends = self.first_sends.extract_if(keys.clone(), |_, _| true);
+        first_sends
+            .chain(self.repeats.extract_if(keys, |_, _| true))
+            .map(|(_, queued)| queued)
+            .collect()
     }
 }

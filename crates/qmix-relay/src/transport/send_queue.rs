@@ -169,7 +169,14 @@ mod tests {
         }
         assert!(queue.push_message(build_shard(3, 0)) && queue.push_message(build_repeat(3, 0)));
         queue.remove_shards(build_object(2));
-        assert_eq!(drain_shards(&queue), [Some((1, 0)), Some((1, 1)), Some((3, 0))]);
+        assert_eq!(drain_shards(&queue), [Some((3, 0)), Some((1, 0)), Some((1, 1))]);
+    }
+
+    #[test]
+    fn repeat_of_an_old_batch_does_not_lower_the_priority_of_a_first_send() {
+        let queue = SendQueue::new(usize::MAX);
+        assert!(queue.push_message(build_repeat(1, 0)) && queue.push_message(build_shard(2, 0)));
+        assert!(queue.get_first_priority() == Some(Priority::FirstSend(Some(build_object(2)))));
     }
 
     #[test]
