@@ -96,6 +96,22 @@ fn drained_cascade_is_drained_again_within_two_epochs_of_a_new_version() {
 }
 
 #[test]
+#[should_panic(expected = "the removal waits for a later batch")]
+fn known_issue_version_and_restart_raise_the_drained_batch() {
+    let mut group = Group::new(19, build_parameters());
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_for_ms(75_000);
+    let drained_batch = group.get_status(1).drained_batch.unwrap();
+    group.set_cascade_state(0..0, Standby);
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_for_ms(15_000);
+    group.restart_member(1);
+    group.run_until(|group| group.get_status(1).is_drained);
+    let restarted_batch = group.get_status(1).drained_batch.unwrap();
+    assert_eq!(restarted_batch, drained_batch, "the removal waits for a later batch");
+}
+
+#[test]
 fn member_has_not_drained_while_a_gateway_withholds_a_certificate_of_the_open_epoch() {
     let mut group = Group::new(8, build_short_epoch_parameters());
     group.link_filter =
