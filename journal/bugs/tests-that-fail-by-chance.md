@@ -10,7 +10,8 @@
   assumption, and use it too.
 - **Check:** A model tester found that the first rewrite had lost the lower bound on the hedge delay, which is restored. It rates
   the merged test as strict as its twin and slightly weaker than the original: it runs a reader instead of a whole follower, and
-  allows repeated reads of the first two batches.
+  allows repeated reads of the first two batches. `follower_sends_a_stalled_member_no_second_read` restores both: it runs a follower
+  wholly on the paused clock, and allows exactly one read.
 - **Found while searching:** `retained_file_that_is_damaged_everywhere_blocks_neither_members_nor_inboxes` failed in all 5 runs with
   starved processors or with up to 60 ms added to each fsync. The harness published a certificate at one store before the next had
   the output, so that one could refill the batch and keep a second copy. It now stores all outputs first. Tests that need their

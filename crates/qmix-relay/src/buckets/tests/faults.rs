@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use qmix_client::buckets::BucketReader;
+use qmix_client::buckets::{BucketReader, MIN_HEDGE_DELAY};
 use qmix_client::newsroom::{Follower, NewsroomError};
 use qmix_crypto::TipId;
 use qmix_protocol::BatchNumber;
@@ -139,6 +139,51 @@ async fn stalled_member_is_not_asked_again() {
     .await;
     let last_batch = group.members[2].last_read_batch.load(Ordering::Relaxed);
     assert!(last_batch <= 2, "the stalled member was asked for batch {last_batch}");
+}
+
+/// Returns a group with one batch of one page, and a newsroom that knows of that batch and has sent its
+/// only read to the stalled member 2. Needs a paused clock.
+async fn start_newsroom_that_waits_for_a_stalled_member() -> (Group, Newsroom) {
+    let mut group = Group::start_shared(2);
+    // Later inboxes read a batch that the first ones may have acknowledged.
+    ALL_MEMBERS.for_each(|member| group.set_behavior(member, Behavior::DropAcknowledgements));
+    group.set_behavior(2, Behavior::Stall);
+    group.add_batch(&[(0, 1)]);
+    let list_counts = || {
+        let members = group.members.iter();
+        Vec::from_iter(members.map(|member| member.due_read_count.load(Ordering::Relaxed)))
+    };
+    // All attempts miss the member with a probability of (6/7)^200.
+    for _ in 0..200 {
+        let (initial_counts, newsroom) = (list_counts(), group.start_newsroom(0));
+        let monitor = newsroom.follower.get_monitor();
+        wait_until("the batch is known and requested", || {
+            monitor.get_progress().iter().any(|item| item.latest_batch == BatchNumber(1))
+                && list_counts() != initial_counts
+        })
+        .await;
+        if list_counts()[2] > 0 {
+            return (group, newsroom);
+        }
+    }
+    panic!("no newsroom asked the stalled member");
+}
+
+#[tokio::test]
+async fn follower_sends_a_stalled_member_no_second_read() {
+    run_with_paused_clock(async {
+        let (mut group, mut newsroom) = start_newsroom_that_waits_for_a_stalled_member().await;
+        tokio::time::advance(MIN_HEDGE_DELAY * 2).await;
+        group.expect_tips(&mut newsroom).await;
+        // The reader must remember the stall after it has cancelled the request.
+        tokio::time::advance(MIN_HEDGE_DELAY * 2).await;
+        for _ in 0..3 {
+            group.add_batch(&[(0, 8 * PAGE_ENTRY_COUNT)]);
+            group.expect_tips(&mut newsroom).await;
+        }
+        assert_eq!(get_read_count(&group, 2), 1);
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
