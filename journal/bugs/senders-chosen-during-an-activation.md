@@ -46,9 +46,11 @@ group's test harness. That needs all three groups. If one has stopped for good b
 `members_report_no_drain_while_an_older_version_can_activate_the_cascade` replaces a test of the earlier safeguard, with the same
 attack. A group without `ActiveVersion` records now also drains in epoch 2 instead of 1.
 
-**Regressions,** found by a model checker on real relays. Neither loses a tip, so the fix of the tracing hole stays.
+**Regressions,** found by a model checker on real relays. None loses a tip, so the fix of the tracing hole stays.
 
 - While the entry members run both builds, neither side may have 2f+1 drained members. The changelog has the upgrade step.
 - A member keeps `drained_batch` only in memory, and each version now adds four batches of cover. After a version and three
   restarts, `cascade remove` therefore waits for those batches too: `known_issue_version_and_restart_raise_the_drained_batch`.
   A fix needs a new stored record, and was not attempted.
+- If a group of a drained cascade stops and a version follows, the removal needs `--force`, after which every inbox reports a gap:
+  `known_issue_version_undoes_the_drain_of_a_cascade_with_a_stopped_group`. No fix was attempted.

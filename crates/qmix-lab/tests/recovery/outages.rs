@@ -149,17 +149,36 @@ fn member_that_returns_to_an_idle_cascade_is_not_slow() {
     assert!(ENTRY.iter().all(|&peer| cascade.get_status(peer).slow_members.is_empty()));
 }
 
+fn publish_state(cascade: &mut Cascade, peers: &[Peer], version: u64, state: CascadeState) {
+    for peer in peers {
+        let node = cascade.nodes.get_mut(peer).unwrap();
+        let mut directory = (*node.config.directory).clone();
+        (directory.version, directory.cascades[0].state) = (version, state);
+        node.inputs.push(Input::Directory(directory.into()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cascade is no longer drained")]
+fn known_issue_version_undoes_the_drain_of_a_cascade_with_a_stopped_group() {
+    let mut cascade = Cascade::start(Parameters { epoch_seconds: 5, ..build_parameters() });
+    let is_drained =
+        |cascade: &Cascade| ENTRY.iter().all(|&peer| cascade.get_status(peer).is_drained);
+    publish_state(&mut cascade, &[ENTRY, EXIT].concat(), 2, CascadeState::Draining);
+    cascade.run_until(is_drained);
+    // With both groups running, the drain completes again.
+    publish_state(&mut cascade, &[ENTRY, EXIT].concat(), 3, CascadeState::Draining);
+    cascade.run_for_seconds(60);
+    assert!(is_drained(&cascade));
+    cascade.stop_members(&EXIT[..2]);
+    publish_state(&mut cascade, &ENTRY, 4, CascadeState::Draining);
+    cascade.run_for_seconds(60);
+    assert!(is_drained(&cascade), "the cascade is no longer drained");
+}
+
 #[test]
 fn drained_member_follows_an_activation_from_the_heartbeats_of_its_group() {
     let mut cascade = Cascade::start(Parameters { epoch_seconds: 5, ..build_parameters() });
-    let publish_state = |cascade: &mut Cascade, peers: &[Peer], version, state| {
-        for peer in peers {
-            let node = cascade.nodes.get_mut(peer).unwrap();
-            let mut directory = (*node.config.directory).clone();
-            (directory.version, directory.cascades[0].state) = (version, state);
-            node.inputs.push(Input::Directory(directory.into()));
-        }
-    };
     publish_state(&mut cascade, &[ENTRY, EXIT].concat(), 2, CascadeState::Draining);
     cascade.run_until(|cascade| ENTRY.iter().all(|&peer| cascade.get_status(peer).is_drained));
     cascade.stop_members(&ENTRY[2..3]);
