@@ -10,7 +10,7 @@ from itertools import cycle
 from pathlib import Path
 from threading import Event
 
-from .network import MAILBOXES, Network, require_condition
+from .network import MAILBOXES, PROGRAM, Network, require_condition
 
 logger = logging.getLogger(__name__)
 
@@ -61,7 +61,9 @@ class Clients:
             exit_code = self.run_client(source, line, {EXIT_REFUSED, EXIT_PENDING}, body)
             self.send_exit_codes.append(exit_code)
             while exit_code == EXIT_PENDING and not self.stop.is_set():
-                line = format_source_command(source, "resume --timeout 10")
+                # An entry of 0.1 or 0.2 does not record that it was written without a proxy.
+                option = "--allow-direct" if self.programs[source] == PROGRAM else ""
+                line = format_source_command(source, f"resume --timeout 10 {option}")
                 exit_code = self.run_client(source, line, {EXIT_PENDING})
             if exit_code != EXIT_REFUSED:
                 self.saved_tips[mailbox].append(body)
