@@ -58,7 +58,7 @@ Single runs of the scenario from a build with logging. Those marked * shared the
 
 Shorter batches gain nothing, because their cover takes more of the link, so the batch and page intervals are unchanged.
 
-**What remains.** Three runs of the final code took 28.3, 29.9 and 30.9 s. I overlapped them with other scenarios to fit
+**What remains.** Three runs took 28.3, 29.9 and 30.9 s. I overlapped them with other scenarios to fit
 nine runs into ten minutes, and the last two ran at load averages of 44 to 60. So the bound holds with under 2 s to spare,
 and not on saturated processors. The last row shows the remedy that is left: a lower rate on 200 Mbit/s.
 

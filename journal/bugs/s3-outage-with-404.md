@@ -12,3 +12,6 @@ pages as deleted, and a restored inbox got none of its three tips.
 **Cost.** Three more requests for each read of a lost object. An archive that takes no writes has its lost objects replaced only later.
 
 **Test.** `s3_server_that_answers_404_to_everything_has_lost_no_object`.
+
+**What remains,** from a model checker. One 404 that is followed by a successful probe still counts as a lost object, so a provider
+that fails only some requests defeats the fix. A second download would narrow that, and was not attempted.
