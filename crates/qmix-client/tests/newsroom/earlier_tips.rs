@@ -93,3 +93,15 @@ async fn damaged_long_tip_of_0_3_is_downloaded_again() {
     group.run_follower(Follower::start, &inbox).await;
     assert_eq!(list_texts(&inbox), ["long tip"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn oldest_tips_are_downloaded_again_once_however_often_the_inbox_is_opened() {
+    let (group, Workspace { inbox, root: _root }) = receive_three_tips().await;
+    run_sql(&inbox, DAMAGE);
+    for _ in 0..3 {
+        let inbox = Inbox::unlock(inbox.path(), None).unwrap();
+        list_texts(&inbox);
+        group.run_follower(Follower::start, &inbox).await;
+    }
+    assert_eq!(list_texts(&inbox), ["long tip", "thread", "whole"]);
+}

@@ -23,6 +23,12 @@ fn hash_part_index(tip_id: TipId, index: u8) -> Digest {
     hash_value("qmix/earlier-tip-part", &(tip_id, index))
 }
 
+/// Marks the damaged tip `sequence` in `tip_digests` once its copy has taken its entries. Without entries,
+/// it would pass for a tip of an earlier release, and be requested again.
+pub(super) fn hash_copy_mark(sequence: u64) -> Digest {
+    hash_value("qmix/copied-tip", &sequence)
+}
+
 impl Inbox {
     /// Adds the earlier releases' tips to `tip_entries`, newest first, so that a later call continues
     /// after a failure or a lack of space. This is no part of the conversion, which must not fail at a
@@ -47,7 +53,9 @@ impl Inbox {
                 let sql = "SELECT 1 FROM tips WHERE sequence = ?1
                            AND NOT EXISTS (SELECT 1 FROM tip_entries WHERE sequence = ?1)";
                 for tip in &tips {
-                    if transaction.prepare_cached(sql)?.exists([tip.sequence])? {
+                    if transaction.prepare_cached(sql)?.exists([tip.sequence])?
+                        && !self.has_digest(transaction, hash_copy_mark(tip.sequence))?
+                    {
                         self.record_entry(transaction, tip.sequence, hash_tip_id(tip.tip_id))?;
                         if !tip.is_damaged {
                             let digest = hash_tip(tip.tip_id, tip.thread_id, &tip.body);

@@ -10,6 +10,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use super::Inbox;
 use super::cursors::start_rescan;
+use super::earlier_tips::hash_copy_mark;
 use super::print_cursor::hash_repeat_mark;
 use super::tips::read_last_sequence;
 use crate::newsroom::NewsroomError;
@@ -60,8 +61,15 @@ impl Inbox {
         digest: Digest,
     ) -> rusqlite::Result<bool> {
         let is_new = self.insert_digest(transaction, digest)?;
-        let sql = "DELETE FROM tip_entries WHERE is_missing AND digest = ?1";
-        let is_missing = transaction.prepare_cached(sql)?.execute([self.blind_digest(digest)])? > 0;
+        let sql = "DELETE FROM tip_entries WHERE is_missing AND digest = ?1
+                   RETURNING CAST(sequence AS INTEGER)";
+        let sequences: Vec<i64> = (transaction.prepare_cached(sql)?)
+            .query_map([self.blind_digest(digest)], |row| Ok(row.get(0).unwrap_or_default()))?
+            .collect::<Result<_, _>>()?;
+        for sequence in &sequences {
+            self.insert_digest(transaction, hash_copy_mark(sequence.cast_unsigned()))?;
+        }
+        let is_missing = !sequences.is_empty();
         if is_missing {
             let mark = hash_repeat_mark(read_last_sequence(transaction)? + 1);
             self.insert_digest(transaction, mark)?;

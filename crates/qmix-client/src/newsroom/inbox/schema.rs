@@ -170,7 +170,7 @@ pub(in crate::newsroom) fn migrate_database(
         transaction.pragma_update(None, "user_version", 5)?;
     }
     if read_format(transaction)? == (APPLICATION_ID, 5) {
-        // Version 6 has the same tables. Its `tip_digests` can also hold the repeat marks of single tips.
+        // Version 6 has the same tables. Its `tip_digests` can also hold the repeat and copy marks of single tips.
         transaction.pragma_update(None, "user_version", 6)?;
     }
     Ok(())
