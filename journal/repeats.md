@@ -31,3 +31,8 @@ because newsrooms' downloads use the same link and are not in these queues. That
 
 Flooding members now fill their own links with repeats and fall behind, so `flood` costs as much as `flood` with `tamper`. The
 worst case is unchanged. They also draw more bytes: the busiest member sends 71 KB per tip instead of 64.
+
+## Reversed in 0.4
+
+Repeats now go last in a peer's queue too, since the chosen order made
+[tips late under moving faults](bugs/moving-faults-on-slow-links-are-late.md). At 0.4's lower rates, the restart takes equally long with both.
