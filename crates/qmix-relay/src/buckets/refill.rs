@@ -172,7 +172,11 @@ impl BucketStore {
             recent.filter(|&batch| state.get_certified_output(batch).is_some()),
         );
         drop(state);
-        stored.extend(self.retained_files.list_batches(*batches.start()));
+        // A new backlog lacks the pages that outlive an expired file, whose deletion may still wait for
+        // the peers' expiry limit.
+        let is_backlog_new = self.backlog.get_evicted_batch()?.is_none();
+        let max_age = if is_backlog_new { self.limits.retention } else { Duration::MAX };
+        stored.extend(self.retained_files.list_batches(*batches.start(), max_age));
         stored.retain(|batch| batches.contains(batch));
         let expired_batch = self.find_expired_batch()?;
         let (mut spans, mut start) = (Vec::new(), expired_batch.next().max(*batches.start()));

@@ -86,9 +86,12 @@ impl RetainedFiles {
         self.index.lock().files.range(..end).next_back().map(|(&batch, _)| batch)
     }
 
-    /// Returns the retained batches from `first_batch` on.
-    pub fn list_batches(&self, first_batch: BatchNumber) -> Vec<BatchNumber> {
-        self.index.lock().files.range(first_batch..).map(|(&batch, _)| batch).collect()
+    /// Returns the batches from `first_batch` on that were retained at most `max_age` ago.
+    pub fn list_batches(&self, first_batch: BatchNumber, max_age: Duration) -> Vec<BatchNumber> {
+        let (index, now) = (self.index.lock(), SystemTime::now());
+        let is_recent = |time| now.duration_since(time).unwrap_or_default() <= max_age;
+        let files = index.files.range(first_batch..);
+        files.filter_map(|(&batch, &(time, _))| is_recent(time).then_some(batch)).collect()
     }
 
     /// Passes the file of `batch` and its certificate to `read`. Returns `None` if the batch is not

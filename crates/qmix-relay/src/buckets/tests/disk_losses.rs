@@ -138,8 +138,8 @@ async fn retained_file_that_is_damaged_everywhere_blocks_neither_members_nor_inb
     assert_eq!((chunk.gaps, chunk.pages.len()), (vec![BatchNumber(1)..=BatchNumber(1)], 1));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn lost_backlog_is_refilled_with_pages_that_outlive_their_retained_file() {
+/// Returns a group whose member 0 is stopped, without a backlog, and with batch 1 in an expired file.
+async fn start_with_lost_backlog_and_expired_file() -> Group {
     let mut group = Group::prepare(1);
     group.limits.retention = LIMITS.retention;
     let mut group = group.start_with_two_batches().await;
@@ -149,8 +149,32 @@ async fn lost_backlog_is_refilled_with_pages_that_outlive_their_retained_file() 
     group.stop_store(0).await;
     set_modified_time(&group, 1, SystemTime::now() - LIMITS.retention * 2);
     fs::remove_file(group.get_path(0).join("backlog.sqlite")).unwrap();
+    group
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_backlog_is_refilled_with_pages_that_outlive_their_retained_file() {
+    let mut group = start_with_lost_backlog_and_expired_file().await;
     group.start_store(0);
     group.wait_until_complete(0, 2).await;
+    group.expect_page(0, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_file_that_waits_for_the_expiry_limit_is_no_copy_for_a_lost_backlog() {
+    let mut group = start_with_lost_backlog_and_expired_file().await;
+    for member in ALL_MEMBERS {
+        group.set_rewriter(member, |operation, _, response| match operation {
+            "hour" => Vec::new(),
+            _ => response,
+        });
+    }
+    group.start_store(0);
+    group.wait_until_complete(0, 2).await;
+    let path = group.get_path(0).join("retained/1.output");
+    assert!(path.exists());
+    group.clear_rewriters();
+    group.wait_for_stores("the file expires", [0], |_| !path.exists()).await;
     group.expect_page(0, 1).await;
 }
 
