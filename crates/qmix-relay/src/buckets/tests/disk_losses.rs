@@ -59,6 +59,13 @@ async fn expired_batch_is_not_refilled_from_members_that_still_have_it() {
     for _ in 0..2 {
         group.stop_store(0).await;
         group.start_store(0);
+        // The expiry waits for the peers' clocks.
+        let path = group.get_path(0).join("retained/1.output");
+        group.wait_for_stores("the file expires", [0], |_| !path.exists()).await;
+        let is_saved = |store: &BucketStore| {
+            store.backlog.get_evicted_batch().unwrap() == Some(BatchNumber(1))
+        };
+        group.wait_for_stores("the expiry is saved", [0], is_saved).await;
         group.wait_until_complete(0, 2).await;
         group.wait_until_settled([0]).await;
         assert_eq!(group.get_store(0).get_status().oldest_retained_batch, Some(BatchNumber(2)));

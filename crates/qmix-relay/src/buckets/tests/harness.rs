@@ -574,14 +574,18 @@ impl Group {
 
     /// Waits until `members` lack no page and have no output file.
     pub async fn wait_until_settled(&self, members: impl IntoIterator<Item = usize>) {
-        self.wait_for_stores("the store settles", members, |store| {
+        let members = Vec::from_iter(members);
+        self.wait_for_stores("the store settles", members.clone(), |store| {
             let state = store.lock_state();
             state.status.complete_batch == self.last_batch
                 && state.recent.values().all(|recent| recent.output.is_none())
         })
         .await;
-        // The status is then at least one maintenance round newer than the last change.
         sleep(self.limits.maintenance_interval * 3).await;
+        // A round of maintenance can take longer than that, and the status must not predate the last change.
+        for store in members.into_iter().map(|member| self.get_store(member)) {
+            store.run_blocking(BucketStore::update_status).await.unwrap();
+        }
     }
 
     pub async fn wait_until_empty(&self, members: impl IntoIterator<Item = usize>) {

@@ -39,8 +39,10 @@ async fn empty_disk_is_refilled_with_what_is_still_needed() {
     group.wipe_store(0).await;
     group.start_store(0);
     group.wait_until_settled([0]).await;
-    let peer_bytes = group.get_store(1).get_status().stored_bytes;
-    let has_same_size = |store: &BucketStore| store.get_status().stored_bytes == peer_bytes;
+    // The peer may still be deleting the acknowledged pages.
+    let has_same_size = |store: &BucketStore| {
+        store.get_status().stored_bytes == group.get_store(1).get_status().stored_bytes
+    };
     group.wait_for_stores("the sizes are equal", [0], has_same_size).await;
     stop_other_stores(&mut group).await;
     group.expect_tips(&mut group.start_newsroom(3)).await;
