@@ -62,7 +62,8 @@ impl S3Server {
             }
             // Unlike S3, the library would create a missing bucket.
             if !root.join(request.uri().path().split('/').nth(1).unwrap()).exists() {
-                return StatusCode::NOT_FOUND.into_response();
+                let body = "<Error><Code>NoSuchBucket</Code></Error>";
+                return (StatusCode::NOT_FOUND, body).into_response();
             }
             let response = service.call(request.map(s3s::Body::http_body_unsync)).await;
             response.unwrap().map(axum::body::Body::new)

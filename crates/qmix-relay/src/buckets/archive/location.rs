@@ -189,10 +189,29 @@ fn find_misconfiguration(error: &anyhow::Error) -> Option<&'static str> {
         (Some(PermissionDenied { .. } | Unauthenticated { .. }), _) => {
             Some("the archive rejects the credentials, or they lack a permission")
         }
-        (Some(NotFound { .. }), _) => Some("the archive lacks the S3 bucket or the object"),
+        // A proxy without its server answers 404 too.
+        (Some(NotFound { source, .. }), _) if source.to_string().contains("NoSuchBucket") => {
+            Some("the archive lacks the S3 bucket")
+        }
         (_, Some(io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem)) => {
             Some("the archive directory is not writable")
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::find_misconfiguration;
+
+    #[test]
+    fn status_404_is_a_misconfiguration_only_if_it_names_the_bucket() {
+        let is_misconfiguration = |body: &str| {
+            let error = object_store::Error::NotFound { path: "probe".into(), source: body.into() };
+            find_misconfiguration(&error.into()).is_some()
+        };
+        assert!(is_misconfiguration("<Error><Code>NoSuchBucket</Code></Error>"));
+        assert!(!is_misconfiguration("<Error><Code>NoSuchKey</Code></Error>"));
+        assert!(!is_misconfiguration("404 page not found"));
     }
 }
