@@ -11,5 +11,4 @@
 **Test.** `hung_operation_of_the_backlog_raises_an_alarm_until_it_returns`.
 
 **Other instances.** Requests to the archive have such an alarm, and the disk's probe finds a hang of the whole disk. The reads of
-output, retained and reply files are not timed, so a hang of only those still raises none. No fix of that was tried
-(`known_issue_hung_read_of_a_retained_file_raises_an_alarm`).
+output, retained and reply files were [not timed either](hung-file-read-raises-no-alarm.md).

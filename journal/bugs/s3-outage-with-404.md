@@ -13,5 +13,4 @@ pages as deleted, and a restored inbox got none of its three tips.
 
 **Test.** `s3_server_that_answers_404_to_everything_has_lost_no_object`.
 
-**A lead,** from a model checker. One 404 that is followed by a successful probe still counts as a lost object. It did no harm in
-one run in which half of all requests got 404: the restored inbox got its three tips.
+A single 404 was [a further bug](sporadic-s3-404-counts-as-loss.md).

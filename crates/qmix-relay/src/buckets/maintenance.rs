@@ -42,7 +42,8 @@ impl BucketStore {
             self.group.update_relays(group.relays);
         }
         self.load_pending_snapshot()?;
-        self.outputs.load_files(|output| self.insert_output(output))?;
+        let load_files = || self.outputs.load_files(|output| self.insert_output(output));
+        self.file_reads.run_operation(load_files)?;
         let floors = self.raise_floors(&directory);
         let saved = self.save_state(saved, &floors);
         // On a full disk, deleting one file makes room for the database. The peers can restore
@@ -171,7 +172,8 @@ impl BucketStore {
         let pages = (floors.iter().filter(|&(_, floor)| floor < batch))
             .flat_map(|(bucket, _)| list_pages(bucket))
             .filter_map(|(bucket, page_index)| {
-                let page = output.read_page(certificate, bucket, page_index);
+                let read_page = || output.read_page(certificate, bucket, page_index);
+                let page = self.file_reads.run_operation(read_page);
                 Some((bucket, page.map_err(|error| failures.push((bucket, error))).ok()??))
             });
         self.volume.check_writable()?;

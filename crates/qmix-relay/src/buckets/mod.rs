@@ -27,6 +27,7 @@ mod repair;
 mod replies;
 mod retention;
 mod routes;
+mod running_operations;
 mod skipped;
 mod state;
 mod status;
@@ -65,6 +66,7 @@ use floor_history::FloorHistory;
 use outputs::{OutputDirectory, OutputFile};
 use replies::Replies;
 use retention::RetainedFiles;
+use running_operations::RunningOperations;
 use state::State;
 
 const READ_THREAD_COUNT: usize = 8;
@@ -92,7 +94,7 @@ struct Limits {
     /// An output file expires at this age, or earlier if the files exceed `max_output_bytes`.
     max_output_age: Duration,
     max_output_bytes: u64,
-    /// An operation of the backlog that lasts this long raises an alarm.
+    /// An operation of the backlog, or a read of a file, that lasts this long raises an alarm.
     backlog_timeout: Duration,
     /// Acknowledged data is kept for at most this long.
     retention: Duration,
@@ -148,6 +150,8 @@ pub struct BucketStore {
     backlog: Backlog,
     archive: Option<Archive>,
     replies: Replies,
+    /// The reads of output, retained and reply files.
+    file_reads: Arc<RunningOperations>,
     state: Mutex<State>,
     acknowledgements: Mutex<AcknowledgementTable>,
     latest_certificate: watch::Sender<Option<Arc<BatchCertificate>>>,
@@ -201,6 +205,7 @@ impl BucketStore {
         let acknowledgements =
             AcknowledgementTable::new(&directory.borrow(), snapshot.acknowledgements);
         let signer = Signer { committee: committee.clone(), index: member, secret };
+        let file_reads = Arc::<RunningOperations>::default();
         let store = Self {
             group: Arc::new(ExitGroup::new(committee.clone(), relays, None)),
             peers: committee.members().difference(MemberSet::of(member)),
@@ -208,7 +213,8 @@ impl BucketStore {
             volume,
             limits,
             outputs,
-            retained_files: RetainedFiles::open(&path.join("retained"))?,
+            retained_files: RetainedFiles::open(&path.join("retained"), file_reads.clone())?,
+            file_reads,
             floor_history: FloorHistory::load(path.join("floor-history")),
             backlog,
             archive,

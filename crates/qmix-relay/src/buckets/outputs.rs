@@ -74,6 +74,8 @@ impl OutputFile {
         let file = File::options().write(true).open(&self.path)?;
         file.write_all_at(&encode(certificate), self.get_certificate_offset())?;
         file.sync_data()?;
+        // The caller takes `NotFound` for the loss of this file.
+        new_path.parent().into_iter().try_for_each(create_directory)?;
         fs::rename(&self.path, new_path)?;
         new_path.parent().into_iter().try_for_each(sync_directory)
     }

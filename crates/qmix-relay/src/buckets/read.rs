@@ -183,7 +183,8 @@ impl BucketStore {
         let certified_output = self.lock_state().get_certified_output(batch);
         let mut absence = Lookup::Missing;
         if let Some((output, certificate)) = certified_output {
-            match output.read_page(&certificate, bucket, page_index) {
+            let read_page = || output.read_page(&certificate, bucket, page_index);
+            match self.file_reads.run_operation(read_page) {
                 Ok(page) => return Ok(page.map_or(absence, |page| Lookup::Found(page.into()))),
                 Err(error) if is_file_absent(&error) => {}
                 // A damaged file is reported when it expires.

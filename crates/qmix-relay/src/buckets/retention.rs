@@ -20,6 +20,7 @@ use super::BucketStore;
 use super::expiry_limit::UNLIMITED_BATCH;
 use super::outputs::{OutputFile, get_file_path, list_files};
 use super::refill::Purpose;
+use super::running_operations::RunningOperations;
 use super::state::{BucketRange, Floors};
 use crate::storage::{Volume, create_directory};
 
@@ -49,16 +50,17 @@ impl FileIndex {
 pub(super) struct RetainedFiles {
     directory: PathBuf,
     index: Mutex<FileIndex>,
+    file_reads: Arc<RunningOperations>,
 }
 
 impl RetainedFiles {
-    pub fn open(directory: &Path) -> Result<Self> {
+    pub fn open(directory: &Path, file_reads: Arc<RunningOperations>) -> Result<Self> {
         create_directory(directory)?;
         let mut index = FileIndex::default();
         for (batch, path) in list_files(directory)? {
             index.insert_file(batch, &path)?;
         }
-        Ok(Self { directory: directory.into(), index: index.into() })
+        Ok(Self { directory: directory.into(), index: index.into(), file_reads })
     }
 
     pub fn count_bytes(&self) -> u64 {
@@ -101,6 +103,7 @@ impl RetainedFiles {
         batch: BatchNumber,
         read: impl FnOnce(&OutputFile, &BatchCertificate) -> Result<T>,
     ) -> Result<Option<T>> {
+        let _guard = self.file_reads.start_operation();
         let result =
             OutputFile::load(get_file_path(&self.directory, batch), batch).and_then(|file| {
                 let file = file.context("the page headers do not decode")?;
@@ -174,7 +177,7 @@ impl BucketStore {
     }
 
     /// Returns whether the output file of `batch` waits for another attempt after `error` of
-    /// [`Self::retain_file`]. Only a lack of space justifies its deletion.
+    /// [`Self::retain_file`]. Only a lack of space or its expiry justifies its deletion.
     pub(super) fn should_retry_retention(&self, batch: BatchNumber, error: &anyhow::Error) -> bool {
         use io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
         !matches!(
@@ -182,6 +185,17 @@ impl BucketStore {
             Some(NotFound | QuotaExceeded | StorageFull)
         ) && self.retained_files.find_batch(batch) != Some(batch)
             && self.can_retain_pages().unwrap_or(true)
+            && !self.is_kept_output_expired(batch)
+    }
+
+    /// The file of `batch` expires as if it had been retained at the first call.
+    fn is_kept_output_expired(&self, batch: BatchNumber) -> bool {
+        let (now, floors) = (SystemTime::now(), self.lock_state().floors.clone());
+        let (horizon, last_batch) = self.compute_expiry(&floors, now);
+        let now = self.find_later_group_time().unwrap_or(now);
+        self.lock_state().recent.get_mut(&batch).is_some_and(|recent| {
+            *recent.retention_time.get_or_insert(now) <= horizon && batch <= last_batch
+        })
     }
 
     /// Runs apart from the other maintenance, which may take long while the backlog grows.

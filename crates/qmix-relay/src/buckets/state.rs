@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qmix_protocol::BatchNumber;
@@ -58,6 +58,8 @@ pub struct RecentBatch {
     pub certificate: Option<Arc<BatchCertificate>>,
     pub output: Option<Arc<OutputFile>>,
     pub first_seen: Instant,
+    /// The time of the first failed attempt to retain `output`.
+    pub retention_time: Option<SystemTime>,
 }
 
 impl RecentBatch {
@@ -145,7 +147,12 @@ impl State {
         batch: BatchNumber,
         update: impl FnOnce(&mut RecentBatch),
     ) -> bool {
-        let empty = RecentBatch { certificate: None, output: None, first_seen: Instant::now() };
+        let empty = RecentBatch {
+            certificate: None,
+            output: None,
+            first_seen: Instant::now(),
+            retention_time: None,
+        };
         let recent = self.recent.entry(batch).or_insert(empty);
         update(recent);
         recent.get_certified_output().is_some()

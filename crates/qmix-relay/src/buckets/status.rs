@@ -71,6 +71,11 @@ impl BucketStore {
                 "an operation on backlog.sqlite has not returned within {timeout:?}"
             ));
         }
+        if self.file_reads.count_hung(timeout) > 0 {
+            status.alarms.push(format!(
+                "a read of an output, retained or reply file has not returned within {timeout:?}"
+            ));
+        }
         (status.complete_batch, status.missing_data) =
             self.assess_completeness(&state, has_replies);
         status

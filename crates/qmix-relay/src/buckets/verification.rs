@@ -176,6 +176,7 @@ impl BucketStore {
 
     fn verify_output_file(&self, batch: BatchNumber) -> Result<()> {
         let certified_output = self.lock_state().get_certified_output(batch);
+        let _guard = self.file_reads.start_operation();
         certified_output
             .map_or(Ok(()), |(file, certificate)| self.verify_pages(&file, &certificate))
     }

@@ -115,6 +115,12 @@ impl Archive {
         })
     }
 
+    /// Only the environment can configure an S3 location, and the tests share theirs.
+    #[cfg(test)]
+    pub fn use_s3_client(&mut self, client: impl ObjectStore) {
+        self.requests.use_s3_client(client);
+    }
+
     fn get_bucket_path(&self, bucket: BucketIndex) -> ObjectPath {
         self.member_path.clone().join(format!("bucket-{bucket}"))
     }
@@ -150,6 +156,17 @@ impl Archive {
 
     /// Any error other than [`DamagedObject`] is an outage.
     pub async fn download_object(&self, object: &Record) -> Result<Vec<Page>> {
+        let is_absent = |damage: &DamagedObject| damage.0.is::<object_store::Error>();
+        match self.download_once(object).await {
+            // The 404 may be from one faulty server of the provider, or from the end of an outage.
+            Err(error) if error.downcast_ref().is_some_and(is_absent) => {
+                self.download_once(object).await
+            }
+            result => result,
+        }
+    }
+
+    async fn download_once(&self, object: &Record) -> Result<Vec<Page>> {
         let path = self.get_path(object);
         let download = |objects: Arc<dyn ObjectStore>| async move {
             let download = objects.get(&path).await?;

@@ -4,18 +4,18 @@
 //! mixes. So a request runs in a task that outlives its caller, and keeps its permit until it returns.
 
 use std::path::Path;
-use std::sync::{Arc, OnceLock, Weak, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use object_store::ObjectStore;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::ArchiveConfig;
 use super::directory::{ArchiveDirectory, wrap_error};
+use crate::buckets::running_operations::RunningOperations;
 
 /// Enough for the readers, the uploads and the checks together.
 const MAX_REQUEST_COUNT: usize = 48;
@@ -47,8 +47,8 @@ impl Location {
 pub struct Requests {
     location: Arc<Location>,
     permits: Arc<Semaphore>,
-    /// The start time of each running request but listings. Its task holds the strong reference.
-    start_times: Mutex<Vec<Weak<Instant>>>,
+    /// Does not include listings.
+    running_requests: RunningOperations,
 }
 
 impl Requests {
@@ -65,14 +65,19 @@ impl Requests {
         std::thread::Builder::new().spawn(move || sender.send(copy.get_objects().is_ok()))?;
         receiver.recv_timeout(OPENING_TIMEOUT).ok();
         let permits = Semaphore::new(MAX_REQUEST_COUNT).into();
-        Ok(Self { location, permits, start_times: Mutex::default() })
+        Ok(Self { location, permits, running_requests: RunningOperations::default() })
+    }
+
+    #[cfg(test)]
+    pub fn use_s3_client(&mut self, client: impl ObjectStore) {
+        let objects = OnceLock::from(Arc::new(client) as Arc<dyn ObjectStore>);
+        let config = self.location.config.clone();
+        self.location = Arc::new(Location { config, directory: None, objects });
     }
 
     /// Fails while a request has been running for `max_duration`, even if its caller has given up.
     pub fn check_progress(&self, max_duration: Duration) -> Result<()> {
-        let start_times = self.start_times.lock();
-        let running = start_times.iter().filter_map(Weak::upgrade);
-        let count = running.filter(|time| time.elapsed() >= max_duration).count();
+        let count = self.running_requests.count_hung(max_duration);
         ensure!(count == 0, "{count} requests have not returned within {max_duration:?}");
         Ok(())
     }
@@ -95,12 +100,8 @@ impl Requests {
         let location = self.location.clone();
         let run = async {
             let permit = self.permits.clone().acquire_owned().await?;
-            let start_time = Arc::new(Instant::now());
-            if duration < LISTING_TIMEOUT {
-                let mut start_times = self.start_times.lock();
-                start_times.retain(|time| time.strong_count() > 0);
-                start_times.push(Arc::downgrade(&start_time));
-            }
+            let start_time =
+                (duration < LISTING_TIMEOUT).then(|| self.running_requests.start_operation());
             let task = tokio::spawn(async move {
                 let _guards = (permit, start_time);
                 request(spawn_blocking(move || location.get_objects()).await??).await

@@ -223,7 +223,11 @@ impl BucketStore {
         path: ObjectPath,
     ) -> Result<()> {
         let floor = self.lock_state().floors.get(bucket);
-        let key = parse_path(&path).filter(|&(batch, _)| batch <= floor);
+        // A slow deletion could take effect after the upload of refilled pages under the same name.
+        let refilled_batch = self.lock_state().find_refilled_batch(self.limits.get_fault_timeout());
+        let final_batch =
+            self.run_blocking(move |store| store.find_final_batch(refilled_batch)).await?;
+        let key = parse_path(&path).filter(|&(batch, _)| batch <= floor.min(final_batch));
         let Some((batch, page_index)) = key else { return Ok(()) };
         let find = move |store: &Self| store.backlog.find_page(bucket, batch, page_index);
         // An object whose pages are local may be about to get its index entry.

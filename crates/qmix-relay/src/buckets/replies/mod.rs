@@ -134,7 +134,8 @@ impl BucketStore {
             files.shuffle(&mut rand::rng());
             for file in files.iter().take_while(|_| Instant::now() < deadline) {
                 let file_path = disk::get_file_path(path, file);
-                if read_bytes(&file_path, MAX_FILE_BYTES).ok() != Some(file.encode()) {
+                let read_file = || read_bytes(&file_path, MAX_FILE_BYTES).ok();
+                if store.file_reads.run_operation(read_file) != Some(file.encode()) {
                     tracing::warn!("writing the unreadable file {} again", file_path.display());
                     store.volume.check_writable()?;
                     disk::write_file(path, file)?;

@@ -1,6 +1,7 @@
 //! Seven real stores behind real HTTPS servers, read by real newsroom clients.
 
 mod archive;
+mod archive_requests;
 mod clock_jumps;
 mod clocks;
 mod completeness;
@@ -20,5 +21,6 @@ mod repairs;
 mod replies;
 mod requests;
 mod retention;
+mod retention_faults;
 mod retention_refill;
 mod settled_floors;

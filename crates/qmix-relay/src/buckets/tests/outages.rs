@@ -228,8 +228,7 @@ async fn hung_operation_of_the_backlog_raises_an_alarm_until_it_returns() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the hung read raises no alarm")]
-async fn known_issue_hung_read_of_a_retained_file_raises_an_alarm() {
+async fn hung_read_of_a_retained_file_raises_an_alarm() {
     let mut group = super::disk_losses::start_with_retained_files(1).await;
     group.stop_store(0).await;
     group.limits.backlog_timeout = Duration::ZERO;
