@@ -212,8 +212,7 @@ def test_known_issue_reload_shows_a_false_page_while_the_program_is_stopped(
         assert page.locator("#network-notice").count() == 1, "the tab shows another server's page"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_open_tab_continues_with_another_network_of_its_outbox(
+def test_open_tab_does_not_continue_with_another_network_of_its_outbox(
     context: BrowserContext, devnet: Devnet, tmp_path: Path
 ) -> None:
     page, outbox = context.new_page(), tmp_path / "outbox"

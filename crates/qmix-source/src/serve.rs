@@ -107,7 +107,7 @@ impl ServeArguments {
         let name =
             if config.proxy.is_some() { "proxy-page.toml" } else { DIRECT_ADDRESS_FILE_NAME };
         let path = outbox.path().join(name);
-        let server = PageServer::bind(&self.page, &path).await;
+        let server = PageServer::bind(&self.page, &path, config.authorities.network).await;
         outbox.hide_file_times(&path);
         let outbox = outbox.clone();
         Ok(server?.with_write_handler(move |path| outbox.hide_file_times(path)))

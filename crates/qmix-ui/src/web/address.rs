@@ -13,6 +13,7 @@ use std::sync::Mutex;
 use anyhow::Context;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, RandomizedNonceKey};
 use qmix_client::files::{read_toml, replace_secret_file};
+use qmix_crypto::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
@@ -37,6 +38,8 @@ pub struct PageAddress {
 struct AddressFile {
     #[serde(flatten)]
     current: PageAddress,
+    /// The network of the run that wrote the file. Earlier releases omit it.
+    network: Option<Digest>,
     /// The most recently printed or used one comes first.
     earlier: Vec<PageAddress>,
 }
@@ -47,10 +50,15 @@ pub(super) struct PageListener {
 }
 
 /// Listens on `port`, or on a new port if it is 0, and on the free addresses that the file at `path`
-/// lists. The first listener is the one to print.
-pub(super) async fn bind_listeners(port: u16, path: &Path) -> anyhow::Result<Vec<PageListener>> {
-    let stored_addresses = read_toml::<AddressFile>(path)
-        .map_or_else(|_| Vec::new(), |file| [vec![file.current], file.earlier].concat());
+/// lists, unless that is for another `network`. The first listener is the one to print.
+pub(super) async fn bind_listeners(
+    port: u16,
+    path: &Path,
+    network: Digest,
+) -> anyhow::Result<Vec<PageListener>> {
+    let stored_addresses = (read_toml::<AddressFile>(path).ok())
+        .filter(|file| file.network.is_none_or(|stored| stored == network))
+        .map_or_else(Vec::new, |file| [vec![file.current], file.earlier].concat());
     let (fixed_addresses, earlier_addresses): (Vec<_>, Vec<_>) = (stored_addresses.into_iter())
         .partition(|address| (address.ip, address.port) == (Ipv4Addr::LOCALHOST, port));
     // The earlier addresses are bound first, so that the new one is none of them.
@@ -69,7 +77,10 @@ pub(super) async fn bind_listeners(port: u16, path: &Path) -> anyhow::Result<Vec
         listeners.insert(0, listener);
     }
     let earlier = listeners[1..].iter().map(|listener| listener.address).collect();
-    write_address_file(path, &AddressFile { current: listeners[0].address, earlier });
+    write_address_file(
+        path,
+        &AddressFile { current: listeners[0].address, network: Some(network), earlier },
+    );
     Ok(listeners)
 }
 

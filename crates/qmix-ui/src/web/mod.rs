@@ -14,6 +14,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{from_fn_with_state, map_request};
 use axum::routing::get;
+use qmix_crypto::Digest;
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 
@@ -50,9 +51,14 @@ pub struct PageServer {
 }
 
 impl PageServer {
-    /// Listens on loopback addresses. The file at `address_path` lets open tabs continue in the next run.
-    pub async fn bind(arguments: &PageArguments, address_path: &Path) -> anyhow::Result<Self> {
-        let result = bind_listeners(arguments.port, address_path).await;
+    /// Listens on loopback addresses. The file at `address_path` lets open tabs continue in the next run
+    /// for the same `network`.
+    pub async fn bind(
+        arguments: &PageArguments,
+        address_path: &Path,
+        network: Digest,
+    ) -> anyhow::Result<Self> {
+        let result = bind_listeners(arguments.port, address_path, network).await;
         let listeners = result.with_exit_status(ExitStatus::BadInput)?;
         Ok(Self { listeners, address_path: address_path.into(), handle_write: Arc::new(|_| ()) })
     }

@@ -73,7 +73,8 @@ impl Arguments {
     pub async fn run(self, unlocker: &mut Unlocker) -> Result<()> {
         let mailbox = self.mailbox.open_mailbox(unlocker).await?;
         let address_path = self.mailbox.store.with_added_extension("page.toml");
-        let server = PageServer::bind(&self.page, &address_path).await?;
+        let server =
+            PageServer::bind(&self.page, &address_path, mailbox.config.authorities.network).await?;
         let download = classify_error(Download::start(&mailbox))?;
         let state = Arc::new(PageState {
             mailbox,
