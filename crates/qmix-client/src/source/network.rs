@@ -32,6 +32,8 @@ pub(super) struct Network {
     /// The start of the last search of all mirrors.
     search_time: std::sync::Mutex<Option<Instant>>,
     view: watch::Sender<Arc<DirectoryView>>,
+    /// The version that the cache had at the start. It may list a cascade that has since been removed.
+    cached_directory: Option<Arc<Directory>>,
     /// Whether f+1 members of one entry group have reported an overload of the same request.
     has_overload: AtomicBool,
     /// The f+1 members that have last reported an overload, if not all of them were authenticated.
@@ -41,6 +43,7 @@ pub(super) struct Network {
 impl Network {
     /// See [`Mirror::load`] for `late_timeout`.
     pub async fn load(mirror: Mirror, late_timeout: Option<Duration>) -> Result<Self, LoadError> {
+        let cached_directory = mirror.loader.load_cache();
         let view = watch::Sender::new(DirectoryView::new(mirror.load(late_timeout).await?));
         let (clock, congestion, search_time, has_overload, overload_claim) = Default::default();
         let fetch_time = Mutex::new(Instant::now());
@@ -51,6 +54,7 @@ impl Network {
             fetch_time,
             search_time,
             view,
+            cached_directory,
             has_overload,
             overload_claim,
         })
@@ -77,6 +81,15 @@ impl Network {
 
     pub fn get_view(&self) -> Arc<DirectoryView> {
         self.view.borrow().clone()
+    }
+
+    /// Returns the identities of the entry group of cascade `id`, or none if neither the current
+    /// directory nor the cached one lists it.
+    pub fn find_entry_identities(&self, id: CascadeId) -> Vec<PublicIdentity> {
+        let view = self.get_view();
+        let mut directories = std::iter::once(&view.directory).chain(&self.cached_directory);
+        let members = directories.find_map(|directory| directory.get_cascade(id)?.groups.first());
+        members.into_iter().flatten().map(|relay| relay.identity.clone()).collect()
     }
 
     pub fn get_version(&self) -> u64 {

@@ -78,6 +78,12 @@ impl Source {
         stop: impl Future<Output = ()>,
     ) -> Result<Saved, SendError> {
         self.bind_route(submission)?;
+        // Formats before 5 do not store the entry group.
+        if let Some(packet) = &submission.packet
+            && submission.entry_identities.is_empty()
+        {
+            submission.entry_identities = self.network.find_entry_identities(packet.cascade);
+        }
         let progress = Progress::default();
         let direct_entry = entry.filter(|_| self.proxy.is_none());
         let proxy_marker = OptionFuture::from(direct_entry.map(OutboxEntry::wait_for_proxy_marker));

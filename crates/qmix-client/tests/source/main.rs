@@ -11,6 +11,7 @@ mod outbox;
 mod outbox_recovery;
 mod proxy;
 mod refusals;
+mod removed_cascades;
 mod reply_benchmark;
 mod reply_posts;
 mod scheduler;
