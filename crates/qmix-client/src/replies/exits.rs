@@ -7,17 +7,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qmix_protocol::certificate::BatchStatement;
-use qmix_protocol::directory::{
-    Authorities, Directory, MAX_DIRECTORY_BYTES, RelayDescriptor, SignedDirectory,
-};
+use qmix_protocol::directory::{Directory, MAX_DIRECTORY_BYTES, RelayDescriptor, SignedDirectory};
 use qmix_protocol::replies::{ReplyFile, ReplyLog, ReplyStatus};
 use qmix_protocol::{CascadeId, Epoch};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::ReplyError;
+use crate::config::ClientConfig;
 use crate::connection::{Connection, ConnectionError};
-use crate::directory::{RELAY_FILE_PATH, RELAY_VERSION_PATH};
+use crate::directory::{DirectoryLoader, RELAY_FILE_PATH, RELAY_VERSION_PATH};
 use crate::threads::run_blocking;
 
 /// Limit on the download of about 1 MiB, which may pass through Tor.
@@ -179,7 +178,7 @@ impl<'a> ExitClient<'a> {
     /// the first 2f+1 that answer has it.
     pub async fn fetch_newer_directory(
         &self,
-        authorities: &Authorities,
+        config: &ClientConfig,
         known: &Directory,
     ) -> Result<Option<Directory>, ReplyError> {
         let request_version = |relay| async move {
@@ -203,7 +202,7 @@ impl<'a> ExitClient<'a> {
         for &(version, relay) in
             claims.iter().filter(|claim| claim.0 > known.version.max(confirmed_version))
         {
-            let download = self.download_directory(relay, authorities, known, version);
+            let download = self.download_directory(relay, config, known, version);
             if let Ok(Some(directory)) = timeout(UNCONFIRMED_VERSION_TIMEOUT, download).await {
                 return Ok(Some(directory));
             }
@@ -211,18 +210,18 @@ impl<'a> ExitClient<'a> {
         if confirmed_version <= known.version {
             return Ok(None);
         }
-        self.fetch_directory(authorities, known, confirmed_version).await.map(Some)
+        self.fetch_directory(config, known, confirmed_version).await.map(Some)
     }
 
     /// Downloads a successor of `known` that has at least `version`.
     pub async fn fetch_directory(
         &self,
-        authorities: &Authorities,
+        config: &ClientConfig,
         known: &Directory,
         version: u64,
     ) -> Result<Directory, ReplyError> {
         for relay in &self.relays {
-            let download = self.download_directory(relay, authorities, known, version);
+            let download = self.download_directory(relay, config, known, version);
             if let Ok(Some(directory)) = timeout(REQUEST_TIMEOUT, download).await {
                 return Ok(directory);
             }
@@ -233,14 +232,20 @@ impl<'a> ExitClient<'a> {
     async fn download_directory(
         &self,
         relay: &RelayDescriptor,
-        authorities: &Authorities,
+        config: &ClientConfig,
         known: &Directory,
         min_version: u64,
     ) -> Option<Directory> {
         let mut connection = Connection::open(relay, self.proxy).await.ok()?;
         let bytes = connection.get(RELAY_FILE_PATH, MAX_DIRECTORY_BYTES).await.ok()?;
-        let directory = SignedDirectory::decode(&bytes).ok()?.verify(authorities).ok()?;
-        (directory.version >= min_version && known.validate_successor(&directory).is_ok())
-            .then_some(directory)
+        let directory = SignedDirectory::decode(&bytes).ok()?.verify(&config.authorities).ok()?;
+        if directory.version < min_version || known.validate_successor(&directory).is_err() {
+            return None;
+        }
+        // Without the cached copy, a later run would accept the authority keys that it replaces.
+        if let Err(error) = DirectoryLoader::new(config.clone()).import_file(&bytes, &relay.name) {
+            tracing::warn!("directory version {} is not cached: {error}", directory.version);
+        }
+        Some(directory)
     }
 }

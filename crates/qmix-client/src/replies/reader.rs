@@ -24,14 +24,14 @@ pub struct ReplyReader {
 impl ReplyReader {
     pub fn new(config: &ClientConfig, directory: Arc<Directory>) -> Self {
         let mut reader =
-            Self { config: config.clone(), directory: Arc::default(), logs: BTreeMap::new() };
+            Self { config: config.clone(), directory: directory.clone(), logs: BTreeMap::new() };
         reader.update_directory(directory);
         reader
     }
 
-    /// Adopts `directory` unless it is older than the reader's.
+    /// Adopts `directory` if it is a valid successor of the reader's, which may be newer than its caller's.
     pub fn update_directory(&mut self, directory: Arc<Directory>) {
-        if directory.version >= self.directory.version {
+        if self.directory.validate_successor(&directory).is_ok() {
             let take_log =
                 |id| Some((id, self.logs.remove(&id).or_else(|| create_log(&directory, id))?));
             let ids = directory.reply_cascades.iter().map(|cascade| cascade.id);
@@ -63,8 +63,7 @@ impl ReplyReader {
             .or_else(|| ids.max_by_key(|&id| directory.is_cascade_active(id)))
             .ok_or(ReplyError::NoReplyCascade)?;
         let exits = ExitClient::new(directory, cascade, config.proxy.as_deref());
-        if let Some(successor) = exits.fetch_newer_directory(&config.authorities, directory).await?
-        {
+        if let Some(successor) = exits.fetch_newer_directory(config, directory).await? {
             self.update_directory(successor.into());
         }
         Ok(())
@@ -89,8 +88,7 @@ impl ReplyReader {
             log.get_head().map_or(0, |head| batch.position.epoch.0.saturating_sub(head.epoch.0));
         // A mirror could otherwise hide a new reply cascade by withholding the directory.
         if batch.directory_version > directory.version {
-            let download =
-                exits.fetch_directory(&config.authorities, directory, batch.directory_version);
+            let download = exits.fetch_directory(config, directory, batch.directory_version);
             let successor = download.await?;
             self.update_directory(successor.into());
         }

@@ -1,5 +1,6 @@
 //! Reading the reply files of an exit group.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use qmix_client::config::ClientConfig;
 use qmix_client::replies::ReplyReader;
 use qmix_crypto::{ReplySeed, SealContext, SealedReply};
 use qmix_protocol::CascadeId;
-use qmix_protocol::directory::{Authorities, ReplyCascade};
+use qmix_protocol::directory::{Authorities, Directory, ReplyCascade};
 use qmix_protocol::replies::Reply;
 use tokio::time::timeout;
 
@@ -38,10 +39,13 @@ pub async fn start_reader_of_cascade(
     group.modify_directory(|directory| {
         directory.reply_cascades = vec![ReplyCascade { id: CASCADE, added_version: 1 }];
     });
-    let authorities = Authorities { network: CONTEXT.network, threshold: 1, keys: Vec::new() };
-    let config = ClientConfig::new("unused".parse().unwrap(), authorities);
-    let reader = ReplyReader::new(&config, group.directory.borrow().clone());
+    let reader = create_reader(group.directory.borrow().clone());
     (group, reader)
+}
+
+pub fn create_reader(directory: Arc<Directory>) -> ReplyReader {
+    let authorities = Authorities { network: CONTEXT.network, threshold: 1, keys: Vec::new() };
+    ReplyReader::new(&ClientConfig::new("unused".parse().unwrap(), authorities), directory)
 }
 
 #[tokio::test(flavor = "multi_thread")]

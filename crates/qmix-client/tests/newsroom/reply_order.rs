@@ -4,7 +4,7 @@ use qmix_crypto::ReplySeed;
 use qmix_protocol::directory::{Cascade, CascadeState, Directory, SignedDirectory};
 
 use crate::exit_group::{CASCADE, CONTEXT};
-use crate::reply_files::start_reader_of_cascade;
+use crate::reply_files::{create_reader, start_reader_of_cascade};
 
 /// Activates the cascades with `active_indexes` in turn. Each cascade has replies with `times` of the
 /// newsroom's clock. Returns those times in the order in which a source reads the replies.
@@ -20,7 +20,7 @@ async fn read_reply_times_with(
 ) -> Vec<u64> {
     let seed = ReplySeed::derive("seed", CONTEXT.network);
     let ids = [CASCADE, CASCADE.next(), CASCADE.next().next()];
-    let (group, mut reader) = start_reader_of_cascade(&seed, &[], CASCADE).await;
+    let (group, _) = start_reader_of_cascade(&seed, &[], CASCADE).await;
     let mut directory = Directory::clone(&group.directory.borrow());
     directory.cascades = ids.map(|id| Cascade { id, ..directory.cascades[0].clone() }).into();
     directory.reply_cascades.clear();
@@ -35,7 +35,7 @@ async fn read_reply_times_with(
         directory = file.get_unverified().clone();
     }
     change(&mut directory);
-    reader.update_directory(directory.into());
+    let mut reader = create_reader(directory.into());
     for (id, times) in ids.into_iter().zip(times).filter(|(_, times)| !times.is_empty()) {
         let (_group, mut other_reader) = start_reader_of_cascade(&seed, times, id).await;
         other_reader.download_files().await.unwrap();

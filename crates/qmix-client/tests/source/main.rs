@@ -13,6 +13,7 @@ mod proxy;
 mod refusals;
 mod removed_cascades;
 mod reply_benchmark;
+mod reply_directory;
 mod reply_posts;
 mod scheduler;
 mod sealed;
