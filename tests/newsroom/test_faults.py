@@ -340,14 +340,32 @@ def test_terminated_serve_leaves_no_log_although_a_thread_still_uses_the_inbox(
     run_successfully("restore", "--input", tmp_path / "backup", *files)
 
 
+def run_with_read_errors(
+    directory: Path, unreadable_text: str, *arguments: Argument
+) -> subprocess.CompletedProcess[str]:
+    """Each read whose bytes have unreadable_text fails with EIO."""
+    library, source = directory / "fault.so", Path(__file__).with_name("unreadable_text.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    environment = os.environ | {"LD_PRELOAD": str(library), "UNREADABLE_TEXT": unreadable_text}
+    command = [BINARY, "newsroom", *arguments]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+
+def test_read_error_resets_no_table(files: list[Argument], tmp_path: Path) -> None:
+    with closing(sqlite3.connect(tmp_path / "inbox", isolation_level=None)) as database:
+        database.execute("DELETE FROM notices")
+        database.execute("INSERT INTO notices (content) VALUES (?)", ['"other_inbox"'])
+    run_with_read_errors(tmp_path, "other_inbox", "list", *files[2:])
+    with closing(sqlite3.connect(tmp_path / "inbox")) as database:
+        assert database.execute("SELECT content FROM notices").fetchall() == [('"other_inbox"',)]
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
 def test_inbox_with_an_unreadable_page_has_a_backup(files: list[Argument], tmp_path: Path) -> None:
     # Each tip takes a page.
     insert_tips(tmp_path / "inbox", [f"tip {index}." * 500 for index in range(3)])
-    library, source = tmp_path / "fault.so", Path(__file__).with_name("unreadable_text.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    command = [BINARY, "newsroom", "backup", *files, "--output", tmp_path / "backup"]
-    environment = os.environ | {"LD_PRELOAD": str(library), "UNREADABLE_TEXT": "tip 1."}
-    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    arguments: list[Argument] = ["backup", *files, "--output", tmp_path / "backup"]
+    result = run_with_read_errors(tmp_path, "tip 1.", *arguments)
     assert (result.returncode, "inbox is damaged" in result.stderr) == (1, True), result.stderr
     (tmp_path / "inbox").unlink()
     run_successfully("restore", "--input", tmp_path / "backup", *files)

@@ -121,6 +121,12 @@ pub enum NewsroomError {
     Key(#[from] KeyProblem),
     #[error(transparent)]
     ReplyRefused(#[from] ReplyRefusal),
+    #[error(
+        "the record in {} of its network is damaged, so no source could read this reply; run `fetch` \
+         or restart `serve`, which repairs it, and reply again",
+        path.display()
+    )]
+    DamagedNetwork { path: PathBuf },
     #[error(transparent)]
     Reply(#[from] ReplyError),
     #[error("the directory names no cascade for replies")]

@@ -3,7 +3,9 @@
 mod conversion;
 mod damage;
 mod damaged_pages;
+mod damaged_parts;
 mod damaged_rows;
+mod damaged_values;
 mod earlier_tips;
 mod exit_group;
 mod forged_parts;

@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 use std::os::unix::ffi::OsStrExt;
 
-use qmix_crypto::{Digest, MailboxPublicKey, hash_bytes};
+use qmix_crypto::{Digest, MailboxPublicKey, hash_bytes, hash_value};
 use qmix_protocol::directory::{Directory, Mailbox};
-use rusqlite::{Connection, Row, ffi, params};
+use rusqlite::{Connection, OptionalExtension, Row, ffi, params};
 
 use super::Inbox;
 use super::recovery::skip_unreadable_row;
@@ -101,7 +101,11 @@ impl Inbox {
         let Some(path_digest) = hash_key_path(keys) else { return Ok(()) };
         let is_foreign = |item: &&Mailbox| mailboxes.iter().all(|(own, _)| own.name != item.name);
         let foreign = directory.mailboxes.iter().filter(is_foreign);
-        let digests = foreign.map(|item| hash_foreign_key(item.sealing_key)).chain([path_digest]);
+        let digests = foreign.map(|item| hash_foreign_key(item.sealing_key)).chain([
+            path_digest,
+            hash_network(None),
+            hash_network(Some(directory.network)),
+        ]);
         let (digests, stored) = (BTreeSet::from_iter(digests), self.list_key_file_digests()?);
         if digests.is_subset(&stored) {
             return Ok(());
@@ -146,7 +150,21 @@ impl Inbox {
         }
     }
 
-    /// Returns the digests of the key file's path and of the other mailboxes' keys.
+    /// Returns the network, or `None` without a key. Fails if it differs from the one of the last
+    /// [`Inbox::bind_keys`], which also repairs it.
+    pub(super) fn read_network(&self) -> Result<Option<Digest>, NewsroomError> {
+        let sql = "SELECT CAST(network AS BLOB) FROM keys";
+        let network = self.run(|connection| {
+            connection.query_row(sql, [], |row| row.get(0).map(Digest)).optional()
+        })?;
+        let digests = self.list_key_file_digests()?;
+        if digests.contains(&hash_network(None)) && !digests.contains(&hash_network(network)) {
+            return Err(NewsroomError::DamagedNetwork { path: self.path.to_path_buf() });
+        }
+        Ok(network)
+    }
+
+    /// Returns the digests of the key file's path, of the other mailboxes' keys and of the network.
     fn list_key_file_digests(&self) -> Result<BTreeSet<[u8; 32]>, NewsroomError> {
         self.run(|connection| {
             let mut select = connection.prepare("SELECT path_digest FROM key_file")?;
@@ -185,4 +203,9 @@ fn hash_key_path(keys: &KeyRing) -> Option<[u8; 32]> {
 
 fn hash_foreign_key(key: MailboxPublicKey) -> [u8; 32] {
     hash_bytes("qmix/foreign-key", &key.0).0
+}
+
+/// The hash of `None` records that the network's hash is stored. Earlier releases stored neither.
+fn hash_network(network: Option<Digest>) -> [u8; 32] {
+    hash_value("qmix/inbox-network", &network).0
 }

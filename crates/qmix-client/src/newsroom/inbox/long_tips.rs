@@ -17,6 +17,8 @@ use rusqlite::{Connection, OptionalExtension, Row, params};
 use super::encryption::blind_digest;
 use super::missing_entries::move_entries;
 use super::print_cursor::hash_print_event;
+use super::recovery::skip_unreadable_row;
+use super::repair::overwrite_tips;
 use super::threads::{UNKNOWN_KEY_ID, find_thread, mark_thread_start, merge_empty_thread};
 use super::tips::hash_tip;
 use super::{Inbox, StoredTip};
@@ -43,6 +45,25 @@ pub(super) fn compute_public_id(tip_id: TipId, manifest: Option<&PartManifest>) 
 pub(super) fn hash_part_entry(tip: &OpenedTip, part: TipPart) -> (Digest, Digest) {
     let part_digest = hash_value("qmix/stored-part", &(tip.id, part, &tip.body));
     (part_digest, hash_value("qmix/stored-listed-part", &(part_digest, &tip.manifest)))
+}
+
+/// Returns the ascending sequences of the incomplete tips. It reads only the index, and so no damaged row.
+pub(super) fn list_incomplete_tips(connection: &Connection) -> rusqlite::Result<Vec<u64>> {
+    let sql = "SELECT sequence FROM tips INDEXED BY incomplete_tips WHERE long_tip_id IS NOT NULL
+               ORDER BY sequence";
+    let mut select = connection.prepare_cached(sql)?;
+    select.query_map([], |row| Ok(row.get(0).ok()))?.filter_map(Result::transpose).collect()
+}
+
+/// Returns whether the page of tip `sequence` is readable, and the header of its row is not.
+fn has_damaged_header(snapshot: &Connection, sequence: u64) -> rusqlite::Result<bool> {
+    let is_readable = |column| {
+        let sql = format!("SELECT {column} FROM tips NOT INDEXED WHERE sequence = ?1");
+        skip_unreadable_row(snapshot.prepare_cached(&sql)?.exists([sequence]))
+            .map(|row| row.is_some())
+    };
+    // The type of the last column takes the whole header, and no overflow page.
+    Ok(is_readable("1")? && !is_readable("typeof(starts_thread)")?)
 }
 
 /// Returns the current sequence of the long tip that had `sequence` before a further part arrived.
@@ -99,6 +120,21 @@ impl Inbox {
     pub fn find_long_tip(&self, first_sequence: u64) -> Result<Option<u64>, NewsroomError> {
         let sql = "SELECT max(sequence) FROM tips WHERE first_sequence = ?1 OR sequence = ?1";
         self.run(|connection| connection.query_row(sql, [first_sequence], |row| row.get(0)))
+    }
+
+    /// Requests and returns the incomplete tips whose row has a damaged header. Those on an unreadable
+    /// page are omitted: after a temporary error, their parts must still join.
+    pub(super) fn request_unreadable_parts(&self) -> Vec<u64> {
+        let result = self.run(|connection| {
+            let snapshot = connection.transaction()?;
+            let mut sequences = list_incomplete_tips(&snapshot)?;
+            sequences.retain(|&sequence| has_damaged_header(&snapshot, sequence).unwrap_or(false));
+            Ok(sequences)
+        });
+        // The caller's write reports an unreadable index.
+        let sequences = result.unwrap_or_default();
+        self.request_tips(&sequences);
+        sequences
     }
 
     /// Returns whether the inbox has never held this part, or has requested it again. `is_earlier` is
@@ -244,14 +280,25 @@ impl Inbox {
     ) -> rusqlite::Result<Option<(Parts, StoredTip)>> {
         let long_tip_id = self.blind_digest(long_tip_digest);
         let sql =
-            "SELECT sequence, part_ranges FROM tips WHERE long_tip_id = ?1 ORDER BY sequence DESC";
-        let read_row = |row: &Row| Ok((row.get(0)?, row.get::<_, Vec<u8>>(1).unwrap_or_default()));
-        let row = transaction.prepare_cached(sql)?.query_row([long_tip_id], read_row).optional()?;
-        let Some((sequence, part_ranges)) = row else { return Ok(None) };
+            "SELECT max(sequence) FROM tips INDEXED BY incomplete_tips WHERE long_tip_id = ?1";
+        let sequence: Option<u64> =
+            transaction.prepare_cached(sql)?.query_row([long_tip_id], |row| row.get(0))?;
+        let unreadable_sequences = self.unreadable_sequences.as_deref().unwrap_or_default();
+        let Some(sequence) = sequence.filter(|item| !unreadable_sequences.contains(item)) else {
+            return Ok(None);
+        };
+        let mut select =
+            transaction.prepare_cached("SELECT part_ranges FROM tips WHERE sequence = ?1")?;
+        let part_ranges = select.query_row([sequence], |row| Ok(row.get::<_, Vec<u8>>(0).ok()));
+        let part_ranges = part_ranges.optional()?.flatten().unwrap_or_default();
         let parts = (self.read_verified_tip(transaction, sequence)?.filter(|tip| !tip.is_damaged))
             .and_then(|tip| Some((split_body(&tip.body, &part_ranges)?, tip)))
             .filter(|(parts, _)| can_join(parts));
         if parts.is_some() {
+            if self.unreadable_sequences.is_some() {
+                // The deletion fails if damage has changed an indexed column.
+                overwrite_tips(transaction, &[sequence])?;
+            }
             transaction
                 .prepare_cached("DELETE FROM tips WHERE sequence = ?1")?
                 .execute([sequence])?;

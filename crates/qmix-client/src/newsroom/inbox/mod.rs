@@ -74,6 +74,8 @@ pub struct Inbox {
     key_id: i64,
     /// A row of `threads` may be unreadable, so this handle relies on the index alone.
     skips_thread_rows: bool,
+    /// `Some` after a write has failed at damage. No part joins these incomplete tips.
+    unreadable_sequences: Option<Arc<[u64]>>,
     pub(super) cipher: Option<Arc<Cipher>>,
     search_cache: Arc<SearchCache>,
     pub(super) max_available_bytes: u64,
@@ -137,6 +139,7 @@ impl Inbox {
             },
             key_id: FIRST_KEY_ID,
             skips_thread_rows: false,
+            unreadable_sequences: None,
             cipher: None,
             search_cache: Arc::default(),
             max_available_bytes: u64::MAX,

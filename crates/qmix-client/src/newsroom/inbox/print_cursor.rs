@@ -8,6 +8,7 @@ use qmix_crypto::{Digest, hash_value};
 use qmix_protocol::context::encode;
 use rusqlite::{Connection, OptionalExtension, Row};
 
+use super::long_tips::list_incomplete_tips;
 use super::lookup::is_indexed;
 use super::recovery::skip_unreadable_row;
 use super::tips::{get_current_hour, read_last_sequence};
@@ -37,8 +38,8 @@ struct PrintCursor {
 }
 
 impl PrintCursor {
-    /// Returns the cursor from which a new run starts.
-    fn read_row(connection: &Connection) -> rusqlite::Result<Self> {
+    /// Returns `None` if the row is damaged.
+    fn decode_row(connection: &Connection) -> rusqlite::Result<Option<Self>> {
         let decode_row = |row: &Row| {
             let (cursor, checksum): (Self, Digest) =
                 borsh::from_slice(row.get_ref(0).ok()?.as_blob().ok()?).ok()?;
@@ -46,8 +47,13 @@ impl PrintCursor {
         };
         // A row whose id is damaged is never replaced, so it is current only until the next write.
         let sql = "SELECT record FROM print_cursor ORDER BY rowid != 1";
-        let stored = connection.query_row(sql, [], |row| Ok(decode_row(row))).optional()?;
-        let mut cursor = match stored.flatten() {
+        let mut select = connection.prepare_cached(sql)?;
+        Ok(select.query_row([], |row| Ok(decode_row(row))).optional()?.flatten())
+    }
+
+    /// Returns the cursor from which a new run starts.
+    fn read_row(connection: &Connection) -> rusqlite::Result<Self> {
+        let mut cursor = match Self::decode_row(connection)? {
             Some(cursor) => cursor,
             None => {
                 tracing::warn!(
@@ -69,6 +75,12 @@ impl PrintCursor {
         let sql = "REPLACE INTO print_cursor (rowid, record) VALUES (1, ?1)";
         connection.prepare_cached(sql)?.execute([record]).map(drop)
     }
+}
+
+/// Returns the highest sequence whose output has started, or 0 if that is unknown.
+pub(super) fn read_last_printed_sequence(connection: &Connection) -> rusqlite::Result<u64> {
+    let cursor = PrintCursor::decode_row(connection)?.unwrap_or_default();
+    Ok(cursor.sequence.max(cursor.unsynced_end))
 }
 
 /// Converts the table of format version 3, which has no checksum. Versions 1 and 2 did not record
@@ -203,15 +215,16 @@ impl Inbox {
         mut print: impl FnMut(&StoredTip, bool) -> Result<(), E>,
         sync_output: impl Fn() -> Result<(), E>,
     ) -> Result<(), E> {
+        let current_hour = get_current_hour();
         // An hour in the future is that of a wrong clock, so the tip's age is unknown.
-        let sql = "SELECT sequence FROM tips
-                   WHERE long_tip_id IS NOT NULL AND (received_at + ?1 <= ?2 OR received_at > ?2)";
-        let mut sequences: Vec<u64> = self.run(|connection| {
-            let times = [PART_TIMEOUT_SECONDS, get_current_hour()];
-            connection.prepare_cached(sql)?.query_map(times, |row| row.get(0))?.collect()
-        })?;
-        sequences.sort();
-        for sequence in sequences {
+        let is_abandoned = |tip: &StoredTip| {
+            let age = current_hour.checked_sub(tip.received_at);
+            !tip.is_damaged
+                && tip.missing_part_count > 0
+                && age.is_none_or(|age| age >= PART_TIMEOUT_SECONDS)
+        };
+        // Reading a damaged tip requests it again.
+        for sequence in self.run(|connection| list_incomplete_tips(connection))? {
             let [start_digest, end_digest] =
                 [false, true].map(|is_end| hash_print_event(sequence, is_end));
             if self.run(|connection| self.has_digest(connection, end_digest))? {
@@ -220,8 +233,7 @@ impl Inbox {
             let insert_digest = |digest| {
                 self.run_transaction(|transaction| self.insert_digest(transaction, digest))
             };
-            let is_incomplete = |tip: &StoredTip| !tip.is_damaged && tip.missing_part_count > 0;
-            if let Some(tip) = self.read_tips(&[sequence])?.pop().filter(is_incomplete) {
+            if let Some(tip) = self.read_tips(&[sequence])?.pop().filter(is_abandoned) {
                 let may_repeat = !insert_digest(start_digest)?;
                 print(&tip, may_repeat || self.may_be_printed_elsewhere(sequence)?)?;
                 sync_output()?;

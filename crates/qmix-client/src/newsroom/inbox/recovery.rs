@@ -9,6 +9,7 @@ use rusqlite::backup::Backup;
 use rusqlite::{Connection, ErrorCode, Row};
 
 use super::encryption::{blind_digest, decode_columns};
+use super::long_tips::list_incomplete_tips;
 use super::missing_entries::{move_entries, request_entries};
 use super::print_cursor::{UNKNOWN_REPEAT_END, mark_repeats_through};
 use super::replies::mark_pending_replies_as_posting;
@@ -35,22 +36,26 @@ const RESTORE_REDUNDANT_ROWS: &str = "
     INSERT INTO data_key_copy SELECT * FROM data_key WHERE NOT EXISTS (SELECT 1 FROM data_key_copy);
     INSERT INTO reply_revision SELECT 0 WHERE NOT EXISTS (SELECT 1 FROM reply_revision);";
 
+const IS_INVALID_KEY: &str =
+    "length(CAST(network AS BLOB)) != 32 OR length(CAST(sealing_key AS BLOB)) != 32";
+
 /// The next follower adds a lost key again, perhaps under the `key_id` of another. So it must find no
 /// cursor, and the threads count as those of a key that the inbox has never had.
 fn forget_lost_keys(target: &Connection) -> rusqlite::Result<()> {
     let is_lost = "key_id NOT IN (SELECT key_id FROM keys)";
     target.execute_batch(&format!(
-        "DELETE FROM keys
-         WHERE length(CAST(network AS BLOB)) != 32 OR length(CAST(sealing_key AS BLOB)) != 32;
+        "DELETE FROM keys WHERE {IS_INVALID_KEY};
          DELETE FROM cursors WHERE {is_lost}; DELETE FROM rescan_cursors WHERE {is_lost};
          UPDATE threads SET key_id = {UNKNOWN_KEY_ID} WHERE {is_lost}"
     ))
 }
 
 impl Inbox {
-    /// Fails if a complete tip is damaged or a tip is lost, and requests those again. It reads every tip.
+    /// Fails if a tip is damaged or lost, and requests those again. It reads every tip.
     pub fn verify_tips(&self) -> Result<(), NewsroomError> {
-        self.visit_tips(|_| Ok(()))
+        let result = self.visit_tips(|_| Ok(()));
+        let sequences = self.run(|connection| list_incomplete_tips(connection));
+        result.and(sequences.and_then(|sequences| self.visit_selected_tips(&sequences, |_| Ok(()))))
     }
 
     /// Fails if damage has removed or renumbered a tip whose sequence is above `after`.
@@ -117,9 +122,14 @@ pub(in crate::newsroom) fn repair_copy(
     copy: &mut Connection,
     cipher: Option<&Cipher>,
 ) -> rusqlite::Result<Option<String>> {
-    let Some(damage) = find_damage(copy)? else {
-        return migrate_database(copy, cipher).map(|()| None);
-    };
+    let mut damage = find_damage(copy)?;
+    if damage.is_none() {
+        migrate_database(copy, cipher)?;
+        // SQLite's check accepts a damaged header whose lengths still add up.
+        let sql = format!("SELECT 1 FROM keys WHERE {IS_INVALID_KEY}");
+        damage = copy.prepare(&sql)?.exists([])?.then(|| "a key has the wrong length".into());
+    }
+    let Some(damage) = damage else { return Ok(None) };
     let target = rebuild_in_memory(copy, cipher)?;
     Backup::new(&target, copy)?.run_to_completion(i32::MAX, Duration::ZERO, None)?;
     Ok(Some(damage))
@@ -212,7 +222,7 @@ pub(in crate::newsroom) fn mark_as_restored(copy: &Connection) -> rusqlite::Resu
 }
 
 /// Makes the numbers that a lost inbox has printed unknown, so that none names another tip.
-fn skip_numbers(connection: &Connection) -> rusqlite::Result<()> {
+pub(super) fn skip_numbers(connection: &Connection) -> rusqlite::Result<()> {
     let skipped_count = rand::random_range(SKIPPED_STEP_COUNTS) * NUMBER_STEP;
     for table in ["tips", "threads", "replies"] {
         let sql = "INSERT INTO sqlite_sequence SELECT ?1, 0

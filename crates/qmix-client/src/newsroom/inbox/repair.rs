@@ -3,16 +3,21 @@
 use std::collections::HashMap;
 
 use rusqlite::types::Value;
-use rusqlite::{Connection, Params, Row, ToSql, params, params_from_iter};
+use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql, params, params_from_iter};
 
 use super::Inbox;
-use super::print_cursor::UNKNOWN_REPEAT_END;
-use super::recovery::skip_unreadable_row;
+use super::print_cursor::{UNKNOWN_REPEAT_END, read_last_printed_sequence};
+use super::recovery::{skip_numbers, skip_unreadable_row};
 use super::salvage::copy_value;
 use super::schema::{
     APPLICATION_ID, BLOCK_SEQUENCE_COUNT, FORMAT_VERSION, migrate_database, read_format,
 };
+use super::tips::read_last_sequence;
 use crate::newsroom::NewsroomError;
+
+/// Only these texts of the integrity check tell a failed read from wrong bytes. Both have the same error code.
+const READ_ERROR_FINDINGS: [&str; 3] =
+    ["unable to get the page", "failed to get page", "Failed to read ptrmap"];
 
 /// Runs `sql`, which changes rows of `sqlite_schema`, and returns their number.
 fn edit_schema(
@@ -72,13 +77,28 @@ pub(super) fn repair_schema(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch("PRAGMA writable_schema = RESET").and(result)
 }
 
-/// Returns whether the structure of `table` is damaged, or a row meets the condition `is_invalid`.
+/// Returns whether the structure of `table` is damaged, or a row meets the condition `is_invalid`. A
+/// read error shows no damage, since it may be temporary.
 fn is_damaged(connection: &Connection, table: &str, is_invalid: &str) -> rusqlite::Result<bool> {
     let sql = format!(
-        "SELECT 1 FROM pragma_integrity_check('{table}') WHERE integrity_check != 'ok'
-         UNION ALL SELECT 1 FROM {table} WHERE {is_invalid}"
+        "SELECT integrity_check FROM pragma_integrity_check('{table}') WHERE integrity_check != 'ok'
+         UNION ALL SELECT 'invalid row' FROM {table} WHERE {is_invalid}"
     );
-    Ok(skip_unreadable_row(connection.prepare(&sql)?.exists([]))?.unwrap_or(true))
+    let result = connection.prepare(&sql)?.query_row([], |row| row.get::<_, String>(0)).optional();
+    let is_damage =
+        |finding: String| !READ_ERROR_FINDINGS.iter().any(|text| finding.contains(text));
+    Ok(skip_unreadable_row(result)?.is_none_or(|finding| finding.is_some_and(is_damage)))
+}
+
+/// Returns the last printed sequence if the counter of tips is below it.
+fn find_counter_damage(snapshot: &Connection) -> rusqlite::Result<Option<u64>> {
+    let printed_sequence = read_last_printed_sequence(snapshot)?;
+    let counter = match read_last_sequence(snapshot) {
+        Err(error @ rusqlite::Error::SqliteFailure(..)) => return Err(error),
+        // The value may be negative, or no integer.
+        result => result.unwrap_or(0),
+    };
+    Ok((counter < printed_sequence).then_some(printed_sequence))
 }
 
 impl Inbox {
@@ -107,6 +127,31 @@ impl Inbox {
             if let Err(error) = self.replace_damaged_table(table, is_invalid, fill) {
                 tracing::warn!("the table {table} is not repaired: {error}");
             }
+        }
+        self.repair_tip_counter();
+    }
+
+    /// No checksum covers the counter, and `fetch` would omit each new tip whose sequence it has passed.
+    pub(super) fn repair_tip_counter(&self) {
+        let repair = || {
+            let damage = self.run(|connection| find_counter_damage(&*connection.transaction()?))?;
+            if damage.is_none() {
+                return Ok(());
+            }
+            self.run_transaction(|transaction| {
+                // Another process may have repaired it meanwhile.
+                let Some(sequence) = find_counter_damage(transaction)? else { return Ok(()) };
+                transaction.execute("DELETE FROM sqlite_sequence WHERE name = 'tips'", [])?;
+                transaction
+                    .execute("INSERT INTO sqlite_sequence VALUES ('tips', ?1)", [sequence])?;
+                tracing::warn!(
+                    "the inbox's counter of tips was damaged, so the next numbers are higher"
+                );
+                skip_numbers(transaction)
+            })
+        };
+        if let Err(error) = repair() {
+            tracing::warn!("the inbox's counter of tips is not checked: {error}");
         }
     }
 

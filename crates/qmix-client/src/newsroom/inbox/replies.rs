@@ -114,8 +114,10 @@ impl Inbox {
             1..=MAX_REPLY_TEXT_BYTES => {}
             length => return Err(ReplyRefusal::TooLong(length).into()),
         }
-        let reply =
-            self.run_transaction(|transaction| self.insert_reply(transaction, sequence, text))?;
+        let network = self.read_network()?;
+        let reply = self.run_transaction(|transaction| {
+            self.insert_reply(transaction, network, sequence, text)
+        })?;
         if matches!(reply, Err(ReplyRefusal::InvalidReplyKey(_)))
             && let Err(error) = self.verify_reply_keys()
         {
@@ -128,6 +130,7 @@ impl Inbox {
     fn insert_reply(
         &self,
         transaction: &Connection,
+        network: Option<Digest>,
         sequence: u64,
         text: String,
     ) -> rusqlite::Result<Result<StoredReply, ReplyRefusal>> {
@@ -138,7 +141,8 @@ impl Inbox {
             return Ok(Err(ReplyRefusal::NoReplyKey(sequence)));
         };
         // A damaged tip may name the thread of another source.
-        let sealed = self.seal_reply(transaction, thread_id, &text)?.filter(|_| !tip.is_damaged);
+        let sealed =
+            self.seal_reply(transaction, network, thread_id, &text)?.filter(|_| !tip.is_damaged);
         let Some(sealed) = sealed else { return Ok(Err(ReplyRefusal::InvalidReplyKey(sequence))) };
         let sql = "SELECT max(coalesce(first_sequence, sequence)) FROM tips WHERE thread_id = ?1";
         let after_sequence = transaction.query_row(sql, [thread_id], |row| row.get(0))?;
@@ -163,12 +167,11 @@ impl Inbox {
     fn seal_reply(
         &self,
         transaction: &Connection,
+        network: Option<Digest>,
         thread_id: u64,
         text: &str,
     ) -> rusqlite::Result<Option<SealedReply>> {
         let Some(reply_key) = self.read_reply_key(transaction, thread_id)? else { return Ok(None) };
-        let sql = "SELECT CAST(network AS BLOB) FROM keys";
-        let network = transaction.query_row(sql, [], |row| row.get(0).map(Digest)).optional()?;
         Ok(network.and_then(|network| {
             SealedReply::seal(&mut rand::rng(), network, &reply_key, text.as_bytes()).ok()
         }))

@@ -14,7 +14,7 @@ use super::salvage::Scan;
 use super::threads::{UNKNOWN_KEY_ID, find_thread, hash_thread};
 use crate::newsroom::NewsroomError;
 
-/// The stored digest of a thread, and its reply key if that is intact.
+/// The digest of a thread, and its reply key if that is intact.
 type ThreadRow = ([u8; 32], Option<[u8; 32]>);
 
 /// Gives the tips of the rebuilt `target` their threads back, by the index of the damaged `source`.
@@ -57,9 +57,22 @@ impl Inbox {
         transaction: &Connection,
         thread_id: u64,
     ) -> rusqlite::Result<Option<ThreadRow>> {
-        let sql = "SELECT digest, record FROM threads WHERE thread_id = ?1";
-        let read_row =
-            |row: &Row| Ok((row.get(0).unwrap_or_default(), self.decode_record(row.get_ref(1)?)));
+        let sql = "SELECT digest, record, key_id FROM threads WHERE thread_id = ?1";
+        let read_row = |row: &Row| {
+            let (stored, reply_key) =
+                (row.get(0).unwrap_or_default(), self.decode_record(row.get_ref(1)?));
+            let computed = (row.get(2).ok().zip(reply_key))
+                .map(|(key_id, reply_key)| self.compute_thread_digest(key_id, reply_key));
+            // The stored digest is damaged if the index has that of the checksummed reply key for this row.
+            match computed {
+                Some(digest)
+                    if digest != stored && find_thread(transaction, digest)? == Some(thread_id) =>
+                {
+                    Ok((digest, reply_key))
+                }
+                _ => Ok((stored, reply_key)),
+            }
+        };
         transaction.prepare_cached(sql)?.query_row([thread_id], read_row).optional()
     }
 

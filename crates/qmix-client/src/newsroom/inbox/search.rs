@@ -44,6 +44,7 @@ struct BlockVersion {
 struct TipRow {
     sequence: u64,
     is_read: bool,
+    /// `None` if the row is unreadable, and empty if no text was requested.
     body: Option<Vec<u8>>,
 }
 
@@ -71,12 +72,12 @@ impl Block {
     fn build(inbox: &Inbox, rows: Vec<TipRow>, has_text: bool) -> Self {
         let mut text = Vec::with_capacity(count_body_bytes(&rows));
         let build_entry = |TipRow { sequence, is_read, body }| {
-            let start = text.len();
+            let (start, has_body) = (text.len(), body.is_some());
             let columns = body.and_then(|body| inbox.decode_columns(TipId([0; 16]), body));
             if let Some((_, body)) = &columns {
                 text.extend_from_slice(fold_text(&transcode_body(body)).as_bytes());
             }
-            let is_unreadable = has_text && columns.is_none();
+            let is_unreadable = !has_body || (has_text && columns.is_none());
             Entry { sequence, is_read, is_unreadable, text_range: (start, text.len()) }
         };
         let entries = rows.into_iter().map(build_entry).collect();
@@ -227,7 +228,10 @@ impl Inbox {
         needs_text: bool,
     ) -> Result<BlockSource, NewsroomError> {
         let cached = self.search_cache.lock_blocks().get(&version).cloned();
-        if let Some(block) = cached.filter(|block| block.text.is_some() || !needs_text) {
+        // A read error may have ended since, and an intact tip must not match every query.
+        if let Some(block) = cached.filter(|block| block.text.is_some() || !needs_text)
+            && !block.entries.iter().any(|entry| entry.is_unreadable)
+        {
             return Ok(BlockSource::Cached(block));
         }
         let (first, last) = (get_block_start(version.last_sequence), version.last_sequence);
@@ -240,8 +244,7 @@ impl Inbox {
                 body: row.get_ref(2)?.as_bytes().ok().map(Vec::from),
             })
         };
-        let columns =
-            if needs_text { "sequence, is_read, body" } else { "sequence, is_read, NULL" };
+        let columns = if needs_text { "sequence, is_read, body" } else { "sequence, is_read, x''" };
         let sql = format!(
             "SELECT {columns} FROM tips WHERE sequence BETWEEN ?1 AND ?2 ORDER BY sequence DESC"
         );

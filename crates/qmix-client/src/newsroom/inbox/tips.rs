@@ -87,10 +87,13 @@ impl Inbox {
         range: PageRange,
         tips: &[OpenedTip],
     ) -> Result<usize, NewsroomError> {
+        self.repair_tip_counter();
         match self.commit_range(range, tips) {
             // SQLite refuses every write in a transaction that has read a damaged row.
             Err(NewsroomError::DamagedDatabase { .. }) => {
-                Self { skips_thread_rows: true, ..self.clone() }.commit_range(range, tips)
+                let unreadable_sequences = Some(self.request_unreadable_parts().into());
+                Self { skips_thread_rows: true, unreadable_sequences, ..self.clone() }
+                    .commit_range(range, tips)
             }
             result => result,
         }
