@@ -6,6 +6,7 @@ mod cover;
 mod detectors;
 mod erasure;
 mod group;
+mod member_clock;
 #[path = "../formats/member_configs.rs"]
 mod member_configs;
 mod mirror;

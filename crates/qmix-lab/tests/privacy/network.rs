@@ -12,7 +12,7 @@ use qmix::devnet::{NetworkSpec, get_mailbox_name};
 use qmix_client::config::{ClientConfig, DirectoryLocation};
 use qmix_client::directory::RELAY_FILE_PATH;
 use qmix_client::files::write_public_file;
-use qmix_client::source::{Source, Tip};
+use qmix_client::source::{Source, Timing, Tip};
 use qmix_protocol::CascadeId;
 use qmix_protocol::api::{MemberStatus, RefusalReason};
 use qmix_protocol::directory::CascadeState;
@@ -21,6 +21,8 @@ use qmix_relay::{Environment, Relay, RelayConfig, RelayHandle};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+
+use crate::member_clock::MemberClock;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// The mirror has one file for the victim, one for other sources, and one for each cascade's relays.
@@ -51,6 +53,8 @@ pub struct Network {
     tasks: JoinSet<anyhow::Result<()>>,
     pub relays: Vec<RelayHandle>,
     pub hooks: Arc<Hooks>,
+    pub clock: Arc<MemberClock>,
+    pub source_timing: Timing,
     pub spec: NetworkSpec,
     pub directory: Directory,
     config: ClientConfig,
@@ -89,6 +93,8 @@ impl Network {
             tasks: JoinSet::new(),
             relays: Vec::new(),
             hooks: Arc::new(Hooks { has_gossip, health_request_count: Arc::default() }),
+            clock: Arc::default(),
+            source_timing: Timing::DIRECT,
             directory: spec.build_directory(&addresses),
             config: spec.write_files(root.path(), &addresses, &spec.list_relays()).unwrap(),
             spec,
@@ -98,7 +104,7 @@ impl Network {
         for id in network.spec.list_relays() {
             let mut config = RelayConfig::load(&id.get_config_path(network.root.path())).unwrap();
             config.network.directory = network.get_location(CASCADES[id.cascade as usize]);
-            let hooks = network.hooks.clone();
+            let (hooks, clock) = (network.hooks.clone(), network.clock.clone());
             let count = hooks.health_request_count.clone();
             let production = Environment::new(&config);
             let environment = Environment {
@@ -107,6 +113,7 @@ impl Network {
                     (production.check_health)(relay, address)
                 }),
                 build_router: Arc::new(move |relay| hooks.build_router(relay)),
+                build_member: Arc::new(move |member, _| clock.clone().wrap_member(member)),
                 ..production
             };
             let relay = Relay::start(environment, config).await.unwrap();
@@ -137,7 +144,8 @@ impl Network {
 
     pub async fn open_source(&self, reader: &str) -> Source {
         let directory = self.get_location(reader);
-        Source::open(&ClientConfig { directory, cache: None, ..self.config.clone() }).await.unwrap()
+        let config = ClientConfig { directory, cache: None, ..self.config.clone() };
+        Source::open(&config).await.unwrap().with_timing(self.source_timing)
     }
 
     /// Returns the cascade that saved the tip.

@@ -1,11 +1,12 @@
 //! Counts the senders of each batch while the epoch or the set of active cascades changes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use qmix_client::buckets::{BucketReader, ExitGroup};
-use qmix_client::source::{SendError, VerifiedEpoch};
+use qmix_client::source::{SendError, Timing, VerifiedEpoch};
 use qmix_crypto::{SealContext, TipId, open_entries, seal_tip};
 use qmix_protocol::directory::CascadeState::{self, Active, Draining, Standby};
 use qmix_protocol::directory::Parameters;
@@ -13,13 +14,24 @@ use qmix_protocol::{BatchNumber, CascadeId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::network::{CASCADES, Network, OTHER_SOURCES, TIMEOUT, VICTIM, is_accepting};
+use crate::network::{CASCADES, Network, OTHER_SOURCES, TIMEOUT, VICTIM, is_accepting, wait_until};
 
 const TIPS_PER_SECOND: u32 = 20;
 const DURATION_SECONDS: u32 = 40;
 /// Exceeds the time for which a saved packet waits for its batch.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
 const VICTIM_BODY: &[u8] = b"victim";
+/// Exceeds the time for which a gateway collects the packets of one block.
+const BLOCK_DELAY: Duration = Duration::from_millis(500);
+/// No answer is late, so each source chooses its cascade by the answers alone, and posts once.
+const UNHEDGED: Timing = Timing {
+    health_hedge_delay: TIMEOUT,
+    health_timeout: TIMEOUT,
+    post_hedge_delay: TIMEOUT,
+    hedge_budget: TIMEOUT,
+    request_timeout: TIMEOUT,
+    ..Timing::DIRECT
+};
 
 /// Returns the number of other sources' tips and of the victim's in `cascade`, by epoch and batch. A pause
 /// of `BATCH_TIMEOUT` ends the count only once the batches so far satisfy `is_complete`.
@@ -55,18 +67,49 @@ fn sum_counts(counts: &[(usize, usize)]) -> (usize, usize) {
     counts.iter().fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
 }
 
-/// Saves the victim's packet for `epoch` of cascade 0, and then 40 tips. Returns how many of those share
-/// the victim's batch, and how many its epoch.
-async fn count_senders_after_victim(
-    network: &Arc<Network>,
-    epoch: &VerifiedEpoch,
-) -> (usize, usize) {
-    assert!(post_victim_packet(network, epoch).await);
-    let tips = generate_load(network, 2).await;
-    let expected_counts = (tips.iter().filter(|&&(cascade, _)| cascade == 0).count(), 1);
+/// Starts two active cascades whose batches close by time, for sources with the timing [`UNHEDGED`].
+async fn start_unhedged_network() -> Network {
+    let parameters = Parameters { min_batch_size: 200, ..Parameters::default() };
+    let mut network = Network::start_with_parameters(&[Active, Active], true, parameters).await;
+    network.source_timing = UNHEDGED;
+    network
+}
+
+/// Runs `posts` while the members' clock is paused. Advances it by `BLOCK_DELAY` once the gateways have
+/// `packet_count` more packets, so that those get their receipts.
+async fn run_posts<T>(network: &Network, packet_count: u32, posts: impl Future<Output = T>) -> T {
+    let count_submissions = || network.clock.submission_count.load(SeqCst);
+    let expected_count = count_submissions() + packet_count as usize;
+    let close_blocks = async {
+        wait_until(async || count_submissions() >= expected_count).await;
+        network.clock.advance_time(BLOCK_DELAY);
+    };
+    tokio::join!(posts, close_blocks).0
+}
+
+/// Saves the victim's packet for `epoch` of cascade 0, and 40 tips 2 s later by the members' clock, however
+/// long the sources take. Returns how many of those share the victim's batch.
+async fn count_senders_after_victim(network: &Arc<Network>, epoch: &VerifiedEpoch) -> usize {
+    const LOAD_SECONDS: u32 = 2;
+    network.clock.is_paused.store(true, SeqCst);
+    assert!(run_posts(network, 1, post_victim_packet(network, epoch)).await);
+    network.clock.advance_time(Duration::from_secs(LOAD_SECONDS.into()) - BLOCK_DELAY);
+    for cascade in 0..2 {
+        network.wait_for_members(cascade, is_accepting).await;
+    }
+    let load = generate_load(network, LOAD_SECONDS);
+    let tips = run_posts(network, TIPS_PER_SECOND * LOAD_SECONDS, load).await;
+    network.clock.is_paused.store(false, SeqCst);
+    verify_delivery(network, tips.iter().filter(|&&(cascade, _)| cascade == 0).count()).await
+}
+
+/// Requires that epoch 0 of cascade 0 delivers the victim's tip in its first batch, and `tip_count` other
+/// tips. Returns how many of those are in that batch.
+async fn verify_delivery(network: &Network, tip_count: usize) -> usize {
+    let expected_counts = (tip_count, 1);
     let counts = count_senders(network, 0, |counts| sum_counts(counts) == expected_counts).await;
     assert_eq!((sum_counts(&counts[0]), counts[0][0].1), (expected_counts, 1));
-    (counts[0][0].0, expected_counts.0)
+    counts[0][0].0
 }
 
 /// Posts what a source builds if its gateway repeats an old health answer for `epoch`. Returns
@@ -109,12 +152,10 @@ async fn late_packet_is_excluded_from_a_deactivated_cascade() {
 async fn sources_that_get_a_version_before_the_relays_stay_in_a_draining_cascade() {
     // The control is a version that skips the draining state.
     for state in [Draining, Standby] {
-        let parameters = Parameters { min_batch_size: 200, ..Parameters::default() };
-        let network = Network::start_with_parameters(&[Active, Active], true, parameters).await;
-        let network = Arc::new(network);
+        let network = Arc::new(start_unhedged_network().await);
         let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
         network.publish_version(2, &[state, Active], &[OTHER_SOURCES]);
-        let (sender_count, _) = count_senders_after_victim(&network, &epoch).await;
+        let sender_count = count_senders_after_victim(&network, &epoch).await;
         let expected_counts = if state == Draining { 5..=35 } else { 0..=0 };
         assert!(expected_counts.contains(&sender_count), "{state:?}: {sender_count} of 40 senders");
     }
@@ -125,8 +166,7 @@ async fn refusing_cascades_do_not_reduce_the_share_of_a_draining_cascade() {
     // The 46 added cascades refuse, like closed ones or ones whose relays lack the activation.
     let mut sender_counts = Vec::new();
     for state in [Draining, Active] {
-        let parameters = Parameters { min_batch_size: 200, ..Parameters::default() };
-        let mut network = Network::start_with_parameters(&[Active, Active], true, parameters).await;
+        let mut network = start_unhedged_network().await;
         let mut states = vec![Draining, Active];
         for id in 2..48 {
             let mut cascade = network.directory.cascades[1].clone();
@@ -134,10 +174,16 @@ async fn refusing_cascades_do_not_reduce_the_share_of_a_draining_cascade() {
             network.directory.cascades.push(cascade);
             states.push(state);
         }
-        let network = Arc::new(network);
         let epoch = network.open_source(VICTIM).await.check_cascade(CascadeId(0)).await.unwrap();
         network.publish_version(2, &states, &[OTHER_SOURCES]);
-        sender_counts.push(count_senders_after_victim(&network, &epoch).await.1);
+        assert!(post_victim_packet(&network, &epoch).await);
+        // A source makes up to 92 connections, so concurrent ones would delay the relays' heartbeats.
+        let mut sender_count = 0;
+        for _ in 0..40 {
+            sender_count += usize::from(network.send_tip(OTHER_SOURCES).await == 0);
+        }
+        verify_delivery(&network, sender_count).await;
+        sender_counts.push(sender_count);
     }
     println!("{sender_counts:?} of 40 senders");
     assert!(sender_counts.iter().all(|&count| count >= 8), "expected about 20 of 40 senders");
