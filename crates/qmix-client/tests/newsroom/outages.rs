@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use qmix_client::newsroom::{Follower, FollowerMonitor};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -16,15 +16,17 @@ async fn wait_for_batch(monitor: &FollowerMonitor, batch: u64) {
     }
 }
 
-/// Gives all members but one the address of the result, which never answers.
-async fn silence_three_members(group: &MockExitGroup) -> TcpListener {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+/// Gives all members but one the address of the result, which refuses connections unless it listens.
+/// While it exists, no other test's group gets its port.
+fn redirect_three_members(group: &MockExitGroup) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     group.modify_directory(|directory| {
         for relay in &mut directory.cascades[0].groups[0][1..] {
-            relay.public_address = listener.local_addr().unwrap().to_string();
+            relay.public_address = socket.local_addr().unwrap().to_string();
         }
     });
-    listener
+    socket
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -32,7 +34,7 @@ async fn new_batches_from_one_member_do_not_delay_the_report_of_an_outage() {
     const BATCH_COUNT: usize = 150;
     let group = MockExitGroup::start(&vec![build_entries(4, 0); BATCH_COUNT]).await;
     // Unlike a silent member, one that refuses connections delays no page.
-    drop(silence_three_members(&group).await);
+    let _socket = redirect_three_members(&group);
     let (workspace, hidden_count) = (Workspace::new(), &group.requests.hidden_batch_count);
     hidden_count.send_replace(BATCH_COUNT - 1);
     let follower = group.start_follower(Follower::start_download, &workspace.inbox);
@@ -53,7 +55,7 @@ async fn new_batches_from_one_member_do_not_delay_the_report_of_an_outage() {
 #[tokio::test(flavor = "multi_thread")]
 async fn members_that_never_answer_are_asked_for_pages_last() {
     let group = MockExitGroup::start(&[(); 8].map(|()| build_entries(1, 1))).await;
-    let _listener = silence_three_members(&group).await;
+    let _listener = redirect_three_members(&group).listen(1024).unwrap();
     let workspaces = [(); 12].map(|()| Workspace::new());
     let download = async |workspace: &Workspace| {
         let follower = group.start_follower(Follower::start_download, &workspace.inbox);

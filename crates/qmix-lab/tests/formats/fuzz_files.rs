@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
 
 use bytes::Bytes;
 use qmix::authority::{read_descriptor, read_newsroom_list, write_descriptor};
@@ -27,6 +26,7 @@ use tempfile::TempDir;
 use crate::mutation::{Mutator, scale_rounds};
 use crate::samples::{
     ENTRY_RELAY, EXIT_RELAY, Network, build_spec, copy_directory, get_sample_directory, list_files,
+    wait_until_unlocked,
 };
 
 /// Replaces the content of `target` with that of `source`, and mutates one of its files.
@@ -104,8 +104,7 @@ async fn bucket_store_serves_no_altered_page() {
         assert!(!alarms.iter().any(|alarm| alarm.contains("panic")), "round {round}: {alarms:?}");
         drop(connection);
         relay.run_until(async {}).await.unwrap();
-        // The closed connections release the data directory.
-        tokio::time::sleep(Duration::from_millis(10)).await;
+        wait_until_unlocked(&id.get_data_directory(network.root.path())).await;
     }
     assert!(page_count > 0);
 }

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::samples::{TIMEOUT, build_spec};
+use crate::samples::{TIMEOUT, build_spec, wait_until_unlocked};
 
 const MEMBER_COUNT: u8 = 4;
 /// Exceeds two of the intervals at which a relay retries its members.
@@ -76,10 +76,7 @@ impl Group {
 
     async fn start_relay(&self, member: u8) -> anyhow::Result<RunningRelay> {
         let config = RelayConfig::load(&get_relay_id(member).get_config_path(self.root.path()))?;
-        // The connections of a stopped relay hold its lock for a moment.
-        let lock_path = config.data_directory.join("lock");
-        wait_until(|| fs::File::open(&lock_path).ok().is_none_or(|file| file.try_lock().is_ok()))
-            .await;
+        wait_until_unlocked(&config.data_directory).await;
         let relay = Relay::start(Environment::new(&config), config).await?;
         let (handle, (shutdown, receiver)) = (relay.get_handle(), oneshot::channel());
         let task = tokio::spawn(relay.run_until(async { receiver.await.unwrap_or_default() }));

@@ -48,6 +48,17 @@ pub fn copy_directory(source: &Path, target: &Path) {
     }
 }
 
+/// The connections of a stopped relay hold the lock of its `data_directory` until their tasks end.
+pub async fn wait_until_unlocked(data_directory: &Path) {
+    let path = data_directory.join("lock");
+    let poll = async {
+        while fs::File::open(&path).is_ok_and(|file| file.try_lock().is_err()) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TIMEOUT, poll).await.expect("the stopped relay releases its lock");
+}
+
 pub struct Network {
     pub root: TempDir,
     pub client_config: ClientConfig,

@@ -317,6 +317,10 @@ impl Network {
 }
 
 pub async fn start_probed_relay(config: RelayConfig, links: LinkSettings) -> (Relay, Arc<Probe>) {
+    // The connections of a stopped relay hold the lock until their tasks end.
+    let lock_path = config.data_directory.join("lock");
+    let is_locked = || std::fs::File::open(&lock_path).is_ok_and(|file| file.try_lock().is_err());
+    wait_until("the lock of data_directory", || !is_locked()).await;
     let probe = Arc::<Probe>::default();
     let environment = probe.build_environment(Environment::new(&config), links);
     (Relay::start(environment, config).await.unwrap(), probe)

@@ -1,6 +1,8 @@
 //! A network that is set up with the operators' commands alone.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::net::UdpSocket;
 use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,20 +13,34 @@ use tempfile::TempDir;
 
 use crate::support::{assert_exit_code, create_command, wait_until};
 
+/// Below the range from which the kernel assigns ports.
+const SUBNET_LOCK_PORT: u16 = 7399;
+
 /// Each party has its own subdirectory of the root, and all paths in commands are relative to it.
 pub struct Operators {
     pub root: TempDir,
     pub has_started_relay: AtomicBool,
     /// Each relay has its own loopback address, so all use the default ports.
     subnet: String,
+    _subnet_lock: UdpSocket,
+}
+
+/// Returns the prefix of a loopback subnet, and a socket that keeps other tests from choosing it.
+fn reserve_subnet() -> (String, UdpSocket) {
+    loop {
+        let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+        match UdpSocket::bind(format!("{subnet}.254:{SUBNET_LOCK_PORT}")) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+            result => return (subnet, result.unwrap()),
+        }
+    }
 }
 
 impl Operators {
     /// Creates three authority keys, of which two must sign.
     pub fn new(url: &str) -> Self {
-        let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
-        let operators =
-            Self { root: TempDir::new().unwrap(), has_started_relay: false.into(), subnet };
+        let (root, (subnet, _subnet_lock)) = (TempDir::new().unwrap(), reserve_subnet());
+        let operators = Self { root, has_started_relay: false.into(), subnet, _subnet_lock };
         let keys = [0, 1, 2].map(|index| {
             operators.run(&format!("authority keygen --key signer-{index}/secret.key"))
         });
