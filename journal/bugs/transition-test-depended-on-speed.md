@@ -13,7 +13,7 @@ The first test pauses the members' clock, so the 40 tips arrive 2 s after the vi
 sends its tips in turn. The numbers of sources and the limits are unchanged.
 
 **Check.** Both fail if sources ignore draining cascades. The second also fails if they ask only one random draining cascade, as they
-once did: 0 of 40 senders.
+once did: 0 of 40 senders. Each passes in 12 copies on two cores.
 
 **What remains.** The second fails with a probability of 4 in 100,000, since each of its two rounds needs 8 of 40 random choices. Like
 every test of real relays, both fail if the relays stall for several seconds.
