@@ -28,6 +28,7 @@ mod replies;
 mod retention;
 mod routes;
 mod running_operations;
+mod shortage;
 mod skipped;
 mod state;
 mod status;
@@ -67,6 +68,7 @@ use outputs::{OutputDirectory, OutputFile};
 use replies::Replies;
 use retention::RetainedFiles;
 use running_operations::RunningOperations;
+use shortage::ShortageMarker;
 use state::State;
 
 const READ_THREAD_COUNT: usize = 8;
@@ -146,6 +148,7 @@ pub struct BucketStore {
     limits: Limits,
     outputs: OutputDirectory,
     retained_files: RetainedFiles,
+    shortage: ShortageMarker,
     floor_history: FloorHistory,
     backlog: Backlog,
     archive: Option<Archive>,
@@ -215,6 +218,7 @@ impl BucketStore {
             outputs,
             retained_files: RetainedFiles::open(&path.join("retained"), file_reads.clone())?,
             file_reads,
+            shortage: ShortageMarker::load(path.join("space-shortage")),
             floor_history: FloorHistory::load(path.join("floor-history")),
             backlog,
             archive,

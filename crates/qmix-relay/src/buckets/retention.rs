@@ -21,6 +21,7 @@ use super::expiry_limit::UNLIMITED_BATCH;
 use super::outputs::{OutputFile, get_file_path, list_files};
 use super::refill::Purpose;
 use super::running_operations::RunningOperations;
+use super::shortage::ShortageMarker;
 use super::state::{BucketRange, Floors};
 use crate::storage::{Volume, create_directory};
 
@@ -65,6 +66,10 @@ impl RetainedFiles {
 
     pub fn count_bytes(&self) -> u64 {
         self.index.lock().byte_count
+    }
+
+    pub fn reset_evicted_batch(&self) {
+        self.index.lock().evicted_batch = BatchNumber(0);
     }
 
     /// A file with a future time counts as retained together with the next one that has none.
@@ -126,11 +131,15 @@ impl RetainedFiles {
         (horizon, last_batch): (SystemTime, BatchNumber),
         volume: &dyn Volume,
         reserved_bytes: u64,
+        shortage: &ShortageMarker,
         prepare_expiry: impl Fn(BatchNumber),
     ) -> Result<Option<SystemTime>> {
         let mut expiry_time = horizon;
         loop {
             let has_space = volume.measure_free_bytes()? >= reserved_bytes + self.count_bytes();
+            if !has_space {
+                shortage.set();
+            }
             match self.get_oldest_file() {
                 Some((batch, time)) if (time <= horizon && batch <= last_batch) || !has_space => {
                     if has_space {
@@ -215,6 +224,7 @@ impl BucketStore {
             (horizon, last_batch),
             &*self.volume,
             self.limits.reserved_bytes,
+            &self.shortage,
             keep_late_pages,
         )?;
         if horizon.is_none() {
@@ -237,7 +247,7 @@ impl BucketStore {
         {
             self.backlog.save_evicted_batch(evicted_batch)?;
         }
-        Ok(())
+        self.refill_after_shortage()
     }
 
     /// Copies the pages of the retained `batch` whose retention has not ended, because they were

@@ -166,6 +166,16 @@ impl Backlog {
         })
     }
 
+    /// Sets the evicted batch to 0. Returns false, and changes nothing, before the first refill or while an
+    /// expired release remains, which would delete the refilled pages.
+    pub fn reset_evicted_batch(&self) -> Result<bool> {
+        self.run_transaction(|connection| {
+            let update = "UPDATE evictions SET last_batch = 0
+                 WHERE NOT EXISTS (SELECT 1 FROM releases WHERE unix_seconds = 0)";
+            Ok(connection.execute(update, [])? > 0)
+        })
+    }
+
     /// Returns the batch up to which the archived objects of `bucket` have expired.
     pub fn get_expired_batch(&self, bucket: BucketIndex) -> Result<BatchNumber> {
         self.0.run_operation(|connection| {

@@ -24,3 +24,4 @@ mod retention;
 mod retention_faults;
 mod retention_refill;
 mod settled_floors;
+mod space_shortage;

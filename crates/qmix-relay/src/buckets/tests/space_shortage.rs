@@ -1,0 +1,74 @@
+//! Acknowledged data that a member has deleted for lack of space.
+
+use qmix_protocol::BatchNumber;
+use qmix_protocol::mailbox::ReadReply;
+
+use super::disk_losses::start_with_retained_files;
+use super::harness::Group;
+use crate::buckets::{BucketStore, LIMITS};
+
+fn set_free_bytes(group: &Group, byte_count: u64) {
+    *group.members[0].free_bytes.lock().unwrap() = Some(byte_count);
+}
+
+fn has_batch(store: &BucketStore) -> bool {
+    store.find_stored_batch(Default::default(), BatchNumber(1)).unwrap().is_some()
+}
+
+/// Leaves member 0 without space until it has deleted batch 1, and has saved that.
+async fn cause_shortage(group: &Group) {
+    set_free_bytes(group, 0);
+    let is_deleted = |store: &BucketStore| {
+        !has_batch(store) && store.backlog.get_evicted_batch().unwrap() == Some(BatchNumber(1))
+    };
+    group.wait_for_stores("the batch is deleted", [0], is_deleted).await;
+}
+
+async fn start_with_shortage() -> Group {
+    let mut group = start_with_retained_files(1).await;
+    group.stop_store(0).await;
+    group.limits.reserved_bytes = LIMITS.reserved_bytes;
+    group.start_store(0);
+    cause_shortage(&group).await;
+    group
+}
+
+async fn expect_refill(group: &Group) {
+    set_free_bytes(group, LIMITS.reserved_bytes * 3);
+    group.wait_for_stores("the batch is refilled", [0], has_batch).await;
+    group.wait_until_complete(0, 1).await;
+    group.expect_page(0, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batch_that_was_deleted_for_lack_of_space_is_refilled_also_after_a_restart() {
+    let mut group = start_with_shortage().await;
+    group.stop_store(0).await;
+    group.start_store(0);
+    expect_refill(&group).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refilled_page_that_was_deleted_for_lack_of_space_is_refilled_again() {
+    let group = start_with_shortage().await;
+    expect_refill(&group).await;
+    let is_released = |store: &BucketStore| {
+        store.backlog.get_usage().unwrap().values().any(|usage| usage.retained_bytes > 0)
+    };
+    group.wait_for_stores("the page is released", [0], is_released).await;
+    cause_shortage(&group).await;
+    expect_refill(&group).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn member_with_little_space_does_not_refill_what_it_has_deleted() {
+    let mut group = start_with_shortage().await;
+    group.wait_until_complete(0, 1).await;
+    set_free_bytes(&group, LIMITS.reserved_bytes * 3 / 2);
+    let store = group.stop_store(0).await;
+    store.delete_expired_data().unwrap();
+    drop(store);
+    group.start_store(0);
+    group.wait_until_complete(0, 1).await;
+    assert_eq!(group.read_first_page(0, 1).await, ReadReply::DeletedThrough(BatchNumber(1)));
+}

@@ -1,0 +1,18 @@
+# Seconds of low disk space ended a member's retention for good
+
+**Found.** A model tester of the core left each exit member with 3 GiB for 5 s, one at a time. Afterwards all seven were
+healthy and had 16 GiB, but a restored inbox got a gap instead of its tip.
+
+**Cause.** A deletion for lack of space raised the bound below which a member refills nothing, just as an expiry does.
+
+**Fix.** The store notes a shortage, in memory and as the empty file `space-shortage`. Once its free space exceeds twice the
+reserve plus twice the retained data, it resets the bound and refills like a member with a new disk. The factor keeps a member
+whose space stays short from refilling and deleting the same pages in turn. The peers' history of floors still expires the
+refilled pages.
+
+**Cost.** After a shortage, a member downloads up to a week of pages, and is recovering until it has them. A member that stays
+under that threshold does not refill.
+
+**Tests.** `batch_that_was_deleted_for_lack_of_space_is_refilled_also_after_a_restart` and
+`refilled_page_that_was_deleted_for_lack_of_space_is_refilled_again` fail without the fix.
+`member_with_little_space_does_not_refill_what_it_has_deleted` guards the threshold.
