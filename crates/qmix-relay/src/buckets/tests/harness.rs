@@ -398,6 +398,16 @@ impl Group {
         *self.members[member].rewriter.lock().unwrap() = Some(Box::new(rewriter));
     }
 
+    /// For a retention of under an hour, whose end an entry of the previous hour would delay.
+    pub fn hide_floor_histories(&self) {
+        for member in ALL_MEMBERS {
+            self.set_rewriter(member, |operation, _, reply| match operation {
+                "past-floors" => encode(&Vec::<BatchNumber>::new()),
+                _ => reply,
+            });
+        }
+    }
+
     pub fn clear_rewriters(&self) {
         self.members.iter().for_each(|member| *member.rewriter.lock().unwrap() = None);
     }

@@ -113,6 +113,7 @@ async fn backlog_and_archive_are_retained_from_their_acknowledgement_until_they_
     assert!(group.get_store(0).get_status().archived_bytes > 0);
     group.stop_store(0).await;
     group.limits.retention = Duration::from_secs(1);
+    group.hide_floor_histories();
     group.start_store(0);
     group.wait_until_empty([0]).await;
 }

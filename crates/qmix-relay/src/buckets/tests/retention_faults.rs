@@ -3,23 +3,14 @@
 use std::fs;
 use std::time::Duration;
 
-use qmix_protocol::BatchNumber;
-use qmix_protocol::context::encode;
-
-use super::harness::{ALL_MEMBERS, Group, UNREACHED_OUTPUT_AGE, list_files};
+use super::harness::{Group, UNREACHED_OUTPUT_AGE, list_files};
 use crate::buckets::{BucketStore, LIMITS};
 
 /// Returns a group with one store, whose `retained/` is deleted after the start.
 fn start_without_retained_directory(retention: Duration) -> Group {
     let mut group = Group::prepare(1);
     (group.limits.retention, group.limits.max_output_age) = (retention, UNREACHED_OUTPUT_AGE);
-    // An entry of the previous hour would delay an expiry until the next one.
-    for member in ALL_MEMBERS {
-        group.set_rewriter(member, |operation, _, reply| match operation {
-            "past-floors" => encode(&Vec::<BatchNumber>::new()),
-            _ => reply,
-        });
-    }
+    group.hide_floor_histories();
     group.start_shared_store();
     fs::remove_dir(group.get_path(0).join("retained")).unwrap();
     group
