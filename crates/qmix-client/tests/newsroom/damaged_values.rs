@@ -130,3 +130,16 @@ async fn known_issue_follow_up_leaves_a_thread_whose_index_entry_is_damaged() {
     let thread = workspace.inbox.read_thread(1).unwrap().unwrap();
     assert!(thread.sequences == [1, 2], "the follow-up is in another thread");
 }
+
+#[test]
+fn deletion_of_a_tip_with_a_damaged_length_erases_no_other_tip() {
+    let original = Workspace::new();
+    store_tips(&original.inbox, 4, b"tip");
+    for (index, bit) in [1, 3].into_iter().flat_map(|index| (0..8).map(move |bit| (index, bit))) {
+        let workspace =
+            copy_with_damage(&original, |path| flip_cell_byte(path, "tips", index, 0, 1 << bit));
+        let expected_texts = list_texts(&workspace.inbox);
+        let result = workspace.inbox.delete_tips(&[index as u64 + 1]);
+        assert_eq!(list_texts(&workspace.inbox), expected_texts, "{index}, {bit}: {result:?}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use rusqlite::types::Value;
-use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql, params, params_from_iter};
+use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql, ffi, params, params_from_iter};
 
 use super::Inbox;
 use super::print_cursor::{UNKNOWN_REPEAT_END, read_last_printed_sequence};
@@ -200,6 +200,20 @@ fn read_indexed_values(
         values.entry(sequence).and_modify(|stored| *stored = value);
     }
     Ok(values)
+}
+
+/// Fails if the pages of `tips` are damaged, and not only the content of its rows. With the false length
+/// of a row, [`overwrite_tips`] would also erase the rows beside it.
+pub(super) fn verify_tip_pages(connection: &Connection) -> rusqlite::Result<()> {
+    // The findings about pages come first, under this heading.
+    let sql = "SELECT quick_check GLOB '[*][*][*] in database *' FROM pragma_quick_check('tips')";
+    match skip_unreadable_row(connection.query_row(sql, [], |row| row.get(0)))? {
+        Some(true) => {
+            let message = "a page of its tips is damaged".into();
+            Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(message)))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Overwrites the tips with `sequences` by empty ones that agree with the indexes, without reading

@@ -12,7 +12,7 @@ use super::long_tips::{compute_public_id, count_missing_parts, find_successor, h
 use super::lookup::{find_row, is_indexed, list_omitted_sequences};
 use super::missing_entries::{cancel_request, forget_entries, has_requested_entries};
 use super::recovery::skip_unreadable_row;
-use super::repair::overwrite_tips;
+use super::repair::{overwrite_tips, verify_tip_pages};
 use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
 use crate::newsroom::position::{BucketPosition, PageRange};
@@ -423,6 +423,7 @@ impl Inbox {
                 let chunk = &remainder[..tip_count];
                 match self.run_deletion(|transaction| delete_rows(transaction, chunk)) {
                     Err(NewsroomError::DamagedDatabase { .. }) => {
+                        self.run(|connection| verify_tip_pages(connection))?;
                         self.run_deletion(|transaction| {
                             overwrite_tips(transaction, chunk)?;
                             delete_rows(transaction, chunk)
