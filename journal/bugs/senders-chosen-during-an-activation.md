@@ -38,7 +38,7 @@ one votes for an activation then, so any later activation needs a newer version.
 relay fetch that version, and members of the previous build need them.
 
 **Cost.** After each further version, a drained cascade ends two epochs before it is drained again, under 15 s in the entry
-group's test harness. That needs all three groups. If one has stopped for good by then, the removal needs `--force`.
+group's test harness. That needs all three groups.
 
 **Tests.** `byzantine_member_cannot_choose_the_senders_if_drained_members_have_different_versions`,
 `byzantine_member_cannot_choose_the_senders_while_one_member_has_the_next_drain`,
@@ -48,9 +48,5 @@ attack. A group without `ActiveVersion` records now also drains in epoch 2 inste
 
 **Regressions,** found by a model checker on real relays. None loses a tip, so the fix of the tracing hole stays.
 
-- While the entry members run both builds, neither side may have 2f+1 drained members. The changelog has the upgrade step.
-- A member keeps `drained_batch` only in memory, and each version now adds four batches of cover. After a version and three
-  restarts, `cascade remove` therefore waits for those batches too: `known_issue_version_and_restart_raise_the_drained_batch`.
-  A fix needs a new stored record, and was not attempted.
-- If a group of a drained cascade stops and a version follows, the removal needs `--force`, after which every inbox reports a gap:
-  `known_issue_version_undoes_the_drain_of_a_cascade_with_a_stopped_group`. No fix was attempted.
+- While the entry members run both builds, `qmix status` can show a drained cascade as draining.
+- [A further version delayed or prevented the removal](version-undid-a-drain.md).

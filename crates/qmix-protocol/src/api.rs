@@ -353,7 +353,8 @@ pub struct MemberStatus {
     /// This entry member follows an activation whose directory version it lacks.
     #[serde(skip)]
     pub is_activation_missing: bool,
-    /// The open batch when the member first found itself drained. Later batches hold only cover.
+    /// The open batch when the member first found itself drained. It has acknowledged no block since,
+    /// so later batches hold only cover if 2f+1 members have one.
     pub drained_batch: Option<BatchNumber>,
     /// The lowest directory version in the open epoch's keys, and the first epoch since the start of
     /// this entry member whose keys had it.
@@ -378,8 +379,17 @@ impl MemberStatus {
     /// Clears `is_drained` unless the epoch's keys name `directory_version`. Until they do, members with an
     /// earlier version could still decide an activation.
     pub fn limit_drain_to_version(&mut self, directory_version: u64) {
-        self.is_drained &=
-            self.key_version_start.is_some_and(|(version, _)| version >= directory_version);
+        self.is_drained &= self.has_keys_of_version(directory_version);
+    }
+
+    /// Returns whether the member has drained, and only `directory_version` or a later one can activate
+    /// the cascade. A caller that knows that none does need not wait for keys of the newest version.
+    pub fn is_drained_since(&self, directory_version: u64) -> bool {
+        self.drained_batch.is_some() && self.has_keys_of_version(directory_version)
+    }
+
+    fn has_keys_of_version(&self, min_version: u64) -> bool {
+        self.key_version_start.is_some_and(|(version, _)| version >= min_version)
     }
 
     /// Returns whether the member knows of no end of the key ceremony.

@@ -164,10 +164,10 @@ async fn records_of_a_newer_format_are_refused_although_a_quorum_runs() {
     relays.remove(3).stop().await;
     group.append_invalid_record(3, Table::Recovery);
     let mut state = group.read_state(3);
-    state[0][8..12].copy_from_slice(&[3, 0, 2, 0]);
+    state[0][8..12].copy_from_slice(&[4, 0, 3, 0]);
     fs::write(group.get_directory(3).join("records"), &state[0]).unwrap();
     let error = format!("{:#}", group.start_relay(3).await.err().unwrap());
-    assert!(error.contains("format version 3") && group.read_state(3) == state, "{error}");
+    assert!(error.contains("format version 4") && group.read_state(3) == state, "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

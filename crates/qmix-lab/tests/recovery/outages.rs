@@ -154,18 +154,19 @@ fn publish_state(cascade: &mut Cascade, peers: &[Peer], version: u64, state: Cas
         let node = cascade.nodes.get_mut(peer).unwrap();
         let mut directory = (*node.config.directory).clone();
         (directory.version, directory.cascades[0].state) = (version, state);
-        node.inputs.push(Input::Directory(directory.into()));
+        node.config.directory = directory.into();
+        node.inputs.push(Input::Directory(node.config.directory.clone()));
     }
 }
 
 #[test]
-#[should_panic(expected = "the cascade is no longer drained")]
-fn known_issue_version_undoes_the_drain_of_a_cascade_with_a_stopped_group() {
+fn cascade_with_a_stopped_group_stays_removable_after_a_version_and_restarts() {
     let mut cascade = Cascade::start(Parameters { epoch_seconds: 5, ..build_parameters() });
     let is_drained =
         |cascade: &Cascade| ENTRY.iter().all(|&peer| cascade.get_status(peer).is_drained);
     publish_state(&mut cascade, &[ENTRY, EXIT].concat(), 2, CascadeState::Draining);
     cascade.run_until(is_drained);
+    let drained_batches = ENTRY.map(|peer| cascade.get_status(peer).drained_batch);
     // With both groups running, the drain completes again.
     publish_state(&mut cascade, &[ENTRY, EXIT].concat(), 3, CascadeState::Draining);
     cascade.run_for_seconds(60);
@@ -173,7 +174,17 @@ fn known_issue_version_undoes_the_drain_of_a_cascade_with_a_stopped_group() {
     cascade.stop_members(&EXIT[..2]);
     publish_state(&mut cascade, &ENTRY, 4, CascadeState::Draining);
     cascade.run_for_seconds(60);
-    assert!(is_drained(&cascade), "the cascade is no longer drained");
+    // `cascade remove` knows that no version from 2 on has the cascade active.
+    let assert_removable = |cascade: &Cascade| {
+        let statuses = ENTRY.map(|peer| cascade.get_status(peer));
+        let is_drained = statuses.iter().all(|status| status.is_drained_since(2));
+        assert!(is_drained, "the cascade is no longer drained");
+        assert_eq!(statuses.map(|status| status.drained_batch), drained_batches);
+    };
+    assert_removable(&cascade);
+    cascade.restart_members(&ENTRY);
+    cascade.run_for_seconds(10);
+    assert_removable(&cascade);
 }
 
 #[test]

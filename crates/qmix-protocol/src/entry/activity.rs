@@ -22,7 +22,7 @@ use super::view::View;
 use crate::api::EpochKeys;
 use crate::context::Context;
 use crate::directory::CascadeState;
-use crate::ids::{Epoch, Time};
+use crate::ids::{BatchNumber, Epoch, Time};
 use crate::ledger::entry::{EntryLedger, EpochStage};
 
 /// A member is not drained for this long after it leaves service, or for one epoch duration if that
@@ -43,6 +43,8 @@ pub(super) struct Activity {
     /// The directory version with which the member last followed a decided activation.
     followed_version: Option<u64>,
     earliest_drained_time: Time,
+    /// See [`crate::api::MemberStatus::drained_batch`]. It is durable.
+    pub drained_batch: Option<BatchNumber>,
     /// The epoch of the open batch.
     pub epoch: Epoch,
     pub stage: EpochStage,
@@ -65,6 +67,7 @@ impl Activity {
             active_version,
             followed_version: None,
             earliest_drained_time,
+            drained_batch: None,
             epoch,
             stage,
         }
@@ -107,6 +110,27 @@ impl Activity {
             let epoch_duration =
                 Duration::from_secs(context.config.parameters.epoch_seconds.into());
             self.earliest_drained_time = context.now + epoch_duration.min(MAX_DRAIN_DELAY);
+        }
+    }
+
+    /// Must follow each [`Self::poll`], so that the record is deleted before the member acknowledges a block.
+    pub fn update_drained_batch(
+        &mut self,
+        context: &mut Context,
+        open_batch: BatchNumber,
+        is_abstaining: bool,
+    ) {
+        if self.is_in_service() || is_abstaining {
+            self.clear_drained_batch(context);
+        } else if self.drained_batch.is_none() && self.is_drained(context.now) {
+            self.drained_batch = Some(open_batch);
+            Key::DrainedBatch.put(context, &Record::DrainedBatch(open_batch));
+        }
+    }
+
+    pub fn clear_drained_batch(&mut self, context: &mut Context) {
+        if self.drained_batch.take().is_some() {
+            Key::DrainedBatch.delete(context);
         }
     }
 

@@ -92,8 +92,6 @@ pub struct Entry {
     format_1_limits: LaneLimits,
     /// Members that sent a message [`TooFarAhead`] since the last decision.
     dropped_senders: MemberSet,
-    /// See [`MemberStatus::drained_batch`].
-    drained_batch: Option<BatchNumber>,
     /// See [`MemberStatus::key_version_start`].
     key_version_start: Option<(u64, Epoch)>,
     has_polled: bool,
@@ -126,7 +124,6 @@ impl Entry {
             retention: Retention::new(context, ledger.epoch),
             format_1_limits: LaneLimits::default(),
             dropped_senders: MemberSet::EMPTY,
-            drained_batch: None,
             key_version_start: None,
             has_polled: false,
         };
@@ -134,6 +131,10 @@ impl Entry {
         restore::restore_state(context, disk, lanes, cover_blocks, activity, retention)?;
         entry.lanes.handle_batch_opened(context, entry.open, ledger.first_batch);
         entry.install_checkpoint(context, next_batch, ledger);
+        // An old disk may lack blocks that the member acknowledged after its drain.
+        if entry.is_abstaining() {
+            entry.activity.clear_drained_batch(context);
+        }
         Ok(entry)
     }
 
@@ -157,7 +158,7 @@ impl Entry {
             restore::delete_unclaimed_blocks(context, &mut self.lanes);
         }
         self.update_activity(context, |activity, context| activity.poll(context, view));
-        self.record_transitions(context.now, view);
+        self.record_transitions(context, view);
         self.poll_collecting_batch(context, view);
         self.admission.poll(context, view, self.lanes.has_waiting_packets(), |lane| {
             self.lanes.count_unbatched_packets(lane)
@@ -214,12 +215,9 @@ impl Entry {
 
     /// Records when the member drained, and when the keys reached their directory version. The
     /// authority waits for these, which unlike the open batch and epoch do not advance meanwhile.
-    fn record_transitions(&mut self, now: Time, view: &View) {
-        if self.activity.is_in_service() || self.is_abstaining() {
-            self.drained_batch = None;
-        } else if self.activity.is_drained(now) {
-            self.drained_batch.get_or_insert(self.open.number);
-        }
+    fn record_transitions(&mut self, context: &mut Context, view: &View) {
+        let is_abstaining = self.is_abstaining();
+        self.activity.update_drained_batch(context, self.open.number, is_abstaining);
         if let Some(keys) = view.epoch_keys.get(&self.open.epoch) {
             let version = keys.get_min_directory_version();
             self.key_version_start.take_if(|(known_version, _)| *known_version != version);
@@ -421,8 +419,8 @@ impl Entry {
         status.is_drained =
             self.activity.is_drained(now) && !self.lanes.get_open_epoch().is_abstaining;
         status.is_activation_missing = self.activity.is_activation_missing();
-        (status.drained_batch, status.key_version_start) =
-            (self.drained_batch, self.key_version_start);
+        status.drained_batch = self.activity.drained_batch;
+        status.key_version_start = self.key_version_start;
         status.limit_drain_to_version(self.activity.version);
         status.alarms.extend(self.admission.describe_alarm());
     }

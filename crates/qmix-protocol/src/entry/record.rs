@@ -17,6 +17,7 @@ pub(super) enum Key {
     ActiveVersion,
     Frozen(BatchNumber),
     Retention,
+    DrainedBatch,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -33,6 +34,8 @@ pub(super) enum Record {
     Frozen(Vec<BlockCertificate>),
     /// The open epoch at regular times, oldest first.
     Retention(Vec<Epoch>),
+    /// See [`crate::api::MemberStatus::drained_batch`].
+    DrainedBatch(BatchNumber),
 }
 
 impl Key {

@@ -32,6 +32,9 @@ pub(super) fn restore_state(
             (Key::ActiveVersion, Record::ActiveVersion(version)) => {
                 activity.active_version = Some(version)
             }
+            (Key::DrainedBatch, Record::DrainedBatch(batch)) => {
+                activity.drained_batch = Some(batch)
+            }
             (Key::Frozen(batch), Record::Frozen(certificates)) => {
                 lanes.freezes.insert(batch, certificates)
             }

@@ -37,8 +37,8 @@ pub use volume::{LocalVolume, Volume};
 /// The version of every format in this module. It must grow with each new kind of record too, or an
 /// older release would treat that record as invalid and discard the state.
 ///
-/// Version 2 has the layout of version 1, and more kinds of record.
-const FORMAT_VERSION: u16 = 2;
+/// Versions 2 and 3 have the layout of version 1, and more kinds of record.
+const FORMAT_VERSION: u16 = 3;
 /// Minimum time between two comparisons of a running member's files with its memory.
 pub(crate) const REPAIR_INTERVAL: Duration = Duration::from_secs(20);
 const READ_ATTEMPT_COUNT: usize = 3;

@@ -58,6 +58,23 @@ fn configuration_with_a_byte_order_mark_and_crlf_loads() {
     assert!(error.contains("line 1") && error.contains("thread_cuont"), "{error}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_reports_no_drain_from_a_member_status_that_predates_its_directory() {
+    let mut network = Network::new();
+    let (relay, probe) = network.start_relay(0).await;
+    let handle = relay.get_handle();
+    let task = tokio::spawn(relay.run_until(std::future::pending()));
+    let key_version_start = Some((1, Epoch(2)));
+    *probe.status.lock() =
+        Some(MemberStatus { is_drained: true, key_version_start, ..Default::default() });
+    let is_drained = || handle.get_status().members[0].status.is_drained;
+    wait_until("the drain", is_drained).await;
+    network.publish_directory();
+    wait_until("version 2", || handle.get_directory().version == 2).await;
+    assert!(!is_drained());
+    task.abort();
+}
+
 /// Runs relay `index` until it has archived epoch 0 and drained, and then returns it to service if
 /// `is_reactivated`.
 async fn drain_entry_member(network: &Network, index: usize, is_reactivated: bool) {

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use qmix_protocol::driver::{DiskState, RecordKey, Table};
 use qmix_relay::storage::{MemberStorage, RecordChange};
 
-/// Bytes 8 to 11 of a file of format version 3.
-const NEWER_VERSION: [u8; 4] = [3, 0, 2, 0];
+/// Bytes 8 to 11 of a file of format version 4.
+const NEWER_VERSION: [u8; 4] = [4, 0, 3, 0];
 
 fn build_change(key: u8, value: Option<&[u8]>) -> RecordChange {
     (RecordKey { table: Table::Agreement, key: vec![key] }, value.map(Bytes::copy_from_slice))

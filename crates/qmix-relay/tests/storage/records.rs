@@ -58,7 +58,7 @@ fn newer_format_is_refused_and_left_unchanged() {
     log[8..12].copy_from_slice(&NEWER_VERSION);
     fs::write(directory.path().join("records"), &log).unwrap();
     let error = MemberStorage::open(directory.path()).err().unwrap();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 3, .. }), "{error}");
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 4, .. }), "{error}");
     assert_eq!(read_log(directory.path()), log);
 }
 

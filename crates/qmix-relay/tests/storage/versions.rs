@@ -12,6 +12,7 @@ use tempfile::TempDir;
 use crate::{NEWER_VERSION, build_change, list_files, list_keys, load_state, read_log};
 
 const FIRST_VERSION: [u8; 4] = [1, 0, 0, 0];
+const SECOND_VERSION: [u8; 4] = [2, 0, 1, 0];
 
 /// Returns the paths of the records, the secrets and a blob.
 fn write_files(directory: &TempDir) -> [PathBuf; 3] {
@@ -55,21 +56,26 @@ fn one_newer_file_keeps_the_others_from_being_discarded() {
         let read_files = || paths.each_ref().map(|path| fs::read(path).ok());
         let contents = read_files();
         let error = MemberStorage::open(directory.path()).err().unwrap();
-        assert!(matches!(error, StorageError::UnsupportedVersion { version: 3, .. }), "{error}");
+        assert!(matches!(error, StorageError::UnsupportedVersion { version: 4, .. }), "{error}");
         assert!(read_files() == contents, "file {newer_index}");
     }
 }
 
 #[test]
 fn first_write_makes_earlier_releases_refuse_the_log() {
-    let directory = TempDir::new().unwrap();
-    for path in write_files(&directory) {
-        edit_file(&path, |bytes| bytes[8..12].copy_from_slice(&FIRST_VERSION));
+    for version in [FIRST_VERSION, SECOND_VERSION] {
+        let directory = TempDir::new().unwrap();
+        for path in write_files(&directory) {
+            edit_file(&path, |bytes| bytes[8..12].copy_from_slice(&version));
+        }
+        let (mut storage, _) = MemberStorage::open(directory.path()).unwrap();
+        assert_eq!(read_log(directory.path())[8..12], version);
+        storage.records.append_changes(&[build_change(2, Some(b"b"))]).unwrap();
+        assert_ne!(read_log(directory.path())[8..12], version);
+        let state = load_state(directory.path());
+        assert_eq!(
+            (list_keys(&state), state.secrets.0.len(), state.blobs.len()),
+            (vec![1, 2], 1, 1)
+        );
     }
-    let (mut storage, _) = MemberStorage::open(directory.path()).unwrap();
-    assert_eq!(read_log(directory.path())[8..12], FIRST_VERSION);
-    storage.records.append_changes(&[build_change(2, Some(b"b"))]).unwrap();
-    assert_ne!(read_log(directory.path())[8..12], FIRST_VERSION);
-    let state = load_state(directory.path());
-    assert_eq!((list_keys(&state), state.secrets.0.len(), state.blobs.len()), (vec![1, 2], 1, 1));
 }

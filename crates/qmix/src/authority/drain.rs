@@ -43,17 +43,23 @@ fn get_exit_group(cascade: &Cascade) -> &[RelayDescriptor] {
 
 /// Requires that 2f+1 entry members have drained, and returns their last batch. A member without
 /// `published_version` does not count, since a version that it missed may activate the cascade.
+///
+/// With the result of [`super::Workspace::find_first_inactive_version`], a member also counts while its
+/// keys lack later versions, which they do for good if a later group has stopped.
 pub fn check_cascade_is_drained(
     cascade: &Cascade,
     published_version: u64,
+    first_inactive_version: Option<u64>,
     answers: &Answers,
 ) -> Result<BatchNumber> {
     let find_open_batch = |relay| {
         let status = get_status(answers, relay)
             .filter(|status| status.directory_version >= published_version)?;
         let member = find_member_status(status, cascade.id)?;
+        let is_drained = member.is_drained
+            || first_inactive_version.is_some_and(|version| member.is_drained_since(version));
         // One member can request cover batches without end, so `open_batch` may keep advancing.
-        member.is_drained.then_some(member.drained_batch.unwrap_or(member.open_batch))
+        is_drained.then_some(member.drained_batch.unwrap_or(member.open_batch))
     };
     let mut open_batches: Vec<_> = cascade.groups[0].iter().filter_map(find_open_batch).collect();
     open_batches.sort();
@@ -74,6 +80,7 @@ pub async fn remove_published_cascade(
     draft: &mut Directory,
     published: &Directory,
     id: CascadeId,
+    first_inactive_version: Option<u64>,
     proxy: Option<String>,
     is_forced: bool,
 ) -> Result<Vec<String>> {
@@ -86,7 +93,8 @@ pub async fn remove_published_cascade(
     let relays = relays.chain(draft.cascades.iter().flat_map(Cascade::iter_members));
     let answers = &query_relays(relays, proxy.clone()).await;
     let known_count = draft.ended_cascades.len();
-    let advice = Removal { published, answers, is_forced }.update_draft(draft, id)?;
+    let removal = Removal { published, first_inactive_version, answers, is_forced };
+    let advice = removal.update_draft(draft, id)?;
     for ended in &mut draft.ended_cascades[known_count..] {
         let search = timeout(SEARCH_TIMEOUT, find_version_after_tips(published, ended, &proxy));
         ended.ended_version = search.await.ok().flatten().unwrap_or(ended.ended_version);
@@ -136,6 +144,7 @@ pub(super) fn check_relays_read_format_4(
 
 struct Removal<'a> {
     published: &'a Directory,
+    first_inactive_version: Option<u64>,
     answers: &'a Answers,
     is_forced: bool,
 }
@@ -164,7 +173,12 @@ impl Removal<'_> {
         let id = cascade.id;
         let mut unassigned: Vec<_> =
             draft.removed_cascades.extract_if(.., |removed| removed.custodian == id).collect();
-        let drained_batch = check_cascade_is_drained(cascade, self.published.version, self.answers);
+        let drained_batch = check_cascade_is_drained(
+            cascade,
+            self.published.version,
+            self.first_inactive_version,
+            self.answers,
+        );
         unassigned.push(RemovedCascade {
             id,
             exit_identities: get_exit_group(cascade)
@@ -407,7 +421,8 @@ mod tests {
             custodian: id,
             undrained_version: None,
         };
-        Removal { published, answers, is_forced }.find_custodian(&draft, &holder, &removed)
+        Removal { published, first_inactive_version: None, answers, is_forced }
+            .find_custodian(&draft, &holder, &removed)
     }
 
     /// Returns the next version after `cascade remove 0`, as it is read from its file.
@@ -418,7 +433,8 @@ mod tests {
     ) -> Result<Directory> {
         let mut draft = Directory { version: published.version + 1, ..published.clone() };
         draft.cascades.retain(|cascade| cascade.id.0 != 0);
-        Removal { published, answers, is_forced }.update_draft(&mut draft, CascadeId(0))?;
+        Removal { published, first_inactive_version: None, answers, is_forced }
+            .update_draft(&mut draft, CascadeId(0))?;
         let file = SignedDirectory::decode(&SignedDirectory::new(draft).encode())?;
         assert!(!file.has_unknown_values());
         Ok(file.get_unverified().clone())

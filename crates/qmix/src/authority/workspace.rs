@@ -205,6 +205,18 @@ impl Workspace {
         Ok(None)
     }
 
+    /// Returns the lowest version from which on no published one has cascade `id` active. A version that
+    /// is missing from the working directory, or cannot be read, may have.
+    pub fn find_first_inactive_version(&self, id: CascadeId) -> Option<u64> {
+        let is_inactive = |version: &u64| {
+            read_signed_directory(&self.get_version_path(*version)).is_ok_and(|signed| {
+                let cascade = signed.get_unverified().get_cascade(id);
+                cascade.is_some_and(|cascade| cascade.state != CascadeState::Active)
+            })
+        };
+        (1..=self.get_published_version()).rev().take_while(is_inactive).last()
+    }
+
     /// Returns a configuration that lists the entry members of the active cascades as mirrors, after
     /// the web servers if `includes_servers`.
     pub fn build_client_config(&self, includes_servers: bool) -> Result<ClientConfig> {

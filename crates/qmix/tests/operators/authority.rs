@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use qmix::authority::check_cascade_is_drained;
+use qmix::authority::{Workspace, check_cascade_is_drained};
 use qmix_crypto::hash_bytes;
 use qmix_protocol::context::encode;
 use qmix_protocol::directory::{AuthorityKey, CascadeState, SignedDirectory};
-use qmix_protocol::{BatchNumber, CascadeId};
+use qmix_protocol::{BatchNumber, CascadeId, Epoch};
 use qmix_relay::identity_file::read_identity_file;
 use qmix_relay::monitoring::{MemberDetails, RelayStatus};
 
@@ -151,8 +151,43 @@ fn members_that_drained_under_an_older_version_do_not_count() {
         .map(|relay| (relay.identity.signing_key, Ok(status.clone())))
         .collect();
     let results =
-        [2, 4].map(|version| check_cascade_is_drained(cascade, version, &answers).is_ok());
+        [2, 4].map(|version| check_cascade_is_drained(cascade, version, None, &answers).is_ok());
     assert_eq!(results, [true, false]);
+}
+
+#[test]
+fn members_with_older_keys_count_as_drained_only_if_no_version_since_was_active() {
+    let operators = draft_directory();
+    operators.sign_and_publish();
+    for line in [
+        "cascade drain 0",
+        "cascade activate 0",
+        "cascade drain 0",
+        "cascade set-rate 0 900",
+        "cascade set-rate 0 800",
+    ] {
+        operators.run_authority(line);
+        operators.sign_and_publish();
+    }
+    let find_last_batch = |key_version, drained_batch: Option<u64>| {
+        let workspace = Workspace::open(&operators.get_path("authority")).unwrap();
+        let cascade = &operators.read_published().cascades[0];
+        let mut member = MemberDetails::default();
+        member.status.drained_batch = drained_batch.map(BatchNumber);
+        member.status.key_version_start = Some((key_version, Epoch(9)));
+        let status =
+            RelayStatus { directory_version: 6, members: vec![member], ..Default::default() };
+        let relays = cascade.iter_members();
+        let answers =
+            relays.map(|relay| (relay.identity.signing_key, Ok(status.clone()))).collect();
+        let version = workspace.find_first_inactive_version(cascade.id);
+        check_cascade_is_drained(cascade, 6, version, &answers).ok().map(|batch| batch.0)
+    };
+    let list_batches = || [2, 3, 4, 5].map(|key_version| find_last_batch(key_version, Some(8)));
+    assert_eq!(list_batches(), [None, None, Some(7), Some(7)]);
+    assert_eq!(find_last_batch(5, None), None);
+    fs::remove_file(operators.get_path("authority/versions/4.bin")).unwrap();
+    assert_eq!(list_batches(), [None, None, None, Some(7)]);
 }
 
 #[test]
@@ -167,7 +202,7 @@ fn batches_after_the_drain_are_not_awaited() {
     let status = RelayStatus { directory_version: 1, members: vec![member], ..Default::default() };
     let relays = cascade.iter_members();
     let answers = relays.map(|relay| (relay.identity.signing_key, Ok(status.clone()))).collect();
-    assert_eq!(check_cascade_is_drained(cascade, 1, &answers).unwrap(), BatchNumber(7));
+    assert_eq!(check_cascade_is_drained(cascade, 1, None, &answers).unwrap(), BatchNumber(7));
 }
 
 #[test]

@@ -53,8 +53,12 @@ fn members_report_no_drain_while_an_older_version_can_activate_the_cascade() {
     group.set_cascade_state(0..2, Active);
     group.set_cascade_state(2..MEMBER_COUNT, Draining);
     group.false_activation_version = Some(u64::MAX);
-    let has_drained_member =
-        |group: &Group| (2..MEMBER_COUNT).any(|index| group.get_status(index).is_drained);
+    let last_version = group.nodes[2].context.config.directory.version;
+    let has_drained_member = |group: &Group| {
+        (2..MEMBER_COUNT)
+            .map(|index| group.get_status(index))
+            .any(|status| status.is_drained || status.is_drained_since(last_version))
+    };
     group.run_step();
     group.run_until(|group| {
         assert!(!has_drained_member(group));
@@ -96,8 +100,7 @@ fn drained_cascade_is_drained_again_within_two_epochs_of_a_new_version() {
 }
 
 #[test]
-#[should_panic(expected = "the removal waits for a later batch")]
-fn known_issue_version_and_restart_raise_the_drained_batch() {
+fn version_and_restart_do_not_raise_the_drained_batch() {
     let mut group = Group::new(19, build_parameters());
     group.set_cascade_state(0..MEMBER_COUNT, Draining);
     group.run_for_ms(75_000);
@@ -109,6 +112,34 @@ fn known_issue_version_and_restart_raise_the_drained_batch() {
     group.run_until(|group| group.get_status(1).is_drained);
     let restarted_batch = group.get_status(1).drained_batch.unwrap();
     assert_eq!(restarted_batch, drained_batch, "the removal waits for a later batch");
+}
+
+#[test]
+fn stored_drained_batch_does_not_outlast_an_activation_or_an_old_disk() {
+    let mut group = Group::new(23, build_short_epoch_parameters());
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.run_until(is_quorum_drained);
+    let old_disk = group.nodes[3].disk.clone();
+    group.set_cascade_state(0..MEMBER_COUNT, Active);
+    group.run_until(|group| group.get_status(0).refusal.is_none());
+    let submission = group.submit_new_packet(0);
+    group.run_until(|group| group.is_saved(submission));
+    group.set_cascade_state(0..MEMBER_COUNT, Draining);
+    group.restart_members(0..MEMBER_COUNT);
+    assert!((0..MEMBER_COUNT).all(|index| group.get_status(index).drained_batch.is_none()));
+    group.run_until(is_quorum_drained);
+    let batch = group.find_batches(submission).pop_last().unwrap();
+    assert!((1..MEMBER_COUNT).all(|index| group.get_status(index).drained_batch > Some(batch)));
+
+    group.wipe_member(3);
+    group.nodes[3].disk = old_disk;
+    group.restart_member(3);
+    group.is_batch_requested = true;
+    group.run_until(|group| {
+        let drained_batch = group.get_status(3).drained_batch;
+        assert!(drained_batch.is_none_or(|drained_batch| drained_batch > batch));
+        drained_batch.is_some()
+    });
 }
 
 #[test]

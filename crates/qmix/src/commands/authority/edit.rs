@@ -218,8 +218,11 @@ impl CascadeCommand {
                     published.filter(|item| item.get_bucket_group(id).is_some())
                 {
                     let (draft, proxy) = (&mut draft.directory, workspace.config.proxy.clone());
-                    return authority::remove_published_cascade(draft, published, id, proxy, force)
-                        .await;
+                    let version = workspace.find_first_inactive_version(id);
+                    return authority::remove_published_cascade(
+                        draft, published, id, version, proxy, force,
+                    )
+                    .await;
                 }
                 authority::remove_cascade(&mut draft.directory, published, id)?;
             }
@@ -240,7 +243,9 @@ async fn check_standby_transition(workspace: &Workspace, id: CascadeId) -> Resul
         CascadeState::Draining => {
             let answers =
                 query_relays(cascade.iter_members(), workspace.config.proxy.clone()).await;
-            authority::check_cascade_is_drained(cascade, published.version, &answers).map(drop)
+            let version = workspace.find_first_inactive_version(id);
+            authority::check_cascade_is_drained(cascade, published.version, version, &answers)
+                .map(drop)
         }
     }
 }

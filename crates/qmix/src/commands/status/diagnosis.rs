@@ -66,7 +66,7 @@ fn is_drained(cascade: &Cascade, directory_version: u64, answers: &Answers) -> b
     let Some(exit_relays) = cascade.groups.last() else { return false };
     let statuses = exit_relays.iter().flat_map(|relay| &answers[&relay.identity.signing_key]);
     let stores = statuses.filter_map(|status| status.get_buckets(cascade.id));
-    check_cascade_is_drained(cascade, directory_version, answers).is_ok_and(|last_batch| {
+    check_cascade_is_drained(cascade, directory_version, None, answers).is_ok_and(|last_batch| {
         let complete_count = stores.filter(|store| store.latest_batch >= last_batch).count();
         complete_count > 2 * (exit_relays.len() / 3)
     })
