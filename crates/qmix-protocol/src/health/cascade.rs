@@ -1,5 +1,7 @@
 //! Derives the availability and the progress of the cascade from the heartbeats of this group and the next.
 
+use std::ops::Range;
+
 use super::{CascadeHealth, Health, Heartbeat};
 use crate::api::RefusalReason;
 use crate::committee::{Committee, select_honest_lower_bound};
@@ -10,18 +12,24 @@ fn is_signer(heartbeat: &Heartbeat) -> bool {
     !heartbeat.lacks_senders && !heartbeat.state.is_abstaining && !heartbeat.state.is_disk_stalled
 }
 
-/// Returns the most frequent of `reasons`, if more than `fault_count` describe an outage. Gateways repeat it
-/// to sources and operators, and an honest member states no other kind.
+/// Returns the outage that more than `fault_count` of `reasons` describe. Gateways repeat it to sources and
+/// operators. A reason on which the honest members agree wins, and `DiskLow`, which keeps sources away for
+/// longer, needs an honest member.
 fn select_outage_reason<'a>(
     reasons: impl Iterator<Item = &'a RefusalReason>,
+    groups: Range<usize>,
     fault_count: usize,
 ) -> Option<RefusalReason> {
-    let reasons = Vec::from_iter(reasons.filter(|reason| {
-        matches!(reason, RefusalReason::NoQuorum { .. } | RefusalReason::DiskLow { .. })
-    }));
-    let count_equal = |reason| reasons.iter().filter(|&&other| other == reason).count();
-    let reason = reasons.iter().copied().max_by_key(|&reason| count_equal(reason))?;
-    (reasons.len() > fault_count).then(|| reason.clone())
+    let outages = reasons.map(|reason| match *reason {
+        RefusalReason::NoQuorum { group } => Some((false, group)),
+        RefusalReason::DiskLow { group } => Some((true, group)),
+        _ => None,
+    });
+    let outages = outages.map(|item| item.filter(|(_, group)| groups.contains(&group.index())));
+    Some(match select_honest_lower_bound(fault_count, outages)? {
+        (false, group) => RefusalReason::NoQuorum { group },
+        (true, group) => RefusalReason::DiskLow { group },
+    })
 }
 
 impl Health {
@@ -94,9 +102,10 @@ impl Health {
             let views =
                 self.iter_heartbeats(context, downstream.group).map(|heartbeat| &heartbeat.cascade);
             let reasons = views.clone().filter_map(|view| view.unavailable.as_ref());
+            let groups = downstream.group.index()..context.config.committees.len();
             health.unavailable = (health.unavailable)
                 .or_else(|| self.evaluate_group(context, downstream))
-                .or_else(|| select_outage_reason(reasons, downstream.fault_count()));
+                .or_else(|| select_outage_reason(reasons, groups, downstream.fault_count()));
             let delivered = select_honest_lower_bound(
                 downstream.fault_count(),
                 views.clone().map(|v| v.delivered_batch),
@@ -129,10 +138,10 @@ mod tests {
             [2, 0].map(|group| RefusalReason::NoQuorum { group: GroupIndex(group) });
         for false_reason in [RefusalReason::Inactive, RefusalReason::Overloaded, other_group] {
             let mut reasons = [vec![honest.clone(); 5], vec![false_reason; 2]].concat();
-            assert_eq!(select_outage_reason(reasons[5..].iter(), 2), None);
+            assert_eq!(select_outage_reason(reasons[5..].iter(), 0..3, 2), None);
             for _ in 0..reasons.len() {
                 reasons.rotate_left(1);
-                assert_eq!(select_outage_reason(reasons.iter(), 2), Some(honest.clone()));
+                assert_eq!(select_outage_reason(reasons.iter(), 0..3, 2), Some(honest.clone()));
             }
         }
     }

@@ -193,3 +193,38 @@ fn broken_links_cause_a_refusal_only_if_they_stop_the_agreement() {
         assert_eq!(find_refusal(1, &cut_links), Some(RefusalReason::NoQuorum { group }));
     }
 }
+
+/// Returns the refusal of an entry member to which the members of the next group state `reasons`.
+fn find_refusal_for_reasons(reasons: [Option<RefusalReason>; 7]) -> Option<RefusalReason> {
+    let (mut context, mut health) = build_cascade().swap_remove(6);
+    for (member, unavailable) in (0..).map(MemberIndex).zip(reasons) {
+        let cascade = CascadeHealth { unavailable, ..CascadeHealth::default() };
+        let (peer, heartbeat) =
+            (Peer { group: GroupIndex(1), member }, Heartbeat { cascade, ..Heartbeat::default() });
+        health.handle_heartbeat(context.now, peer, heartbeat);
+    }
+    health.poll(&mut context, OwnState::default());
+    health.cascade().unavailable.clone()
+}
+
+#[test]
+fn two_members_of_the_next_group_neither_cause_a_refusal_nor_choose_its_reason() {
+    use RefusalReason::{DiskLow, Inactive, NoQuorum, NotReady, Overloaded};
+    let list_outages = |group| [NoQuorum { group }, DiskLow { group }];
+    let outages = Vec::from_iter((0..4).map(GroupIndex).flat_map(list_outages));
+    let group = GroupIndex(2);
+    for false_reason in outages.into_iter().chain([Inactive, NotReady, Overloaded]) {
+        let build_reasons = |honest_reason: &Option<RefusalReason>, honest_count| {
+            std::array::from_fn(|member| match member {
+                2 | 3 => Some(false_reason.clone()),
+                _ => honest_reason.clone().filter(|_| member < honest_count),
+            })
+        };
+        for reason in [None, Some(NoQuorum { group }), Some(DiskLow { group })] {
+            assert_eq!(find_refusal_for_reasons(build_reasons(&reason, 7)), reason);
+        }
+        // Only one honest member has noticed the outage yet.
+        let reason = find_refusal_for_reasons(build_reasons(&Some(NoQuorum { group }), 1));
+        assert!(matches!(reason, None | Some(NoQuorum { group: GroupIndex(1 | 2) })), "{reason:?}");
+    }
+}
