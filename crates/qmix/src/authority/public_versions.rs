@@ -19,6 +19,7 @@ use qmix_relay::monitoring::RelayStatus;
 use tokio::time::{sleep, timeout};
 
 use super::drain::{check_relays_read_format_4, get_status};
+use super::workspace::is_present;
 use super::{Workspace, read_signed_directory};
 use crate::commands::status::{Answers, get_timeout, query_relays};
 
@@ -59,14 +60,8 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
         !is_confirmed(&directory, &answers, |status| status.directory_version > version),
         "relays have a newer version than {version}, but it could not be downloaded; try again later"
     );
-    let Some(path) = workspace.get_published_path() else { return Ok(()) };
-    let digest = read_signed_directory(&path)?.compute_digest();
-    ensure!(
-        !has_conflicting_version(&directory, version, digest, &answers),
-        "relays have another directory of version {version} than {}; move that file away, and this \
-         command downloads theirs",
-        path.display()
-    );
+    let Some(published) = &workspace.published else { return Ok(()) };
+    check_relay_version(workspace, published, &directory, &answers)?;
     let Some((draft, _)) = workspace.verify_draft()? else { return Ok(()) };
     // The relays may not have answered `cascade remove`.
     check_relays_read_format_4(&directory, &draft, &answers)?;
@@ -76,6 +71,48 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
         "cannot tell whether version {version} is still the newest: too few relays \
          answer; publish from a machine that reaches them, or with --force if none has started yet"
     );
+    Ok(())
+}
+
+/// Fails unless the published version continues the newest one that f+1 members of a group have. Later
+/// versions may never have become public. A group with an earlier one will take that version anyway.
+fn check_relay_version(
+    workspace: &Workspace,
+    published: &Directory,
+    directory: &Directory,
+    answers: &Answers,
+) -> Result<()> {
+    let relay_version = (answers.values().flatten().map(|status| status.directory_version))
+        .filter(|&version| {
+            is_confirmed(directory, answers, |status| status.directory_version == version)
+        })
+        .max();
+    // Version 0 does not exist.
+    let Some(version @ 1..) = relay_version else { return Ok(()) };
+    let (path, published_version) = (workspace.get_version_path(version), published.version);
+    let advice = format!(
+        "move the files after {} away, and any copy of them at the output or on a mirror",
+        path.display()
+    );
+    ensure!(
+        is_present(&path)?,
+        "relays have version {version}, which the working directory lacks; try again once they have \
+         version {published_version}, or if that never became public, {advice}"
+    );
+    let signed = read_signed_directory(&path)?;
+    ensure!(
+        !has_conflicting_version(directory, version, signed.compute_digest(), answers),
+        "relays have another directory of version {version} than {}; move that file away{}, and this \
+         command downloads theirs",
+        path.display(),
+        if version < published_version { " with all later ones" } else { "" }
+    );
+    for id in signed.get_unverified().iter_cascade_ids() {
+        ensure!(
+            published.iter_cascade_ids().any(|other| other == id),
+            "version {published_version} lacks cascade {id} of the relays' version {version}; {advice}"
+        );
+    }
     Ok(())
 }
 

@@ -400,7 +400,7 @@ impl Workspace {
         Ok(())
     }
 
-    fn get_version_path(&self, version: u64) -> PathBuf {
+    pub(super) fn get_version_path(&self, version: u64) -> PathBuf {
         self.path.join(VERSIONS_DIRECTORY).join(format!("{version}.bin"))
     }
 }

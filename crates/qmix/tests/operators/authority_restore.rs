@@ -37,6 +37,14 @@ fn restore_first_version(operators: &Operators) {
 }
 
 #[test]
+fn first_version_is_published_without_relays_or_force() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 1, "");
+    sign_draft(&operators);
+    operators.run_authority(PUBLISH);
+}
+
+#[test]
 fn next_draft_continues_from_the_version_on_the_mirror() {
     let operators = Operators::new("../www/directory.bin");
     operators.build_directory(1, 1, "");
@@ -215,4 +223,41 @@ fn repair_of_a_fork_prefers_the_relays_version_to_the_output_file() {
         operators.get_output(&format!("authority --dir authority {PUBLISH}"));
         fs::read(operators.get_path("www/directory.bin")).unwrap() == public_file
     });
+}
+
+#[test]
+fn unpublished_versions_do_not_replace_an_earlier_version_of_the_relays() {
+    let network = Network::create(1);
+    let operators = &network.operators;
+    operators.sign_and_publish();
+    let paths =
+        [2, 3].map(|number| operators.get_path(&format!("authority/versions/{number}.bin")));
+    for rate in [500, 400] {
+        operators.run_authority(&format!("cascade set-rate 0 {rate}"));
+        sign_draft(operators);
+        operators.run_authority("publish --output upload.bin --force");
+    }
+    let forks = paths.each_ref().map(|path| fs::read(path).unwrap());
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let descriptors = [0, 1, 2, 3].map(|index| format!("relay-{index}/descriptor.toml")).join(" ");
+    operators.run_authority(&format!("cascade add --groups 1 --group-size 4 {descriptors}"));
+    operators.sign_and_publish();
+    let public_file = fs::read(&paths[0]).unwrap();
+    (0..4).for_each(|index| network.start_relay(index));
+    network.wait_until_up(0);
+
+    paths.iter().zip(forks).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    add_mailbox(operators, 9);
+    sign_draft(operators);
+    network.wait_for_error(PUBLISH, "2.bin; move that file away with all later ones");
+    fs::remove_file(&paths[0]).unwrap();
+    network.wait_for_error(PUBLISH, "version 2, which the working directory lacks");
+    fs::write(&paths[0], public_file).unwrap();
+    network.wait_for_error(PUBLISH, "version 3 lacks cascade 1");
+
+    fs::remove_file(&paths[1]).unwrap();
+    operators.run_authority("discard");
+    add_mailbox(operators, 10);
+    operators.sign_and_publish();
+    assert_eq!(operators.read_published().cascades.len(), 2);
 }
