@@ -5,7 +5,7 @@ import json
 import os
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,9 +21,13 @@ StartServer = Callable[..., str]
 
 
 @contextmanager
-def run_process_until_ready(*arguments: str | Path) -> Iterator[tuple[int, str]]:
-    """Runs qmix, and yields its process id and the rest of its line that starts with "ready"."""
-    with subprocess.Popen([BINARY, *arguments], stdout=subprocess.PIPE, text=True) as process:
+def run_process_until_ready(
+    *arguments: str | Path, wrapper: Sequence[str | Path] = ()
+) -> Iterator[tuple[int, str]]:
+    """Runs qmix, and yields its process id and the rest of its line that starts with "ready".
+    wrapper must replace its process with qmix."""
+    command = [*wrapper, BINARY, *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None
             line = next((line for line in process.stdout if line.startswith("ready")), None)
