@@ -12,8 +12,13 @@ number, and a member also asks for the end once the bound reaches the epoch's du
 
 **Test.** `epoch_ends_while_members_restart_in_turn`.
 
-**What remains.** A cascade with few batches takes longer, and one with none keeps its epoch until a majority has run for one
-duration (`known_issue_idle_epoch_does_not_end_while_members_restart_in_turn`). One open source page is enough for regular
-batches. A fix needs the age in a stored record or in the heartbeats, so a new format or peer protocol. It was not attempted.
+**An idle cascade** has no batches, so it kept its epoch until a majority had run for one duration. A member now also stores its
+running time in the epoch, every 10 s, and adds it up over its restarts. It does so only in the epoch in which it has restarted, so the
+run before the first restart does not count. That costs up to 60 small writes after a restart, and a new record in storage format 3.
+
+**Tests.** `idle_epoch_ends_while_members_restart_in_turn`, which was an expected failure, and `restarts_end_no_epoch_early`.
+
+**What remains.** Runs under 10 s do not count (`known_issue_idle_epoch_does_not_end_while_members_restart_within_seconds`). Any
+interval between writes leaves such a limit, and the wall clock could end epochs early.
 
 **Other instances.** The retention of epoch archives also restarts its interval, which only keeps them longer.

@@ -5,11 +5,12 @@ use std::mem;
 use std::time::Duration;
 
 use super::activity::Activity;
+use super::epoch_age::EpochAge;
 use super::view::View;
 use crate::api::EpochKeys;
 use crate::context::Context;
 use crate::directory::{Directory, MailboxState};
-use crate::ids::{MemberIndex, MemberSet, Time};
+use crate::ids::{Epoch, MemberIndex, MemberSet, Time};
 use crate::packet_format::PacketFormat;
 use crate::rate_limit::RateLimit;
 
@@ -146,6 +147,7 @@ pub(super) struct EpochTimer {
     opened_at: Time,
     /// The number of batches decided in this epoch.
     batch_count: u64,
+    pub age: EpochAge,
     recovery_ends: EarlyEnds,
     requesters: Requesters,
     deactivation_ends: EarlyEnds,
@@ -196,7 +198,7 @@ impl EpochTimer {
                 .filter(|keys| keys.get_min_directory_version() < directory.version);
             let Some(keys) = old_keys else { return false };
             return self.directory_ends.is_end_due(directory, keys, activity)
-                || self.is_expired(context);
+                || self.is_expired(context, activity.epoch);
         }
         let is_requested = self.requesters.accept_requests(context, view.abstaining_members);
         self.requested_batch_count = is_requested.then(|| self.requested_batch_count.unwrap_or(0));
@@ -210,15 +212,16 @@ impl EpochTimer {
             })
             || (is_end_useful && self.recovery_ends.try_reserve(context, self.opened_at))
             || packet_count >= parameters.epoch_packet_count.into()
-            || self.is_expired(context)
+            || self.is_expired(context, activity.epoch)
     }
 
-    fn is_expired(&self, context: &mut Context) -> bool {
+    fn is_expired(&self, context: &mut Context, epoch: Epoch) -> bool {
         let epoch_duration = Duration::from_secs(context.config.parameters.epoch_seconds.into());
         // The batches give a lower bound on the epoch's age that survives a restart.
         let interval_count = self.batch_count.saturating_sub(1).try_into().unwrap_or(u32::MAX);
         let min_age =
             context.config.parameters.get_min_batch_interval().saturating_mul(interval_count);
-        min_age >= epoch_duration || context.is_due(self.opened_at + epoch_duration)
+        min_age.max(self.age.get_min_age(epoch)) >= epoch_duration
+            || context.is_due(self.opened_at + epoch_duration)
     }
 }

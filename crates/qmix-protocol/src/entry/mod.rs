@@ -8,6 +8,7 @@ mod activity;
 mod admission;
 mod batch_timer;
 mod batches;
+mod epoch_age;
 mod epoch_timer;
 mod format1;
 mod inclusion;
@@ -127,8 +128,9 @@ impl Entry {
             key_version_start: None,
             has_polled: false,
         };
-        let Self { lanes, cover_blocks, activity, retention, .. } = &mut entry;
-        restore::restore_state(context, disk, lanes, cover_blocks, activity, retention)?;
+        let Self { lanes, cover_blocks, activity, retention, epoch_timer, .. } = &mut entry;
+        let age = &mut epoch_timer.age;
+        restore::restore_state(context, disk, lanes, cover_blocks, activity, retention, age)?;
         entry.lanes.handle_batch_opened(context, entry.open, ledger.first_batch);
         entry.install_checkpoint(context, next_batch, ledger);
         // An old disk may lack blocks that the member acknowledged after its drain.
@@ -159,6 +161,7 @@ impl Entry {
         }
         self.update_activity(context, |activity, context| activity.poll(context, view));
         self.record_transitions(context, view);
+        self.epoch_timer.age.poll(context, self.open.epoch);
         self.poll_collecting_batch(context, view);
         self.admission.poll(context, view, self.lanes.has_waiting_packets(), |lane| {
             self.lanes.count_unbatched_packets(lane)

@@ -18,6 +18,7 @@ pub(super) enum Key {
     Frozen(BatchNumber),
     Retention,
     DrainedBatch,
+    EpochAge,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -36,6 +37,8 @@ pub(super) enum Record {
     Retention(Vec<Epoch>),
     /// See [`crate::api::MemberStatus::drained_batch`].
     DrainedBatch(BatchNumber),
+    /// The member has run for at least `seconds` in `epoch`.
+    EpochAge { epoch: Epoch, seconds: u64 },
 }
 
 impl Key {

@@ -1,6 +1,9 @@
 //! Loads the entry's records and blobs after a start.
 
+use std::time::Duration;
+
 use super::activity::Activity;
+use super::epoch_age::EpochAge;
 use super::format1::CoverBlocks;
 use super::lanes::{Block, Lanes, Phase};
 use super::record::{Key, Record};
@@ -16,8 +19,10 @@ pub(super) fn restore_state(
     cover_blocks: &mut CoverBlocks,
     activity: &mut Activity,
     retention: &mut Retention,
+    epoch_age: &mut EpochAge,
 ) -> Result<(), RecordError> {
     for item in disk.decode_table::<Key, Record>(Table::Entry)? {
+        epoch_age.is_restarted = true;
         match item {
             (Key::Lane(epoch, owner), Record::Lane { acknowledged, certificate }) => {
                 let epoch = lanes.get_or_create_epoch(context, epoch);
@@ -34,6 +39,9 @@ pub(super) fn restore_state(
             }
             (Key::DrainedBatch, Record::DrainedBatch(batch)) => {
                 activity.drained_batch = Some(batch)
+            }
+            (Key::EpochAge, Record::EpochAge { epoch, seconds }) => {
+                epoch_age.stored = Some((epoch, Duration::from_secs(seconds)))
             }
             (Key::Frozen(batch), Record::Frozen(certificates)) => {
                 lanes.freezes.insert(batch, certificates)

@@ -152,7 +152,34 @@ fn epoch_ends_while_members_restart_in_turn() {
 }
 
 #[test]
-#[should_panic(expected = "the epoch has not ended")]
-fn known_issue_idle_epoch_does_not_end_while_members_restart_in_turn() {
+fn idle_epoch_ends_while_members_restart_in_turn() {
     expect_epoch_end_despite_restarts(false);
+}
+
+#[test]
+#[should_panic(expected = "the epoch has not ended")]
+fn known_issue_idle_epoch_does_not_end_while_members_restart_within_seconds() {
+    let mut group = Group::new(21, Parameters { epoch_seconds: 30, ..Parameters::default() });
+    for _ in 0..8 {
+        group.restart_members(0..MEMBER_COUNT);
+        group.run_for_ms(8000);
+    }
+    assert!(group.get_open_position().epoch > Epoch(0), "the epoch has not ended");
+}
+
+#[test]
+fn restarts_end_no_epoch_early() {
+    let mut group = Group::new(24, Parameters { epoch_seconds: 30, ..Parameters::default() });
+    let (mut epoch, mut opened_second) = (Epoch(0), 0);
+    for second in 0..150 {
+        if second % 12 == 0 {
+            group.restart_members(0..MEMBER_COUNT);
+        }
+        group.run_for_ms(1000);
+        if group.get_open_position().epoch != epoch {
+            assert!(second - opened_second >= 30, "{epoch:?} ended at {second} s");
+            (epoch, opened_second) = (epoch.next(), second);
+        }
+    }
+    assert!(epoch >= Epoch(2), "{epoch:?}");
 }
