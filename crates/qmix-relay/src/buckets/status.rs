@@ -96,10 +96,12 @@ impl BucketStore {
             let reason = format!("replacing damaged pages from batch {batch} on");
             return (complete_batch.min(batch.previous().unwrap_or_default()), Some(reason));
         }
-        // The member's own output normally follows a peer's certificate within a moment.
+        // The member's own output normally follows a peer's certificate within a moment. An output
+        // above the latest certificate lacks nothing, and gets none if its cascade was removed.
         let mut awaited = state.recent.range(complete_batch.max(state.last_output_batch).next()..);
-        let is_late = awaited.next().is_some_and(|(_, recent)| {
-            recent.first_seen.elapsed() > self.limits.refill_interval / 2
+        let is_late = awaited.next().is_some_and(|(&batch, recent)| {
+            batch <= self.group.get_latest_batch()
+                && recent.first_seen.elapsed() > self.limits.refill_interval / 2
         });
         let reason = (is_late || complete_batch < state.required_batch)
             .then(|| format!("refilling its buckets from batch {} on", complete_batch.next()));

@@ -25,3 +25,4 @@ mod retention_faults;
 mod retention_refill;
 mod settled_floors;
 mod space_shortage;
+mod uncertified_outputs;
