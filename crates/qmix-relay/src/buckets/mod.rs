@@ -128,6 +128,8 @@ const LIMITS: Limits = Limits {
 
 pub struct StoreConfig {
     pub path: PathBuf,
+    /// The directory that the relay's stores share.
+    pub data_directory: PathBuf,
     /// The group that certifies the batches.
     pub committee: Arc<Committee>,
     pub member: MemberIndex,
@@ -182,7 +184,17 @@ impl BucketStore {
     }
 
     fn open_with_limits(
-        StoreConfig { path, committee, member, secret, archive, directory, volume, .. }: StoreConfig,
+        StoreConfig {
+            path,
+            data_directory,
+            committee,
+            member,
+            secret,
+            archive,
+            directory,
+            volume,
+            ..
+        }: StoreConfig,
         limits: Limits,
     ) -> Result<Arc<Self>> {
         let (path, backlog) = network::open_own_backlog(&path, &committee)?;
@@ -195,7 +207,7 @@ impl BucketStore {
             .and_then(|removed| removed.exit_identities.iter().position(|item| *item == identity));
         let first_index = former_index.map_or(member, |index| MemberIndex(index as u8));
         let archive = archive
-            .map(|archive| Archive::open(&archive, &path, &committee, first_index))
+            .map(|archive| Archive::open(&archive, &data_directory, &path, &committee, first_index))
             .transpose()?;
         let group = first_directory.get_bucket_group(committee.cascade);
         let relays = group.context("the directory does not list the store's cascade")?.relays;

@@ -274,6 +274,7 @@ impl Supervisor {
     fn build_store_config(&self, committee: Arc<Committee>, member: MemberIndex) -> StoreConfig {
         StoreConfig {
             path: self.services.disk.get_cascade_directory(committee.cascade).join("buckets"),
+            data_directory: self.config.data_directory.clone(),
             committee,
             member,
             secret: Arc::new(self.identity.clone()),

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Result, ensure};
 use qmix_client::files::{create_directory, read_bytes, replace_secret_file};
 
-/// In the store's directory. It has the archive's location and the mount point of its file system.
+/// In the store's directory, and in the data directory for the stores of later cascades. It has the
+/// archive's location and the mount point of its file system.
 const MOUNT_FILE_NAME: &str = "archive-mount";
 const MAX_MOUNT_FILE_BYTES: usize = 16 << 10;
 
@@ -17,16 +18,21 @@ pub struct ArchiveDirectory {
     location: PathBuf,
     /// An empty directory that no upload creates.
     marker_path: PathBuf,
-    mount_file_path: PathBuf,
+    mount_file_paths: [PathBuf; 2],
     is_in_use: AtomicBool,
 }
 
 impl ArchiveDirectory {
-    pub fn new(location: &Path, member_path: &str, store_path: &Path) -> Self {
+    pub fn new(
+        location: &Path,
+        member_path: &str,
+        data_directory: &Path,
+        store_path: &Path,
+    ) -> Self {
         Self {
             location: location.into(),
             marker_path: location.join(member_path).join("in-use"),
-            mount_file_path: store_path.join(MOUNT_FILE_NAME),
+            mount_file_paths: [store_path, data_directory].map(|path| path.join(MOUNT_FILE_NAME)),
             is_in_use: AtomicBool::new(false),
         }
     }
@@ -44,25 +50,29 @@ impl ArchiveDirectory {
             return Ok(());
         }
         if !has_marker {
-            ensure!(
-                self.is_mounted().map_err(wrap_error)?,
-                "the archive's disk is not mounted; mount it, or set another location"
-            );
+            for path in &self.mount_file_paths {
+                ensure!(
+                    self.is_mounted(path).map_err(wrap_error)?,
+                    "the archive's disk is not mounted; mount it, or set another location"
+                );
+            }
             create_directory(&self.marker_path, 0o777).map_err(wrap_error)?;
         }
         let mount_point = find_mount_point(&self.location).map_err(wrap_error)?;
         let content = serde_json::to_vec(&(&self.location, mount_point)).unwrap_or_default();
         // A full disk must not keep the store from using its archive.
-        if let Err(error) = replace_secret_file(&self.mount_file_path, &content) {
-            tracing::warn!("{error}");
+        for path in &self.mount_file_paths {
+            if let Err(error) = replace_secret_file(path, &content) {
+                tracing::warn!("{error}");
+            }
         }
         self.is_in_use.store(true, Ordering::SeqCst);
         Ok(())
     }
 
     /// Returns false if the location was on a mount point that is none now.
-    fn is_mounted(&self) -> io::Result<bool> {
-        let bytes = read_bytes(&self.mount_file_path, MAX_MOUNT_FILE_BYTES).unwrap_or_default();
+    fn is_mounted(&self, mount_file_path: &Path) -> io::Result<bool> {
+        let bytes = read_bytes(mount_file_path, MAX_MOUNT_FILE_BYTES).unwrap_or_default();
         match serde_json::from_slice::<(PathBuf, PathBuf)>(&bytes) {
             Ok((location, path)) if location == self.location => {
                 Ok(path.try_exists()? && find_mount_point(&path)? == path)

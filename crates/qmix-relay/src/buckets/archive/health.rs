@@ -12,6 +12,15 @@ use crate::buckets::BucketStore;
 use crate::buckets::state::State;
 
 impl Archive {
+    /// Fails during an outage. A proxy without its server, or a server without its volume, answers every
+    /// request with status 404 or with a page of its own.
+    pub async fn check_availability(&self) -> Result<()> {
+        match self.requests.is_directory() {
+            true => self.requests.check_presence().await,
+            false => self.probe_location().await,
+        }
+    }
+
     pub(super) async fn probe_location(&self) -> Result<()> {
         let probe = |objects: Arc<dyn ObjectStore>| async move { probe_location(&objects).await };
         self.requests.run_request(PROBE_TIMEOUT, probe).await

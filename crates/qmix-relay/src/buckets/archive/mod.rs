@@ -82,6 +82,7 @@ impl Archive {
     /// A custodian may give the relay another.
     pub fn open(
         config: &ArchiveConfig,
+        data_directory: &Path,
         store_path: &Path,
         committee: &Committee,
         member: MemberIndex,
@@ -99,7 +100,7 @@ impl Archive {
         let cascade_path =
             ObjectPath::from(format!("{:.16}/cascade-{}", committee.network, committee.cascade));
         let member_path = cascade_path.clone().join(format!("member-{member}"));
-        let requests = Requests::new(config, member_path.as_ref(), store_path)?;
+        let requests = Requests::new(config, member_path.as_ref(), data_directory, store_path)?;
         let bucket_search = BucketSearch::new(config, &cascade_path, &member_path);
         let quota_bytes = config.bucket_quota_bytes;
         let (changes, unread_objects) =
@@ -156,13 +157,17 @@ impl Archive {
 
     /// Any error other than [`DamagedObject`] is an outage.
     pub async fn download_object(&self, object: &Record) -> Result<Vec<Page>> {
-        let is_absent = |damage: &DamagedObject| damage.0.is::<object_store::Error>();
-        match self.download_once(object).await {
-            // The 404 may be from one faulty server of the provider, or from the end of an outage.
-            Err(error) if error.downcast_ref().is_some_and(is_absent) => {
-                self.download_once(object).await
+        // A wrong answer may be from one faulty server of an S3 provider, or from the end of an outage.
+        let mut is_last_attempt = self.requests.is_directory();
+        loop {
+            let result = self.download_once(object).await;
+            if !result.as_ref().is_err_and(anyhow::Error::is::<DamagedObject>) {
+                return result;
             }
-            result => result,
+            self.check_availability().await?;
+            if std::mem::replace(&mut is_last_attempt, true) {
+                return result;
+            }
         }
     }
 
@@ -180,11 +185,6 @@ impl Archive {
         match self.requests.run_request(REQUEST_TIMEOUT, download).await {
             Ok(bytes) => Ok(decode_object(object, &bytes).map_err(DamagedObject)?),
             Err(error) if matches!(error.downcast_ref(), Some(NotFound { .. })) => {
-                // A proxy without its server, or a server without its volume, answers 404 to everything.
-                match self.requests.is_directory() {
-                    true => self.requests.check_presence().await?,
-                    false => self.probe_location().await?,
-                }
                 bail!(DamagedObject(error))
             }
             Err(error) => Err(error),
@@ -297,6 +297,7 @@ impl BucketStore {
             let uploaded: Vec<_> = uploaded.into_iter().flatten().collect();
             // Another member may have started at the same time. The next step deletes the pages.
             archive.check_exclusive_use().await?;
+            archive.check_availability().await?;
             self.run_blocking(move |store| {
                 store.volume.check_writable()?;
                 store.backlog.insert_objects(&uploaded)

@@ -53,9 +53,15 @@ pub struct Requests {
 
 impl Requests {
     /// Fails only for invalid S3 settings. Blocks.
-    pub fn new(config: &ArchiveConfig, member_path: &str, store_path: &Path) -> Result<Self> {
+    pub fn new(
+        config: &ArchiveConfig,
+        member_path: &str,
+        data_directory: &Path,
+        store_path: &Path,
+    ) -> Result<Self> {
         let directory = config.get_directory()?;
-        let directory = directory.map(|path| ArchiveDirectory::new(path, member_path, store_path));
+        let directory = directory
+            .map(|path| ArchiveDirectory::new(path, member_path, data_directory, store_path));
         let objects = match directory {
             Some(_) => OnceLock::new(),
             None => OnceLock::from(Arc::from(config.open_location()?)),

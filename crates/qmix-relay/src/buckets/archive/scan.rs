@@ -200,6 +200,9 @@ impl BucketStore {
             }
             listed.push(item);
         }
+        if !missing.is_empty() {
+            archive.check_availability().await?;
+        }
         let report_missing = move |store: &Self| {
             let error = anyhow!("the object is not listed");
             missing.iter().try_for_each(|&item| store.report_object_damage(item, &error).map(drop))

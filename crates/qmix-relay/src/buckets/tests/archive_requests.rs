@@ -13,18 +13,19 @@ use qmix_protocol::ids::BucketIndex;
 use qmix_protocol::mailbox::ReadReply;
 
 use super::harness::{ALL_MEMBERS, Group, wait_until};
+use crate::buckets::archive::Archive;
+use crate::buckets::backlog::Record;
 use crate::buckets::{BucketStore, LIMITS};
 
-/// Returns the client of an S3 server that gives `answers` to the downloads of pages, from the last
-/// one on, and stores one other object.
-async fn start_s3_server(answers: Vec<Option<Bytes>>) -> AmazonS3 {
-    let state = Arc::new(Mutex::new((answers, Bytes::new())));
+const MAINTENANCE_PAGE: &[u8] = b"<html><body>Down for maintenance</body></html>";
+
+/// Starts an S3 server whose `answer_request` returns the body, or `None` for status 404.
+async fn start_s3_server(
+    answer_request: impl FnMut(Method, Uri, Bytes) -> Option<Bytes> + Send + 'static,
+) -> AmazonS3 {
+    let answer_request = Arc::new(Mutex::new(answer_request));
     let serve_request = async move |method: Method, uri: Uri, body: Bytes| {
-        let (answers, object) = &mut *state.lock();
-        let content = match method {
-            Method::GET if uri.path().ends_with(".pages") => answers.pop().flatten(),
-            _ => Some(std::mem::replace(object, body)),
-        };
+        let content = answer_request.lock()(method, uri, body);
         content.map(|content| ([(header::ETAG, "1")], content)).ok_or(StatusCode::NOT_FOUND)
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -35,19 +36,54 @@ async fn start_s3_server(answers: Vec<Option<Bytes>>) -> AmazonS3 {
     builder.with_bucket_name("tips").with_disable_bulk_delete(true).build().unwrap()
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn one_404_for_an_existing_object_is_no_loss() {
+fn find_record(store: &BucketStore, is_archived: bool) -> Option<Record> {
+    store.backlog.list_oldest_records(BucketIndex(0), is_archived, 1).unwrap().pop()
+}
+
+/// Returns a group whose stopped member 0 has one page, in its archive or else in its backlog.
+async fn prepare_one_page(is_archived: bool) -> Group {
     let mut group = Group::prepare_with_archive();
+    let archive = group.archive.take_if(|_| !is_archived);
     group.start_store(0);
     group.add_batch(&[(0, 3)]);
-    let list_objects =
-        |store: &BucketStore| store.backlog.list_oldest_records(BucketIndex(0), true, 1).unwrap();
-    group.wait_for_stores("the page is archived", [0], |item| !list_objects(item).is_empty()).await;
-    let mut store = group.stop_store(0).await;
-    let content = Bytes::from(fs::read(&group.list_objects(0)[0]).unwrap());
-    let client = start_s3_server(vec![Some(content), None]).await;
+    let has_record = |store: &BucketStore| find_record(store, is_archived).is_some();
+    group.wait_for_stores("the page has moved", [0], has_record).await;
+    group.stop_store(0).await;
+    group.archive = group.archive.take().or(archive);
+    group
+}
+
+/// Opens the store of member 0 without its background tasks.
+fn open_with_s3_client(group: &Group, client: AmazonS3) -> Arc<BucketStore> {
+    let mut store = group.open_store(0).unwrap();
     Arc::get_mut(&mut store).unwrap().archive.as_mut().unwrap().use_s3_client(client);
-    let object = list_objects(&store)[0];
+    store
+}
+
+/// Runs `task` until `condition` holds, or `store` has an alarm.
+async fn run_until_alarm(
+    store: &BucketStore,
+    task: impl Future<Output = ()>,
+    condition: impl Fn() -> bool,
+) {
+    let is_finished = || condition() || !store.get_status().alarms.is_empty();
+    tokio::select! {
+        () = task => unreachable!("the task never ends"),
+        () = wait_until("the round ends", is_finished) => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_404_for_an_existing_object_is_no_loss() {
+    let group = prepare_one_page(true).await;
+    let content = Bytes::from(fs::read(&group.list_objects(0)[0]).unwrap());
+    let (mut answers, mut probe_object) = ([None, Some(content)].into_iter(), Bytes::new());
+    let client = start_s3_server(move |_, uri, body| match uri.path().ends_with(".pages") {
+        true => answers.next().flatten(),
+        false => Some(std::mem::replace(&mut probe_object, body)),
+    });
+    let store = open_with_s3_client(&group, client.await);
+    let object = find_record(&store, true).unwrap();
 
     let pages = store.read_object(object).await;
     assert!(store.lock_state().damaged_ranges.is_empty(), "the object counts as lost");
@@ -56,6 +92,62 @@ async fn one_404_for_an_existing_object_is_no_loss() {
     // The server now answers 404 to every download of pages.
     store.read_object(object).await;
     assert!(store.lock_state().damaged_ranges.contains(&object.range));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn maintenance_page_is_no_damaged_object() {
+    let group = prepare_one_page(true).await;
+    let client = start_s3_server(|_, _, _| Some(MAINTENANCE_PAGE.into())).await;
+    let store = open_with_s3_client(&group, client);
+    assert_eq!(store.read_object(find_record(&store, true).unwrap()).await, None);
+    assert!(store.lock_state().damaged_ranges.is_empty(), "the object counts as damaged");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn maintenance_page_is_no_empty_listing() {
+    let group = prepare_one_page(true).await;
+    let client = start_s3_server(|_, _, _| Some(MAINTENANCE_PAGE.into())).await;
+    let store = open_with_s3_client(&group, client);
+    store.update_status().unwrap();
+    let has_damage = || !store.lock_state().damaged_ranges.is_empty();
+    run_until_alarm(&store, store.run_archive_scan_loop(), has_damage).await;
+    assert!(!has_damage(), "the object counts as missing");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn maintenance_page_confirms_no_upload() {
+    let group = prepare_one_page(false).await;
+    let client = start_s3_server(|_, _, _| Some(MAINTENANCE_PAGE.into())).await;
+    let store = open_with_s3_client(&group, client);
+    let is_deleted = || find_record(&store, false).is_none();
+    run_until_alarm(&store, store.run_archive_loop(), is_deleted).await;
+    assert!(!is_deleted(), "the only copy is deleted");
+}
+
+/// Uses the archive from a new store. The group's root is the data directory.
+async fn check_archive_of_new_store(group: &Group) -> anyhow::Result<()> {
+    let (config, signer) = (group.archive.as_ref().unwrap(), &group.configs[0].signer);
+    let (data_directory, store_path) = (group.root.path(), group.get_path(0));
+    fs::create_dir(&store_path)?;
+    let archive =
+        Archive::open(config, data_directory, &store_path, &signer.committee, signer.index);
+    archive?.check_availability().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_store_does_not_use_an_archive_whose_mount_point_is_gone() {
+    let group = Group::prepare_with_archive();
+    let path = group.root.path().join("archive");
+    fs::create_dir(&path).unwrap();
+    // Mounting needs privileges, so the record says that the location was a mount point.
+    let record = serde_json::to_vec(&(&path, path.canonicalize().unwrap())).unwrap();
+    fs::write(group.root.path().join("archive-mount"), record).unwrap();
+    let error = check_archive_of_new_store(&group).await.expect_err("the archive is used");
+    assert!(error.to_string().contains("not mounted"), "{error}");
+
+    let group = Group::prepare_with_archive();
+    check_archive_of_new_store(&group).await.unwrap();
+    assert!(group.root.path().join("archive-mount").exists());
 }
 
 /// A request to delete it could take effect after the upload of the refilled pages, whose object

@@ -344,6 +344,7 @@ impl Group {
         }
         let config = StoreConfig {
             path: self.get_path(member),
+            data_directory: self.get_path(member),
             committee: signer.committee.clone(),
             member: signer.index,
             secret: signer.secret.clone(),

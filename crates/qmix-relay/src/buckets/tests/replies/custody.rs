@@ -98,6 +98,7 @@ async fn store_that_cannot_be_opened_is_reported_as_missing() {
     let (secret, directory) = (&group.configs[0].signer.secret, group.directory.borrow().clone());
     let build_config = |committee, member| StoreConfig {
         path: path.clone(),
+        data_directory: path.clone(),
         committee,
         member,
         secret: secret.clone(),
