@@ -16,3 +16,7 @@ under that threshold does not refill.
 **Tests.** `batch_that_was_deleted_for_lack_of_space_is_refilled_also_after_a_restart` and
 `refilled_page_that_was_deleted_for_lack_of_space_is_refilled_again` fail without the fix.
 `member_with_little_space_does_not_refill_what_it_has_deleted` guards the threshold.
+
+**Independent check.** A model tester found that the member then withheld its answer from a restored inbox for as long as two
+peers were down, which stopped that inbox. The batches that it has reported as deleted now count as settled before the refill
+(`member_reports_its_deletion_after_a_shortage_while_two_peers_are_down`).

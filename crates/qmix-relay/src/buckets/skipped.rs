@@ -121,6 +121,17 @@ impl BucketStore {
         Ok(floors)
     }
 
+    /// Settles the batches that the store has reported as deleted, before it refills them. Blocks.
+    pub(super) fn settle_expired_batches(&self) -> Result<()> {
+        let (expired_batch, floors) =
+            (self.find_expired_batch()?, self.lock_state().floors.clone());
+        for (bucket, floor) in (0..).map(BucketIndex).zip(floors.listed) {
+            let batch = self.limit_to_absent_prefix(bucket, floor.min(expired_batch))?;
+            self.lock_state().settled_floors.raise_floor(bucket, batch);
+        }
+        Ok(())
+    }
+
     pub(super) fn queue_skipped_range(&self, range: BucketRange, purpose: Purpose) {
         let mut state = self.lock_state();
         state.require_batch(range.last_batch);

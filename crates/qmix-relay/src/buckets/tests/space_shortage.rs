@@ -72,3 +72,23 @@ async fn member_with_little_space_does_not_refill_what_it_has_deleted() {
     group.wait_until_complete(0, 1).await;
     assert_eq!(group.read_first_page(0, 1).await, ReadReply::DeletedThrough(BatchNumber(1)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn member_reports_its_deletion_after_a_shortage_while_two_peers_are_down() {
+    let mut group = start_with_shortage().await;
+    (3..7).for_each(|member| *group.members[member].free_bytes.lock().unwrap() = Some(0));
+    group.wait_until_empty(3..7).await;
+    for member in 1..3 {
+        group.stop_store(member).await;
+    }
+    set_free_bytes(&group, LIMITS.reserved_bytes * 3);
+    let is_queued = |store: &BucketStore| {
+        let ranges = &store.lock_state().skipped_ranges;
+        ranges.find_denied_batch(Default::default(), BatchNumber(1), 2).is_some()
+    };
+    group.wait_for_stores("the refill waits for the two peers", [0], is_queued).await;
+    group.wait_until_complete(0, 1).await;
+    assert_eq!(group.read_first_page(0, 1).await, ReadReply::DeletedThrough(BatchNumber(1)));
+    group.start_store(1);
+    group.wait_for_stores("the batch is refilled", [0], has_batch).await;
+}
