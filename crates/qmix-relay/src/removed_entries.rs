@@ -94,7 +94,12 @@ impl RemovedEntries {
             }
             _ => {}
         }
-        Ok(path.try_exists()?)
+        Ok(Self::has_file(directory)?)
+    }
+
+    /// Returns whether `directory` is that of a drained entry member. Blocks.
+    pub fn has_file(directory: &Path) -> io::Result<bool> {
+        directory.join(FILE_NAME).try_exists()
     }
 
     fn record_member(directory: &Path, config: &MemberConfig) -> Result<()> {

@@ -52,6 +52,7 @@ impl Supervisor {
         if self.members.borrow().is_empty() {
             tracing::warn!("no cascade lists this relay; waiting for a new directory version");
         }
+        self.log_unused_directories();
         let gossip = self.gossip.clone();
         // A mirror that stalls must not delay the versions that other relays supply.
         let poll_mirror = async {
@@ -76,6 +77,28 @@ impl Supervisor {
             never = poll_mirror => never,
             never = apply_versions => never,
         }
+    }
+
+    /// Names the data of cascades that the relay no longer serves, since it may have been down at their removal.
+    fn log_unused_directories(&self) {
+        let (directory, identity) = (self.directory.borrow().clone(), self.identity.get_public());
+        let is_unused = |&id: &CascadeId| {
+            directory.get_cascade(id).is_none()
+                && find_store_index(&directory, id, &identity).is_none()
+        };
+        let unused = directory.iter_cascade_ids().filter(is_unused);
+        let paths =
+            Vec::from_iter(unused.map(|id| (id, self.services.disk.get_cascade_directory(id))));
+        drop(self.scope.spawn_blocking(move || {
+            for (id, path) in paths.into_iter().filter(|(_, path)| path.exists()) {
+                let has_answers = RemovedEntries::has_file(&path).unwrap_or(true);
+                let time = if has_answers { " a week after the cascade's removal" } else { "" };
+                let location = path.display();
+                tracing::info!(
+                    "this relay no longer serves cascade {id}, so {location} can be deleted{time}"
+                );
+            }
+        }));
     }
 
     async fn apply_directory(&mut self, directory: Arc<Directory>) -> Result<()> {

@@ -142,6 +142,13 @@ fn absent_newsroom_and_lying_relay_neither_block_a_replacement_nor_cost_a_tip() 
     assert_eq!([0, 3].map(fetch_new_inbox), [true, false]);
     let log_path = operators.get_path("relay-4/relay.log");
     wait_until(|| fs::read_to_string(&log_path).unwrap().contains("no newsroom needs cascade 0"));
+    // Each start repeats that, for a relay that was down. The start as a custodian did not.
+    let has_notice =
+        || fs::read_to_string(&log_path).unwrap().contains("no longer serves cascade 0");
+    assert!(!has_notice());
+    network.stop_relay(4, Signal::TERM);
+    network.start_relay(4);
+    wait_until(has_notice);
 }
 
 #[test]
