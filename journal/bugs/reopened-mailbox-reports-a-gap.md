@@ -10,4 +10,9 @@ a restored inbox can be behind. The directory has neither the version of the clo
 the same directory and the same answers when it has lost tips, and omitting the notice would hide that loss. A fix needs the last
 batch of each retired key and cascade in the directory, which is a new format for every client.
 
+**Attempt.** The follower skipped a retired key once the ring had a newer one. The expected failure then passed. But a copy of that test
+with one tip in the deleted batch, as after a forced retirement, got neither the tip nor a notice. Without the change it gets the notice.
+The two tests give the inbox the same directories, and differ only in a batch that every member has deleted, so no change of the inbox
+alone passes both. The attempt was discarded, because a silent loss is worse than a false notice. The new directory format was not tried.
+
 **Test.** `known_issue_reopened_mailbox_has_no_gap_for_its_retired_key`.
