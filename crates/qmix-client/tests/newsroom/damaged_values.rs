@@ -143,3 +143,16 @@ fn deletion_of_a_tip_with_a_damaged_length_erases_no_other_tip() {
         assert_eq!(list_texts(&workspace.inbox), expected_texts, "{index}, {bit}: {result:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the reply is deleted although its thread has a tip")]
+async fn known_issue_deletion_takes_the_replies_of_a_tip_whose_index_entry_is_damaged() {
+    let original = receive_tips([get_reply_key(0); 2]).await;
+    original.inbox.queue_reply(1, "text").unwrap();
+    // This changes the thread in the first tip's entry from 1 to 0.
+    let workspace =
+        copy_with_damage(&original, |path| flip_cell_byte(path, "tips_by_thread", 0, 2, 1));
+    workspace.inbox.delete_tips(&[2]).unwrap();
+    let replies = workspace.inbox.list_replies().unwrap();
+    assert!(!replies.is_empty(), "the reply is deleted although its thread has a tip");
+}
