@@ -29,4 +29,6 @@
   (`salvage_does_not_bring_a_dismissed_notice_back`).
 - **Open:** That repair needs the rows of the schema, which alone say where each table starts. After damage to their page
   headers, row headers or page numbers, the inbox may not open
-  (`known_issue_inbox_whose_first_page_is_lost_has_no_backup`).
+  (`known_issue_inbox_whose_first_page_is_lost_has_no_backup`). A prototype gave such a file the schema rows of a new inbox.
+  That recovered an inbox that this release had created. But 21 of 27 root pages were wrong in one converted from format 4, and all after a
+  `VACUUM`, and those then asked for a passphrase that they never had. A fix must recognise each table by its content.

@@ -20,7 +20,8 @@ versions (`return_of_replies_under_an_earlier_release_is_recorded_in_the_next_ve
 they can be out of order (`known_issue_replies_that_return_to_a_cascade_keep_their_order_despite_a_wrong_clock`). No rule can
 fix that with today's files: one reply in each of two cascades, written in either order under suitably wrong clocks, gives a source the
 same files and the same directory. An exact order needs the directory version in each reply file. That is a new format for every
-source, and was not tried.
+source, and was not tried. A test put that version into the high bits of `unix_seconds` instead. The unchanged reader then had the
+right order, but gave every reply an age of 0, as all released sources would. So that was dropped.
 
 Until an authority of 0.4 publishes, two returns under 0.3 are misordered even with correct clocks
 (`known_issue_replies_that_returned_twice_under_an_authority_of_0_3_keep_their_order`). No source can repair that: the directory and

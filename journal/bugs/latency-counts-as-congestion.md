@@ -21,5 +21,9 @@ With round trips of 1.5 s, the page then showed no skipped slot in 70 s, and sav
 that moves to such a link holds later parts until a restart, or until the source sends them. So does one whose round trips
 exceed 2.25 s, or whose TCP handshakes a nearby device answers, as some satellite modems do (both by reading).
 
+**A later attempt** took both minimums over the last 20 s, which passed the expected failure below. In one run of 60 s at 16, 20, 24 and
+32 kbit/s it saved every tip, and the present code all but that at 16 kbit/s. But it also saved more cover at each rate (26 against 20 packets at
+24 kbit/s), so it may have taken the link's queue for latency. No longer run was made, so it was not adopted.
+
 **Tests.** `latency_is_no_congestion_but_a_growing_queue_is`, `round_trip_does_not_count_while_answers_take_much_longer`,
 `no_round_trip_disables_the_detection`, and for the rest `known_issue_latency_that_rises_during_a_run_counts_as_congestion`.
