@@ -64,6 +64,15 @@ impl RetainedFiles {
         Ok(Self { directory: directory.into(), index: index.into(), file_reads })
     }
 
+    /// Adds the file of `batch` to the index, after changing its time to `time`.
+    fn insert_file(&self, batch: BatchNumber, time: Option<SystemTime>) -> io::Result<()> {
+        let path = get_file_path(&self.directory, batch);
+        if let Some(time) = time {
+            fs::File::open(&path).and_then(|file| file.set_modified(time)).ok();
+        }
+        self.index.lock().insert_file(batch, &path)
+    }
+
     pub fn count_bytes(&self) -> u64 {
         self.index.lock().byte_count
     }
@@ -179,10 +188,13 @@ impl BucketStore {
         let path = get_file_path(&self.retained_files.directory, output.batch);
         // The sync after the move may fail too.
         let outcome = output.move_with_certificate(certificate, &path);
-        if let Some(time) = self.find_later_group_time() {
-            fs::File::open(&path).and_then(|file| file.set_modified(time)).ok();
+        let is_clock_checked = self.is_clock_checked();
+        let time = self.find_later_group_time();
+        let outcome = outcome.and(self.retained_files.insert_file(output.batch, time));
+        if !is_clock_checked {
+            self.lock_state().undated_batches.push(output.batch);
         }
-        Ok(outcome.and(self.retained_files.index.lock().insert_file(output.batch, &path))?)
+        Ok(outcome?)
     }
 
     /// Returns whether the output file of `batch` waits for another attempt after `error` of
@@ -219,6 +231,16 @@ impl BucketStore {
     pub(super) fn delete_expired_data(&self) -> Result<()> {
         let (now, floors) = (SystemTime::now(), self.lock_state().floors.clone());
         let (horizon, last_batch) = self.compute_expiry(&floors, now);
+        // This follows the line above, so no expiry limit applies to a file that is still undated.
+        let is_clock_checked = self.is_clock_checked();
+        let now = self.find_later_group_time().unwrap_or(now);
+        if is_clock_checked {
+            let batches = std::mem::take(&mut self.lock_state().undated_batches);
+            for batch in batches {
+                // A shortage may have deleted the file.
+                self.retained_files.insert_file(batch, Some(now)).ok();
+            }
+        }
         let keep_late_pages = |batch| drop(self.keep_late_pages(batch));
         let horizon = self.retained_files.evict_files(
             (horizon, last_batch),
@@ -230,8 +252,10 @@ impl BucketStore {
         if horizon.is_none() {
             self.backlog.delete_acknowledged_pages(&floors)?;
         }
-        let now = self.find_later_group_time().unwrap_or(now);
-        self.backlog.release_records(&floors, now)?;
+        // Without space, the records expire in this round whatever their time is.
+        if is_clock_checked || horizon.is_none() {
+            self.backlog.release_records(&floors, now)?;
+        }
         let evicted_batch = self.retained_files.index.lock().evicted_batch;
         let (horizon, last_batch) =
             horizon.map_or((now, UNLIMITED_BATCH), |time| (time, last_batch.max(evicted_batch)));

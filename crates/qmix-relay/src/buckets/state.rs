@@ -97,6 +97,10 @@ pub struct State {
     pub expired_floors: BTreeMap<BucketIndex, BatchNumber>,
     /// `None` until enough peers have answered.
     pub expiry_limit: Option<ExpiryLimit>,
+    /// The store has asked for the peers' clocks while enough of them were reachable.
+    pub has_queried_clocks: bool,
+    /// The files that were retained before that, and have the time of this member's clock.
+    pub undated_batches: Vec<BatchNumber>,
     /// The store may lack pages up to this batch, which no output of its member will supply.
     pub required_batch: BatchNumber,
     /// The highest batch whose output was stored since the start.

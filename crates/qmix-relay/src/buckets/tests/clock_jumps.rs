@@ -7,9 +7,11 @@ use qmix_protocol::context::encode;
 use rusqlite::Connection;
 
 use super::disk_losses::{set_modified_time, start_with_retained_files};
-use super::harness::Group;
+use super::harness::{Group, TIMEOUT};
 use super::retention_refill::write_past_floor;
 use crate::buckets::floor_history::compute_hour;
+use crate::buckets::outputs::OutputFile;
+use crate::buckets::state::Floors;
 use crate::buckets::{BucketStore, LIMITS};
 
 /// Returns a group whose member 0 is stopped, and has batch 1 in an old file or in old refilled pages.
@@ -83,8 +85,8 @@ async fn batch_does_not_expire_while_three_peers_know_that_it_is_younger() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn member_whose_clock_is_behind_dates_retained_data_by_the_clocks_of_its_peers() {
+/// Returns a group in which the clock of member 0 is behind, and a time that the others have passed.
+fn prepare_with_later_peers() -> (Group, SystemTime) {
     let mut group = Group::prepare(1);
     group.limits.retention = LIMITS.retention;
     let (later_time, later_hour) =
@@ -95,24 +97,60 @@ async fn member_whose_clock_is_behind_dates_retained_data_by_the_clocks_of_its_p
             _ => response,
         });
     }
+    (group, later_time)
+}
+
+fn is_released(store: &BucketStore) -> bool {
+    store.backlog.get_usage().unwrap().values().any(|usage| usage.retained_bytes > 0)
+}
+
+/// Requires that the deletions of the corrected clock spare the page and the file of `batch`.
+fn expect_later_time(group: &Group, store: &BucketStore, batch: u64, later_time: SystemTime) {
+    let (floors, horizon) =
+        (store.lock_state().floors.clone(), later_time - Duration::from_hours(2));
+    store.backlog.expire_records(&floors, horizon, BatchNumber(batch)).unwrap();
+    assert!(is_released(store), "the page has expired");
+    let path = group.get_path(0).join(format!("retained/{batch}.output"));
+    assert!(path.metadata().unwrap().modified().unwrap() > later_time);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn member_whose_clock_is_behind_dates_retained_data_by_the_clocks_of_its_peers() {
+    let (mut group, later_time) = prepare_with_later_peers();
     (0..7).for_each(|member| group.start_store(member));
     let has_answers = |store: &BucketStore| store.lock_state().expiry_limit.is_some();
     group.wait_for_stores("the peers have answered", [0], has_answers).await;
     group.add_batch(&[(0, 1)]);
     group.wait_until_settled([0]).await;
     group.fetch_and_acknowledge(0).await;
-    let is_released = |store: &BucketStore| {
-        store.backlog.get_usage().unwrap().values().any(|usage| usage.retained_bytes > 0)
-    };
     group.wait_for_stores("the page is released", [0], is_released).await;
-    // These are the deletions of the corrected clock.
     let store = group.stop_store(0).await;
-    let floors = store.lock_state().floors.clone();
-    store
-        .backlog
-        .expire_records(&floors, later_time - Duration::from_hours(2), BatchNumber(1))
-        .unwrap();
-    assert!(is_released(&store), "the page has expired");
-    let file_time = group.get_path(0).join("retained/1.output").metadata().unwrap().modified();
-    assert!(file_time.unwrap() > later_time);
+    expect_later_time(&group, &store, 1, later_time);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn data_that_is_retained_before_the_peers_answer_gets_their_time() {
+    let (mut group, later_time) = prepare_with_later_peers();
+    (1..7).for_each(|member| group.start_store(member));
+    // This store runs no background task.
+    let (store, batch) = (group.open_store(0).unwrap(), BatchNumber(1));
+    let (output, certificate) = group.build_batch(&[(0, 1)]);
+    store.store_output(batch, &output).unwrap();
+    let file = OutputFile::load(group.get_path(0).join("outputs/1.output"), batch);
+    let file = file.unwrap().unwrap();
+    let mut floors = Floors { listed: vec![BatchNumber(0)], ..Default::default() };
+    store.copy_to_backlog(&file, &certificate, &floors).unwrap();
+    store.retain_file(&file, &certificate).unwrap();
+    floors.listed[0] = batch;
+    store.lock_state().floors = floors;
+    store.delete_expired_data().unwrap();
+
+    let query_clocks = async {
+        while store.lock_state().expiry_limit.is_none() {
+            store.update_expiry_limit(&vec![Vec::new(); 6]).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, query_clocks).await.unwrap();
+    store.delete_expired_data().unwrap();
+    expect_later_time(&group, &store, 1, later_time);
 }
