@@ -13,7 +13,7 @@ from playwright.sync_api import Page, Route, expect
 
 from ..conftest import Devnet, run_until_ready
 from .test_inbox_list import export_numbers, get_row, insert_tips
-from .test_inbox_replies import insert_thread_tip
+from .test_inbox_replies import insert_thread_rows, insert_thread_tip
 
 LONG_TEXT = "A line of a long tip.\n" * 100
 # A second inbox of one mailbox gets a notice, which could move the page's buttons during a click.
@@ -50,9 +50,10 @@ def add_part(store: Path) -> None:
 
 
 def insert_long_tip(store: Path) -> None:
-    insert_thread_tip(store, 1, LONG_TEXT)
+    """Uses one transaction, so that the page never lists the tip as a complete one."""
     part_ranges = struct.pack("<IBQQB", 2, 1, 0, len(LONG_TEXT), 0)
     with closing(sqlite3.connect(store, timeout=60)) as connection, connection:
+        insert_thread_rows(connection, 1, LONG_TEXT)
         connection.execute("UPDATE tips SET long_tip_id = x'01', part_ranges = ?", [part_ranges])
         connection.execute("UPDATE tips SET first_sequence = sequence")
 

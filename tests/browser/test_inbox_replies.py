@@ -24,15 +24,19 @@ def get_reply_key(thread_id: int) -> bytes:
     return hash_bytes("test reply key", bytes([thread_id]))
 
 
-def insert_thread_tip(store: Path, thread_id: int, text: str) -> None:
+def insert_thread_rows(connection: sqlite3.Connection, thread_id: int, text: str) -> None:
     key = get_reply_key(thread_id)
     record = key + hash_bytes("qmix/inbox-record", key)
+    sql = "INSERT OR IGNORE INTO threads VALUES (?, randomblob(32), 1, ?)"
+    connection.execute(sql, [thread_id, record])
+    sql = """INSERT INTO tips (tip_id, received_at, body, thread_id)
+             VALUES (randomblob(16), unixepoch() / 3600 * 3600, ?, ?)"""
+    connection.execute(sql, [text.encode(), thread_id])
+
+
+def insert_thread_tip(store: Path, thread_id: int, text: str) -> None:
     with closing(sqlite3.connect(store, timeout=60)) as connection, connection:
-        sql = "INSERT OR IGNORE INTO threads VALUES (?, randomblob(32), 1, ?)"
-        connection.execute(sql, [thread_id, record])
-        sql = """INSERT INTO tips (tip_id, received_at, body, thread_id)
-                 VALUES (randomblob(16), unixepoch() / 3600 * 3600, ?, ?)"""
-        connection.execute(sql, [text.encode(), thread_id])
+        insert_thread_rows(connection, thread_id, text)
 
 
 def test_draft_survives_arrivals_and_an_oversized_one_is_refused(
