@@ -57,18 +57,24 @@ pub fn remove_cascade(
 /// Refuses a `draft` that lacks a cascade of `published` without its removal, since relays would drop
 /// its tips. Only a draft that follows from another directory can.
 pub(super) fn check_removals(published: &Directory, draft: &Directory) -> Result<()> {
-    for id in published.iter_cascade_ids() {
-        let is_removable =
-            published.get_cascade(id).is_none_or(|cascade| cascade.state == CascadeState::Draining);
-        ensure!(
-            draft.get_cascade(id).is_some()
-                || (is_removable && draft.iter_cascade_ids().any(|other| other == id)),
+    if let Some(id) = find_dropped_cascade(published, draft) {
+        anyhow::bail!(
             "the draft lacks cascade {id} of the published version {}; run `qmix authority discard`, \
              and repeat its changes",
             published.version
         );
     }
     Ok(())
+}
+
+/// Returns a cascade of `earlier` that `later` omits, or removes although it was not draining.
+pub(super) fn find_dropped_cascade(earlier: &Directory, later: &Directory) -> Option<CascadeId> {
+    earlier.iter_cascade_ids().find(|&id| {
+        let is_removable =
+            earlier.get_cascade(id).is_none_or(|cascade| cascade.state == CascadeState::Draining);
+        later.get_cascade(id).is_none()
+            && !(is_removable && later.iter_cascade_ids().any(|other| other == id))
+    })
 }
 
 /// Returns the only cascade that lists relay `name` and is not draining.

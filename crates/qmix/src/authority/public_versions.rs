@@ -5,7 +5,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use qmix_client::config::DirectoryLocation;
@@ -18,6 +18,7 @@ use qmix_protocol::directory::{Cascade, Directory, MAX_DIRECTORY_BYTES};
 use qmix_relay::monitoring::RelayStatus;
 use tokio::time::{sleep, timeout};
 
+use super::cascades::find_dropped_cascade;
 use super::drain::{check_relays_read_format_4, get_status};
 use super::workspace::is_present;
 use super::{Workspace, read_signed_directory};
@@ -105,11 +106,14 @@ fn check_relay_version(
         "relays have another directory of version {version} than {}; move that file away{}, and this \
          command downloads theirs",
         path.display(),
-        if version < published_version { " with all later ones" } else { "" }
+        if version < published_version {
+            " with all later ones, and any copy of them at the output or on a mirror"
+        } else {
+            ""
+        }
     );
-    for id in signed.get_unverified().iter_cascade_ids() {
-        ensure!(
-            published.iter_cascade_ids().any(|other| other == id),
+    if let Some(id) = find_dropped_cascade(signed.get_unverified(), published) {
+        bail!(
             "version {published_version} lacks cascade {id} of the relays' version {version}; {advice}"
         );
     }

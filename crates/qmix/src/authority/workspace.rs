@@ -171,7 +171,8 @@ impl Workspace {
             None => Ok(()),
             Some((version, error)) => anyhow::bail!(
                 "version {version} is public, but does not follow from {} ({error}); move that file \
-                 away, and this command downloads the public one",
+                 away, and this command downloads the public one. If version {version} never became public, \
+                 delete it at the output and on the mirrors instead",
                 self.get_version_path(published_version).display()
             ),
         }

@@ -261,3 +261,25 @@ fn unpublished_versions_do_not_replace_an_earlier_version_of_the_relays() {
     operators.sign_and_publish();
     assert_eq!(operators.read_published().cascades.len(), 2);
 }
+
+#[test]
+fn unpublished_version_at_the_output_does_not_remove_an_active_cascade() {
+    let network = Network::create(1);
+    let operators = &network.operators;
+    let descriptors = [0, 1, 2, 3].map(|index| format!("relay-{index}/descriptor.toml")).join(" ");
+    network.publish(&[&format!("cascade add --groups 1 --group-size 4 {descriptors}")]);
+    for line in ["cascade drain 1", "cascade remove 1 --force"] {
+        operators.run_authority(line);
+        sign_draft(operators);
+        operators.run_authority("publish --output upload.bin --force");
+    }
+    restore_first_version(operators);
+    fs::remove_file(operators.get_path("authority/versions/3.bin")).unwrap();
+    network.publish(&["cascade activate 1"]);
+    (0..4).for_each(|index| network.start_relay(index));
+    // Without a draft, `publish` also succeeds while too few relays answer.
+    wait_until(|| {
+        let output = operators.get_output("authority --dir authority publish --output upload.bin");
+        String::from_utf8_lossy(&output.stderr).contains("version 3 lacks cascade 1")
+    });
+}
