@@ -2,6 +2,7 @@
 
 mod conversion;
 mod damage;
+mod damaged_lengths;
 mod damaged_pages;
 mod damaged_parts;
 mod damaged_rows;

@@ -91,7 +91,12 @@ impl Inbox {
         match self.commit_range(range, tips) {
             // SQLite refuses every write in a transaction that has read a damaged row.
             Err(NewsroomError::DamagedDatabase { .. }) => {
-                let unreadable_sequences = Some(self.request_unreadable_parts().into());
+                let sequences = self.request_unreadable_parts();
+                // A new row could move one with a false length, after which the inbox does not open.
+                if !sequences.is_empty() {
+                    self.run(|connection| verify_tip_pages(connection))?;
+                }
+                let unreadable_sequences = Some(sequences.into());
                 Self { skips_thread_rows: true, unreadable_sequences, ..self.clone() }
                     .commit_range(range, tips)
             }

@@ -1,0 +1,13 @@
+# After a row with a damaged length has moved, the inbox does not open
+
+- **Found by:** a model tester who checked [the fix for incomplete tips](damaged-incomplete-tip-stops-inbox.md).
+- **How it shows:** After one flipped bit in a tip's length and further tips, every command fails with "database disk image is malformed", also `backup`.
+  Deleting `<inbox>-wal` and `<inbox>-shm` lets the inbox open again, and a backup, a restore and a `fetch` then recovered all tips.
+- **Cause:** The row seems to continue on an overflow page. When its page is split, SQLite takes four other bytes for that page's number and commits an entry
+  for it to the log. Every checkpoint then fails, and opening an inbox needs one.
+- **Fix, for incomplete tips:** That fix had begun to write beside such a row, where the write failed before. The second attempt now checks the table's pages
+  first, and fails with the advice to restore (`inbox_still_opens_after_the_next_part_of_a_tip_with_a_damaged_length`).
+- **Cost:** While a page of tips is damaged, an incomplete tip with a damaged header stops new tips until that restore.
+- **Open, for complete tips:** Nothing reads such a row before the split (`known_issue_inbox_does_not_open_after_a_row_with_a_damaged_length_has_moved`).
+  The tester saw it only while the table had one page. A `max_page_count` for each transaction refused the write in a test with another SQLite
+  version. It was not tried in qmix, where the error would name a full disk.
