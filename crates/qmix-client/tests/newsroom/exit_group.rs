@@ -32,7 +32,7 @@ use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use crate::https::HttpsServer;
@@ -309,10 +309,14 @@ impl MockExitGroup {
 
     /// Like [`Self::run_follower`], for every key of `keys`.
     pub async fn run_ring_follower(&self, keys: &KeyRing, inbox: &Inbox) {
-        let network = ExitNetwork::new(self.directory.subscribe(), None);
-        let follower = RingFollower::start(&network, keys, inbox).unwrap();
-        assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, [].into());
-        follower.finish().await;
+        let (directory, keys, inbox) = (self.directory.subscribe(), keys.clone(), inbox.clone());
+        run_on_own_runtime(async move {
+            let network = ExitNetwork::new(directory, None);
+            let follower = RingFollower::start(&network, &keys, &inbox).unwrap();
+            assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, [].into());
+            follower.finish().await;
+        })
+        .await;
     }
 
     pub fn start_follower(&self, start: StartFunction, inbox: &Inbox) -> Follower {
@@ -320,12 +324,26 @@ impl MockExitGroup {
             .unwrap()
     }
 
-    /// Runs a follower until it has caught up and acknowledged the backlog.
+    /// Runs a follower until it has caught up and acknowledged the backlog. It leaves no handle of `inbox`.
     pub async fn run_follower(&self, start: StartFunction, inbox: &Inbox) {
-        let follower = self.start_follower(start, inbox);
-        assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
-        follower.finish().await;
+        let (directory, inbox) = (self.directory.subscribe(), inbox.clone());
+        run_on_own_runtime(async move {
+            let follower = start(&ExitNetwork::new(directory, None), get_key(), inbox).unwrap();
+            assert_eq!(follower.get_monitor().wait_until_caught_up(TIMEOUT).await, []);
+            follower.finish().await;
+        })
+        .await;
     }
+}
+
+/// Runs `future`, and waits until every task and blocking call that it has started has ended. Those of a
+/// follower outlive `finish`, with their handles of the inbox.
+async fn run_on_own_runtime(future: impl Future<Output = ()> + Send + 'static) {
+    let run = || {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(4).enable_all().build().unwrap().block_on(future)
+    };
+    spawn_blocking(run).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
 }
 
 pub async fn wait_for_error(mut follower: Follower) -> NewsroomError {
