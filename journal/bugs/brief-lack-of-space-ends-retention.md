@@ -11,7 +11,8 @@ whose space stays short from refilling and deleting the same pages in turn. The 
 refilled pages.
 
 **Cost.** After a shortage, a member downloads up to a week of pages, and is recovering until it has them. A member that stays
-under that threshold does not refill.
+under that threshold does not refill. Like a wiped member, one with a shorter retention than its peers also gets pages that it
+had expired: for seconds, or for another period if the peers have no history of that age.
 
 **Tests.** `batch_that_was_deleted_for_lack_of_space_is_refilled_also_after_a_restart` and
 `refilled_page_that_was_deleted_for_lack_of_space_is_refilled_again` fail without the fix.

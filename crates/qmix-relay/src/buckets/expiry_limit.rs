@@ -27,7 +27,6 @@ impl BucketStore {
     /// `past_floors` are the peers' answers for the retention period. A peer without a history limits
     /// no batch. Keeps the previous limit if fewer than 2f peers answer.
     pub(super) async fn update_expiry_limit(&self, past_floors: &[Vec<BatchNumber>]) {
-        let are_peers_reachable = self.lock_state().survey.is_complete(self.peers);
         let queries = self.peers.iter().map(|peer| self.query_peer::<u64>(peer, "hour", &()));
         let mut hours = Vec::from_iter(join_all(queries).await.into_iter().flatten());
         let mut batches =
@@ -44,7 +43,6 @@ impl BucketStore {
                 batch: batches.get(fault_count).copied().unwrap_or(UNLIMITED_BATCH),
             });
         }
-        self.lock_state().has_queried_clocks |= are_peers_reachable;
     }
 
     /// Returns whether the peers have had the chance to correct the time of newly retained data. Peers

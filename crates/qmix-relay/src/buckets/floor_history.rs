@@ -164,10 +164,12 @@ impl BucketStore {
             return;
         }
         loop {
+            let are_peers_reachable = self.lock_state().survey.is_complete(self.peers);
             let queries =
                 self.peers.iter().map(|peer| self.query_peer(peer, "past-floors", &seconds));
             let claims: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
             self.update_expiry_limit(&claims).await;
+            self.lock_state().has_queried_clocks |= are_peers_reachable;
             self.run_blocking(move |store| store.expire_claimed_batches(&claims)).await.ok();
             sleep(self.limits.refill_interval).await;
         }

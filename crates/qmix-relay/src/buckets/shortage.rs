@@ -49,9 +49,8 @@ impl BucketStore {
         let free_bytes = self.volume.measure_free_bytes()?;
         let has_space = retained_bytes
             .is_some_and(|byte_count| free_bytes > 2 * (self.limits.reserved_bytes + byte_count));
-        if has_space {
-            self.settle_expired_batches()?;
-        }
+        // Each round does this, so that the maintenance has normally saved the result before the reset.
+        self.settle_expired_batches()?;
         if !has_space || !self.backlog.reset_evicted_batch()? {
             self.shortage.set();
             return Ok(());

@@ -1,5 +1,7 @@
 //! A member whose clock jumps two weeks ahead, so that its retained data looks that old.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use qmix_protocol::BatchNumber;
@@ -7,7 +9,7 @@ use qmix_protocol::context::encode;
 use rusqlite::Connection;
 
 use super::disk_losses::{set_modified_time, start_with_retained_files};
-use super::harness::{Group, TIMEOUT};
+use super::harness::{Behavior, Group, TIMEOUT};
 use super::retention_refill::write_past_floor;
 use crate::buckets::floor_history::compute_hour;
 use crate::buckets::outputs::OutputFile;
@@ -153,4 +155,36 @@ async fn data_that_is_retained_before_the_peers_answer_gets_their_time() {
     tokio::time::timeout(TIMEOUT, query_clocks).await.unwrap();
     store.delete_expired_data().unwrap();
     expect_later_time(&group, &store, 1, later_time);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn query_that_began_before_the_peers_were_reachable_checks_no_clock() {
+    let mut group = Group::prepare(1);
+    group.limits.refill_interval = Duration::from_secs(2);
+    // Five peers fail the first query at once, and the sixth prolongs it.
+    let failure_count = Arc::new(AtomicUsize::new(0));
+    for (member, failure_count) in (1..6).zip(std::iter::repeat(failure_count.clone())) {
+        group.set_rewriter(member, move |operation, _, response| {
+            if operation != "past-floors" {
+                return response;
+            }
+            failure_count.fetch_add(1, Ordering::SeqCst);
+            Vec::new()
+        });
+    }
+    group.set_behavior(6, Behavior::Stall);
+    // Without a retention, the peers send no such query themselves.
+    (1..7).for_each(|member| group.start_store(member));
+    group.limits.retention = LIMITS.retention;
+    group.start_store(0);
+    let is_reachable = |store: &BucketStore| {
+        failure_count.load(Ordering::SeqCst) >= 5
+            && store.lock_state().survey.is_complete(store.peers)
+    };
+    group.wait_for_stores("the peers are reachable", [0], is_reachable).await;
+    group.clear_rewriters();
+    group.set_behavior(6, Behavior::Honest);
+    group.stop_store(6).await;
+    group.wait_for_stores("the clock is checked", [0], BucketStore::is_clock_checked).await;
+    assert!(group.get_store(0).lock_state().expiry_limit.is_some());
 }

@@ -44,6 +44,8 @@ async fn expect_refill(group: &Group) {
 async fn batch_that_was_deleted_for_lack_of_space_is_refilled_also_after_a_restart() {
     let mut group = start_with_shortage().await;
     group.stop_store(0).await;
+    // Only the marker's file then tells the store of the shortage.
+    set_free_bytes(&group, LIMITS.reserved_bytes * 3);
     group.start_store(0);
     expect_refill(&group).await;
 }
