@@ -12,7 +12,9 @@ refilled pages.
 
 **Cost.** After a shortage, a member downloads up to a week of pages, and is recovering until it has them. A member that stays
 under that threshold does not refill. Like a wiped member, one with a shorter retention than its peers also gets pages that it
-had expired: for seconds, or for another period if the peers have no history of that age.
+had expired: for seconds, or for another period if the peers have no history of that age
+(`known_issue_shortage_brings_back_a_batch_that_had_expired`). Starting above the last expired file would avoid that, but would
+lose the pages that were acknowledged late.
 
 **Tests.** `batch_that_was_deleted_for_lack_of_space_is_refilled_also_after_a_restart` and
 `refilled_page_that_was_deleted_for_lack_of_space_is_refilled_again` fail without the fix.

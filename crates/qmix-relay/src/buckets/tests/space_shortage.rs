@@ -1,9 +1,11 @@
 //! Acknowledged data that a member has deleted for lack of space.
 
+use std::time::SystemTime;
+
 use qmix_protocol::BatchNumber;
 use qmix_protocol::mailbox::ReadReply;
 
-use super::disk_losses::start_with_retained_files;
+use super::disk_losses::{set_modified_time, start_with_retained_files};
 use super::harness::Group;
 use crate::buckets::{BucketStore, LIMITS};
 
@@ -93,4 +95,34 @@ async fn member_reports_its_deletion_after_a_shortage_while_two_peers_are_down()
     assert_eq!(group.read_first_page(0, 1).await, ReadReply::DeletedThrough(BatchNumber(1)));
     group.start_store(1);
     group.wait_for_stores("the batch is refilled", [0], has_batch).await;
+}
+
+/// A shortage also deletes pages that were acknowledged after their file expired, so the refill cannot
+/// start above the last expired file.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the expired batch is stored again")]
+async fn known_issue_shortage_brings_back_a_batch_that_had_expired() {
+    let mut group = start_with_retained_files(1).await;
+    let has_evicted_batch = |batch| {
+        move |store: &BucketStore| {
+            store.backlog.get_evicted_batch().unwrap() == Some(BatchNumber(batch))
+        }
+    };
+    group.wait_for_stores("the first refill is recorded", [0], has_evicted_batch(0)).await;
+    group.stop_store(0).await;
+    set_modified_time(&group, 1, SystemTime::now() - LIMITS.retention * 2);
+    group.limits.reserved_bytes = LIMITS.reserved_bytes;
+    group.start_store(0);
+    group.wait_for_stores("the batch expires", [0], has_evicted_batch(1)).await;
+
+    let store = group.stop_store(0).await;
+    for free_bytes in [0, LIMITS.reserved_bytes * 3] {
+        set_free_bytes(&group, free_bytes);
+        store.update_status().unwrap();
+        store.delete_expired_data().unwrap();
+    }
+    drop(store);
+    group.start_store(0);
+    group.wait_until_complete(0, 1).await;
+    assert!(!has_batch(&group.get_store(0)), "the expired batch is stored again");
 }
