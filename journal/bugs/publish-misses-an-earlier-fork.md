@@ -12,10 +12,14 @@ newest local version omits one of its cascades, or removes one that is not drain
 without that last condition). Otherwise a repair that left the fork's version 3 in `versions/`, at
 the output or on a mirror would lose the same tips.
 
+A fork can also end a cascade that the public history has activated and drained again, which no comparison of two versions shows (a
+model checker, by reading). So a version that only the output file has is not imported if it removes a cascade. A fork on a mirror is
+public, and relays take it whatever `publish` does.
+
 **Cost.** After a restore that took a version from a mirror and skipped its predecessor, `publish` refuses until a group has that version.
 
 **Tests.** `unpublished_versions_do_not_replace_an_earlier_version_of_the_relays`,
-`unpublished_version_at_the_output_does_not_remove_an_active_cascade`.
+`unpublished_version_does_not_remove_an_active_cascade`, `removal_that_only_the_output_file_has_is_not_imported`.
 
 **Other instances.** `qmix status` has only one version, and shows relays with a lower one as outdated. Relays still accept a version
 that omits a cascade, because authorities before 0.4 ended a cascade's service that way.

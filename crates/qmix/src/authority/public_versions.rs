@@ -14,7 +14,7 @@ use qmix_client::directory::RELAY_FILE_PATH;
 use qmix_client::directory::download::download_file;
 use qmix_client::files::read_bytes;
 use qmix_crypto::Digest;
-use qmix_protocol::directory::{Cascade, Directory, MAX_DIRECTORY_BYTES};
+use qmix_protocol::directory::{Cascade, Directory, MAX_DIRECTORY_BYTES, SignedDirectory};
 use qmix_relay::monitoring::RelayStatus;
 use tokio::time::{sleep, timeout};
 
@@ -46,10 +46,8 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
     // The relays come first, since `output` and the mirrors may have a fork with the same number.
     let known_version = workspace.get_published_version();
     let mut survey = survey_relays(workspace).await?;
-    if let Ok(bytes) = read_bytes(output, MAX_DIRECTORY_BYTES) {
-        workspace.import_version(&bytes)?;
-    }
     import_from_mirrors(workspace).await?;
+    import_from_output(workspace, output)?;
     if workspace.get_published_version() > known_version {
         survey = survey_relays(workspace).await?;
     }
@@ -75,6 +73,28 @@ pub async fn import_public_versions(workspace: &mut Workspace, output: &Path) ->
     Ok(())
 }
 
+/// Archives a newer version that `output` has, unless it removes a cascade. Nothing shows that the file
+/// is public, and a fork's removal may predate further tips.
+fn import_from_output(workspace: &mut Workspace, output: &Path) -> Result<()> {
+    let Ok(bytes) = read_bytes(output, MAX_DIRECTORY_BYTES) else { return Ok(()) };
+    let result =
+        SignedDirectory::decode(&bytes).and_then(|file| file.verify(&workspace.config.authorities));
+    if let (Ok(directory), Some(published)) = (result, &workspace.published)
+        && directory.version > published.version
+        && let Some(cascade) =
+            published.cascades.iter().find(|cascade| directory.get_cascade(cascade.id).is_none())
+    {
+        bail!(
+            "{} has version {}, which removes cascade {}, and no relay or mirror supplies it; try again \
+             once one does, or if it never became public, delete that file",
+            output.display(),
+            directory.version,
+            cascade.id
+        );
+    }
+    workspace.import_version(&bytes)
+}
+
 /// Fails unless the published version continues the newest one that f+1 members of a group have. Later
 /// versions may never have become public. A group with an earlier one will take that version anyway.
 fn check_relay_version(
@@ -92,13 +112,13 @@ fn check_relay_version(
     let Some(version @ 1..) = relay_version else { return Ok(()) };
     let (path, published_version) = (workspace.get_version_path(version), published.version);
     let advice = format!(
-        "move the files after {} away, and any copy of them at the output or on a mirror",
+        "try again once they have version {published_version}, or if that never became public, move \
+         the files after {} away, and any copy of them at the output or on a mirror",
         path.display()
     );
     ensure!(
         is_present(&path)?,
-        "relays have version {version}, which the working directory lacks; try again once they have \
-         version {published_version}, or if that never became public, {advice}"
+        "relays have version {version}, which the working directory lacks; {advice}"
     );
     let signed = read_signed_directory(&path)?;
     ensure!(

@@ -262,12 +262,12 @@ fn unpublished_versions_do_not_replace_an_earlier_version_of_the_relays() {
     assert_eq!(operators.read_published().cascades.len(), 2);
 }
 
-#[test]
-fn unpublished_version_at_the_output_does_not_remove_an_active_cascade() {
-    let network = Network::create(1);
-    let operators = &network.operators;
+/// Writes versions 2 and 3, which drain and remove cascade 1, only to `upload.bin`. Then publishes another
+/// version 2 with the command `line`.
+fn write_fork_with_removal(operators: &Operators, line: &str) {
     let descriptors = [0, 1, 2, 3].map(|index| format!("relay-{index}/descriptor.toml")).join(" ");
-    network.publish(&[&format!("cascade add --groups 1 --group-size 4 {descriptors}")]);
+    operators.run_authority(&format!("cascade add --groups 1 --group-size 4 {descriptors}"));
+    operators.sign_and_publish();
     for line in ["cascade drain 1", "cascade remove 1 --force"] {
         operators.run_authority(line);
         sign_draft(operators);
@@ -275,11 +275,34 @@ fn unpublished_version_at_the_output_does_not_remove_an_active_cascade() {
     }
     restore_first_version(operators);
     fs::remove_file(operators.get_path("authority/versions/3.bin")).unwrap();
-    network.publish(&["cascade activate 1"]);
+    operators.run_authority(line);
+    operators.sign_and_publish();
+}
+
+#[test]
+fn unpublished_version_does_not_remove_an_active_cascade() {
+    let network = Network::create(1);
+    let operators = &network.operators;
+    write_fork_with_removal(operators, "cascade activate 1");
+    let paths = ["upload.bin", "authority/versions/3.bin"].map(|path| operators.get_path(path));
+    fs::copy(&paths[0], &paths[1]).unwrap();
     (0..4).for_each(|index| network.start_relay(index));
     // Without a draft, `publish` also succeeds while too few relays answer.
     wait_until(|| {
         let output = operators.get_output("authority --dir authority publish --output upload.bin");
         String::from_utf8_lossy(&output.stderr).contains("version 3 lacks cascade 1")
     });
+}
+
+#[test]
+fn removal_that_only_the_output_file_has_is_not_imported() {
+    let operators = Operators::new("../www/directory.bin");
+    operators.build_directory(1, 1, "");
+    write_fork_with_removal(&operators, "cascade drain 1");
+    operators.assert_authority_fails("publish --output upload.bin", "which removes cascade 1");
+    assert!(!operators.get_path("authority/versions/3.bin").exists());
+
+    fs::copy(operators.get_path("upload.bin"), operators.get_path("www/directory.bin")).unwrap();
+    operators.run_authority("publish --output upload.bin");
+    assert!(operators.get_path("authority/versions/3.bin").exists());
 }
