@@ -41,6 +41,8 @@ def test_stale_tab_deletes_no_tip_of_another_inbox(
         expect(page.locator("#counts")).to_have_text("1 tip, 0 unread")
         # A background tab may not poll before the user's next click.
         page.route("**/api/status*", lambda route: route.abort())
+        # The notice moves the rows, so a click before it could miss.
+        expect(page.locator("#network-notice")).to_be_visible()
     # Without the second file, the next inbox uses the same numbers.
     for name in ["inbox", "inbox-acknowledged"]:
         (tmp_path / name).unlink(missing_ok=True)

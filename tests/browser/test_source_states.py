@@ -227,6 +227,8 @@ def test_copy_of_another_programs_tip_is_not_sent_by_a_later_click(
         with run_source_until_killed(page, *arguments):
             submit_tip(page, "newsroom-6", "A tip.")
             expect(page.get_by_role("alert")).to_contain_text("No second copy was sent")
+    # The notice moves the button, so a click before it could miss.
+    expect(page.locator("#network-notice")).to_contain_text("has stopped")
     # No program is asked, so a restart does not matter.
     page.get_by_role("button", name="Send tip").click()
     expect(page.get_by_role("alert")).to_contain_text("another run of the program may deliver")
