@@ -17,3 +17,6 @@ once did: 0 of 40 senders. Each passes in 12 copies on two cores.
 
 **What remains.** The second fails with a probability of 4 in 100,000, since each of its two rounds needs 8 of 40 random choices. Like
 every test of real relays, both fail if the relays stall for several seconds.
+
+**Independent check.** A model found the source counts, limits and delivery assertion unchanged, and one loss: neither test now notices
+if the sources' default health timeouts reduce a draining cascade's share. That coverage was the dependence on speed.
