@@ -23,3 +23,7 @@ public, and relays take it whatever `publish` does.
 
 **Other instances.** `qmix status` has only one version, and shows relays with a lower one as outdated. Relays still accept a version
 that omits a cascade, because authorities before 0.4 ended a cascade's service that way.
+
+**Second independent check.** A model tester restored a backup whose relays had all left, on a machine without access to a mirror.
+Nothing could then confirm the public version in the output file, and the refusal named no way on. It now says to copy that file into
+`versions/`, which the tester confirmed. `publish` still compares that version with the relays'.

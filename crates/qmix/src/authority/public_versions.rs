@@ -86,10 +86,12 @@ fn import_from_output(workspace: &mut Workspace, output: &Path) -> Result<()> {
     {
         bail!(
             "{} has version {}, which removes cascade {}, and no relay or mirror supplies it; try again \
-             once one does, or if it never became public, delete that file",
+             once one does, or copy it to {} if you know that it is public; if it never became public, \
+             delete that file",
             output.display(),
             directory.version,
-            cascade.id
+            cascade.id,
+            workspace.get_version_path(directory.version).display()
         );
     }
     workspace.import_version(&bytes)
