@@ -8,6 +8,10 @@
 - **Fix, for incomplete tips:** That fix had begun to write beside such a row, where the write failed before. The second attempt now checks the table's pages
   first, and fails with the advice to restore (`inbox_still_opens_after_the_next_part_of_a_tip_with_a_damaged_length`).
 - **Cost:** While a page of tips is damaged, an incomplete tip with a damaged header stops new tips until that restore.
-- **Open, for complete tips:** Nothing reads such a row before the split (`known_issue_inbox_does_not_open_after_a_row_with_a_damaged_length_has_moved`).
-  The tester saw it only while the table had one page. A `max_page_count` for each transaction refused the write in a test with another SQLite
-  version. It was not tried in qmix, where the error would name a full disk.
+- **Fix, for complete tips:** Nothing reads such a row before the split. So each transaction that stores tips sets `max_page_count` to 2^20 pages
+  (4 GiB) beyond the file's end. If SQLite refuses a page and the pages of `tips` are damaged, the error names the damage, not a full disk
+  (`inbox_still_opens_after_a_row_with_a_damaged_length_has_moved`).
+- **First attempt:** It failed that test. SQLite applies the limit only to pages that are not cached, and the check of the pages had cached the false one
+  before the second write. That check now runs under the limit too.
+- **Cost:** Three pragmas for each stored segment. After that damage, new tips stop with an error until a restore.
+- **Not covered, by reading:** A false page number below the limit, and a move of the row by a deletion or a renumbering. Neither was observed.

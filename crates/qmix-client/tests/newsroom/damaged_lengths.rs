@@ -31,7 +31,6 @@ async fn inbox_still_opens_after_the_next_part_of_a_tip_with_a_damaged_length() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the inbox does not open")]
-async fn known_issue_inbox_does_not_open_after_a_row_with_a_damaged_length_has_moved() {
+async fn inbox_still_opens_after_a_row_with_a_damaged_length_has_moved() {
     open_after_damage(1).await.expect("the inbox does not open");
 }

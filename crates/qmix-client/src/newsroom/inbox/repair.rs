@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 
 use rusqlite::types::Value;
-use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql, ffi, params, params_from_iter};
+use rusqlite::{
+    Connection, ErrorCode, OptionalExtension, Params, Row, ToSql, ffi, params, params_from_iter,
+};
 
 use super::Inbox;
 use super::print_cursor::{UNKNOWN_REPEAT_END, read_last_printed_sequence};
@@ -18,6 +20,8 @@ use crate::newsroom::NewsroomError;
 /// Only these texts of the integrity check tell a failed read from wrong bytes. Both have the same error code.
 const READ_ERROR_FINDINGS: [&str; 3] =
     ["unable to get the page", "failed to get page", "Failed to read ptrmap"];
+/// 4 GiB, which far exceeds the tips of one transaction.
+const MAX_NEW_PAGE_COUNT: u64 = 1 << 20;
 
 /// Runs `sql`, which changes rows of `sqlite_schema`, and returns their number.
 fn edit_schema(
@@ -207,12 +211,43 @@ fn read_indexed_values(
 pub(super) fn verify_tip_pages(connection: &Connection) -> rusqlite::Result<()> {
     // The findings about pages come first, under this heading.
     let sql = "SELECT quick_check GLOB '[*][*][*] in database *' FROM pragma_quick_check('tips')";
-    match skip_unreadable_row(connection.query_row(sql, [], |row| row.get(0)))? {
+    // Without the limit, the check would cache the page at which `guard_tip_insertion` must fail.
+    let result = limit_page_numbers(connection, || connection.query_row(sql, [], |row| row.get(0)));
+    match skip_unreadable_row(result)? {
         Some(true) => {
             let message = "a page of its tips is damaged".into();
             Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(message)))
         }
         _ => Ok(()),
+    }
+}
+
+/// Runs `operation`, which fails at an uncached page more than [`MAX_NEW_PAGE_COUNT`] beyond the end of the file.
+fn limit_page_numbers<T>(
+    connection: &Connection,
+    operation: impl FnOnce() -> rusqlite::Result<T>,
+) -> rusqlite::Result<T> {
+    let page_count: u64 = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
+    let set_limit = |limit: u64| connection.pragma_update(None, "max_page_count", limit);
+    set_limit(page_count + MAX_NEW_PAGE_COUNT)?;
+    let result = operation();
+    // SQLite reduces this value to its own maximum.
+    let reset_result = set_limit(u32::MAX.into());
+    result.and_then(|output| reset_result.map(|()| output))
+}
+
+/// Runs `write`, and fails if that moves a row with a false length. SQLite would take four other bytes for
+/// the number of its overflow page, and write that page's pointer map entry. Every later checkpoint would fail.
+pub(super) fn guard_tip_insertion<T>(
+    transaction: &Connection,
+    write: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+) -> rusqlite::Result<T> {
+    match limit_page_numbers(transaction, || write(transaction)) {
+        // The limit has the error code of a full disk.
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DiskFull) => {
+            verify_tip_pages(transaction).and(Err(error))
+        }
+        result => result,
     }
 }
 

@@ -12,7 +12,7 @@ use super::long_tips::{compute_public_id, count_missing_parts, find_successor, h
 use super::lookup::{find_row, is_indexed, list_omitted_sequences};
 use super::missing_entries::{cancel_request, forget_entries, has_requested_entries};
 use super::recovery::skip_unreadable_row;
-use super::repair::{overwrite_tips, verify_tip_pages};
+use super::repair::{guard_tip_insertion, overwrite_tips, verify_tip_pages};
 use super::threads::delete_empty_thread;
 use crate::newsroom::NewsroomError;
 use crate::newsroom::position::{BucketPosition, PageRange};
@@ -105,9 +105,7 @@ impl Inbox {
     }
 
     fn commit_range(&self, range: PageRange, tips: &[OpenedTip]) -> Result<usize, NewsroomError> {
-        // Without an fsync for a cursor alone, the first request after a power loss would show the
-        // relays the last batch that had a tip.
-        self.run_transaction(|connection| {
+        let write_range = |connection: &Connection| {
             // Damage may have removed hashes too, so a rescan does not rely on them.
             let (is_repeated, mut new_count) = (self.is_repeated_range(connection, range)?, 0);
             let has_requests = has_requested_entries(connection)?;
@@ -125,7 +123,10 @@ impl Inbox {
             }
             self.advance_cursor(connection, range)?;
             Ok(new_count)
-        })
+        };
+        // Without an fsync for a cursor alone, the first request after a power loss would show the
+        // relays the last batch that had a tip.
+        self.run_transaction(|connection| guard_tip_insertion(connection, write_range))
     }
 
     /// Returns false if the inbox has held `tip` before.
