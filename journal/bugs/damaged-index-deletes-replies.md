@@ -6,5 +6,5 @@
 - **Attempt:** A scan of the table before each thread's deletion kept the reply, and passed the tests of damage. It was dropped, because it reads
   the whole inbox for each deleted thread, and would let any unreadable row prevent every such deletion (both by reading).
 - **Test:** `known_issue_deletion_takes_the_replies_of_a_tip_whose_index_entry_is_damaged`.
-- **Not examined:** In 5 other trials, `thread` no longer printed a reply after the deletion. In the 4 that were looked at, a row id or a cell pointer
-  of `tips` was damaged and `list` reported damage. It is unknown whether those replies were erased or only hidden.
+- **Similar symptom:** In 5 other trials, `thread` no longer printed a reply after the deletion. Where that was reproduced, the reply was
+  [only hidden](damaged-row-hides-another-tips-thread.md).

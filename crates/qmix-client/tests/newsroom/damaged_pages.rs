@@ -9,8 +9,10 @@ use rusqlite::Connection;
 
 use crate::damage::{CELL_COUNT_OFFSET, PAGE_BYTES, modify_root_page, store_tips};
 use crate::exit_group::{CASCADE, MockExitGroup, TIMEOUT, Workspace, get_key};
+use crate::reply_rounds::get_reply_key;
 use crate::rescans::{list_texts, receive_three_tips};
 use crate::restores::{back_up_inbox, restore_copy};
+use crate::threads::receive_tips;
 use crate::unprinted_tips::print_new_tips;
 
 const EXPECTED_TEXTS: [&str; 3] = ["long tip", "thread", "whole"];
@@ -368,4 +370,20 @@ async fn damaged_record_of_a_replaced_tip_replaces_no_other() {
         .execute("UPDATE replaced_tips SET sequence = 2", [])
         .unwrap();
     assert_eq!(list_sequences(&inbox), [2, 3, 5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn intact_tip_has_its_replies_after_damage_to_the_row_id_of_another() {
+    let original = receive_tips((0..4).map(get_reply_key)).await;
+    for sequence in 1..=4 {
+        original.inbox.queue_reply(sequence, "text").unwrap();
+    }
+    for index in 0..4 {
+        let workspace = copy_with_damage(&original, |path| flip_row_id(path, index, 0x08));
+        for sequence in (1..=4).filter(|&sequence| sequence != index as u64 + 1) {
+            let thread = workspace.inbox.read_thread(sequence).unwrap();
+            let actual = thread.map(|thread| (thread.sequences, thread.replies.len()));
+            assert_eq!(actual, Some((vec![sequence], 1)), "row {index}");
+        }
+    }
 }

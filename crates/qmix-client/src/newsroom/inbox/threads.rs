@@ -5,6 +5,7 @@
 use qmix_crypto::{Digest, MailboxPublicKey, hash_value};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
+use super::lookup::find_row;
 use super::recovery::skip_unreadable_row;
 use super::{Inbox, ReplyState, StoredReply};
 use crate::newsroom::NewsroomError;
@@ -106,10 +107,15 @@ impl Inbox {
                     replies,
                 })
             };
+            // A join with `tips` would miss a tip that damage to another row hides.
+            let read_id = |row: &Row| Ok(row.get::<_, u64>(0).ok());
+            let result = find_row(&snapshot, "thread_id", sequence, read_id);
+            let Some(thread_id) = skip_unreadable_row(result)?.flatten().flatten() else {
+                return Ok(None);
+            };
             let sql = "SELECT thread_id, digest, sealing_key, key_id, record
-                       FROM tips JOIN threads USING (thread_id) LEFT JOIN keys USING (key_id)
-                       WHERE sequence = ?1";
-            skip_unreadable_row(snapshot.query_row(sql, [sequence], read_row).optional())
+                       FROM threads LEFT JOIN keys USING (key_id) WHERE thread_id = ?1";
+            skip_unreadable_row(snapshot.query_row(sql, [thread_id], read_row).optional())
                 .map(Option::flatten)
         })
     }
