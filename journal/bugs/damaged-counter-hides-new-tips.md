@@ -10,4 +10,7 @@
 - **Test:** `damaged_counter_hides_no_new_tip_and_repeats_no_printed_number`.
 - **Open:** A deleted tip that only the page or `list` has shown leaves no checked record of its number, so a new tip can take that. `fetch`
   prints the new tip (`known_issue_damaged_counter_repeats_a_number_that_fetch_has_not_printed`). The counters of threads and replies
-  have no such record either. It needs a second, checksummed counter, which is a new table and was not tried.
+  have no such record either.
+- **Attempt:** Each deletion copied the counter to a second row of `sqlite_sequence`, and the comparison used that row too. That repaired damage to the
+  counter alone. The known issue's test, which resets every row of that table, still failed. It was dropped: the copy shares the counter's page, has no
+  checksum, and adds a write to every deletion, also on a full disk. A checksummed copy needs a new table, and so a migration of every inbox.
