@@ -8,5 +8,6 @@
 - **Fix:** `read_thread` finds the tip with the same fallback.
 - **Cost:** A second query, and a scan of the table for a hidden row.
 - **Test:** `intact_tip_has_its_replies_after_damage_to_the_row_id_of_another`.
-- **Other instances, by reading:** `reply` already finds its tip with the fallback. `get_thread_position`, which gives the page's list its labels, and the
-  order within a thread still use their defaults for a hidden row.
+- **Other instances:** `reply` already finds its tip with the fallback (by reading).
+- **Open:** `get_thread_position`, which gives the page's list its labels, still returns its default for a hidden row
+  (`known_issue_tip_has_no_reply_label_after_damage_to_the_row_id_of_another`). No code was tried.

@@ -387,3 +387,24 @@ async fn intact_tip_has_its_replies_after_damage_to_the_row_id_of_another() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the tip's pending reply is not marked")]
+async fn known_issue_tip_has_no_reply_label_after_damage_to_the_row_id_of_another() {
+    let original = receive_tips((0..4).map(get_reply_key)).await;
+    original.inbox.queue_reply(3, "text").unwrap();
+    let workspace = copy_with_damage(&original, |path| flip_row_id(path, 1, 0x08));
+    let position = workspace.inbox.get_thread_position(3).unwrap();
+    assert!(position.has_pending_reply, "the tip's pending reply is not marked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "number 3 names another tip")]
+async fn known_issue_damaged_row_id_takes_the_number_of_an_intact_tip() {
+    let original = receive_tips((0..4).map(get_reply_key)).await;
+    let expected = original.inbox.read_tips(&[3]).unwrap().remove(0);
+    // This changes the second row's id from 2 to 3.
+    let workspace = copy_with_damage(&original, |path| flip_row_id(path, 1, 0x01));
+    let actual = workspace.inbox.read_tips(&[3]).unwrap().remove(0);
+    assert!(actual.is_damaged || actual == expected, "number 3 names another tip");
+}
