@@ -14,4 +14,6 @@
 - **First attempt:** It failed that test. SQLite applies the limit only to pages that are not cached, and the check of the pages had cached the false one
   before the second write. That check now runs under the limit too.
 - **Cost:** Three pragmas for each stored segment. After that damage, new tips stop with an error until a restore.
-- **Not covered, by reading:** A false page number below the limit, and a move of the row by a deletion or a renumbering. Neither was observed.
+- **Open:** A false page number below the limit. A model tester got one in 3 of 360 flips among short tips, the lowest 64,782, so a lower limit
+  would not cover all (`known_issue_inbox_does_not_open_after_a_moved_row_names_a_low_page_number`). By reading, a move of the row by a deletion or
+  a renumbering is not covered either.
