@@ -1,4 +1,4 @@
-"""Every test and scenario that docs/promises.md or the README cites exists under that name."""
+"""Every test and scenario that promises.md or known-issues.md cites exists under that name."""
 
 import re
 from pathlib import Path
@@ -19,8 +19,9 @@ def list_existing_names() -> set[str]:
     return existing_names
 
 
-def test_readme_lists_exactly_the_expected_failures() -> None:
-    cited_names = re.findall(r"`(\w*known_issue_\w+)`", (ROOT / "README.md").read_text("utf-8"))
+def test_known_issues_page_lists_exactly_the_expected_failures() -> None:
+    text = (ROOT / "docs/known-issues.md").read_text("utf-8")
+    cited_names = re.findall(r"`(\w*known_issue_\w+)`", text)
     assert set(cited_names) == {name for name in list_existing_names() if "known_issue_" in name}
 
 
